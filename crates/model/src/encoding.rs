@@ -1,0 +1,23 @@
+//! The one binary encoding, used on the wire and on disk.
+
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are not the encoding of the expected type.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed encoding: {0}")]
+pub struct Malformed(#[from] postcard::Error);
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+/// Appends the encoding of `value` to `bytes`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("writing to memory cannot fail");
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    Ok(postcard::from_bytes(bytes)?)
+}

@@ -1,0 +1,68 @@
+//! An object's history: a gapless chain of immutable entries.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Claim, Digest, HistoryId, ObjectId, RequestKey, Version, Write};
+
+/// An entry's place in its object's history, from 1. Zero is the place before the first entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seq(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Change {
+    Created,
+    /// Plain fields changed, and perhaps tallies too.
+    Rewritten,
+    /// Only tallies changed.
+    Added,
+    Destroyed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub seq: Seq,
+    /// The transaction that appended it. Identifiers rise along a history.
+    pub history_id: HistoryId,
+    /// The idempotency key of that transaction's request.
+    pub request: RequestKey,
+    pub change: Change,
+    /// The object after the change.
+    pub version: Version,
+    /// Covers everything above, the object's id, and the hash of the entry before.
+    pub hash: Digest,
+}
+
+impl Entry {
+    /// The entry that `claim` adds after `previous` when its transaction commits.
+    pub fn after(
+        previous: Option<&Entry>,
+        claim: &Claim,
+        history_id: HistoryId,
+        request: RequestKey,
+    ) -> Self {
+        let change = match (&claim.write, previous) {
+            (Some(Write::Put(_)), None) => Change::Created,
+            (Some(Write::Put(_)), Some(_)) => Change::Rewritten,
+            (Some(Write::Destroy), _) => Change::Destroyed,
+            (None, _) => Change::Added,
+        };
+        let unborn = Version::default();
+        let mut entry = Self {
+            seq: Seq(previous.map_or(0, |previous| previous.seq.0) + 1),
+            history_id,
+            request,
+            change,
+            version: claim.applied_to(previous.map_or(&unborn, |e| &e.version), history_id),
+            hash: Digest::default(),
+        };
+        entry.hash = entry.chained_hash(&claim.object, previous.map(|previous| previous.hash));
+        entry
+    }
+
+    /// What this entry's hash must be, given the hash of the entry before it.
+    pub fn chained_hash(&self, object: &ObjectId, previous: Option<Digest>) -> Digest {
+        let Self { seq, history_id, request, change, version, hash: _ } = self;
+        Digest::of_encoded(&(previous, object, seq, history_id, request, change, version))
+    }
+}

@@ -1,0 +1,22 @@
+//! Hopwire's vocabulary. Every other crate speaks in these types, and none of them does I/O.
+
+mod claim;
+mod digest;
+pub mod encoding;
+mod history;
+mod log;
+mod object;
+mod record;
+mod storage;
+mod time;
+mod topology;
+
+pub use claim::{Claim, TallyClaim, Write};
+pub use digest::Digest;
+pub use history::{Change, Entry, Seq};
+pub use log::{LogEntry, LogPosition, LogWrite, SavedLog, WriteNumber};
+pub use object::{InvalidObjectId, ObjectId, Revision, State, Tallies, Version};
+pub use record::{Call, Caller, ReceiptKey, Record, RequestKey, Role, Verdict};
+pub use storage::{Archive, Checkpoint, Checkpoints, Chunk, Store, StoreError, StoreResult};
+pub use time::{AttemptId, HistoryId, InvalidHistoryId, Moment, Time};
+pub use topology::{ControllerId, NodeId, Placement, REGIONS, REPLICAS, Region, SLOTS, Topology};

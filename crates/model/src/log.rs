@@ -1,0 +1,63 @@
+//! A replica's Raft log, as it passes between consensus and the disk.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Ordered as Raft orders logs: by term, then by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub position: LogPosition,
+    pub data: Bytes,
+}
+
+/// Counts one process's log writes, so that it can be told how many are durable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteNumber(pub u64);
+
+/// One change to the log. After a crash it is there whole or not at all, and only if every
+/// earlier one is there too. Its parts take effect in the order of the fields.
+#[derive(Clone, Debug, Default)]
+pub struct LogWrite {
+    pub number: WriteNumber,
+    /// Drop every entry: a checkpoint from a peer has taken their place.
+    pub clear: bool,
+    /// Entries below this index are no longer needed.
+    pub trim_below: Option<u64>,
+    /// Consecutive entries. They replace every saved entry at or above the first one's index.
+    pub entries: Vec<LogEntry>,
+    /// Replaces the saved standing: term, vote and fences, in an encoding of consensus's own.
+    pub standing: Option<Bytes>,
+}
+
+/// What a replica finds in its log when it starts. The default is an empty disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SavedLog {
+    pub entries: Vec<LogEntry>,
+    pub standing: Option<Bytes>,
+}
+
+impl SavedLog {
+    /// The meaning of a write, which every real log must match.
+    pub fn apply(&mut self, write: &LogWrite) {
+        if write.clear {
+            self.entries.clear();
+        }
+        if let Some(index) = write.trim_below {
+            self.entries.retain(|entry| entry.position.index >= index);
+        }
+        if let Some(first) = write.entries.first() {
+            let kept = self.entries.partition_point(|e| e.position.index < first.position.index);
+            self.entries.truncate(kept);
+            self.entries.extend_from_slice(&write.entries);
+        }
+        if let Some(standing) = &write.standing {
+            self.standing = Some(standing.clone());
+        }
+    }
+}

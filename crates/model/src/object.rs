@@ -1,0 +1,133 @@
+//! Objects: their ids and their state.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{HistoryId, SLOTS};
+
+const KIND_BYTES_MAX: usize = 32;
+const NAME_BYTES_MAX: usize = 128;
+
+/// `kind:name`. An object is placed by the hash of what follows `@`, or else of its whole id.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId(CompactString);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "an object id is kind:name, with a kind of up to {KIND_BYTES_MAX} lower-case letters, digits \
+     or '_', and a name of up to {NAME_BYTES_MAX} letters, digits or any of '-_.@'"
+)]
+pub struct InvalidObjectId;
+
+impl ObjectId {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn kind(&self) -> &str {
+        self.0.split_once(':').map_or("", |(kind, _)| kind)
+    }
+
+    pub fn slot(&self) -> u16 {
+        let placed_by = self.0.split_once('@').map_or(self.as_str(), |(_, home)| home);
+        (xxhash_rust::xxh3::xxh3_64(placed_by.as_bytes()) % u64::from(SLOTS)) as u16
+    }
+}
+
+impl FromStr for ObjectId {
+    type Err = InvalidObjectId;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (kind, name) = text.split_once(':').ok_or(InvalidObjectId)?;
+        let valid = (1..=KIND_BYTES_MAX).contains(&kind.len())
+            && (1..=NAME_BYTES_MAX).contains(&name.len())
+            && kind.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'_')
+            && name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
+        valid.then(|| Self(text.into())).ok_or(InvalidObjectId)
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl fmt::Debug for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+pub type Tallies = SmallVec<[i64; 2]>;
+
+/// What a living object holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// The plain fields, encoded by the program. Controllers never look inside.
+    pub plain: Bytes,
+    /// The tallies, in the order the program declares them. One beyond the end is zero.
+    pub tallies: Tallies,
+}
+
+impl State {
+    pub fn tally(&self, index: u8) -> i64 {
+        self.tallies.get(usize::from(index)).copied().unwrap_or(0)
+    }
+}
+
+/// Names the write that an object's state came from. It is the writing attempt's serial and not
+/// a count, so two different writes can never be mistaken for each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision(#[serde(with = "postcard::fixint::le")] u64);
+
+impl Revision {
+    /// The revision of an object that was never created.
+    pub const UNBORN: Self = Self(0);
+
+    pub fn written_by(transaction: HistoryId) -> Self {
+        Self(transaction.serial)
+    }
+}
+
+/// An object as a reader finds it. The default is an object that was never created.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub revision: Revision,
+    /// `None` before the object is created and after it is destroyed.
+    pub state: Option<State>,
+}
+
+impl Version {
+    pub fn is_destroyed(&self) -> bool {
+        self.state.is_none() && self.revision != Revision::UNBORN
+    }
+
+    pub fn tally(&self, index: u8) -> i64 {
+        self.state.as_ref().map_or(0, |state| state.tally(index))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn objects_with_the_same_home_share_a_slot() {
+        let slot = |id: &str| id.parse::<ObjectId>().unwrap().slot();
+        assert_eq!(slot("order:991@acme"), slot("account:main@acme"));
+        assert_ne!(slot("order:991"), slot("order:992"));
+    }
+
+    #[test]
+    fn malformed_ids_are_refused() {
+        for id in ["", "account", ":a", "account:", "Account:a", "account:a/b", "account:a:b"] {
+            assert!(id.parse::<ObjectId>().is_err(), "{id:?}");
+        }
+    }
+}

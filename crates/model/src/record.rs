@@ -1,0 +1,78 @@
+//! What a transaction was asked to do, and what it answered.
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptId, Digest, ObjectId, Time};
+
+/// A request's idempotency key, chosen by its caller.
+pub type RequestKey = CompactString;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Operator,
+    Auditor,
+    Member,
+}
+
+/// Whom a token stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub role: Role,
+    pub name: CompactString,
+}
+
+/// One message to one object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub object: ObjectId,
+    pub message: CompactString,
+    /// In the program's encoding, in which equal arguments are equal bytes.
+    pub arguments: Bytes,
+    pub caller: Caller,
+    pub key: RequestKey,
+}
+
+impl Call {
+    pub fn receipt_key(&self) -> ReceiptKey {
+        ReceiptKey::new(&self.object, &self.caller, &self.key)
+    }
+}
+
+/// Finds a request's receipt. An idempotency key belongs to one caller and one object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReceiptKey(pub [u8; 16]);
+
+impl ReceiptKey {
+    pub fn new(object: &ObjectId, caller: &Caller, key: &str) -> Self {
+        let Digest(hash) = Digest::of_encoded(&(object, caller, key));
+        Self(*hash.first_chunk().expect("a digest is longer than a key"))
+    }
+}
+
+/// How a program ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It returned this value, in the program's encoding.
+    Returned(Bytes),
+    /// It said no, trapped or met a limit. It appends nothing.
+    Refused { code: CompactString, message: String },
+}
+
+/// The one record that a transaction leaves, on the controller of the object it addressed. It is
+/// the request's receipt, and all that an auditor needs to run the transaction again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub call: Call,
+    pub program: Digest,
+    /// The time that the program was told.
+    pub time: Time,
+    pub verdict: Verdict,
+    /// Every object it appended to, on any controller.
+    pub appended: Vec<ObjectId>,
+    pub attempt: AttemptId,
+    pub attempts: u16,
+    pub hops: u16,
+}

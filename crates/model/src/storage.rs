@@ -1,0 +1,88 @@
+//! What a replica needs of its disk, besides the log. The node supplies files; the simulator
+//! supplies memory that it can crash.
+//!
+//! Nothing here is durable until a checkpoint covers it. After a crash a store is exactly as it
+//! was at its last durable checkpoint, and the log brings it forward again.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq};
+
+/// A store that has returned an error is not used again: the replica stops.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk failed ({0}); free space or replace it, then start the node again")]
+    Failed(String),
+    #[error("stored data is damaged ({0}); the replica must be repaired from its peers")]
+    Damaged(String),
+}
+
+pub type StoreResult<T> = Result<T, StoreError>;
+
+/// The histories and records of one controller.
+pub trait Archive {
+    /// The last entry of an object's history.
+    fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>>;
+
+    /// The last entry at or below `cut`.
+    fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>>;
+
+    /// Up to `limit` entries that follow `after`, oldest first.
+    fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>>;
+
+    /// Adds the entry that follows the object's head.
+    fn append(&mut self, object: &ObjectId, entry: Entry) -> StoreResult<()>;
+
+    /// The newest record with this key, unless it has been kept for its time and forgotten.
+    fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>>;
+
+    /// Adds a transaction's record. Records arrive only roughly in identifier order.
+    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()>;
+}
+
+/// A replica's state after applying its log up to `position`: the archive as it then was, and
+/// whatever the replica keeps in memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: LogPosition,
+    pub memory: Bytes,
+}
+
+/// A piece of a checkpoint on its way to a peer. Only the store knows what is in it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub data: Bytes,
+    pub is_last: bool,
+}
+
+/// Makes checkpoints durable, and moves them between replicas.
+pub trait Checkpoints {
+    /// Starts saving `checkpoint` with the archive as it is now. Appends may go on meanwhile.
+    /// Not called again until [`Self::checkpointed`] has reached it, or an import has passed it.
+    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()>;
+
+    /// The position of the newest durable checkpoint; the default if there is none.
+    fn checkpointed(&mut self) -> StoreResult<LogPosition>;
+
+    /// Keeps the newest durable checkpoint readable for `peer`, in place of any kept for it
+    /// before, and says which it is.
+    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition>;
+
+    /// Chunk `number`, from zero, of the checkpoint kept for `peer`. Any may be asked for again.
+    /// `None` if no checkpoint is kept, or it has no such chunk.
+    fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>>;
+
+    fn end_export(&mut self, peer: u8);
+
+    /// Takes a peer's chunks, each once and in order; chunk zero starts afresh. The store is
+    /// unchanged until [`Self::finish_import`].
+    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()>;
+
+    /// After the last chunk: replaces everything in the store, atomically and durably.
+    fn finish_import(&mut self) -> StoreResult<Checkpoint>;
+}
+
+pub trait Store: Archive + Checkpoints {}
+
+impl<T: Archive + Checkpoints> Store for T {}
