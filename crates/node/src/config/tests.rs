@@ -1,0 +1,60 @@
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+
+pub fn example() -> ClusterConfig {
+    let topology = Topology { controllers: 2, placement: Placement::Spread };
+    let address = |node: NodeId| NodeAddress::new("127.0.0.1", 7000 + node.0, 8000 + node.0);
+    ClusterConfig::generate(topology, address).unwrap().0
+}
+
+fn complaint(edit: impl FnOnce(&mut ClusterConfig)) -> ConfigError {
+    let mut config = example();
+    edit(&mut config);
+    config.validate().unwrap_err()
+}
+
+#[test]
+fn a_saved_configuration_is_private_and_loads_unchanged() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    let config = ClusterConfig { link_delay: Duration::from_millis(30), ..example() };
+    config.save(&path).unwrap();
+    assert_eq!(ClusterConfig::load(&path).unwrap(), config);
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
+}
+
+#[test]
+fn each_mistake_is_named() {
+    use ConfigError::*;
+    let spare = || NodeAddress::new("spare", 1, 2);
+    assert!(matches!(complaint(|config| config.controllers = 0), Controllers(0)));
+    assert!(matches!(complaint(|config| config.controllers = u16::MAX), Controllers(_)));
+    assert!(matches!(complaint(|config| config.controllers = 3), MissingNode(NodeId(9))));
+    assert!(matches!(complaint(|config| config.link_delay = Duration::MAX), LinkDelay));
+    let stranger = complaint(|config| drop(config.nodes.insert("c9-a".into(), spare())));
+    assert!(matches!(stranger, UnknownNode(name) if name == "c9-a"));
+    let shared = complaint(|config| config.nodes.values_mut().for_each(|node| *node = spare()));
+    assert!(matches!(shared, SharedAddress(address) if address == "spare:1"));
+}
+
+#[test]
+fn addresses_need_a_host_and_a_port() {
+    assert_eq!(host_and_port("node7:7000"), Some(("node7".into(), 7000)));
+    assert_eq!(host_and_port("[::1]:7000"), Some(("::1".into(), 7000)));
+    for text in ["", "node7", ":7000", "node7:0", "node7:70000", "a@b:1", "node7:7000/path"] {
+        assert_eq!(host_and_port(text), None, "{text:?}");
+    }
+}
+
+#[test]
+fn a_mistyped_secret_is_located_but_not_quoted() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    let config = example();
+    let secret = hex::encode(&config.secret);
+    let text = toml::to_string(&config).unwrap().replace(&secret, &format!("{secret}0"));
+    fs::write(&path, text).unwrap();
+    let message = ClusterConfig::load(&path).unwrap_err().to_string();
+    assert!(message.contains("line 2") && !message.contains(&secret), "{message}");
+}
