@@ -1,0 +1,310 @@
+//! What a program declares: its kinds of object, their fields, and the messages they take.
+//! It is how JSON from a client becomes a program's arguments, and an object becomes JSON.
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+use crate::value::{Reader, Token};
+use crate::{ObjectId, State};
+
+pub const ARGUMENT_BYTES_MAX: usize = 64 * 1024;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    pub name: CompactString,
+    pub kinds: Vec<Kind>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kind {
+    pub name: CompactString,
+    /// Plain fields and tallies. Each is stored by its position among those of its own sort.
+    pub fields: Vec<Field>,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    pub name: CompactString,
+    /// Whether it creates the object that it is sent to.
+    pub creates: bool,
+    pub parameters: Vec<Field>,
+    pub result: Option<Type>,
+}
+
+/// A field of an object, or a parameter of a message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    pub name: CompactString,
+    pub r#type: Type,
+    /// JSON text for an argument that is left out, or a field added after the object was written.
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Type {
+    Bool,
+    I32,
+    I64,
+    String,
+    /// The id of an object of this kind, or null.
+    Ref(CompactString),
+    Array(Box<Type>),
+    /// Only for a field of an object.
+    Tally,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArgumentError {
+    #[error("the arguments must be a JSON object, such as {{\"amount\": 5}}")]
+    NotAnObject,
+    #[error("there is no argument \"{name}\"; this message takes: {known}")]
+    Unknown { name: String, known: String },
+    #[error("the argument \"{0}\" is missing")]
+    Missing(CompactString),
+    #[error("the argument \"{name}\" must be {expected}")]
+    WrongType { name: CompactString, expected: String },
+    #[error("the arguments take more than {ARGUMENT_BYTES_MAX} bytes; send less at once")]
+    TooLarge,
+}
+
+/// A new version of a program that would misread the objects of the old one.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IncompatibleSchema {
+    #[error("the kind \"{0}\" was removed; keep it, since its objects may still exist")]
+    KindRemoved(CompactString),
+    #[error("{kind}.{field} was removed, moved or changed; add new fields at the end only")]
+    FieldChanged { kind: CompactString, field: CompactString },
+}
+
+impl Schema {
+    pub fn kind(&self, name: &str) -> Option<&Kind> {
+        self.kinds.iter().find(|kind| kind.name == name)
+    }
+
+    /// Whether this version can take over the objects that `old` has written.
+    pub fn check_replaces(&self, old: &Schema) -> Result<(), IncompatibleSchema> {
+        for old in &old.kinds {
+            let kind = old.name.clone();
+            let Some(new) = self.kind(&kind) else {
+                return Err(IncompatibleSchema::KindRemoved(kind));
+            };
+            for (index, field) in old.fields.iter().enumerate() {
+                let kept = new.fields.get(index);
+                if !kept.is_some_and(|kept| kept.name == field.name && kept.r#type == field.r#type)
+                {
+                    return Err(IncompatibleSchema::FieldChanged {
+                        kind,
+                        field: field.name.clone(),
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Kind {
+    pub fn message(&self, name: &str) -> Option<&Message> {
+        self.messages.iter().find(|message| message.name == name)
+    }
+
+    pub fn plain_fields(&self) -> impl Iterator<Item = &Field> {
+        self.fields.iter().filter(|field| field.r#type != Type::Tally)
+    }
+
+    pub fn tally_count(&self) -> usize {
+        self.fields.len() - self.plain_fields().count()
+    }
+
+    /// An object's fields by name, tallies among them.
+    pub fn render_fields(&self, state: &State) -> Json {
+        let mut plain = Reader::new(&state.plain);
+        let mut tallies = state.tallies.iter().copied();
+        let render = |field: &Field| {
+            let value = match field.r#type {
+                Type::Tally => Some(tallies.next().unwrap_or(0).into()),
+                _ => plain.json().or_else(|| field.default_json()),
+            };
+            (field.name.to_string(), value.unwrap_or_default())
+        };
+        Json::Object(self.fields.iter().map(render).collect())
+    }
+}
+
+impl Message {
+    /// Checks named arguments, and encodes them so that equal arguments are equal bytes.
+    /// `null` stands for no arguments.
+    pub fn encode_arguments(&self, arguments: &Json) -> Result<Bytes, ArgumentError> {
+        let mut names = match arguments {
+            Json::Object(named) => Some(named.keys()).into_iter().flatten(),
+            Json::Null => None.into_iter().flatten(),
+            _ => return Err(ArgumentError::NotAnObject),
+        };
+        if let Some(name) = names.find(|name| !self.parameters.iter().any(|p| p.name == **name)) {
+            let known: Vec<_> = self.parameters.iter().map(|p| p.name.as_str()).collect();
+            let known = if known.is_empty() { "nothing".into() } else { known.join(", ") };
+            return Err(ArgumentError::Unknown { name: name.chars().take(64).collect(), known });
+        }
+        let mut bytes = Vec::with_capacity(64);
+        for parameter in &self.parameters {
+            parameter.encode(arguments.get(parameter.name.as_str()), &mut bytes)?;
+        }
+        if bytes.len() > ARGUMENT_BYTES_MAX {
+            return Err(ArgumentError::TooLarge);
+        }
+        Ok(bytes.into())
+    }
+
+    pub fn render_arguments(&self, arguments: &[u8]) -> Json {
+        let mut reader = Reader::new(arguments);
+        let render = |field: &Field| (field.name.to_string(), reader.json().unwrap_or_default());
+        Json::Object(self.parameters.iter().map(render).collect())
+    }
+}
+
+impl Field {
+    fn default_json(&self) -> Option<Json> {
+        serde_json::from_str(self.default.as_ref()?).ok()
+    }
+
+    /// Appends the encoding of `given`, or else of the default.
+    pub fn encode(&self, given: Option<&Json>, bytes: &mut Vec<u8>) -> Result<(), ArgumentError> {
+        let Some(value) = given else {
+            let missing = || ArgumentError::Missing(self.name.clone());
+            return self.encode(Some(&self.default_json().ok_or_else(missing)?), bytes);
+        };
+        self.r#type.encode(value, bytes).ok_or_else(|| ArgumentError::WrongType {
+            name: self.name.clone(),
+            expected: self.r#type.description(),
+        })
+    }
+}
+
+impl Type {
+    /// Takes one value from `reader`, and says whether it is of this type.
+    pub fn admits(&self, reader: &mut Reader) -> bool {
+        match (self, reader.token()) {
+            (Self::Array(element), Some(Token::Array { length })) => {
+                (0..length).all(|_| element.admits(reader))
+            }
+            (_, token) => token.is_some_and(|token| self.admits_scalar(token)),
+        }
+    }
+
+    fn admits_scalar(&self, token: Token) -> bool {
+        match (self, token) {
+            (Self::Bool, Token::Bool(_))
+            | (Self::I64, Token::Integer(_))
+            | (Self::String, Token::String(_))
+            | (Self::Ref(_), Token::Null) => true,
+            (Self::I32, Token::Integer(number)) => i32::try_from(number).is_ok(),
+            (Self::Ref(kind), Token::String(id)) => {
+                id.parse::<ObjectId>().is_ok_and(|id| id.kind() == kind)
+            }
+            _ => false,
+        }
+    }
+
+    fn encode(&self, value: &Json, bytes: &mut Vec<u8>) -> Option<()> {
+        let token = match (self, value) {
+            (Self::Array(element), Json::Array(values)) => {
+                Token::Array { length: values.len() }.write(bytes);
+                return values.iter().try_for_each(|value| element.encode(value, bytes));
+            }
+            (Self::I32 | Self::I64, Json::String(digits)) => Token::Integer(digits.parse().ok()?),
+            (_, Json::Number(number)) => Token::Integer(number.as_i64()?),
+            (_, Json::String(text)) => Token::String(text),
+            (_, Json::Bool(truth)) => Token::Bool(*truth),
+            (_, Json::Null) => Token::Null,
+            (_, Json::Array(_) | Json::Object(_)) => return None,
+        };
+        self.admits_scalar(token).then(|| token.write(bytes))
+    }
+
+    fn description(&self) -> String {
+        match self {
+            Self::Bool => "true or false".into(),
+            Self::I32 => "a whole number that fits in 32 bits".into(),
+            Self::I64 | Self::Tally => "a whole number that fits in 64 bits".into(),
+            Self::String => "a string".into(),
+            Self::Ref(kind) => format!("an id such as \"{kind}:name\""),
+            Self::Array(element) => format!("an array, each element {}", element.description()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn schema() -> Schema {
+        let schema = json!({"name": "bank", "kinds": [{
+            "name": "account",
+            "fields": [
+                {"name": "firm", "type": "string"},
+                {"name": "balance", "type": "tally"},
+                {"name": "limit", "type": "i64", "default": "7"},
+            ],
+            "messages": [{"name": "pay", "creates": false, "parameters": [
+                {"name": "to", "type": {"ref": "account"}},
+                {"name": "amount", "type": "i64"},
+                {"name": "tags", "type": {"array": "i32"}, "default": "[]"},
+            ]}],
+        }]});
+        serde_json::from_value(schema).unwrap()
+    }
+
+    fn encode(arguments: Json) -> Result<Bytes, ArgumentError> {
+        schema().kinds[0].messages[0].encode_arguments(&arguments)
+    }
+
+    #[test]
+    fn equal_arguments_are_equal_bytes_however_they_are_spelled() {
+        let plain = json!({"to": "account:a", "amount": -5, "tags": []});
+        let bytes = encode(json!({"amount": "-5", "to": "account:a"})).unwrap();
+        assert_eq!(schema().kinds[0].messages[0].render_arguments(&bytes), plain);
+        assert_eq!(encode(plain), Ok(bytes));
+    }
+
+    #[test]
+    fn arguments_that_do_not_fit_the_message_are_errors() {
+        for arguments in [
+            json!([]),
+            json!({"to": "account:a"}),
+            json!({"to": "order:a", "amount": 1}),
+            json!({"to": "account:a", "amount": 1.5}),
+            json!({"to": "account:a", "amount": u64::MAX}),
+            json!({"to": "account:a", "amount": "9223372036854775808"}),
+            json!({"to": "account:a", "amount": 1, "memo": ""}),
+            json!({"to": "account:a", "amount": 1, "tags": [1_i64 << 31]}),
+            json!({"to": "account:a", "amount": 1, "tags": vec![0; ARGUMENT_BYTES_MAX]}),
+        ] {
+            assert!(encode(arguments.clone()).is_err(), "{arguments}");
+        }
+    }
+
+    #[test]
+    fn a_field_added_later_shows_its_default() {
+        let mut plain = Vec::new();
+        Token::String("acme").write(&mut plain);
+        let state = State { plain: plain.into(), tallies: [3].as_slice().into() };
+        let fields = schema().kinds[0].render_fields(&state);
+        assert_eq!(fields, json!({"firm": "acme", "balance": 3, "limit": 7}));
+    }
+
+    #[test]
+    fn a_new_version_may_only_add_fields_at_the_end() {
+        let mut shorter = schema();
+        shorter.kinds[0].fields.pop();
+        assert_eq!(schema().check_replaces(&shorter), Ok(()));
+        assert!(shorter.check_replaces(&schema()).is_err());
+        shorter.kinds[0].fields.swap(0, 1);
+        assert!(schema().check_replaces(&shorter).is_err());
+    }
+}
