@@ -1,0 +1,94 @@
+//! What reads return. Where the API says more than is named here, `rest` keeps it.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+/// A living object, as of a cut.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Object {
+    /// `kind:name`.
+    pub id: String,
+    /// The number of entries in its history.
+    pub seq: u64,
+    /// The transaction that last changed it.
+    pub history_id: String,
+    /// Its fields, by name.
+    pub fields: Value,
+    /// The cut that was read. Read other objects at it to see them at the same instant.
+    pub at: String,
+}
+
+/// One entry in an object's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Starts at 1, and has no gaps.
+    pub seq: u64,
+    /// The transaction that appended it.
+    pub history_id: String,
+    /// That transaction's idempotency key.
+    pub request: String,
+    /// The state after the entry; null after a destroy.
+    pub fields: Value,
+    /// What the entry did to the object.
+    #[serde(default)]
+    pub change: Value,
+    /// Chained to the entry before it.
+    #[serde(default)]
+    pub hash: String,
+    /// Everything else.
+    #[serde(flatten)]
+    pub rest: Map<String, Value>,
+}
+
+/// A program that the cluster has accepted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deployed {
+    /// The program's name.
+    pub name: String,
+    /// The hash of its module.
+    pub hash: String,
+}
+
+/// The whole cluster, as one node finds it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// How many controllers there are.
+    pub controllers: u16,
+    /// `spread` or `homed`.
+    pub placement: String,
+    /// The delay injected between regions, one way.
+    #[serde(default)]
+    pub link_delay_ms: f64,
+    /// Every node, up or not.
+    pub nodes: Vec<Node>,
+    /// Everything else.
+    #[serde(flatten)]
+    pub rest: Map<String, Value>,
+}
+
+/// One replica of a controller or of the directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    /// Such as `c7-b` or `dir-a`.
+    pub name: String,
+    /// `None` for the directory.
+    pub controller: Option<u16>,
+    /// From zero.
+    pub region: u8,
+    /// Where it serves clients.
+    pub url: String,
+    /// It replied in time.
+    pub up: bool,
+    /// It has caught up, and can tell the time.
+    #[serde(default)]
+    pub ready: bool,
+    /// It leads its group.
+    #[serde(default)]
+    pub leader: bool,
+    /// Attempts whose holds must stay until other controllers answer.
+    #[serde(default)]
+    pub in_doubt: Vec<Value>,
+    /// Everything else.
+    #[serde(flatten)]
+    pub rest: Map<String, Value>,
+}

@@ -1,0 +1,199 @@
+//! Choosing a node, and trying again.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use http::{HeaderName, HeaderValue, Method, Request};
+use http_body_util::Full;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use crate::endpoint::Endpoint;
+use crate::{Error, Problem};
+
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
+/// Time for a node's own `unknown` to arrive, before the client stops listening.
+const GRACE: Duration = Duration::from_secs(1);
+const PAUSE_FIRST: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+
+/// A handle on a cluster. Clones are cheap and share one connection to each node.
+///
+/// A connection is opened on first use and is driven by the Tokio runtime that opened it. With
+/// one runtime per thread, make one client per thread.
+#[derive(Clone)]
+pub struct Client {
+    endpoints: Arc<[Endpoint]>,
+    authorization: HeaderValue,
+    timeout: Duration,
+    timeout_header: HeaderValue,
+    patience: Duration,
+}
+
+/// An answer as HTTP carried it.
+#[derive(Clone, Debug)]
+pub struct Response {
+    /// The HTTP status.
+    pub status: u16,
+    /// The whole body.
+    pub body: Bytes,
+}
+
+impl Client {
+    /// Talks to the nodes at `urls`, preferring the earlier ones. Any node accepts any request;
+    /// the best is a near replica of the addressed object.
+    pub fn new(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        token: impl AsRef<str>,
+    ) -> Result<Self, Error> {
+        let endpoints: Arc<[Endpoint]> =
+            urls.into_iter().map(|url| Endpoint::new(url.as_ref())).collect::<Result<_, _>>()?;
+        if endpoints.is_empty() {
+            return Err(Error::NoUrls);
+        }
+        let authorization = HeaderValue::try_from(format!("Bearer {}", token.as_ref()))
+            .map_err(|_| Error::InvalidText("token"))?;
+        Ok(Self {
+            endpoints,
+            authorization,
+            timeout: Duration::from_secs(5),
+            timeout_header: HeaderValue::from_static("5000"),
+            patience: Duration::from_secs(30),
+        })
+    }
+
+    /// How long a node may work on one request before it answers `unknown`. 5 s by default.
+    #[must_use]
+    pub fn with_timeout(mut self, timeout: Duration) -> Self {
+        self.timeout = timeout;
+        self.timeout_header = u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX).into();
+        self
+    }
+
+    /// How long sends and reads go on trying again. 30 s by default; zero means one try.
+    #[must_use]
+    pub fn with_patience(mut self, patience: Duration) -> Self {
+        self.patience = patience;
+        self
+    }
+
+    /// Makes one request of any sort, with no second try. For routes that have no method here.
+    pub async fn request(
+        &self,
+        method: Method,
+        path: &str,
+        key: Option<&str>,
+        body: impl Into<Bytes>,
+    ) -> Result<Response, Error> {
+        let endpoint = self.best_endpoint();
+        let body: Bytes = body.into();
+        let content_type =
+            if body.starts_with(b"\0asm") { "application/wasm" } else { "application/json" };
+        let mut request = Request::new(Full::new(body));
+        *request.method_mut() = method;
+        *request.uri_mut() = endpoint.uri(path)?;
+        let headers = request.headers_mut();
+        headers.insert(AUTHORIZATION, self.authorization.clone());
+        headers.insert(TIMEOUT_MS, self.timeout_header.clone());
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+        if let Some(key) = key {
+            let mut key = HeaderValue::try_from(key).map_err(|_| Error::InvalidText("key"))?;
+            // Keeps a value that never repeats out of HTTP/2's table of those that do.
+            key.set_sensitive(true);
+            headers.insert(IDEMPOTENCY_KEY, key);
+        }
+        endpoint.exchange(request, self.timeout.saturating_add(GRACE)).await
+    }
+
+    /// Makes a request that is safe to repeat, until some node gives a lasting answer.
+    pub(crate) async fn request_patiently(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Response, Error> {
+        let mut backoff = self.backoff();
+        loop {
+            let result = self.request(method.clone(), path, None, body.clone()).await;
+            let may_pass = match &result {
+                Ok(response) => matches!(response.status, 429 | 502..=504),
+                Err(error) => matches!(error, Error::Unreachable { .. } | Error::NoAnswer { .. }),
+            };
+            if !may_pass || !backoff.pause().await {
+                return result;
+            }
+        }
+    }
+
+    pub(crate) async fn fetch(&self, path: &str) -> Result<Response, Error> {
+        self.request_patiently(Method::GET, path, Bytes::new()).await
+    }
+
+    pub(crate) fn backoff(&self) -> Backoff {
+        Backoff { started: Instant::now(), patience: self.patience, longest: PAUSE_FIRST }
+    }
+
+    /// The first node that has not failed lately, or else the one that failed longest ago.
+    fn best_endpoint(&self) -> &Endpoint {
+        let healthy = self.endpoints.iter().find(|endpoint| endpoint.recent_failure().is_none());
+        healthy
+            .or_else(|| self.endpoints.iter().min_by_key(|endpoint| endpoint.recent_failure()))
+            .unwrap_or(&self.endpoints[0])
+    }
+}
+
+/// Random, growing pauses, so that clients that failed together do not return together.
+pub(crate) struct Backoff {
+    started: Instant,
+    patience: Duration,
+    longest: Duration,
+}
+
+impl Backoff {
+    /// Waits before another try, or returns false if patience has run out.
+    pub async fn pause(&mut self) -> bool {
+        if self.started.elapsed() >= self.patience {
+            return false;
+        }
+        sleep(self.longest.mul_f64(rand::random())).await;
+        self.longest = (self.longest * 2).min(PAUSE_MAX);
+        true
+    }
+}
+
+impl Response {
+    /// Decodes the body, whatever the status.
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        serde_json::from_slice(&self.body)
+            .map_err(|error| Error::Malformed(format!("HTTP {}: {error}", self.status)))
+    }
+
+    /// This response if its status is a success, or else the node's explanation.
+    pub fn success(self) -> Result<Self, Error> {
+        match self.status {
+            200..=299 => Ok(self),
+            _ => Err(Error::Answered(Box::new(self.problem()?))),
+        }
+    }
+
+    pub(crate) fn problem(&self) -> Result<Problem, Error> {
+        Ok(Problem { status: Some(self.status), ..self.json()? })
+    }
+
+    /// Whether another node might have done better. Contention is the same everywhere.
+    pub(crate) fn blames_the_node(&self) -> bool {
+        self.status >= 500 && !self.problem().is_ok_and(|problem| problem.code == "contended")
+    }
+}
+
+/// Makes text safe as one segment of a path or one value in a query.
+pub(crate) fn escaped(text: &str) -> impl Display {
+    const UNSAFE: &AsciiSet =
+        &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b':').remove(b'@');
+    utf8_percent_encode(text, UNSAFE)
+}

@@ -1,0 +1,163 @@
+//! One node, and the single HTTP/2 connection that carries every request to it.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::uri::{Authority, Scheme};
+use http::{Request, Uri};
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
+
+use crate::{Error, Response};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long other nodes are preferred after this one has failed.
+const AVOIDED_FOR: Duration = Duration::from_secs(2);
+/// A machine that loses power closes nothing, so silence has to be noticed.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+const WINDOW_BYTES: u32 = 16 << 20;
+
+type Sender = SendRequest<Full<Bytes>>;
+
+pub(crate) struct Endpoint {
+    url: String,
+    authority: Authority,
+    health: Mutex<Health>,
+    /// Held while connecting. It keeps the last failure, and when that was.
+    dialing: tokio::sync::Mutex<Option<(Instant, Error)>>,
+}
+
+#[derive(Default)]
+struct Health {
+    sender: Option<Sender>,
+    failed: Option<Instant>,
+}
+
+impl Endpoint {
+    pub fn new(url: &str) -> Result<Self, Error> {
+        let invalid = || Error::InvalidUrl(url.to_owned());
+        let uri: Uri = url.parse().map_err(|_| invalid())?;
+        let plain = uri.scheme() == Some(&Scheme::HTTP) && uri.path() == "/";
+        let authority = uri.authority().filter(|_| plain).ok_or_else(invalid)?.clone();
+        Ok(Self {
+            url: format!("http://{authority}"),
+            authority,
+            health: Mutex::default(),
+            dialing: tokio::sync::Mutex::default(),
+        })
+    }
+
+    pub fn uri(&self, path: &str) -> Result<Uri, Error> {
+        Uri::builder()
+            .scheme(Scheme::HTTP)
+            .authority(self.authority.clone())
+            .path_and_query(path)
+            .build()
+            .map_err(|_| Error::InvalidText("path"))
+    }
+
+    /// When it failed, if that was recent enough to prefer another node.
+    pub fn recent_failure(&self) -> Option<Instant> {
+        self.health().failed.filter(|failed| failed.elapsed() < AVOIDED_FOR)
+    }
+
+    pub async fn exchange(
+        &self,
+        request: Request<Full<Bytes>>,
+        wait: Duration,
+    ) -> Result<Response, Error> {
+        let result = self.connect_and_transmit(request, wait).await;
+        if result.as_ref().map_or(true, Response::blames_the_node) {
+            self.health().failed = Some(Instant::now());
+        }
+        result
+    }
+
+    async fn connect_and_transmit(
+        &self,
+        request: Request<Full<Bytes>>,
+        wait: Duration,
+    ) -> Result<Response, Error> {
+        let sender = match self.open_sender() {
+            Some(sender) => sender,
+            // Boxed, so that the future of every request does not carry room for a handshake.
+            None => Box::pin(self.dial()).await?,
+        };
+        timeout(wait, self.transmit(sender, request))
+            .await
+            .unwrap_or_else(|_| Err(self.no_answer(format_args!("waited {wait:?}"))))
+    }
+
+    async fn transmit(
+        &self,
+        mut sender: Sender,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Response, Error> {
+        let response =
+            sender.try_send_request(request).await.map_err(|mut failure| {
+                match failure.take_message() {
+                    Some(_never_sent) => self.unreachable(failure.error()),
+                    None => self.no_answer(failure.error()),
+                }
+            })?;
+        let status = response.status().as_u16();
+        let body = response.into_body().collect().await.map_err(|error| self.no_answer(error))?;
+        Ok(Response { status, body: body.to_bytes() })
+    }
+
+    /// Requests that queue behind one attempt to connect share its result, good or bad.
+    async fn dial(&self) -> Result<Sender, Error> {
+        let queued = Instant::now();
+        let mut last_failure = self.dialing.lock().await;
+        if let Some(sender) = self.open_sender() {
+            return Ok(sender);
+        }
+        if let Some((_, error)) = last_failure.as_ref().filter(|(failed, _)| *failed > queued) {
+            return Err(error.clone());
+        }
+        let result = timeout(CONNECT_TIMEOUT, self.handshake())
+            .await
+            .unwrap_or_else(|_| Err(self.unreachable("timed out")));
+        self.health().sender = result.as_ref().ok().cloned();
+        *last_failure = result.as_ref().err().map(|error| (Instant::now(), error.clone()));
+        result
+    }
+
+    async fn handshake(&self) -> Result<Sender, Error> {
+        let address =
+            format!("{}:{}", self.authority.host(), self.authority.port_u16().unwrap_or(80));
+        let stream = TcpStream::connect(address).await.map_err(|error| self.unreachable(error))?;
+        stream.set_nodelay(true).map_err(|error| self.unreachable(error))?;
+        let (sender, connection) = Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .handshake(TokioIo::new(stream))
+            .await
+            .map_err(|error| self.unreachable(error))?;
+        tokio::spawn(connection);
+        Ok(sender)
+    }
+
+    fn open_sender(&self) -> Option<Sender> {
+        self.health().sender.as_ref().filter(|sender| !sender.is_closed()).cloned()
+    }
+
+    fn health(&self) -> std::sync::MutexGuard<'_, Health> {
+        self.health.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+
+    fn unreachable(&self, reason: impl ToString) -> Error {
+        Error::Unreachable { url: self.url.clone(), reason: reason.to_string() }
+    }
+
+    fn no_answer(&self, reason: impl ToString) -> Error {
+        Error::NoAnswer { url: self.url.clone(), reason: reason.to_string() }
+    }
+}

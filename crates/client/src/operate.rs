@@ -1,0 +1,49 @@
+//! What operators ask: programs, members and health.
+
+use bytes::Bytes;
+use http::Method;
+use serde_json::{Value, json};
+
+use crate::client::escaped;
+use crate::{Client, Cluster, Deployed, Error};
+
+impl Client {
+    /// Deploys a WebAssembly module. Deploying the same one again changes nothing.
+    pub async fn deploy(&self, module: impl Into<Bytes>) -> Result<Deployed, Error> {
+        self.request_patiently(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
+    }
+
+    /// The deployed programs, with their kinds and messages.
+    pub async fn programs(&self) -> Result<Value, Error> {
+        self.fetch("/v1/programs").await?.success()?.json()
+    }
+
+    /// Tells the cluster that the node called `name` is now at other addresses.
+    pub async fn relocate(&self, name: &str, peer: &str, url: &str) -> Result<(), Error> {
+        let path = format!("/v1/members/{}", escaped(name));
+        let body = json!({"peer": peer, "url": url}).to_string();
+        self.request_patiently(Method::PUT, &path, body.into()).await?.success().map(drop)
+    }
+
+    /// Every node's role and health.
+    pub async fn cluster(&self) -> Result<Cluster, Error> {
+        self.fetch("/v1/cluster").await?.success()?.json()
+    }
+
+    /// The status and counters of the node that answers.
+    pub async fn node_status(&self) -> Result<Value, Error> {
+        self.fetch("/v1/node").await?.success()?.json()
+    }
+
+    /// The metrics of the node that answers, in Prometheus's text format.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        let response = self.fetch("/metrics").await?.success()?;
+        Ok(String::from_utf8_lossy(&response.body).into_owned())
+    }
+
+    /// Whether the preferred node is up and has caught up. It asks once.
+    pub async fn is_ready(&self) -> bool {
+        let answer = self.request(Method::GET, "/readyz", None, Bytes::new()).await;
+        answer.is_ok_and(|response| response.status == 200)
+    }
+}

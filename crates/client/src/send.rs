@@ -1,0 +1,67 @@
+//! Sending a message to an object.
+
+use http::Method;
+use serde::Serialize;
+
+use crate::client::escaped;
+use crate::{Client, Error, Outcome};
+
+/// A random idempotency key.
+pub fn fresh_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+impl Client {
+    /// [`send_with_key`](Self::send_with_key) under a fresh key. To be able to ask again after
+    /// `Unknown`, or after a crash of your own, choose the key yourself and keep it.
+    pub async fn send(&self, object: &str, message: &str, arguments: &impl Serialize) -> Outcome {
+        self.send_with_key(object, message, arguments, &fresh_key()).await
+    }
+
+    /// Sends until the request is settled or rejected, or patience runs out, moving to other nodes
+    /// as needed. The key makes it apply at most once.
+    ///
+    /// `Aborted` and `Rejected` here mean that *none* of these sends applied anything.
+    pub async fn send_with_key(
+        &self,
+        object: &str,
+        message: &str,
+        arguments: &impl Serialize,
+        key: &str,
+    ) -> Outcome {
+        let mut backoff = self.backoff();
+        let mut doubt = None;
+        loop {
+            let outcome = self.send_once(object, message, arguments, key).await;
+            match outcome {
+                Outcome::Committed(_) | Outcome::Refused(_) => return outcome,
+                Outcome::Rejected(_) => return doubt.unwrap_or(outcome),
+                Outcome::Unknown(_) => doubt = Some(outcome.clone()),
+                Outcome::Aborted(_) => {}
+            }
+            if !backoff.pause().await {
+                // A later abort says nothing about an earlier send that may still commit.
+                return doubt.unwrap_or(outcome);
+            }
+        }
+    }
+
+    /// Sends exactly once, to the most preferred node that has not failed lately. A failure to
+    /// connect is `Aborted` with the code `unreachable`; any later silence is `Unknown`.
+    pub async fn send_once(
+        &self,
+        object: &str,
+        message: &str,
+        arguments: &impl Serialize,
+        key: &str,
+    ) -> Outcome {
+        let Ok(body) = serde_json::to_vec(arguments) else {
+            return Outcome::from_error(Error::InvalidText("JSON"));
+        };
+        let path = format!("/v1/objects/{}/{}", escaped(object), escaped(message));
+        match self.request(Method::POST, &path, Some(key), body).await {
+            Ok(response) => Outcome::from_response(&response),
+            Err(error) => Outcome::from_error(error),
+        }
+    }
+}

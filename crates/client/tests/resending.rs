@@ -1,0 +1,65 @@
+//! The client against scripted servers: what it resends, and what it concludes.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::http::{HeaderMap, StatusCode};
+use hopwire_client::{Client, Outcome};
+use serde_json::json;
+use tokio::net::TcpListener;
+
+const COMMITTED: (u16, &str) = (
+    200,
+    r#"{"outcome":"committed","history_id":"0a","result":9223372036854775807,"hops":1,"attempts":1}"#,
+);
+const UNKNOWN: (u16, &str) = (504, r#"{"outcome":"unknown","code":"timeout","message":""}"#);
+const CONTENDED: (u16, &str) = (429, r#"{"outcome":"aborted","code":"contended","message":""}"#);
+/// Nothing listens on port 1.
+const DEAD: &str = "http://127.0.0.1:1";
+
+/// Gives the answers in turn, then repeats the last. Returns its URL and the keys that it saw.
+async fn serve(script: &'static [(u16, &'static str)]) -> (String, Arc<Mutex<Vec<String>>>) {
+    let keys = Arc::new(Mutex::new(Vec::new()));
+    let seen = keys.clone();
+    let app = axum::Router::new().fallback(async move |headers: HeaderMap, _body: String| {
+        let mut keys = seen.lock().unwrap();
+        let (status, body) = script[keys.len().min(script.len() - 1)];
+        keys.push(headers["idempotency-key"].to_str().unwrap().to_owned());
+        (StatusCode::from_u16(status).unwrap(), body)
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, app).into_future());
+    (url, keys)
+}
+
+#[tokio::test]
+async fn a_send_passes_a_dead_node_and_keeps_its_key_until_it_commits() {
+    let (url, keys) = serve(&[UNKNOWN, CONTENDED, COMMITTED]).await;
+    let client = Client::new([DEAD, &url], "token").unwrap();
+    let Outcome::Committed(commit) = client.send("a:b", "m", &json!({})).await else { panic!() };
+    assert_eq!(commit.result.as_i64(), Some(i64::MAX));
+    let keys = keys.lock().unwrap();
+    assert_eq!(*keys, vec![keys[0].clone(); 3]);
+}
+
+#[tokio::test]
+async fn aborts_after_an_unknown_leave_the_outcome_unknown() {
+    let (url, _) = serve(&[UNKNOWN, CONTENDED]).await;
+    let client = Client::new([url], "token").unwrap().with_patience(Duration::from_millis(200));
+    assert!(matches!(client.send("a:b", "m", &json!({})).await, Outcome::Unknown(_)));
+}
+
+#[tokio::test]
+async fn a_request_that_never_left_is_aborted() {
+    let outcome =
+        Client::new([DEAD], "token").unwrap().send_once("a:b", "m", &json!({}), "k").await;
+    assert!(matches!(outcome, Outcome::Aborted(problem) if problem.code == "unreachable"));
+}
+
+#[tokio::test]
+async fn a_proxys_503_does_not_pass_for_an_abort() {
+    let (url, _) = serve(&[(503, "upstream reset")]).await;
+    let outcome = Client::new([url], "token").unwrap().send_once("a:b", "m", &json!({}), "k").await;
+    assert!(matches!(outcome, Outcome::Unknown(_)));
+}
