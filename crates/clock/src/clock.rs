@@ -1,0 +1,123 @@
+//! A node's view of cluster time.
+
+use std::collections::VecDeque;
+
+use hopwire_model::{Moment, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::Bounds;
+use crate::{LEASE, Reading, WITNESSES, median};
+
+/// Names one round of polls. It is random, so that an answer meant for an earlier process in the
+/// same seat is never taken for a fresh one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PollId(u64);
+
+/// Bounds on the witnesses' times. Its owner polls them, and records what they answer.
+#[derive(Debug)]
+pub struct Clock {
+    witnesses: [Option<Bounds>; WITNESSES],
+    /// Keeps `passed` from stepping back when expired bounds give way to looser ones.
+    passed_before: Time,
+    /// Recent polls and when they were sent, oldest first.
+    polls: VecDeque<(PollId, Moment)>,
+    contradictions: u64,
+    random: ChaCha8Rng,
+}
+
+impl Clock {
+    /// `seed` must differ each time a process starts.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            witnesses: [None; WITNESSES],
+            passed_before: Time(0),
+            polls: VecDeque::new(),
+            contradictions: 0,
+            random: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+
+    /// A time above every one that has yet passed on any node. `None` without a majority's readings.
+    #[inline]
+    pub fn upper(&self, now: Moment) -> Option<Time> {
+        let upper = |witness| self.bounds(witness, now).map_or(Time::MAX, |b| b.upper(now));
+        Some(median([upper(0), upper(1), upper(2)])).filter(|&time| time < Time::MAX)
+    }
+
+    /// A time below every later [`Self::upper`] on any node. `None` without a majority's readings.
+    #[inline]
+    pub fn passed(&self, now: Moment) -> Option<Time> {
+        self.tells_time(now).then(|| self.highest_passed(now))
+    }
+
+    /// When [`Self::passed`] will have reached `time`: `now` if it has. Readings may expire before
+    /// then, so ask `passed` again on waking.
+    #[inline]
+    pub fn passes_at(&self, time: Time, now: Moment) -> Option<Moment> {
+        if self.passed(now)? >= time {
+            return Some(now);
+        }
+        let reaches = |witness: usize| {
+            let bounds = self.witnesses[witness].as_ref();
+            bounds.and_then(|b| b.lower_reaches(time, now)).unwrap_or(Moment::MAX)
+        };
+        Some(median([reaches(0), reaches(1), reaches(2)]))
+    }
+
+    #[inline]
+    pub fn tells_time(&self, now: Moment) -> bool {
+        median([0, 1, 2].map(|witness| self.bounds(witness, now).is_some()))
+    }
+
+    /// How often a reading has proved the bounds wrong. Above zero, some monotonic clock has
+    /// broken the drift limit.
+    pub fn contradictions(&self) -> u64 {
+        self.contradictions
+    }
+
+    /// Names a poll that is about to be sent, to any of the witnesses.
+    pub fn begin_poll(&mut self, now: Moment) -> PollId {
+        while self.polls.front().is_some_and(|&(_, sent)| now.since(sent) > LEASE) {
+            self.polls.pop_front();
+        }
+        let poll = PollId(self.random.random());
+        self.polls.push_back((poll, now));
+        poll
+    }
+
+    /// Takes a witness's answer. Late and repeated ones are harmless: they only bound it loosely.
+    pub fn record(&mut self, witness: u8, poll: PollId, reading: Reading, now: Moment) {
+        let witness = usize::from(witness);
+        let Some(&(_, sent)) = self.polls.iter().rfind(|&&(id, _)| id == poll) else { return };
+        let sample = Bounds::from_round_trip(sent, reading, now);
+        if witness >= WITNESSES || !sample.holds_at(now) {
+            return;
+        }
+        self.passed_before = self.highest_passed(now);
+        match self.bounds(witness, now).map_or(Some(sample), |known| known.intersect(sample)) {
+            Some(bounds) => self.witnesses[witness] = Some(bounds),
+            None => self.start_over(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn bounds(&self, witness: usize, now: Moment) -> Option<&Bounds> {
+        self.witnesses[witness].as_ref().filter(|bounds| bounds.holds_at(now))
+    }
+
+    #[inline]
+    fn highest_passed(&self, now: Moment) -> Time {
+        let lower = |witness: usize| self.witnesses[witness].as_ref().map(|b| b.lower(now));
+        median([lower(0), lower(1), lower(2)]).unwrap_or_default().max(self.passed_before)
+    }
+
+    /// The clock at fault may be our own, so nothing measured with it is kept.
+    fn start_over(&mut self) {
+        self.witnesses = [None; WITNESSES];
+        self.passed_before = Time(0);
+        self.polls.clear();
+        self.contradictions += 1;
+    }
+}

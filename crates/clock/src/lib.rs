@@ -1,0 +1,51 @@
+//! Cluster time, without trusting any wall clock.
+//!
+//! **The promise.** Once [`Clock::passed`] has returned a time on any node, [`Clock::upper`]
+//! returns a higher one on every node, ever after.
+//!
+//! **The assumptions.** Every monotonic clock runs within [`DRIFT_LIMIT_PPM`] of true time, also
+//! while its process is paused. The `now` given with a message was read after that message arrived.
+//!
+//! **Why it holds.** Each directory replica is a [`Witness`], whose time never goes back. A node
+//! bounds each witness's time from the round trips of its polls. `passed` is reached by the lower
+//! bounds of a majority, and `upper` is above the upper bounds of a majority. Two majorities share
+//! a witness, and that witness's time lies between the two.
+//!
+//! **Restarts.** A witness shows only times below a *ceiling* that it has reserved in the
+//! directory's log, the [`Ledger`], at most [`LEASE`] ahead. A reading expires when its upper bound
+//! reaches that ceiling. So a witness that has reached its ceiling, or has been silent for a whole
+//! lease, is bound by no reading anywhere. It may then set itself to any time above the ceiling,
+//! and it picks the time that the others show. That is how a witness starts, restarts, and mends
+//! itself when it is far off.
+
+mod bounds;
+mod clock;
+mod dial;
+mod ledger;
+mod peers;
+mod walls;
+mod witness;
+
+use std::time::Duration;
+
+pub use bounds::Reading;
+pub use clock::{Clock, PollId};
+pub use ledger::{Ledger, Motion};
+pub use witness::{Report, Witness, WitnessEvent};
+
+/// How far from true time a monotonic clock may run, in parts per million.
+pub const DRIFT_LIMIT_PPM: u32 = 200;
+
+/// How far ahead a witness reserves its ceiling. The cluster tells time for nearly this long
+/// without the directory's majority, and a restarted witness is silent for this long.
+pub const LEASE: Duration = Duration::from_secs(6);
+
+/// How often a node polls the witnesses. Bounds widen by 0.4 ms between two polls.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+const WITNESSES: usize = hopwire_model::REPLICAS as usize;
+
+/// Of three values, the one that a majority is at or above, and a majority at or below.
+fn median<T: Ord + Copy>([a, b, c]: [T; WITNESSES]) -> T {
+    a.min(b).max(a.max(b).min(c))
+}

@@ -1,0 +1,260 @@
+//! One of the three keepers of cluster time.
+//!
+//! ```text
+//! Joining ──seated──▶ Silent ──time chosen──▶ Starting ──granted──▶ Speaking
+//!                       ▲                         │                     │
+//!                       └────────refused──────────┴───ceiling reached───┘
+//! ```
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hopwire_model::{Moment, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::dial::Dial;
+use crate::ledger::{Life, Reservation};
+use crate::peers::Peers;
+use crate::walls::Walls;
+use crate::{Clock, LEASE, Ledger, Motion, POLL_INTERVAL, PollId, Reading};
+
+/// Outlasts any lease of an earlier holder, by more than two clocks can drift apart meanwhile.
+const SILENCE: Duration = LEASE.saturating_add(Duration::from_millis(20));
+const RENEW_EVERY: Duration = Duration::from_millis(450);
+const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// A witness that is about to set its time takes samples quickly.
+const EAGER_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A peer that was granted a ceiling this recently is about to be heard from.
+const PEER_EXPECTED_FOR: Duration = Duration::from_millis(1_500);
+
+/// A witness's answer to another's poll.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    reading: Option<Reading>,
+    wall: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum WitnessEvent {
+    /// Ask the other two witnesses for their [`Report`].
+    Poll(PollId),
+    /// Put this in the directory's log. It is asked for again if it gets lost.
+    Propose(Motion),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    Joining,
+    /// Readings given from this seat may be in force until `free_at`.
+    Silent {
+        free_at: Moment,
+    },
+    Starting {
+        dial: Dial,
+        reservation: Reservation,
+    },
+    Speaking {
+        dial: Dial,
+        ceiling: Time,
+        renewal: Option<Reservation>,
+    },
+}
+
+#[derive(Debug)]
+pub struct Witness {
+    seat: u8,
+    life: Life,
+    phase: Phase,
+    /// Nothing above this was shown from this seat before the present dial was set.
+    floor: Time,
+    /// The dial last spoken from. After an outage it is a better guide than a wall clock.
+    last_dial: Option<Dial>,
+    reservations: u64,
+    peers: Clock,
+    walls: Walls,
+    /// The peers' ceilings as last seen in the ledger, and when they changed.
+    peer_ceilings: [Time; 2],
+    peer_expected_until: Moment,
+    next_poll: Moment,
+    last_proposed: Option<(Motion, Moment)>,
+    events: VecDeque<WitnessEvent>,
+}
+
+impl Witness {
+    /// `seed` must differ each time a process starts.
+    pub fn new(seat: u8, seed: u64, now: Moment) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        Self {
+            seat,
+            life: Life { generation: 0, nonce: random.random() },
+            phase: Phase::Joining,
+            floor: Time(0),
+            last_dial: None,
+            reservations: 0,
+            peers: Clock::new(random.random()),
+            walls: Walls::default(),
+            peer_ceilings: [Time(0); 2],
+            peer_expected_until: now,
+            next_poll: now,
+            last_proposed: None,
+            events: VecDeque::new(),
+        }
+    }
+
+    /// The answer to a node's poll; `None` while silent.
+    pub fn reading(&self, now: Moment) -> Option<Reading> {
+        let Phase::Speaking { dial, ceiling, .. } = self.phase else { return None };
+        Some(Reading { shown: dial.shows(now), ceiling }).filter(|reading| reading.shown < ceiling)
+    }
+
+    pub fn report(&self, now: Moment) -> Report {
+        Report { reading: self.reading(now), wall: self.walls.of(self.seat, now) }
+    }
+
+    pub fn handle_report(&mut self, from: u8, poll: PollId, report: Report, now: Moment) {
+        if from == self.seat {
+            return;
+        }
+        if let Some(wall) = report.wall {
+            self.walls.record(from, wall, now);
+        }
+        if let Some(reading) = report.reading {
+            self.peers.record(from, poll, reading, now);
+            self.steer(now);
+        }
+    }
+
+    /// `ledger` holds committed motions only, and is `None` until the replica has caught up.
+    pub fn advance(&mut self, now: Moment, wall: Time, ledger: Option<&Ledger>) {
+        self.walls.record(self.seat, wall, now);
+        if let Some(ledger) = ledger {
+            self.watch_peers(ledger, now);
+            self.phase = self.next_phase(ledger, now);
+            self.propose(now);
+        }
+        if now >= self.next_poll {
+            let is_speaking = matches!(self.phase, Phase::Speaking { .. });
+            self.next_poll = now + if is_speaking { POLL_INTERVAL } else { EAGER_POLL_INTERVAL };
+            self.events.push_back(WitnessEvent::Poll(self.peers.begin_poll(now)));
+            self.steer(now);
+        }
+    }
+
+    pub fn next_wakeup(&self) -> Moment {
+        self.next_poll
+    }
+
+    pub fn poll_event(&mut self) -> Option<WitnessEvent> {
+        self.events.pop_front()
+    }
+
+    fn next_phase(&mut self, ledger: &Ledger, now: Moment) -> Phase {
+        let seat = ledger.seats[usize::from(self.seat)];
+        if seat.holder != self.life {
+            self.life.generation = seat.holder.generation + 1;
+            return Phase::Joining;
+        }
+        match self.phase {
+            // Counted from here and not from our start: the last holder may have been alive, on
+            // another machine, and reserving until the seat was taken from it.
+            Phase::Joining => {
+                self.floor = seat.ceiling;
+                let was_never_used = seat.ceiling == Time(0);
+                Phase::Silent { free_at: if was_never_used { now } else { now + SILENCE } }
+            }
+            Phase::Silent { free_at } if now < free_at => self.phase,
+            Phase::Silent { free_at } => {
+                self.try_to_start(ledger, now.since(free_at), now).unwrap_or(self.phase)
+            }
+            Phase::Starting { dial, reservation } if seat.granted == reservation.number => {
+                Phase::Speaking { dial, ceiling: reservation.ceiling, renewal: None }
+            }
+            Phase::Starting { dial, reservation } => {
+                let is_beaten = reservation.if_grants.is_some_and(|grants| grants != ledger.grants);
+                let is_stale = dial.shows(now) >= reservation.ceiling;
+                if is_beaten || is_stale { Phase::Silent { free_at: now } } else { self.phase }
+            }
+            Phase::Speaking { dial, renewal: Some(renewal), .. }
+                if seat.granted == renewal.number =>
+            {
+                Phase::Speaking { dial, ceiling: renewal.ceiling, renewal: None }
+            }
+            Phase::Speaking { dial, ceiling, .. } if dial.shows(now) >= ceiling => {
+                (self.floor, self.last_dial) = (ceiling, Some(dial));
+                Phase::Silent { free_at: now }
+            }
+            Phase::Speaking { dial, ceiling, renewal: None } => {
+                let renewal = self.renew(dial.shows(now), ceiling, now);
+                Phase::Speaking { dial, ceiling, renewal }
+            }
+            Phase::Speaking { .. } => self.phase,
+        }
+    }
+
+    fn try_to_start(&mut self, ledger: &Ledger, waited: Duration, now: Moment) -> Option<Phase> {
+        let peers = Peers::heard_by(&self.peers, now);
+        let (time, if_grants) = if peers.are_silent() {
+            (self.cold_starting_time(ledger, waited, now)?, Some(ledger.grants))
+        } else {
+            (peers.starting_time(self.floor)?, None)
+        };
+        let reservation = self.reserve(time, if_grants);
+        Some(Phase::Starting { dial: Dial::set_to(time, now), reservation })
+    }
+
+    fn cold_starting_time(&self, ledger: &Ledger, waited: Duration, now: Moment) -> Option<Time> {
+        if now < self.peer_expected_until {
+            return None;
+        }
+        let time = match self.last_dial {
+            Some(dial) => dial.shows(now),
+            // Above the others' ceilings too, so that they can follow at once.
+            None => self.walls.agreed(waited, now)?.max(ledger.highest_ceiling()),
+        };
+        Some(time.max(self.floor))
+    }
+
+    /// A witness that is far off lets its lease run out, which frees it to be set afresh.
+    fn renew(&mut self, shown: Time, ceiling: Time, now: Moment) -> Option<Reservation> {
+        let is_due = ceiling.since(shown) <= LEASE - RENEW_EVERY;
+        (is_due && !Peers::heard_by(&self.peers, now).outvote(shown))
+            .then(|| self.reserve(shown, None))
+    }
+
+    fn reserve(&mut self, shown: Time, if_grants: Option<u64>) -> Reservation {
+        self.reservations += 1;
+        Reservation { number: self.reservations, ceiling: shown + LEASE, if_grants }
+    }
+
+    fn propose(&mut self, now: Moment) {
+        let reservation = match self.phase {
+            Phase::Joining => None,
+            Phase::Starting { reservation, .. }
+            | Phase::Speaking { renewal: Some(reservation), .. } => Some(reservation),
+            Phase::Silent { .. } | Phase::Speaking { .. } => return,
+        };
+        let motion = Motion { seat: self.seat, life: self.life, reservation };
+        if self.last_proposed.is_none_or(|(last, at)| last != motion || now >= at + RESEND_AFTER) {
+            self.last_proposed = Some((motion, now));
+            self.events.push_back(WitnessEvent::Propose(motion));
+        }
+    }
+
+    fn watch_peers(&mut self, ledger: &Ledger, now: Moment) {
+        let peer = |step| (usize::from(self.seat) + step) % ledger.seats.len();
+        let ceilings = [1, 2].map(|step| ledger.seats[peer(step)].ceiling);
+        if ceilings != self.peer_ceilings {
+            self.peer_ceilings = ceilings;
+            self.peer_expected_until = now + PEER_EXPECTED_FOR;
+        }
+    }
+
+    fn steer(&mut self, now: Moment) {
+        if let Phase::Starting { dial, .. } | Phase::Speaking { dial, .. } = &mut self.phase {
+            let target = Peers::heard_by(&self.peers, now).steering_target(dial.shows(now));
+            dial.steer_toward(target, now);
+        }
+    }
+}
