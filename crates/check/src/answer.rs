@@ -1,0 +1,117 @@
+//! What a reply means, according to the published interface.
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::probe::{Cell, Verdict};
+use crate::record::{Call, Reply};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Answer {
+    /// The final answer to a key, from a send or from its receipt.
+    Decided(Decision),
+    /// The key was used with other arguments.
+    KeyReused,
+    /// This call did nothing.
+    Aborted,
+    Unknown,
+    /// No such object, or no such receipt.
+    Absent,
+    Object(Object),
+    Page(Vec<Entry>),
+    Now(String),
+    /// Nothing that the interface allows for a well-formed call.
+    Illegal,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Decision {
+    pub history_id: String,
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Object {
+    pub id: String,
+    pub seq: u64,
+    pub history_id: String,
+    pub fields: Cell,
+    pub at: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Entry {
+    pub seq: u64,
+    pub history_id: String,
+    pub request: String,
+    /// None once destroyed.
+    pub fields: Option<Cell>,
+}
+
+impl Answer {
+    pub fn of(call: &Call, reply: &Reply) -> Answer {
+        match reply {
+            Reply::Http { status, body } => parse(call, *status, body).unwrap_or(Answer::Illegal),
+            Reply::Lost => Answer::Unknown,
+            Reply::NotSent => Answer::Aborted,
+        }
+    }
+
+    /// Whether asking again could tell more.
+    pub fn is_inconclusive(&self) -> bool {
+        matches!(self, Answer::Aborted | Answer::Unknown)
+    }
+
+    /// The latest transaction that this answer shows to have happened.
+    pub fn latest_transaction(&self) -> Option<&str> {
+        match self {
+            Answer::Decided(decision) => Some(&decision.history_id),
+            Answer::Object(object) => Some(&object.history_id),
+            Answer::Page(entries) => entries.last().map(|entry| entry.history_id.as_str()),
+            _ => None,
+        }
+    }
+
+    /// The latest identifier that this answer hands to the client, who may pin reads to it.
+    pub fn latest_identifier(&self) -> Option<&str> {
+        match self {
+            Answer::Object(object) => Some(&object.at),
+            Answer::Now(history_id) => Some(history_id),
+            other => other.latest_transaction(),
+        }
+    }
+}
+
+fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
+    let outcome = body["outcome"].as_str();
+    Some(match (call, status, outcome) {
+        (_, 429 | 503, Some("aborted")) => {
+            let code = body["code"].as_str()?;
+            ["contended", "unreachable", "overloaded"].contains(&code).then_some(Answer::Aborted)?
+        }
+        (_, 504, Some("unknown")) => Answer::Unknown,
+        (Call::Send { .. } | Call::Receipt { .. }, 200, Some("committed")) => {
+            decided(body, Verdict::Returned(Vec::deserialize(&body["result"]).ok()?))?
+        }
+        (Call::Send { .. }, 422, Some("refused"))
+        | (Call::Receipt { .. }, 200 | 422, Some("refused")) => {
+            let (code, message) = (text(&body["code"])?, text(&body["message"])?);
+            decided(body, Verdict::refused(&code, &message))?
+        }
+        (Call::Send { .. }, 409, Some("rejected")) => Answer::KeyReused,
+        (Call::Get { .. }, 200, _) => Answer::Object(Object::deserialize(body).ok()?),
+        (Call::History { .. }, 200, _) => Answer::Page(Vec::deserialize(&body["entries"]).ok()?),
+        (Call::History { .. }, 404, _) => Answer::Page(Vec::new()),
+        (Call::Get { .. } | Call::Receipt { .. }, 404, _) => Answer::Absent,
+        (Call::Now, 200, _) => Answer::Now(text(&body["history_id"])?),
+        _ => return None,
+    })
+}
+
+fn decided(body: &Value, verdict: Verdict) -> Option<Answer> {
+    Some(Answer::Decided(Decision { history_id: text(&body["history_id"])?, verdict }))
+}
+
+fn text(value: &Value) -> Option<String> {
+    value.as_str().map(str::to_owned)
+}

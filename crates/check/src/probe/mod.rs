@@ -1,0 +1,13 @@
+//! The probe program (`programs/probe`), said again in Rust: its requests, and what they do when
+//! run one at a time. A change to either must be made to both.
+
+mod model;
+mod request;
+
+pub use model::{Cell, Effect, Model, Verdict, Version};
+pub use request::{BadStep, Request, Step};
+
+/// Creates the addressed cell, then performs the steps.
+pub const OPEN: &str = "open";
+/// Performs the steps. The addressed cell must exist.
+pub const RUN: &str = "run";

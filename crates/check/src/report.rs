@@ -1,0 +1,122 @@
+//! The checker's verdict.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// One wrong answer can make thousands of later ones look wrong. The first few tell the story.
+const VIOLATIONS_KEPT_PER_PROMISE: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Interface,
+    Settles,
+    Serializable,
+    RealTimeOrder,
+    NoDependencyCycle,
+    Atomic,
+    Durable,
+    Gapless,
+    CreatedOnce,
+    ConsistentCuts,
+    FreshReads,
+    ExactlyOnce,
+    NoTraceOfFailures,
+    RightfulRefusals,
+    MoneyConserved,
+}
+
+impl fmt::Display for Promise {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Promise::Interface => "every answer is one that the interface allows",
+            Promise::Settles => "a healed cluster answers for every object and request",
+            Promise::Serializable => "transactions act one at a time, in identifier order",
+            Promise::RealTimeOrder => "identifiers follow real time",
+            Promise::NoDependencyCycle => "some serial order explains all reads and real time",
+            Promise::Atomic => "every append of a transaction appears, or none does",
+            Promise::Durable => "what was acknowledged is never lost",
+            Promise::Gapless => "a history is one gapless sequence",
+            Promise::CreatedOnce => "an object is created once and destroyed at most once",
+            Promise::ConsistentCuts => "a read at an identifier returns that cut",
+            Promise::FreshReads => "an unpinned read sees all that was acknowledged before it",
+            Promise::ExactlyOnce => "a key takes effect once, and always gets the same answer",
+            Promise::NoTraceOfFailures => "aborted and refused requests apply nothing",
+            Promise::RightfulRefusals => "a refusal is what the program says at that point",
+            Promise::MoneyConserved => "money is neither created nor destroyed",
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+/// How much there was to judge. A clean report on an empty record means nothing.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Counts {
+    pub exchanges: usize,
+    pub committed: usize,
+    pub refused: usize,
+    /// Keys that never took effect.
+    pub abandoned: usize,
+    /// Keys that took effect although no send heard so.
+    pub decided_unheard: usize,
+    pub aborted_sends: usize,
+    pub unknown_sends: usize,
+    /// Answered reads, without those of the audit.
+    pub reads: usize,
+    pub entries: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub counts: Counts,
+    /// The first few for each promise.
+    pub violations: Vec<Violation>,
+    pub violations_found: usize,
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.violations_found == 0
+    }
+
+    pub fn breaks(&self, promise: Promise) -> bool {
+        self.violations.iter().any(|violation| violation.promise == promise)
+    }
+
+    pub fn violate(&mut self, promise: Promise, evidence: impl fmt::Display) {
+        self.violations_found += 1;
+        let kept = self.violations.iter().filter(|violation| violation.promise == promise).count();
+        if kept < VIOLATIONS_KEPT_PER_PROMISE {
+            self.violations.push(Violation { promise, evidence: evidence.to_string() });
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Violation { promise, evidence } in &self.violations {
+            writeln!(f, "BROKEN: {promise}\n    {}", evidence.replace('\n', "\n    "))?;
+        }
+        let counts = &self.counts;
+        writeln!(
+            f,
+            "{} committed and {} refused ({} of them unheard), {} abandoned",
+            counts.committed, counts.refused, counts.decided_unheard, counts.abandoned
+        )?;
+        writeln!(
+            f,
+            "{} aborted and {} unknown sends, {} reads, {} history entries",
+            counts.aborted_sends, counts.unknown_sends, counts.reads, counts.entries
+        )?;
+        match self.violations_found {
+            0 => write!(f, "no violation in {} exchanges", counts.exchanges),
+            found => write!(f, "{found} violations in {} exchanges", counts.exchanges),
+        }
+    }
+}

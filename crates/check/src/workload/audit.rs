@@ -1,0 +1,72 @@
+//! The closing audit: every history and object at one last cut, and every receipt.
+//!
+//! A request that ended unknown may still commit at any time. Fixing the cut first makes that
+//! harmless: a receipt that is missing afterwards proves that its request is not below the cut.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use serde::Deserialize;
+
+use crate::answer::Answer;
+use crate::probe::Request;
+use crate::record::{Call, Record};
+
+const PAGE_ENTRIES: u64 = 200;
+
+pub struct Audit {
+    cells: BTreeSet<String>,
+    keys: BTreeSet<(String, String)>,
+    queue: VecDeque<Call>,
+    open_calls: usize,
+}
+
+impl Audit {
+    pub fn new(record: &Record) -> Audit {
+        let (mut cells, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        for exchange in &record.exchanges {
+            let Call::Send { object, arguments, key, .. } = &exchange.call else { continue };
+            keys.insert((object.clone(), key.clone()));
+            cells.insert(object.clone());
+            if let Ok(request) = Request::deserialize(arguments) {
+                let targets = request.steps.iter().flat_map(|step| step.targets());
+                cells.extend(targets.map(str::to_owned));
+            }
+        }
+        Audit { cells, keys, queue: VecDeque::from([Call::Now]), open_calls: 0 }
+    }
+
+    pub fn next_call(&mut self) -> Option<Call> {
+        let call = self.queue.pop_front()?;
+        self.open_calls += 1;
+        Some(call)
+    }
+
+    pub fn handle_answer(&mut self, call: Call, answer: &Answer) {
+        self.open_calls -= 1;
+        match (call, answer) {
+            (call, Answer::Aborted | Answer::Unknown) => self.queue.push_back(call),
+            (_, Answer::Now(cut)) => self.ask_everything(cut),
+            (Call::History { object, after, limit, at }, Answer::Page(entries))
+                if !entries.is_empty() =>
+            {
+                let after = after + entries.len() as u64;
+                self.queue.push_front(Call::History { object, after, limit, at });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.queue.is_empty() && self.open_calls == 0
+    }
+
+    fn ask_everything(&mut self, cut: &str) {
+        for object in std::mem::take(&mut self.cells) {
+            let at = Some(cut.to_owned());
+            self.queue.push_back(Call::Get { object: object.clone(), at: at.clone() });
+            self.queue.push_back(Call::History { object, after: 0, limit: PAGE_ENTRIES, at });
+        }
+        let keys = std::mem::take(&mut self.keys);
+        self.queue.extend(keys.into_iter().map(|(object, key)| Call::Receipt { object, key }));
+    }
+}

@@ -1,0 +1,233 @@
+//! A sequential cluster behind an unreliable network, with one flaw built in if asked.
+
+use std::collections::BTreeMap;
+
+use hopwire_check::probe::{Effect, Model, Request, Verdict, Version};
+use hopwire_check::{Call, Record, Reply, Shape, Workload};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    None,
+    /// Runs a request on an old state, and commits without validating its reads.
+    SkipsValidation,
+    /// Refuses on an old state.
+    RefusesUnvalidated,
+    DropsOneAppend,
+    LosesACommit,
+    ForgetsReceipts,
+    IgnoresArguments,
+    CommitsButSaysAborted,
+    AppliesRefusals,
+    /// Gives a low identifier to a request that touches only a quiet object.
+    BackdatesLoners,
+    ServesStaleObjects,
+    ServesStaleAbsences,
+    ServesStalePages,
+    ServesStaleNow,
+    HidesReceipts,
+    IgnoresPins,
+}
+
+struct Reference {
+    flaw: Flaw,
+    random: ChaCha8Rng,
+    model: Model,
+    /// The state a little while ago, and its identifier.
+    past: (Model, String),
+    clock: u64,
+    receipts: BTreeMap<(String, String), (Value, Reply)>,
+    is_healed: bool,
+}
+
+/// Each call is invoked, takes effect and is answered at three separate moments.
+pub fn record(seed: u64, calls: usize, flaw: Flaw) -> Record {
+    let mut workload = Workload::new(seed, Shape::default());
+    let mut cluster = Reference::new(seed, flaw);
+    let (mut requests, mut replies) = (Vec::new(), Vec::new());
+    for now_us in 0.. {
+        if workload.record().exchanges.len() >= calls && !cluster.is_healed {
+            cluster.is_healed = true;
+            workload.begin_audit();
+        }
+        let pick = cluster.random.random_range(0..usize::MAX);
+        match cluster.random.random_range(0..3) {
+            _ if workload.is_finished() => break,
+            0 if requests.len() + replies.len() < 8 => {
+                requests.extend(workload.next_call("reference", now_us));
+            }
+            1 if !requests.is_empty() => {
+                let (ticket, call) = requests.swap_remove(pick % requests.len());
+                replies.push((ticket, cluster.serve_unreliably(&call)));
+            }
+            2 if !replies.is_empty() => {
+                let (ticket, reply) = replies.swap_remove(pick % replies.len());
+                workload.handle_reply(ticket, reply, now_us);
+            }
+            _ => {}
+        }
+    }
+    workload.into_record()
+}
+
+impl Reference {
+    fn new(seed: u64, flaw: Flaw) -> Reference {
+        Reference {
+            flaw,
+            random: ChaCha8Rng::seed_from_u64(!seed),
+            model: Model::default(),
+            past: (Model::default(), identifier(0)),
+            clock: 0,
+            receipts: BTreeMap::new(),
+            is_healed: false,
+        }
+    }
+
+    fn strikes(&mut self, flaw: Flaw) -> bool {
+        self.flaw == flaw && !self.is_healed && self.clock > 10_000 && self.random.random_bool(0.2)
+    }
+
+    fn serve_unreliably(&mut self, call: &Call) -> Reply {
+        let aborted = http(503, json!({"outcome": "aborted", "code": "unreachable"}));
+        match self.random.random_range(0..40) {
+            0 => aborted,
+            1 => Reply::NotSent,
+            2 => http(504, json!({"outcome": "unknown"})),
+            luck => {
+                let reply = self.serve(call);
+                let reply = if self.strikes(Flaw::CommitsButSaysAborted) { aborted } else { reply };
+                if luck < 5 { Reply::Lost } else { reply }
+            }
+        }
+    }
+
+    fn serve(&mut self, call: &Call) -> Reply {
+        if self.flaw != Flaw::None && self.clock.is_multiple_of(4_000) {
+            self.past = (self.model.clone(), identifier(self.clock));
+        }
+        self.clock += 100;
+        let (now, past) = (identifier(self.clock), self.past.1.clone());
+        match call {
+            Call::Send { object, message, arguments, key } => {
+                self.send(object, message, arguments, key)
+            }
+            Call::Get { object, at: Some(at) } => {
+                let read_at = if self.strikes(Flaw::IgnoresPins) { &now } else { at };
+                self.get(object, read_at, at)
+            }
+            Call::Get { object, at: None } => {
+                let flaw = match self.model.cell_at(object, &past) {
+                    Some(_) => Flaw::ServesStaleObjects,
+                    None => Flaw::ServesStaleAbsences,
+                };
+                let at = if self.strikes(flaw) { past } else { now };
+                self.get(object, &at, &at)
+            }
+            Call::History { object, after, limit, at } => {
+                let fresh = if self.strikes(Flaw::ServesStalePages) { past } else { now };
+                let history = self.model.history_at(object, at.as_ref().unwrap_or(&fresh));
+                let page = history.iter().zip(1..).skip(*after as usize).take(*limit as usize);
+                http(200, json!({"entries": page.map(entry).collect::<Vec<_>>()}))
+            }
+            Call::Receipt { .. } if self.strikes(Flaw::HidesReceipts) => not_found(),
+            Call::Receipt { object, key } => {
+                let receipt = self.receipts.get(&(object.clone(), key.clone()));
+                receipt.map_or_else(not_found, |(_, reply)| reply.clone())
+            }
+            Call::Now if self.strikes(Flaw::ServesStaleNow) => {
+                http(200, json!({"history_id": past}))
+            }
+            Call::Now => http(200, json!({"history_id": now})),
+        }
+    }
+
+    fn get(&self, object: &str, read_at: &str, at: &str) -> Reply {
+        let history = self.model.history_at(object, read_at);
+        let Some(Version { history_id, cell: Some(fields), .. }) = history.last() else {
+            return not_found();
+        };
+        let seq = history.len();
+        http(
+            200,
+            json!({"id": object, "seq": seq, "history_id": history_id, "fields": fields, "at": at}),
+        )
+    }
+
+    fn send(&mut self, object: &str, message: &str, arguments: &Value, key: &str) -> Reply {
+        let name = (object.to_owned(), key.to_owned());
+        if let Some((first_arguments, reply)) = self.receipts.get(&name).cloned()
+            && !self.strikes(Flaw::ForgetsReceipts)
+        {
+            let is_same = first_arguments == *arguments || self.strikes(Flaw::IgnoresArguments);
+            return if is_same { reply } else { http(409, json!({"outcome": "rejected"})) };
+        }
+        let request: Request = serde_json::from_value(arguments.clone()).unwrap();
+        let effect = self.run(object, message, &request);
+        let history_id = self.choose_identifier(object, &request);
+        let reply = match &effect.verdict {
+            Verdict::Returned(result) => http(
+                200,
+                json!({"outcome": "committed", "history_id": history_id, "result": result}),
+            ),
+            Verdict::Refused { code, message } => http(
+                422,
+                json!({"outcome": "refused", "history_id": history_id, "code": code, "message": message}),
+            ),
+        };
+        if !self.strikes(Flaw::LosesACommit) {
+            self.model.apply(&history_id, key, effect);
+            self.receipts.insert(name, (arguments.clone(), reply.clone()));
+        }
+        reply
+    }
+
+    fn run(&mut self, object: &str, message: &str, request: &Request) -> Effect {
+        let mut effect = self.model.run(object, message, request);
+        let stale = self.past.0.run(object, message, request).verdict;
+        let is_refusal = |verdict: &Verdict| matches!(verdict, Verdict::Refused { .. });
+        let flaw =
+            if is_refusal(&stale) { Flaw::RefusesUnvalidated } else { Flaw::SkipsValidation };
+        if !is_refusal(&effect.verdict) && self.strikes(flaw) {
+            effect.changes.retain(|_, _| !is_refusal(&stale));
+            effect.verdict = stale;
+        }
+        if effect.changes.len() > 1 && self.strikes(Flaw::DropsOneAppend) {
+            effect.changes.pop_last();
+        }
+        if is_refusal(&effect.verdict) && self.strikes(Flaw::AppliesRefusals) {
+            let mut shortened = request.clone();
+            shortened.steps.pop();
+            effect.changes = self.model.run(object, message, &shortened).changes;
+        }
+        effect
+    }
+
+    fn choose_identifier(&mut self, object: &str, request: &Request) -> String {
+        let is_loner = request.steps == [hopwire_check::probe::Step::Append(object.to_owned())];
+        let backdated = identifier(self.clock.saturating_sub(1_999));
+        let is_quiet =
+            self.model.history(object).last().is_some_and(|last| last.history_id < backdated);
+        if is_loner && is_quiet && self.strikes(Flaw::BackdatesLoners) {
+            return backdated;
+        }
+        identifier(self.clock)
+    }
+}
+
+fn identifier(clock: u64) -> String {
+    format!("{clock:012}")
+}
+
+fn entry((version, seq): (&Version, u64)) -> Value {
+    json!({"seq": seq, "history_id": version.history_id, "request": version.key, "fields": version.cell})
+}
+
+fn http(status: u16, body: Value) -> Reply {
+    Reply::Http { status, body }
+}
+
+fn not_found() -> Reply {
+    http(404, json!({"outcome": "rejected", "code": "not_found"}))
+}
