@@ -1,0 +1,65 @@
+//! A running program, as data.
+
+use bytes::Bytes;
+use hopwire_model::Digest;
+use serde::{Deserialize, Serialize};
+
+use crate::footprint::Footprint;
+use crate::{Invocation, Need};
+
+/// A program stopped in the middle of a read. It holds no code, and means something only beside
+/// its [`Invocation`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuation {
+    /// The start of the program's hash: enough to catch a mix-up.
+    pub(crate) program: [u8; 4],
+    pub(crate) need: Need,
+    pub(crate) footprint: Footprint,
+    pub(crate) result: Bytes,
+    /// `None` while the need is the addressed object itself, before any code has run.
+    pub(crate) frozen: Option<Box<Frozen>>,
+}
+
+/// An instance at the moment it called `open`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Frozen {
+    pub fuel: u64,
+    pub pages: u32,
+    /// See [`crate::patch`].
+    pub memory: Bytes,
+    /// The bits of each mutable global.
+    pub globals: Vec<u64>,
+    /// What asyncify wrote as it unwound.
+    pub stack: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidContinuation {
+    #[error("the program {0} is not loaded on this machine; load it, then resume")]
+    ProgramNotLoaded(Digest),
+    #[error("the continuation is damaged, or another program's; start the transaction again")]
+    Damaged,
+}
+
+pub(crate) fn program_prefix(invocation: &Invocation) -> [u8; 4] {
+    *invocation.program.0.first_chunk().expect("a digest is longer than its prefix")
+}
+
+impl Continuation {
+    /// The read that the program is waiting for.
+    pub fn need(&self) -> &Need {
+        &self.need
+    }
+
+    pub(crate) fn could_come_from(&self, invocation: &Invocation) -> bool {
+        let addressed = Need { object: invocation.call.object.clone(), at: None };
+        let begins_with_addressed = match self.frozen {
+            Some(_) => self.footprint.find(&addressed) == Some(crate::footprint::ADDRESSED),
+            None => self.footprint.len() == 0 && self.need == addressed,
+        };
+        self.program == program_prefix(invocation)
+            && begins_with_addressed
+            && self.footprint.is_consistent()
+            && self.footprint.find(&self.need).is_none()
+    }
+}

@@ -1,0 +1,208 @@
+//! A transaction's read and write sets, and the rules of an object's life.
+
+use bytes::Bytes;
+use hopwire_model::schema::Kind;
+use hopwire_model::value::Reader;
+use hopwire_model::{Claim, ObjectId, Schema, TallyClaim, Verdict, Version, Write};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::limits::{FOOTPRINT_BYTES_MAX, OBJECT_BYTES_MAX, OBJECTS_MAX};
+use crate::refusal::Refusal;
+use crate::tally::{self, Tally};
+use crate::{Finished, Need};
+
+/// A program's name for an object that it has read: its place in the footprint.
+pub(crate) type Handle = u32;
+
+pub(crate) const ADDRESSED: Handle = 0;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    objects: Vec<Touched>,
+    /// Plain fields read and written so far.
+    bytes: usize,
+}
+
+/// One object as it was read, and what the program has done to it since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Touched {
+    need: Need,
+    version: Version,
+    tallies: SmallVec<[TallyClaim; 1]>,
+    /// New plain fields. Always present if this transaction created the object.
+    written: Option<Bytes>,
+    destroyed: bool,
+}
+
+impl Footprint {
+    pub fn len(&self) -> usize {
+        self.objects.len()
+    }
+
+    pub fn find(&self, need: &Need) -> Option<Handle> {
+        self.objects.iter().position(|touched| touched.need == *need).map(|index| index as Handle)
+    }
+
+    pub fn get(&mut self, handle: Handle) -> Result<&mut Touched, Refusal> {
+        self.objects.get_mut(handle as usize).ok_or_else(|| Refusal::misuse("no such handle"))
+    }
+
+    /// An object that proves too much is kept all the same, because the refusal depends on it.
+    pub fn insert(&mut self, need: Need, version: Version) -> Result<Handle, Refusal> {
+        let bytes = version.state.as_ref().map_or(0, |state| state.plain.len());
+        let tallies = SmallVec::new();
+        self.objects.push(Touched { need, version, tallies, written: None, destroyed: false });
+        self.count(bytes)?;
+        Ok((self.objects.len() - 1) as Handle)
+    }
+
+    /// Replaces an object's plain fields. Putting back what is there is not a change.
+    pub fn put(&mut self, handle: Handle, plain: &[u8], schema: &Schema) -> Result<(), Refusal> {
+        let touched = self.get(handle)?;
+        if touched.last_plain() == Some(plain) {
+            return Ok(());
+        }
+        touched.check_changeable()?;
+        if plain.len() > OBJECT_BYTES_MAX {
+            let what = touched.id().to_string();
+            return Err(Refusal::TooLarge { what, limit: OBJECT_BYTES_MAX });
+        }
+        if !are_fields_of(touched.kind(schema)?, plain) {
+            return Err(Refusal::misuse("the fields do not match the schema"));
+        }
+        touched.written = Some(Bytes::copy_from_slice(plain));
+        self.count(plain.len())
+    }
+
+    fn count(&mut self, bytes: usize) -> Result<(), Refusal> {
+        self.bytes = self.bytes.saturating_add(bytes);
+        if self.bytes > FOOTPRINT_BYTES_MAX {
+            let what = "all that the transaction reads and writes".into();
+            return Err(Refusal::TooLarge { what, limit: FOOTPRINT_BYTES_MAX });
+        }
+        Ok(())
+    }
+
+    /// Whether a run could have made this. One that arrives in a continuation is not trusted.
+    pub fn is_consistent(&self) -> bool {
+        let is_first = |index, touched: &Touched| self.find(&touched.need) == Some(index);
+        self.objects.len() < OBJECTS_MAX
+            && (0..).zip(&self.objects).all(|(i, t)| t.is_consistent() && is_first(i, t))
+    }
+
+    pub fn finish(self, verdict: Verdict) -> Finished {
+        let commits = matches!(verdict, Verdict::Returned(_));
+        let mut claims = Vec::with_capacity(self.len());
+        let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
+        claims.extend(unpinned.map(|touched| touched.claim(commits)));
+        let reads = self.objects.into_iter().map(|touched| (touched.need, touched.version));
+        Finished { verdict, claims, reads: reads.collect() }
+    }
+}
+
+/// Fields may stop early, or run on past those declared, since other versions of the program
+/// write the same objects.
+fn are_fields_of(kind: &Kind, plain: &[u8]) -> bool {
+    let mut reader = Reader::new(plain);
+    kind.plain_fields().all(|field| reader.is_empty() || field.r#type.admits(&mut reader))
+}
+
+impl Touched {
+    pub fn id(&self) -> &ObjectId {
+        &self.need.object
+    }
+
+    pub fn kind<'a>(&self, schema: &'a Schema) -> Result<&'a Kind, Refusal> {
+        schema.kind(self.id().kind()).ok_or_else(|| Refusal::ForeignKind(self.id().clone()))
+    }
+
+    /// The plain fields as the program has left them, or `None` if the object does not exist.
+    pub fn plain(&self) -> Option<&[u8]> {
+        self.last_plain().filter(|_| !self.destroyed)
+    }
+
+    fn last_plain(&self) -> Option<&[u8]> {
+        self.written.as_deref().or(self.plain_as_read())
+    }
+
+    fn plain_as_read(&self) -> Option<&[u8]> {
+        self.version.state.as_ref().map(|state| &state.plain[..])
+    }
+
+    pub fn create(&mut self) -> Result<(), Refusal> {
+        self.check_unpinned()?;
+        if self.destroyed || self.version.is_destroyed() {
+            return Err(Refusal::Destroyed(self.id().clone()));
+        }
+        if self.plain().is_some() {
+            return Err(Refusal::AlreadyExists(self.id().clone()));
+        }
+        self.written = Some(Bytes::new());
+        Ok(())
+    }
+
+    pub fn destroy(&mut self) -> Result<(), Refusal> {
+        self.check_changeable()?;
+        if self.version.state.is_none() {
+            return Err(Refusal::CreatedAndDestroyed(self.id().clone()));
+        }
+        self.destroyed = true;
+        Ok(())
+    }
+
+    pub fn tally(&mut self, index: u32, schema: &Schema) -> Result<Tally<'_>, Refusal> {
+        self.check_exists()?;
+        if index as usize >= self.kind(schema)?.tally_count() {
+            return Err(Refusal::misuse("no such tally"));
+        }
+        let index = index as u8;
+        let place = self.tallies.partition_point(|claim| claim.index < index);
+        if self.tallies.get(place).is_none_or(|claim| claim.index != index) {
+            self.tallies.insert(place, tally::unused(index));
+        }
+        Ok(Tally { claim: &mut self.tallies[place], start: self.version.tally(index) })
+    }
+
+    pub fn check_exists(&self) -> Result<(), Refusal> {
+        match self.plain() {
+            Some(_) => Ok(()),
+            None if self.destroyed => Err(Refusal::Destroyed(self.id().clone())),
+            None => Err(Refusal::NotFound(self.id().clone())),
+        }
+    }
+
+    pub fn check_unpinned(&self) -> Result<(), Refusal> {
+        self.need.at.map_or(Ok(()), |_| Err(Refusal::ReadOnly(self.id().clone())))
+    }
+
+    fn check_changeable(&self) -> Result<(), Refusal> {
+        self.check_unpinned()?;
+        self.check_exists()
+    }
+
+    fn is_consistent(&self) -> bool {
+        let could_live = match self.version.state {
+            Some(_) => true,
+            None if self.written.is_some() => !self.version.is_destroyed() && !self.destroyed,
+            None => self.tallies.is_empty() && !self.destroyed,
+        };
+        could_live
+            && self.tallies.is_sorted_by(|a, b| a.index < b.index)
+            && self.tallies.iter().all(|t| tally::is_consistent(t, self.version.tally(t.index)))
+    }
+
+    fn claim(&self, commits: bool) -> Claim {
+        let mut tallies = self.tallies.clone();
+        if !commits || self.destroyed {
+            tallies.iter_mut().for_each(|tally| tally.delta = 0);
+        }
+        let write = match &self.written {
+            _ if !commits => None,
+            _ if self.destroyed => Some(Write::Destroy),
+            Some(new) if self.plain_as_read() != Some(new) => Some(Write::Put(new.clone())),
+            _ => None,
+        };
+        Claim { object: self.id().clone(), revision: self.version.revision, tallies, write }
+    }
+}

@@ -1,0 +1,68 @@
+//! Runs a program against objects, and stops it when it needs one that is somewhere else.
+//!
+//! A [`Machine`] asks a [`World`] for each object that the program touches. If the world has
+//! none to give, the running program becomes a [`Continuation`], which any other machine can
+//! resume. A program changes nothing: it ends in a verdict and in claims for controllers to vote
+//! on. Both are the same wherever, and however often, it was suspended, so an auditor can run it
+//! again in one place.
+//!
+//! `docs/guest-abi.md` describes the other side, as a program sees it.
+
+mod continuation;
+mod declaration;
+mod footprint;
+mod guest;
+mod host;
+pub mod limits;
+mod machine;
+mod patch;
+mod program;
+mod refusal;
+mod tally;
+
+use hopwire_model::{Call, Claim, Digest, HistoryId, ObjectId, Time, Verdict, Version};
+use serde::{Deserialize, Serialize};
+
+pub use continuation::{Continuation, InvalidContinuation};
+pub use machine::Machine;
+pub use program::{InvalidModule, inspect};
+
+/// All that a program's run depends on, besides the objects it reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invocation {
+    pub call: Call,
+    pub program: Digest,
+    /// The time that the program is told.
+    pub time: Time,
+}
+
+/// An object that a program wants to read.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Need {
+    pub object: ObjectId,
+    /// The cut that the read is pinned to, or `None` for the latest version.
+    pub at: Option<HistoryId>,
+}
+
+/// The objects within reach of one machine.
+pub trait World {
+    /// `None` if the object is not here, or not yet, which suspends the program. A need that has
+    /// been met is never asked for again. The first is always the addressed object.
+    fn read(&mut self, need: &Need) -> Option<Version>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    Suspended { need: Need, continuation: Continuation },
+    Finished(Finished),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finished {
+    pub verdict: Verdict,
+    /// One for each object read unpinned, the addressed object first. Those of a refusal keep
+    /// their revisions and ranges, and change nothing.
+    pub claims: Vec<Claim>,
+    /// All that the world gave, in order: enough to run the program again.
+    pub reads: Vec<(Need, Version)>,
+}

@@ -1,0 +1,225 @@
+//! Drives a program from one read to the next, until it ends or the world has nothing to give.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hopwire_model::schema::{Message, Type};
+use hopwire_model::value::Reader;
+use hopwire_model::{Call, Digest, Schema, Verdict, Version};
+
+use crate::continuation::{Frozen, program_prefix};
+use crate::footprint::{ADDRESSED, Footprint};
+use crate::guest::{Entry, Guest, Paused, Stop};
+use crate::host::Transaction;
+use crate::program::Program;
+use crate::refusal::Refusal;
+use crate::{Continuation, InvalidContinuation, InvalidModule, Invocation, Need, Step, World};
+
+/// The programs that one thread can run. It keeps nothing of any transaction between calls.
+#[derive(Default)]
+pub struct Machine {
+    programs: BTreeMap<Digest, Loaded>,
+}
+
+/// A program, and the one instance that all its transactions take turns in.
+struct Loaded {
+    program: Program,
+    guest: Guest,
+}
+
+impl Machine {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn load(&mut self, program: Digest, module: &[u8]) -> Result<(), InvalidModule> {
+        if !self.has(program) {
+            let compiled = Program::compile(module)?;
+            let guest = Guest::instantiate(&compiled)?;
+            self.programs.insert(program, Loaded { program: compiled, guest });
+        }
+        Ok(())
+    }
+
+    pub fn has(&self, program: Digest) -> bool {
+        self.programs.contains_key(&program)
+    }
+
+    /// # Panics
+    /// If the invocation's program is not loaded.
+    pub fn start(&mut self, invocation: &Invocation, world: &mut impl World) -> Step {
+        let loaded = self.programs.get_mut(&invocation.program).expect("the program is loaded");
+        let need = Need { object: invocation.call.object.clone(), at: None };
+        let Some(version) = world.read(&need) else {
+            return suspended(Transaction::new(invocation), need, None);
+        };
+        let step = loaded.begin(invocation, need, version, world);
+        loaded.renew();
+        step
+    }
+
+    /// Asks `world` for the same need again. If it is still not met, the continuation comes back
+    /// as it was, and no code has run.
+    pub fn resume(
+        &mut self,
+        invocation: &Invocation,
+        continuation: Continuation,
+        world: &mut impl World,
+    ) -> Result<Step, InvalidContinuation> {
+        let loaded = (self.programs.get_mut(&invocation.program))
+            .ok_or(InvalidContinuation::ProgramNotLoaded(invocation.program))?;
+        if !continuation.could_come_from(invocation) {
+            return Err(InvalidContinuation::Damaged);
+        }
+        let Some(version) = world.read(&continuation.need) else {
+            return Ok(Step::Suspended { need: continuation.need.clone(), continuation });
+        };
+        let step = loaded.carry_on(invocation, continuation, version, world);
+        loaded.renew();
+        step.ok_or(InvalidContinuation::Damaged)
+    }
+}
+
+impl Loaded {
+    fn begin(
+        &mut self,
+        invocation: &Invocation,
+        need: Need,
+        version: Version,
+        world: &mut impl World,
+    ) -> Step {
+        let mut transaction = Transaction::new(invocation);
+        let admitted = (transaction.footprint.insert(need, version)).and_then(|_| {
+            admit(&invocation.call, &mut transaction.footprint, &self.program.schema)
+        });
+        match admitted {
+            Ok(entry) => {
+                *self.guest.transaction() = Some(transaction);
+                let stop = self.guest.begin(entry);
+                self.drive(entry, stop, world)
+            }
+            Err(refusal) => finished(transaction, Err(refusal)),
+        }
+    }
+
+    fn carry_on(
+        &mut self,
+        invocation: &Invocation,
+        continuation: Continuation,
+        version: Version,
+        world: &mut impl World,
+    ) -> Option<Step> {
+        let Continuation { need, footprint, result, frozen, program: _ } = continuation;
+        let Some(frozen) = frozen else {
+            return Some(self.begin(invocation, need, version, world));
+        };
+        let entry = find_entry(&invocation.call, &self.program.schema)?;
+        let paused = self.guest.thaw(entry, &frozen)?;
+        let invocation = invocation.clone();
+        *self.guest.transaction() = Some(Transaction { invocation, footprint, result });
+        let stop = self.deliver(paused, need, version);
+        Some(self.drive(entry, stop, world))
+    }
+
+    fn drive(&mut self, entry: Entry, mut stop: Stop, world: &mut impl World) -> Step {
+        let ending = loop {
+            match stop {
+                Stop::Wants(need, paused) => match world.read(&need) {
+                    Some(version) => stop = self.deliver(paused, need, version),
+                    None => return self.suspend(paused, need),
+                },
+                Stop::Returned => break Ok(()),
+                Stop::Refused(refusal) => break Err(refusal),
+                Stop::Rewound(_) => unreachable!("only a guest without a transaction rewinds"),
+            }
+        };
+        let transaction = self.guest.transaction().take().expect("a transaction is running");
+        let message = message_at(entry, &self.program.schema);
+        let ending = ending.and_then(|()| check_result(message, &transaction.result));
+        finished(transaction, ending)
+    }
+
+    fn deliver(&mut self, paused: Paused, need: Need, version: Version) -> Stop {
+        let transaction = self.guest.transaction().as_mut().expect("a transaction is running");
+        match transaction.footprint.insert(need, version) {
+            Ok(handle) => self.guest.answer(paused, handle),
+            Err(refusal) => Stop::Refused(refusal),
+        }
+    }
+
+    fn suspend(&mut self, paused: Paused, need: Need) -> Step {
+        let transaction = self.guest.transaction().take().expect("a transaction is running");
+        match self.guest.freeze(paused) {
+            Some(frozen) => suspended(transaction, need, Some(frozen)),
+            None => finished(transaction, Err(Refusal::misuse("it did not unwind when asked"))),
+        }
+    }
+
+    fn renew(&mut self) {
+        if !self.guest.is_reusable() {
+            self.guest = Guest::instantiate(&self.program).expect("it was instantiated before");
+        }
+    }
+}
+
+impl Transaction {
+    fn new(invocation: &Invocation) -> Self {
+        Self {
+            invocation: invocation.clone(),
+            footprint: Footprint::default(),
+            result: Bytes::new(),
+        }
+    }
+}
+
+fn find_entry(call: &Call, schema: &Schema) -> Option<Entry> {
+    let kind = schema.kinds.iter().position(|kind| kind.name == call.object.kind())?;
+    let message = schema.kinds[kind].messages.iter().position(|m| m.name == call.message)?;
+    Some((kind, message))
+}
+
+fn message_at((kind, message): Entry, schema: &Schema) -> &Message {
+    &schema.kinds[kind].messages[message]
+}
+
+/// What every message has in common, so that no program can get it wrong: its arguments are of
+/// the declared types, and its object exists or has just been created.
+fn admit(call: &Call, footprint: &mut Footprint, schema: &Schema) -> Result<Entry, Refusal> {
+    let entry = find_entry(call, schema).ok_or_else(|| Refusal::UnknownMessage {
+        object: call.object.clone(),
+        message: call.message.clone(),
+    })?;
+    let message = message_at(entry, schema);
+    if !are_values_of(message.parameters.iter().map(|p| &p.r#type), &call.arguments) {
+        return Err(Refusal::BadArguments);
+    }
+    let addressed = footprint.get(ADDRESSED)?;
+    if message.creates {
+        addressed.create()?;
+    }
+    addressed.check_exists().map(|()| entry)
+}
+
+fn check_result(message: &Message, result: &[u8]) -> Result<(), Refusal> {
+    if are_values_of(&message.result, result) {
+        return Ok(());
+    }
+    Err(Refusal::misuse("the result does not match the schema"))
+}
+
+fn are_values_of<'a>(types: impl IntoIterator<Item = &'a Type>, bytes: &[u8]) -> bool {
+    let mut reader = Reader::new(bytes);
+    types.into_iter().all(|r#type| r#type.admits(&mut reader)) && reader.is_empty()
+}
+
+fn suspended(transaction: Transaction, need: Need, frozen: Option<Frozen>) -> Step {
+    let Transaction { invocation, footprint, result } = transaction;
+    let (program, frozen) = (program_prefix(&invocation), frozen.map(Box::new));
+    let continuation = Continuation { program, need: need.clone(), footprint, result, frozen };
+    Step::Suspended { need, continuation }
+}
+
+fn finished(transaction: Transaction, ending: Result<(), Refusal>) -> Step {
+    let verdict = ending.map_or_else(Verdict::from, |()| Verdict::Returned(transaction.result));
+    Step::Finished(transaction.footprint.finish(verdict))
+}
