@@ -38,6 +38,9 @@ impl Tally<'_> {
 
     /// Adds `delta` if the sum is within `bounds`, and says whether it was.
     pub fn try_add(&mut self, delta: i64, bounds: RangeInclusive<i64>) -> Result<bool, Overflow> {
+        if bounds.is_empty() {
+            return Ok(false);
+        }
         let total = i128::from(self.claim.delta) + i128::from(delta);
         let lowest_that_fits = i128::from(*bounds.start()) - total;
         let highest_that_fits = i128::from(*bounds.end()) - total;
