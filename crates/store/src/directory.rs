@@ -1,0 +1,139 @@
+//! Opening a data directory, and setting a damaged one aside.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopwire_model::{Checkpoint, SavedLog, StoreError, StoreResult};
+
+use crate::fault::At;
+use crate::manifest::Manifest;
+use crate::{FileStore, Log};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A receipt is forgotten once the newest record is this much younger than it.
+    pub receipt_retention: Duration,
+    /// Memory for the latest entries of objects, and for pieces of the indexes.
+    pub cache_bytes: usize,
+    /// The log is kept, and given up, in files of about this size.
+    pub log_segment_bytes: u64,
+    /// Histories are written, summarised and sent to peers in pieces of about this size.
+    pub block_bytes: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            receipt_retention: Duration::from_secs(24 * 60 * 60),
+            cache_bytes: 160 << 20,
+            log_segment_bytes: 8 << 20,
+            block_bytes: 512 << 10,
+        }
+    }
+}
+
+/// What a replica finds on its disk. The directory stays locked until both `log` and `store` are
+/// dropped.
+pub struct Opened {
+    pub log: Log,
+    pub saved_log: SavedLog,
+    pub store: FileStore,
+    pub checkpoint: Option<Checkpoint>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("another node is using {0}; stop it, or give this one a data directory of its own")]
+    InUse(PathBuf),
+    #[error("stored data is damaged ({0}); the replica must be repaired from its peers")]
+    Damaged(String),
+    #[error("the disk failed ({0}); free space or replace it, then start the node again")]
+    Failed(String),
+}
+
+impl From<StoreError> for OpenError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Damaged(what) => Self::Damaged(what),
+            StoreError::Failed(what) => Self::Failed(what),
+        }
+    }
+}
+
+/// Locks `dir` and reads it. A missing or empty directory is an empty disk.
+pub fn open(dir: &Path, options: Options) -> Result<Opened, OpenError> {
+    fs::create_dir_all(dir).at(dir)?;
+    let lock = Arc::new(lock(dir).at(dir)?.ok_or_else(|| OpenError::InUse(dir.into()))?);
+    let data = dir.join("data");
+    if !data.try_exists().at(&data)? {
+        create_empty(dir, &data)?;
+    }
+    // A process that died may have left renames that only the page cache knows of.
+    sync_directory(dir)?;
+    sync_directory(&data)?;
+    let manifest = Manifest::load(&data)?;
+    let checkpoint = manifest.checkpoint.clone();
+    let (log, saved_log) = Log::open(data.join("log"), options.log_segment_bytes, lock.clone())?;
+    let store = FileStore::open(data, manifest, &options, lock)?;
+    Ok(Opened { log, saved_log, store, checkpoint })
+}
+
+/// Moves the data in `dir` aside, where an operator can still look at it, leaving an empty disk.
+/// Whatever was opened from it must not be used again.
+pub fn quarantine(dir: &Path) -> io::Result<()> {
+    let data = dir.join("data");
+    if !data.try_exists()? {
+        return Ok(());
+    }
+    let mut names = (1..).map(|number: u64| dir.join(format!("damaged-{number}")));
+    fs::rename(data, names.find(|name| !name.exists()).expect("numbers do not run out"))?;
+    File::open(dir)?.sync_all()
+}
+
+/// `None` if another holds the lock. The kernel releases it however its holder ends.
+fn lock(dir: &Path) -> io::Result<Option<File>> {
+    let file = File::options().create(true).append(true).open(dir.join("lock"))?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+/// `data` appears whole or not at all, so anything later found missing from it was lost.
+fn create_empty(dir: &Path, data: &Path) -> StoreResult<()> {
+    let draft = dir.join("data.new");
+    create_afresh(&draft)?;
+    Log::create(&draft.join("log"))?;
+    FileStore::create(&draft)?;
+    fs::rename(&draft, data).at(data)?;
+    // The directory may be as new as its contents.
+    sync_directory(&dir.join(".."))
+}
+
+/// Makes an empty directory, in place of any that a crash left.
+pub(crate) fn create_afresh(dir: &Path) -> StoreResult<()> {
+    if dir.try_exists().at(dir)? {
+        fs::remove_dir_all(dir).at(dir)?;
+    }
+    fs::create_dir(dir).at(dir)
+}
+
+pub(crate) fn sync_directory(dir: &Path) -> StoreResult<()> {
+    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
+}
+
+/// The paths in `dir` whose names start with `prefix`.
+pub(crate) fn list(dir: &Path, prefix: &str) -> StoreResult<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(dir).at(dir)? {
+        let entry = entry.at(dir)?;
+        if entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()) {
+            paths.push(entry.path());
+        }
+    }
+    Ok(paths)
+}

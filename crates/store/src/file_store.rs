@@ -1,0 +1,263 @@
+//! The archive as the replica's thread uses it. Calls here only read files and fill memory; the
+//! saver does the writing.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::mem;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hopwire_model::{
+    Archive, Change, Checkpoint, Checkpoints, Chunk, Entry, HistoryId, LogPosition, ObjectId,
+    ReceiptKey, Record, Seq, StoreError, StoreResult, Time,
+};
+use lsm_tree::Cache;
+
+use crate::Options;
+use crate::block::BlockFiles;
+use crate::chain::{self, Chain, Linked, Stored};
+use crate::directory::sync_directory;
+use crate::export::{Export, Piece};
+use crate::fault::At;
+use crate::heads::Heads;
+use crate::history::{History, Kind};
+use crate::index::Shelf;
+use crate::manifest::Manifest;
+use crate::saver::{Changes, Job, Receipts, Report, Saver};
+use crate::saver_link::SaverLink;
+use crate::snapshot::Snapshot;
+
+/// The indexes get one part in this many of the cache, and heads the rest.
+const INDEX_CACHE_SHARE: usize = 5;
+
+pub struct FileStore {
+    options: Options,
+    live: Live,
+    exports: BTreeMap<u8, Export>,
+    /// The number of the chunk that the import under way needs next.
+    next_chunk: Option<u64>,
+    saver: SaverLink,
+}
+
+/// The last durable checkpoint, and all that has happened since.
+struct Live {
+    durable: Arc<Snapshot>,
+    history: History,
+    heads: Heads,
+    appended: Vec<(ObjectId, u64)>,
+    receipts: Receipts,
+    /// The receipts of the checkpoint that is being saved.
+    saving: Option<Arc<Receipts>>,
+    newest_record: Time,
+}
+
+impl Live {
+    fn new(durable: Arc<Snapshot>, options: &Options) -> Self {
+        let end = durable.manifest.history.bytes;
+        Self {
+            history: History::new(durable.files.clone(), end, options.block_bytes),
+            heads: Heads::new(options.cache_bytes - options.cache_bytes / INDEX_CACHE_SHARE, end),
+            appended: Vec::new(),
+            receipts: Receipts::default(),
+            saving: None,
+            newest_record: durable.manifest.newest_record,
+            durable,
+        }
+    }
+
+    /// The object's last entry, which is in `self.heads` afterwards.
+    fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Linked>> {
+        if let Some(stored) = self.heads.get(object) {
+            return stored.decode(&self.history, object).map(Some);
+        }
+        let Some(offset) = self.durable.heads.get(object.as_str().as_bytes())? else {
+            return Ok(None);
+        };
+        let stored = Stored { offset, body: &self.history.read(offset)? };
+        let head = stored.decode(&self.history, object)?;
+        self.heads.insert(object, stored, head.entry.change == Change::Destroyed);
+        Ok(Some(head))
+    }
+
+    fn receipt_offset(&self, key: ReceiptKey) -> StoreResult<Option<u64>> {
+        match self.receipts.get(&key).or_else(|| self.saving.as_ref()?.get(&key)) {
+            Some(&offset) => Ok(Some(offset)),
+            None => self.durable.receipts.get(&key.0),
+        }
+    }
+}
+
+impl FileStore {
+    pub(crate) fn create(data: &Path) -> StoreResult<()> {
+        let manifest = Manifest::default();
+        let dir = Shelf::directory(data, manifest.generation);
+        fs::create_dir(&dir).at(&dir)?;
+        BlockFiles::create(&dir)?.sync()?;
+        sync_directory(&dir)?;
+        manifest.save(data)
+    }
+
+    pub(crate) fn open(
+        data: PathBuf,
+        manifest: Manifest,
+        options: &Options,
+        lock: Arc<File>,
+    ) -> StoreResult<Self> {
+        let cache = Cache::with_capacity_bytes((options.cache_bytes / INDEX_CACHE_SHARE) as u64);
+        let shelf = Shelf::new(&data, manifest.generation, Arc::new(cache));
+        let snapshot = Arc::new(Snapshot::open(&shelf, manifest)?);
+        snapshot.delete_the_rest(&data, &shelf)?;
+        let (from, retention) = (snapshot.clone(), options.receipt_retention);
+        let saver = move || Saver::new(data, shelf, &from, retention);
+        Ok(Self {
+            options: options.clone(),
+            live: Live::new(snapshot, options),
+            exports: BTreeMap::new(),
+            next_chunk: None,
+            saver: SaverLink::start(saver, lock)?,
+        })
+    }
+
+    fn write_full_block(&mut self) -> StoreResult<()> {
+        if self.live.history.has_full_block() {
+            self.write_block()?;
+            self.take_reports()?;
+        }
+        Ok(())
+    }
+
+    fn write_block(&mut self) -> StoreResult<()> {
+        self.live.history.seal().map_or(Ok(()), |block| self.saver.send(Job::Write(block)))
+    }
+
+    fn take_reports(&mut self) -> StoreResult<()> {
+        while let Some(report) = self.saver.poll()? {
+            self.take_report(report)?;
+        }
+        Ok(())
+    }
+
+    fn take_report(&mut self, report: Report) -> StoreResult<()> {
+        let live = &mut self.live;
+        match report {
+            Report::Written(end) => live.history.note_written(end),
+            Report::Checkpointed(snapshot) => {
+                live.heads.note_indexed(snapshot.manifest.history.bytes);
+                self.saver.discard((mem::replace(&mut live.durable, snapshot), live.saving.take()));
+            }
+            Report::Imported(snapshot) => {
+                self.saver.discard(mem::replace(live, Live::new(snapshot, &self.options)));
+            }
+            Report::Stopped(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+impl Archive for FileStore {
+    fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>> {
+        Ok(self.live.head(object)?.map(|head| head.entry))
+    }
+
+    fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {
+        let Some(head) = self.live.head(object)? else { return Ok(None) };
+        Chain { history: &self.live.history, object }.entry_at(head, cut)
+    }
+
+    fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>> {
+        let Some(head) = self.live.head(object)? else { return Ok(Vec::new()) };
+        Chain { history: &self.live.history, object }.entries(head, after, limit)
+    }
+
+    fn append(&mut self, object: &ObjectId, entry: Entry) -> StoreResult<()> {
+        let live = &mut self.live;
+        if entry.seq > Seq(1) && live.heads.get(object).is_none() {
+            live.head(object)?;
+        }
+        let stored = chain::append(&mut live.history, object, live.heads.get(object), &entry)?;
+        live.appended.push((object.clone(), stored.offset));
+        live.heads.insert(object, stored, entry.change == Change::Destroyed);
+        self.write_full_block()
+    }
+
+    fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>> {
+        let Some(offset) = self.live.receipt_offset(key)? else { return Ok(None) };
+        let history = &self.live.history;
+        let (id, record): (HistoryId, Record) =
+            history.decode(Kind::Record, offset, &history.read(offset)?)?;
+        // Judged here, and not by when runs happen to be deleted, so that all replicas agree.
+        let is_kept = id.time >= self.live.newest_record - self.options.receipt_retention;
+        Ok(is_kept.then_some((id, record)))
+    }
+
+    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
+        let live = &mut self.live;
+        live.receipts.insert(key, live.history.end());
+        live.history.append(Kind::Record, id, &(id, record));
+        live.newest_record = live.newest_record.max(id.time);
+        self.write_full_block()
+    }
+}
+
+impl Checkpoints for FileStore {
+    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()> {
+        self.take_reports()?;
+        self.write_block()?;
+        let live = &mut self.live;
+        assert!(live.saving.is_none(), "one checkpoint is saved at a time");
+        // The next interval will be much like this one, and growing a large table is a stall.
+        let room = Receipts::with_capacity_and_hasher(live.receipts.len(), Default::default());
+        let receipts = Arc::new(mem::replace(&mut live.receipts, room));
+        let room = Vec::with_capacity(live.appended.len() + live.appended.len() / 8);
+        let appended = mem::replace(&mut live.appended, room);
+        live.saving = Some(receipts.clone());
+        let changes = Changes { appended, receipts, newest_record: live.newest_record };
+        self.saver.send(Job::Checkpoint(checkpoint, changes))
+    }
+
+    fn checkpointed(&mut self) -> StoreResult<LogPosition> {
+        self.take_reports()?;
+        Ok(self.live.durable.position())
+    }
+
+    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition> {
+        let position = self.checkpointed()?;
+        self.end_export(peer);
+        if self.live.durable.manifest.checkpoint.is_some() {
+            let export = Export::new(self.live.durable.clone(), self.options.block_bytes);
+            self.exports.insert(peer, export);
+        }
+        Ok(position)
+    }
+
+    fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
+        self.exports.get(&peer).map_or(Ok(None), |export| export.chunk(number))
+    }
+
+    fn end_export(&mut self, peer: u8) {
+        if let Some(export) = self.exports.remove(&peer) {
+            self.saver.discard(export);
+        }
+    }
+
+    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
+        let piece = Piece::from_chunk(number, chunk)?;
+        if number == 0 {
+            self.saver.send(Job::StartImport)?;
+        } else if self.next_chunk != Some(number) {
+            return Err(StoreError::Damaged(format!("chunk {number} came out of turn")));
+        }
+        self.next_chunk = Some(number + 1);
+        self.saver.send(Job::Import(piece))
+    }
+
+    fn finish_import(&mut self) -> StoreResult<Checkpoint> {
+        self.next_chunk.take().expect("an import is finished only after its chunks");
+        self.saver.send(Job::FinishImport)?;
+        let generation = self.live.durable.manifest.generation;
+        while self.live.durable.manifest.generation == generation {
+            self.take_report(self.saver.wait()?)?;
+        }
+        Ok(self.live.durable.manifest.checkpoint.clone().expect("the import checked for one"))
+    }
+}

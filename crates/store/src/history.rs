@@ -1,0 +1,133 @@
+//! The history file as the replica's thread sees it: frames, found by offset, of which the newest
+//! are still in memory.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use hopwire_model::{HistoryId, StoreError, StoreResult, encoding};
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Block, BlockFiles, Summary};
+use crate::fault::damaged;
+use crate::frame;
+
+/// Enough for most frames, so that reading one takes one system call.
+const FIRST_READ_BYTES: u64 = 512;
+/// No frame is larger, so a damaged length cannot exhaust memory.
+const FRAME_BYTES_MAX: usize = 256 << 20;
+
+/// What each frame starts with, so that the file can be scanned without an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Entry,
+    Record,
+}
+
+pub(crate) struct History {
+    files: Arc<BlockFiles>,
+    block_bytes: usize,
+    /// Sealed blocks that are not yet known to be in the file, oldest first.
+    unwritten: VecDeque<Block>,
+    /// The block being filled, where it starts, and the identifiers in it.
+    open: Vec<u8>,
+    open_start: u64,
+    open_ids: Option<(HistoryId, HistoryId)>,
+}
+
+impl History {
+    pub fn new(files: Arc<BlockFiles>, end: u64, block_bytes: usize) -> Self {
+        let unwritten = VecDeque::new();
+        Self { files, block_bytes, unwritten, open: Vec::new(), open_start: end, open_ids: None }
+    }
+
+    /// The offset that the next frame will have.
+    pub fn end(&self) -> u64 {
+        self.open_start + self.open.len() as u64
+    }
+
+    /// Adds a frame, and returns its body.
+    pub fn append(&mut self, kind: Kind, id: HistoryId, value: &impl Serialize) -> &[u8] {
+        let (lowest, highest) = self.open_ids.unwrap_or((id, id));
+        self.open_ids = Some((lowest.min(id), highest.max(id)));
+        let start = self.open.len();
+        frame::put(&(kind, value), self.end(), &mut self.open);
+        assert!(self.open.len() - start <= FRAME_BYTES_MAX, "the VM limits sizes far below this");
+        &self.open[start + frame::HEADER_BYTES..]
+    }
+
+    pub fn has_full_block(&self) -> bool {
+        self.open.len() >= self.block_bytes
+    }
+
+    /// Ends the open block, unless it is empty. The caller sees that it is written.
+    pub fn seal(&mut self) -> Option<Block> {
+        let (lowest, highest) = self.open_ids.take()?;
+        let room = Vec::with_capacity(self.block_bytes + self.block_bytes / 8);
+        let data = mem::replace(&mut self.open, room);
+        let (length, checksum) = (data.len() as u32, crc32fast::hash(&data));
+        let summary = Summary { start: self.open_start, length, checksum, lowest, highest };
+        let block = Block { summary, data: data.into() };
+        self.open_start = block.end();
+        self.unwritten.push_back(block.clone());
+        Some(block)
+    }
+
+    pub fn note_written(&mut self, end: u64) {
+        while self.unwritten.pop_front_if(|block| block.end() <= end).is_some() {}
+    }
+
+    /// The body of the frame at `offset`.
+    pub fn read(&self, offset: u64) -> StoreResult<Vec<u8>> {
+        let from_file;
+        let bytes = match self.in_memory(offset) {
+            Some(bytes) => bytes,
+            None => {
+                from_file = self.read_from_file(offset)?;
+                &from_file
+            }
+        };
+        frame::body(bytes, offset).map(Vec::from).ok_or_else(|| self.bad_frame(offset))
+    }
+
+    /// The value in `body`, or as much of its beginning as `T` describes.
+    pub fn decode<'a, T: Deserialize<'a>>(
+        &self,
+        kind: Kind,
+        offset: u64,
+        body: &'a [u8],
+    ) -> StoreResult<T> {
+        match encoding::decode::<(Kind, T)>(body) {
+            Ok((found, value)) if found == kind => Ok(value),
+            _ => Err(self.bad_frame(offset)),
+        }
+    }
+
+    pub fn bad_frame(&self, offset: u64) -> StoreError {
+        damaged(&self.files.history_path, format_args!("bad frame at byte {offset}"))
+    }
+
+    fn in_memory(&self, offset: u64) -> Option<&[u8]> {
+        if let Some(within) = offset.checked_sub(self.open_start) {
+            return self.open.get(within as usize..);
+        }
+        let block = self.unwritten.get(self.unwritten.partition_point(|b| b.end() <= offset))?;
+        block.data.get(offset.checked_sub(block.summary.start)? as usize..)
+    }
+
+    fn read_from_file(&self, offset: u64) -> StoreResult<Vec<u8>> {
+        let written = self.unwritten.front().map_or(self.open_start, |block| block.summary.start);
+        let available = written.saturating_sub(offset);
+        let mut bytes = vec![0; FIRST_READ_BYTES.min(available) as usize];
+        self.files.read_at(&mut bytes, offset)?;
+        let size = frame::claimed_size(&bytes)
+            .filter(|&size| size <= FRAME_BYTES_MAX && size as u64 <= available)
+            .ok_or_else(|| self.bad_frame(offset))?;
+        let read = bytes.len();
+        if size > read {
+            bytes.resize(size, 0);
+            self.files.read_at(&mut bytes[read..], offset + read as u64)?;
+        }
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,90 @@
+//! Merges neighbouring runs into one, a little at a time, so that checkpoints need not wait.
+
+use std::sync::Arc;
+
+use hopwire_model::StoreResult;
+use lsm_tree::InternalValue;
+use lsm_tree::table::Scanner;
+
+use super::run::{Label, Run, RunWriter, Shelf};
+use crate::fault::{At, damaged};
+
+const KEYS_PER_STEP: usize = 8192;
+
+pub(super) struct Merge {
+    /// Oldest first.
+    sources: Vec<Source>,
+    output: RunWriter,
+}
+
+struct Source {
+    run: Arc<Run>,
+    scanner: Scanner,
+    next: Option<InternalValue>,
+    keys_read: u64,
+}
+
+impl Merge {
+    pub fn new(shelf: &Shelf, inputs: &[Arc<Run>], number: u64) -> StoreResult<Self> {
+        let (first, last) = (inputs[0].label(), inputs[inputs.len() - 1].label());
+        let label = Label { number, tier: first.tier + 1, last_saved: last.last_saved, ..first };
+        let keys = inputs.iter().map(|run| run.description.keys).sum();
+        let sources = inputs.iter().map(Source::new).collect::<StoreResult<_>>()?;
+        Ok(Self { sources, output: RunWriter::new(shelf, label, keys)? })
+    }
+
+    /// The tier of its inputs.
+    pub fn tier(&self) -> u8 {
+        self.sources[0].run.label().tier
+    }
+
+    pub fn reads(&self, run: &Arc<Run>) -> bool {
+        self.sources.iter().any(|source| Arc::ptr_eq(&source.run, run))
+    }
+
+    /// Returns whether every key has been copied.
+    pub fn step(&mut self) -> StoreResult<bool> {
+        for _ in 0..KEYS_PER_STEP {
+            // The first of equals is chosen, and the newest run's value is the one that counts.
+            let unfinished = self.sources.iter_mut().rev().filter(|source| source.next.is_some());
+            let Some(least) = unfinished.min_by(|a, b| a.key().cmp(&b.key())) else {
+                return Ok(true);
+            };
+            let item = least.advance()?.expect("it was unfinished");
+            for source in &mut self.sources {
+                if source.key() == Some(&item.key.user_key) {
+                    source.advance()?;
+                }
+            }
+            self.output.copy(item)?;
+        }
+        Ok(false)
+    }
+
+    pub fn finish(self, shelf: &Shelf) -> StoreResult<Arc<Run>> {
+        self.output.finish(shelf)
+    }
+}
+
+impl Source {
+    fn new(run: &Arc<Run>) -> StoreResult<Self> {
+        let mut source = Self { run: run.clone(), scanner: run.scan()?, next: None, keys_read: 0 };
+        source.advance()?;
+        Ok(source)
+    }
+
+    fn key(&self) -> Option<&[u8]> {
+        self.next.as_ref().map(|item| &*item.key.user_key)
+    }
+
+    /// Moves on, and returns the item that was next.
+    fn advance(&mut self) -> StoreResult<Option<InternalValue>> {
+        let next = self.scanner.next().transpose().at(&self.run.path)?;
+        match next {
+            Some(_) => self.keys_read += 1,
+            None if self.keys_read == self.run.description.keys => {}
+            None => return Err(damaged(&self.run.path, "keys are missing from it")),
+        }
+        Ok(std::mem::replace(&mut self.next, next))
+    }
+}

@@ -1,0 +1,207 @@
+//! One immutable, sorted file of keys and offsets, in `lsm-tree`'s table format.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hopwire_model::{StoreResult, Time, encoding};
+use lsm_tree::config::BloomConstructionPolicy;
+use lsm_tree::table::filter::standard_bloom;
+use lsm_tree::table::{Scanner, Table, Writer};
+use lsm_tree::{Cache, Checksum, InternalValue, SeqNo, ValueType};
+use serde::{Deserialize, Serialize};
+
+use crate::fault::{At, damaged};
+
+const PIECE_BYTES: u64 = 512 << 10;
+/// Covers a table's list of sections, which the library parses before it has checked it.
+const TAIL_BYTES: u64 = 1024;
+/// Up to this size, a run's filter stays in memory. A larger one is read in parts through the
+/// cache, so that neither memory nor the time to start grows with history.
+const RESIDENT_KEYS_MAX: u64 = 4_000_000;
+const FILTER_BITS_PER_KEY: f32 = 12.0;
+
+/// Where one archive's runs are kept.
+#[derive(Clone)]
+pub(crate) struct Shelf {
+    pub dir: PathBuf,
+    pub generation: u64,
+    pub cache: Arc<Cache>,
+}
+
+impl Shelf {
+    pub fn new(data: &Path, generation: u64, cache: Arc<Cache>) -> Self {
+        Self { dir: Self::directory(data, generation), generation, cache }
+    }
+
+    pub fn directory(data: &Path, generation: u64) -> PathBuf {
+        data.join(format!("archive-{generation}"))
+    }
+
+    pub fn run_path(&self, number: u64) -> PathBuf {
+        self.dir.join(format!("run-{number}"))
+    }
+}
+
+/// A run's place among the others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub number: u64,
+    /// How many merges its keys have been through.
+    pub tier: u8,
+    /// The time of the archive's newest record, at the first and last checkpoints in this run.
+    pub first_saved: Time,
+    pub last_saved: Time,
+}
+
+/// What the manifest keeps of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub label: Label,
+    pub keys: u64,
+    is_resident: bool,
+    pub checksums: Checksums,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Checksums {
+    bytes: u64,
+    tail: u32,
+    /// One for each piece that a peer would be sent, so that damage is never passed on.
+    pieces: Vec<u32>,
+}
+
+impl Checksums {
+    pub fn of(path: &Path) -> StoreResult<Self> {
+        let file = File::open(path).at(path)?;
+        let bytes = file.metadata().at(path)?.len();
+        let pieces = (0..bytes.div_ceil(PIECE_BYTES))
+            .map(|number| Ok(crc32fast::hash(&read_piece(&file, bytes, number).at(path)?)))
+            .collect::<StoreResult<_>>()?;
+        Ok(Self { bytes, tail: tail_checksum(&file, bytes).at(path)?, pieces })
+    }
+}
+
+/// A key, hashed once for the filters of all the runs it is looked for in.
+pub(crate) struct Probe<'a> {
+    key: &'a [u8],
+    hash: u64,
+}
+
+impl<'a> Probe<'a> {
+    pub fn new(key: &'a [u8]) -> Self {
+        Self { key, hash: standard_bloom::Builder::get_hash(key) }
+    }
+}
+
+/// Stays readable after its file is deleted, for as long as someone holds it.
+pub(crate) struct Run {
+    pub description: Description,
+    pub path: PathBuf,
+    table: Table,
+    file: File,
+}
+
+impl Run {
+    pub fn open(shelf: &Shelf, description: Description) -> StoreResult<Arc<Self>> {
+        let path = shelf.run_path(description.label.number);
+        let file = File::open(&path).at(&path)?;
+        let Checksums { bytes, tail, .. } = description.checksums;
+        if file.metadata().at(&path)?.len() != bytes
+            || tail_checksum(&file, bytes).at(&path)? != tail
+        {
+            return Err(damaged(&path, "its end is not as it was written"));
+        }
+        let (unchecked, cache) = (Checksum::from_raw(0), shelf.cache.clone());
+        let pin = description.is_resident;
+        let table =
+            Table::recover(path.clone(), unchecked, 0, shelf.generation, cache, None, pin, pin)
+                .at(&path)?;
+        Ok(Arc::new(Self { description, path, table, file }))
+    }
+
+    pub fn label(&self) -> Label {
+        self.description.label
+    }
+
+    pub fn get(&self, probe: &Probe) -> StoreResult<Option<u64>> {
+        let found = self.table.get(probe.key, SeqNo::MAX, probe.hash).at(&self.path)?;
+        let offset = found.map(|item| encoding::decode(&item.value));
+        offset.transpose().map_err(|error| damaged(&self.path, error))
+    }
+
+    pub(super) fn scan(&self) -> StoreResult<Scanner> {
+        self.table.scan().at(&self.path)
+    }
+
+    pub fn piece_count(&self) -> u64 {
+        self.description.checksums.pieces.len() as u64
+    }
+
+    pub fn piece(&self, number: u64) -> StoreResult<Vec<u8>> {
+        let checksums = &self.description.checksums;
+        let piece = read_piece(&self.file, checksums.bytes, number).at(&self.path)?;
+        if crc32fast::hash(&piece) != checksums.pieces[number as usize] {
+            return Err(damaged(&self.path, format_args!("bad piece {number}")));
+        }
+        Ok(piece)
+    }
+
+    pub fn delete(&self) -> StoreResult<()> {
+        fs::remove_file(&self.path).at(&self.path)
+    }
+}
+
+/// Takes at least one key, in rising order.
+pub(super) struct RunWriter {
+    label: Label,
+    path: PathBuf,
+    writer: Writer,
+    keys: u64,
+    is_resident: bool,
+    value: Vec<u8>,
+}
+
+impl RunWriter {
+    pub fn new(shelf: &Shelf, label: Label, keys_at_most: u64) -> StoreResult<Self> {
+        let path = shelf.run_path(label.number);
+        let is_resident = keys_at_most <= RESIDENT_KEYS_MAX;
+        let mut writer = Writer::new(path.clone(), label.number, label.tier).at(&path)?;
+        if !is_resident {
+            writer = writer.use_partitioned_filter().use_partitioned_index();
+        }
+        writer = writer.use_bloom_policy(BloomConstructionPolicy::BitsPerKey(FILTER_BITS_PER_KEY));
+        Ok(Self { label, path, writer, keys: 0, is_resident, value: Vec::new() })
+    }
+
+    pub fn put(&mut self, key: &[u8], offset: u64) -> StoreResult<()> {
+        self.value.clear();
+        encoding::encode_into(&offset, &mut self.value);
+        self.copy(InternalValue::from_components(key, self.value.as_slice(), 0, ValueType::Value))
+    }
+
+    pub fn copy(&mut self, item: InternalValue) -> StoreResult<()> {
+        self.keys += 1;
+        self.writer.write(item).at(&self.path)
+    }
+
+    /// Syncs the file and its directory.
+    pub fn finish(self, shelf: &Shelf) -> StoreResult<Arc<Run>> {
+        let Self { label, path, writer, keys, is_resident, value: _ } = self;
+        writer.finish().at(&path)?;
+        Run::open(shelf, Description { label, keys, is_resident, checksums: Checksums::of(&path)? })
+    }
+}
+
+fn read_piece(file: &File, file_bytes: u64, number: u64) -> std::io::Result<Vec<u8>> {
+    let start = number * PIECE_BYTES;
+    let mut piece = vec![0; file_bytes.saturating_sub(start).min(PIECE_BYTES) as usize];
+    file.read_exact_at(&mut piece, start).map(|()| piece)
+}
+
+fn tail_checksum(file: &File, file_bytes: u64) -> std::io::Result<u32> {
+    let mut tail = vec![0; TAIL_BYTES.min(file_bytes) as usize];
+    let start = file_bytes - tail.len() as u64;
+    file.read_exact_at(&mut tail, start).map(|()| crc32fast::hash(&tail))
+}

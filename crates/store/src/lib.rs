@@ -1,0 +1,37 @@
+//! A replica's disk.
+//!
+//! ```text
+//! lock                  held while a node runs here
+//! data/
+//!   log/N-SALT          segments of the Raft log, the only thing synced before an answer
+//!   manifest            the last checkpoint: what counts of the files below
+//!   archive-G/          G rises when a peer's checkpoint replaces everything
+//!     history           every entry and record, append-only
+//!     blocks            a summary of each stretch of `history`
+//!     run-N             immutable pieces of the two indexes
+//! damaged-N/            a former `data`, set aside
+//! ```
+//!
+//! Replacing the manifest is the archive's one commit point. Whatever it does not name is cut off
+//! or deleted at the next start, and the log brings the archive forward again.
+
+mod block;
+mod chain;
+mod directory;
+mod export;
+mod fault;
+mod file_store;
+mod frame;
+mod heads;
+mod history;
+mod import;
+mod index;
+mod log;
+mod manifest;
+mod saver;
+mod saver_link;
+mod snapshot;
+
+pub use directory::{OpenError, Opened, Options, open, quarantine};
+pub use file_store::FileStore;
+pub use log::Log;

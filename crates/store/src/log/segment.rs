@@ -1,0 +1,137 @@
+//! One file of the log: batches, each of which was synced before the next was written.
+//!
+//! Files are used again without being wiped, so what follows the last batch is arbitrary, and
+//! clients chose some of it. Each batch therefore starts with the file's salt, a random number that
+//! changes with every use and is kept in the file's name.
+
+use std::borrow::Cow;
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use hopwire_model::{LogEntry, LogWrite, StoreResult, WriteNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::sync_directory;
+use crate::fault::{At, damaged};
+use crate::frame;
+
+const SALT_BYTES: usize = 8;
+/// A sync that lengthens a file waits for the file system's journal; one that overwrites does
+/// not. So a file grows by this many zeros at a time.
+const GROWTH_BYTES: u64 = 256 << 10;
+
+/// All that one sync made durable.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Batch<'a> {
+    /// Consecutive across segments, so that a missing batch is noticed.
+    pub number: u64,
+    /// After this batch, segments with lower numbers hold nothing that is needed.
+    pub oldest_segment: u64,
+    pub writes: Vec<StoredWrite<'a>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct StoredWrite<'a> {
+    pub clear: bool,
+    pub trim_below: Option<u64>,
+    pub entries: Cow<'a, [LogEntry]>,
+    pub standing: Option<Bytes>,
+}
+
+impl<'a> From<&'a LogWrite> for StoredWrite<'a> {
+    fn from(write: &'a LogWrite) -> Self {
+        let LogWrite { number: _, clear, trim_below, entries, standing } = write;
+        let (clear, trim_below, standing) = (*clear, *trim_below, standing.clone());
+        Self { clear, trim_below, entries: entries.into(), standing }
+    }
+}
+
+impl From<StoredWrite<'_>> for LogWrite {
+    fn from(StoredWrite { clear, trim_below, entries, standing }: StoredWrite) -> Self {
+        Self { number: WriteNumber(0), clear, trim_below, entries: entries.into_owned(), standing }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Segment {
+    pub number: u64,
+    salt: u64,
+    pub path: PathBuf,
+}
+
+impl Segment {
+    /// Makes a segment with no batches, out of `spare` if there is one.
+    pub fn create(dir: &Path, number: u64, spare: Option<Segment>) -> StoreResult<Self> {
+        let salt = RandomState::new().hash_one(number);
+        let path = dir.join(format!("{number:012}-{salt:016x}"));
+        match spare {
+            Some(spare) => fs::rename(spare.path, &path).at(&path)?,
+            None => drop(File::create_new(&path).at(&path)?),
+        }
+        sync_directory(dir)?;
+        Ok(Self { number, salt, path })
+    }
+
+    pub fn from_path(path: PathBuf) -> Option<Self> {
+        let (number, salt) = path.file_name()?.to_str()?.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()?, path })
+    }
+
+    /// Its batches, and the offset at which they end. A bad last batch is taken for one that a
+    /// crash tore, and left out. A bad batch before a good one was once synced: that is damage.
+    pub fn read(&self) -> StoreResult<(Vec<Batch<'static>>, u64)> {
+        let bytes = fs::read(&self.path).at(&self.path)?;
+        let (mut batches, mut end) = (Vec::new(), 0);
+        while let Some((batch, size)) = self.batch_at(&bytes, end) {
+            batches.push(batch);
+            end += size;
+        }
+        if (end..bytes.len()).any(|offset| self.batch_at(&bytes, offset).is_some()) {
+            return Err(damaged(&self.path, format_args!("bad batch at byte {end}")));
+        }
+        Ok((batches, end as u64))
+    }
+
+    fn batch_at(&self, bytes: &[u8], offset: usize) -> Option<(Batch<'static>, usize)> {
+        let framed = bytes[offset..].strip_prefix(&self.salt.to_le_bytes())?;
+        Some((frame::get(framed, offset as u64)?, SALT_BYTES + frame::claimed_size(framed)?))
+    }
+}
+
+/// The segment that is being written.
+pub(super) struct OpenSegment {
+    pub segment: Segment,
+    pub end: u64,
+    file: File,
+    file_bytes: u64,
+    buffer: Vec<u8>,
+}
+
+impl OpenSegment {
+    pub fn new(segment: Segment, end: u64) -> StoreResult<Self> {
+        let file = File::options().write(true).open(&segment.path).at(&segment.path)?;
+        let file_bytes = file.metadata().at(&segment.path)?.len();
+        Ok(Self { segment, end, file, file_bytes, buffer: Vec::new() })
+    }
+
+    pub fn append(&mut self, batch: &Batch) -> StoreResult<()> {
+        self.buffer.clear();
+        self.buffer.extend(self.segment.salt.to_le_bytes());
+        frame::put(batch, self.end, &mut self.buffer);
+        let end = self.end + self.buffer.len() as u64;
+        if end > self.file_bytes {
+            self.file_bytes = end.next_multiple_of(GROWTH_BYTES);
+            self.buffer.resize((self.file_bytes - self.end) as usize, 0);
+        }
+        self.file.write_all_at(&self.buffer, self.end).at(&self.segment.path)?;
+        self.end = end;
+        self.sync()
+    }
+
+    pub fn sync(&self) -> StoreResult<()> {
+        self.file.sync_data().at(&self.segment.path)
+    }
+}

@@ -1,0 +1,76 @@
+//! The replica's end of the line to the saver's thread.
+
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
+use std::thread::{self, JoinHandle};
+
+use hopwire_model::{StoreError, StoreResult};
+
+use crate::saver::{Job, Report, Saver};
+
+/// About 128 MB of blocks. A disk that falls further behind than this makes the replica wait.
+const JOBS_MAX: usize = 256;
+
+pub(crate) struct SaverLink {
+    // Fields drop in this order: closing the queue ends the thread, which is then waited for, and
+    // only then is the directory unlocked.
+    jobs: SyncSender<Job>,
+    reports: Receiver<Report>,
+    _thread: JoinOnDrop,
+    _lock: Arc<File>,
+}
+
+impl SaverLink {
+    /// A saver cannot move between threads, so `saver` makes it on its own.
+    pub fn start(
+        saver: impl FnOnce() -> Saver + Send + 'static,
+        lock: Arc<File>,
+    ) -> StoreResult<Self> {
+        let (jobs, their_jobs) = mpsc::sync_channel(JOBS_MAX);
+        let (their_reports, reports) = mpsc::channel();
+        let thread = thread::Builder::new()
+            .name("saver".into())
+            .spawn(move || saver().run(&their_jobs, &their_reports))
+            .map_err(|error| StoreError::Failed(format!("no thread to write with: {error}")))?;
+        Ok(Self { jobs, reports, _thread: JoinOnDrop(Some(thread)), _lock: lock })
+    }
+
+    pub fn send(&self, job: Job) -> StoreResult<()> {
+        self.jobs.send(job).map_err(|_| self.cause_of_stop())
+    }
+
+    /// Has `garbage` dropped on the other thread, or here if that has stopped.
+    pub fn discard(&self, garbage: impl Send + 'static) {
+        drop(self.jobs.try_send(Job::Drop(Box::new(garbage))));
+    }
+
+    pub fn poll(&self) -> StoreResult<Option<Report>> {
+        match self.reports.try_recv() {
+            Ok(report) => Ok(Some(report)),
+            Err(TryRecvError::Empty) => Ok(None),
+            Err(TryRecvError::Disconnected) => Err(self.cause_of_stop()),
+        }
+    }
+
+    pub fn wait(&self) -> StoreResult<Report> {
+        self.reports.recv().map_err(|_| self.cause_of_stop())
+    }
+
+    fn cause_of_stop(&self) -> StoreError {
+        let cause = self.reports.try_iter().find_map(|report| match report {
+            Report::Stopped(error) => Some(error),
+            _ => None,
+        });
+        cause.unwrap_or_else(|| StoreError::Failed("the store has stopped writing".into()))
+    }
+}
+
+struct JoinOnDrop(Option<JoinHandle<()>>);
+
+impl Drop for JoinOnDrop {
+    fn drop(&mut self) {
+        // If it panicked, it has said so itself.
+        drop(self.0.take().map(JoinHandle::join));
+    }
+}

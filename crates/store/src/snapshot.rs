@@ -1,0 +1,50 @@
+//! A durable checkpoint with its files open. It never changes, and outlives their deletion.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use hopwire_model::{LogPosition, StoreResult};
+
+use crate::block::BlockFiles;
+use crate::directory::list;
+use crate::fault::At;
+use crate::index::{Index, Shelf};
+use crate::manifest::Manifest;
+
+pub(crate) struct Snapshot {
+    pub manifest: Manifest,
+    pub files: Arc<BlockFiles>,
+    /// From an object's id to its last entry.
+    pub heads: Index,
+    /// From a receipt's key to its record.
+    pub receipts: Index,
+}
+
+impl Snapshot {
+    pub fn open(shelf: &Shelf, manifest: Manifest) -> StoreResult<Self> {
+        Ok(Self {
+            files: Arc::new(BlockFiles::open(&shelf.dir, manifest.history)?),
+            heads: Index::open(shelf, &manifest.heads)?,
+            receipts: Index::open(shelf, &manifest.receipts)?,
+            manifest,
+        })
+    }
+
+    pub fn position(&self) -> LogPosition {
+        self.manifest.checkpoint.as_ref().map(|saved| saved.position).unwrap_or_default()
+    }
+
+    /// Deletes every other archive, and every run that this checkpoint does not list.
+    pub fn delete_the_rest(&self, data: &Path, shelf: &Shelf) -> StoreResult<()> {
+        for archive in list(data, "archive-")?.iter().filter(|&path| *path != shelf.dir) {
+            fs::remove_dir_all(archive).at(archive)?;
+        }
+        for path in list(&shelf.dir, "run-")? {
+            if self.manifest.runs().all(|run| shelf.run_path(run.label.number) != path) {
+                fs::remove_file(&path).at(&path)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+use std::fs;
+use std::path::Path;
+
+use hopwire_model::{Archive, Checkpoints, Chunk, StoreError, StoreResult, Write};
+use hopwire_store::{FileStore, OpenError};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::files::{Image, files_under, open, scratch, tiny};
+use crate::reference::*;
+
+/// A store with three checkpoints, one short of a merge.
+fn filled(dir: &Path, seed: u64) -> (FileStore, Reference) {
+    let (mut store, mut reference) = (open(dir).store, Reference::default());
+    for index in 1..=3 {
+        reference.change(&mut store, &mut ChaCha8Rng::seed_from_u64(seed + index), 40);
+        save(&mut store, index).unwrap();
+    }
+    (store, reference)
+}
+
+fn exported(store: &mut FileStore) -> StoreResult<Vec<Chunk>> {
+    store.begin_export(1)?;
+    chunks(store)
+}
+
+fn is_damage<T>(result: StoreResult<T>) -> bool {
+    match result {
+        Ok(_) => false,
+        Err(StoreError::Damaged(_)) => true,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+/// Spoils each file of the archive in each way that `injuries` gives (`None` deletes it).
+fn assert_damage_or_right_answers(injuries: impl Fn(&[u8]) -> Vec<Option<Vec<u8>>>) {
+    let (dir, rng) = (scratch(), &mut ChaCha8Rng::seed_from_u64(0));
+    let (mut store, reference) = filled(dir.path(), 0);
+    let sound_export = exported(&mut store).unwrap();
+    drop(store);
+    let image = Image::of(dir.path());
+    let in_archive =
+        |path: &Path| !path.ends_with("lock") && !path.parent().unwrap().ends_with("log");
+    for (path, bytes) in image.0.iter().filter(|(path, _)| in_archive(path)) {
+        let mut found = false;
+        for injured in injuries(bytes) {
+            injured.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
+            found |= match hopwire_store::open(dir.path(), tiny()) {
+                Ok(mut opened) => {
+                    let read = reference.check(&mut opened.store, rng);
+                    let export = exported(&mut opened.store);
+                    is_damage(read) | is_damage(export.map(|sent| assert_eq!(sent, sound_export)))
+                }
+                Err(OpenError::Damaged(_)) => true,
+                Err(error) => panic!("{error}"),
+            };
+        }
+        assert!(found, "nothing done to {path:?} was noticed");
+        image.restore(dir.path());
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_any_file_gives_damage_or_right_answers() {
+    assert_damage_or_right_answers(|bytes| {
+        let flipped = |offset: usize| {
+            let mut bytes = bytes.to_vec();
+            bytes[offset] ^= 1 << (offset % 8);
+            Some(bytes)
+        };
+        (0..bytes.len()).step_by((bytes.len() / 300) | 1).map(flipped).collect()
+    });
+}
+
+#[test]
+fn a_shortened_or_missing_file_gives_damage_or_right_answers() {
+    assert_damage_or_right_answers(|bytes| {
+        let shortened = [0, 1, bytes.len() / 2, bytes.len() - 1].map(|n| Some(bytes[..n].to_vec()));
+        shortened.into_iter().chain([None]).collect()
+    });
+}
+
+#[test]
+fn a_merge_reports_damage_and_does_not_launder_it() {
+    let dir = scratch();
+    let (mut store, _) = filled(dir.path(), 0);
+    let run = dir.path().join("data/archive-0/run-0");
+    let mut bytes = fs::read(&run).unwrap();
+    bytes[50] ^= 1;
+    fs::write(&run, bytes).unwrap();
+    // A new object, so that only the merge reads the damaged run.
+    let fresh = object(1000);
+    store.append(&fresh, entry_after(None, &fresh, Write::Put("x".into()), 1)).unwrap();
+    store.begin_checkpoint(checkpoint(4)).unwrap();
+    assert!(is_damage(wait_for_checkpoint(&mut store, u64::MAX)));
+}
+
+#[test]
+fn spoiled_chunks_are_refused_and_leave_the_store_as_it_was() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let sound = exported(&mut filled(scratch().path(), 10).0).unwrap();
+    let foreign = exported(&mut filled(scratch().path(), 20).0).unwrap();
+    let dir = scratch();
+    let (_, reference) = filled(dir.path(), 0);
+    let files = files_under(dir.path());
+    for number in 0..sound.len() {
+        let mut flipped = sound[number].data.to_vec();
+        let offset = rng.random_range(0..flipped.len());
+        flipped[offset] ^= 4;
+        let mut transfers = [sound.clone(), sound.clone(), sound[..number.max(1)].to_vec()];
+        transfers[0][number].data = flipped.into();
+        transfers[1][number] = foreign[number % foreign.len()].clone();
+        for chunks in transfers.iter().filter(|&chunks| *chunks != sound) {
+            assert!(is_damage(import(&mut open(dir.path()).store, chunks)), "chunk {number}");
+            reference.check(&mut open(dir.path()).store, rng).unwrap();
+            assert_eq!(files_under(dir.path()), files);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_disk_is_a_failure_and_the_last_checkpoint_survives_it() {
+    let (dir, rng) = (scratch(), &mut ChaCha8Rng::seed_from_u64(0));
+    let (mut store, reference) = filled(dir.path(), 0);
+    let draft = dir.path().join("data/manifest.new");
+    std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+    reference.clone().change(&mut store, rng, 40);
+    assert!(matches!(save(&mut store, 4), Err(StoreError::Failed(_))));
+    assert!(matches!(store.checkpointed(), Err(StoreError::Failed(_))));
+    drop(store);
+    reference.check(&mut open(dir.path()).store, rng).unwrap();
+}

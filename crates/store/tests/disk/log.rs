@@ -1,0 +1,147 @@
+use std::fs;
+use std::path::Path;
+
+use hopwire_model::{LogEntry, LogPosition, LogWrite, SavedLog};
+use hopwire_store::{Log, OpenError};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::files::{Image, files_under, open, scratch, tiny};
+
+fn random_write(log: &SavedLog, rng: &mut impl Rng) -> LogWrite {
+    let first = log.entries.first().map_or(1, |entry| entry.position.index);
+    let next = log.entries.last().map_or(rng.random_range(1..500), |e| e.position.index + 1);
+    let start = if rng.random_ratio(1, 10) { rng.random_range(first..=next) } else { next };
+    let entries = (start..start + rng.random_range(0..4)).map(|index| LogEntry {
+        position: LogPosition { term: rng.random_range(1..9), index },
+        data: vec![rng.random(); rng.random_range(0..120)].into(),
+    });
+    LogWrite {
+        entries: entries.collect(),
+        clear: rng.random_ratio(1, 100),
+        trim_below: rng.random_ratio(1, 25).then(|| rng.random_range(first..=next)),
+        standing: rng.random_ratio(1, 80).then(|| vec![rng.random(); 9].into()),
+        ..LogWrite::default()
+    }
+}
+
+fn write_a_batch(log: &mut Log, reference: &mut SavedLog, rng: &mut impl Rng) {
+    let mut batch = Vec::new();
+    for _ in 0..rng.random_range(1..4) {
+        batch.push(random_write(reference, rng));
+        reference.apply(batch.last().unwrap());
+    }
+    log.write(&batch).unwrap();
+}
+
+/// Fills the log in `dir`, and returns every state that it went through.
+fn fill(dir: &Path, seed: u64, batches: u32) -> Vec<SavedLog> {
+    let (mut log, rng) = (open(dir).log, &mut ChaCha8Rng::seed_from_u64(seed));
+    let mut states = vec![SavedLog::default()];
+    for _ in 0..batches {
+        states.push(states.last().unwrap().clone());
+        write_a_batch(&mut log, states.last_mut().unwrap(), rng);
+    }
+    states
+}
+
+#[test]
+fn it_reads_back_what_its_writes_mean() {
+    for seed in 0..10 {
+        let (dir, rng) = (scratch(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let mut reference = SavedLog::default();
+        for _ in 0..60 {
+            let mut opened = open(dir.path());
+            assert_eq!(opened.saved_log, reference);
+            for _ in 0..rng.random_range(0..20) {
+                write_a_batch(&mut opened.log, &mut reference, rng);
+            }
+        }
+    }
+}
+
+#[test]
+fn trimmed_segments_are_used_again() {
+    let dir = scratch();
+    let mut log = open(dir.path()).log;
+    for index in 1..500 {
+        let entry =
+            LogEntry { position: LogPosition { term: 1, index }, data: vec![0; 500].into() };
+        let write =
+            LogWrite { trim_below: Some(index), entries: vec![entry], ..Default::default() };
+        log.write(&[write]).unwrap();
+    }
+    assert_eq!(files_under(&dir.path().join("data/log")).len(), 2);
+}
+
+#[test]
+fn a_torn_batch_is_dropped_whole_and_written_over() {
+    for seed in 0..200 {
+        let (dir, rng) = (scratch(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let mut reference = fill(dir.path(), seed, 40).pop().unwrap();
+        write_a_batch(&mut open(dir.path()).log, &mut reference.clone(), rng);
+        let newest = files_under(&dir.path().join("data/log")).pop().unwrap();
+        // A batch starts with the salt in its file's name. Leave it some of its bytes but not all.
+        let salt = u64::from_str_radix(newest.to_str().unwrap().rsplit('-').next().unwrap(), 16);
+        let (salt, mut bytes) = (salt.unwrap().to_le_bytes(), fs::read(&newest).unwrap());
+        let start = bytes[..8192].windows(8).rposition(|window| window == salt).unwrap();
+        bytes[start + rng.random_range(0..20)..][..8].iter_mut().for_each(|byte| *byte = !*byte);
+        fs::write(&newest, bytes).unwrap();
+
+        let mut opened = match hopwire_store::open(dir.path(), tiny()) {
+            Ok(opened) => opened,
+            Err(error) => panic!("seed {seed}: {error}"),
+        };
+        assert_eq!(opened.saved_log, reference);
+        write_a_batch(&mut opened.log, &mut reference, rng);
+        drop(opened);
+        assert_eq!(open(dir.path()).saved_log, reference);
+    }
+}
+
+/// The state that `dir` opens in, or `None` if it is found to be damaged.
+fn reopened(dir: &Path) -> Option<SavedLog> {
+    match hopwire_store::open(dir, tiny()) {
+        Ok(opened) => Some(opened.saved_log),
+        Err(OpenError::Damaged(_)) => None,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_damage_unless_it_is_in_the_last_batch_or_in_none() {
+    let dir = scratch();
+    let states = fill(dir.path(), 3, 30);
+    let mut found = 0;
+    for (path, bytes) in &Image::of(&dir.path().join("data/log")).0 {
+        for offset in (0..2000).step_by(7) {
+            let mut flipped = bytes[..4096].to_vec();
+            flipped[offset] ^= 1 << (offset % 8);
+            fs::write(path, flipped).unwrap();
+            match reopened(dir.path()) {
+                Some(state) => assert!(states[states.len() - 2..].contains(&state)),
+                None => found += 1,
+            }
+        }
+        fs::write(path, &bytes[..4096]).unwrap();
+    }
+    assert!(found > 100);
+}
+
+/// The loss of the log's end cannot be told from an old disk, which consensus copes with.
+#[test]
+fn a_shortened_or_missing_segment_is_damage_or_an_earlier_log() {
+    let dir = scratch();
+    let (states, log_dir) = (fill(dir.path(), 3, 30), dir.path().join("data/log"));
+    let image = Image::of(&log_dir);
+    for (path, bytes) in &image.0 {
+        for length in (0..2000).step_by(97).map(Some).chain([None]) {
+            match length {
+                Some(length) => fs::write(path, &bytes[..length]).unwrap(),
+                None => fs::remove_file(path).unwrap(),
+            }
+            assert!(reopened(dir.path()).is_none_or(|state| states.contains(&state)));
+        }
+        image.restore(&log_dir);
+    }
+}

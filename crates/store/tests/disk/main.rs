@@ -1,0 +1,8 @@
+//! The store on real files, judged against references that are too simple to be wrong.
+
+mod archive;
+mod damage;
+mod directory;
+mod files;
+mod log;
+mod reference;

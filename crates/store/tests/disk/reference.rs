@@ -1,0 +1,144 @@
+//! An archive in memory, and a source of random changes to it and to a store alike.
+
+use std::collections::BTreeMap;
+
+use hopwire_model::*;
+use hopwire_store::FileStore;
+use rand::Rng;
+
+use crate::files::RETENTION;
+
+const OBJECTS: u32 = 300;
+
+#[derive(Clone, Default)]
+pub struct Reference {
+    histories: BTreeMap<ObjectId, Vec<Entry>>,
+    records: BTreeMap<ReceiptKey, (HistoryId, Record)>,
+    newest_record: Time,
+    clock: u64,
+}
+
+pub fn object(number: u32) -> ObjectId {
+    format!("account:{number}").parse().unwrap()
+}
+
+pub fn id_at(time: u64) -> HistoryId {
+    HistoryId { time: Time(time), serial: time + 1 }
+}
+
+pub fn key(number: u64) -> ReceiptKey {
+    ReceiptKey(*Digest::of_encoded(&number).0.first_chunk().unwrap())
+}
+
+pub fn record(time: u64) -> Record {
+    let caller = Caller { role: Role::Member, name: "acme".into() };
+    let (message, key) = ("pay".into(), time.to_string().into());
+    Record {
+        call: Call { object: object(0), message, arguments: vec![7; 20].into(), caller, key },
+        program: Digest::default(),
+        time: Time(time),
+        verdict: Verdict::Returned(vec![1].into()),
+        appended: vec![object(1)],
+        attempt: AttemptId::default(),
+        attempts: 1,
+        hops: 2,
+    }
+}
+
+pub fn entry_after(head: Option<&Entry>, object: &ObjectId, write: Write, time: u64) -> Entry {
+    let (revision, tallies) = Default::default();
+    let claim = Claim { object: object.clone(), revision, tallies, write: Some(write) };
+    Entry::after(head, &claim, id_at(time), "key".into())
+}
+
+pub fn checkpoint(index: u64) -> Checkpoint {
+    let memory = vec![index as u8; (index as usize * 700) % 5000].into();
+    Checkpoint { position: LogPosition { term: 1, index }, memory }
+}
+
+pub fn wait_for_checkpoint(store: &mut FileStore, index: u64) -> StoreResult<()> {
+    while store.checkpointed()?.index < index {
+        std::thread::sleep(std::time::Duration::from_micros(200));
+    }
+    Ok(())
+}
+
+pub fn save(store: &mut FileStore, index: u64) -> StoreResult<()> {
+    store.begin_checkpoint(checkpoint(index))?;
+    wait_for_checkpoint(store, index)
+}
+
+/// Every chunk of the checkpoint that is kept for peer 1.
+pub fn chunks(store: &mut FileStore) -> StoreResult<Vec<Chunk>> {
+    (0..).map_while(|number| store.export(1, number).transpose()).collect()
+}
+
+pub fn import(store: &mut FileStore, chunks: &[Chunk]) -> StoreResult<Checkpoint> {
+    (0..).zip(chunks).try_for_each(|(number, chunk)| store.import(number, chunk))?;
+    store.finish_import()
+}
+
+impl Reference {
+    pub fn change(&mut self, store: &mut FileStore, rng: &mut impl Rng, times: u32) {
+        for _ in 0..times {
+            self.clock += 10;
+            if rng.random_ratio(1, 4) {
+                self.add_record(store, rng);
+            } else {
+                self.add_entry(store, rng);
+            }
+        }
+    }
+
+    fn add_entry(&mut self, store: &mut FileStore, rng: &mut impl Rng) {
+        let is_hot = rng.random_ratio(1, 3);
+        let object = object(if is_hot { 0 } else { rng.random_range(1..OBJECTS) });
+        let history = self.histories.entry(object.clone()).or_default();
+        let write = match history.last() {
+            Some(head) if head.version.is_destroyed() => return,
+            Some(_) if !is_hot && rng.random_ratio(1, 10) => Write::Destroy,
+            _ if rng.random_ratio(1, 50) => Write::Put(vec![rng.random(); 3000].into()),
+            _ => Write::Put(vec![rng.random(); rng.random_range(0..40)].into()),
+        };
+        history.push(entry_after(history.last(), &object, write, self.clock));
+        store.append(&object, history.last().unwrap().clone()).unwrap();
+    }
+
+    /// Out of order, and sometimes with the key of a receipt that has been forgotten.
+    fn add_record(&mut self, store: &mut FileStore, rng: &mut impl Rng) {
+        let (key, time) = (key(rng.random_range(0..500)), self.clock + rng.random_range(0..100));
+        if self.receipt(key).is_none() {
+            store.record(key, id_at(time), &record(time)).unwrap();
+            self.records.insert(key, (id_at(time), record(time)));
+            self.newest_record = self.newest_record.max(Time(time));
+        }
+    }
+
+    fn receipt(&self, key: ReceiptKey) -> Option<(HistoryId, Record)> {
+        let kept = |(id, _): &&(HistoryId, Record)| id.time + RETENTION >= self.newest_record;
+        self.records.get(&key).filter(kept).cloned()
+    }
+
+    /// Panics at a wrong answer. An error is no answer, and is returned.
+    pub fn check(&self, store: &mut FileStore, rng: &mut impl Rng) -> StoreResult<()> {
+        for object in (0..OBJECTS).map(object) {
+            let history = self.histories.get(&object).map_or(&[][..], Vec::as_slice);
+            assert_eq!(store.head(&object)?.as_ref(), history.last());
+            assert_eq!(store.entries(&object, Seq(0), usize::MAX)?, history);
+            for _ in 0..history.len().min(20) {
+                let cut = id_at(rng.random_range(0..=self.clock / 10) * 10);
+                let expected = history.iter().rfind(|entry| entry.history_id <= cut);
+                assert_eq!(store.entry_at(&object, cut)?.as_ref(), expected);
+
+                let (after, limit) =
+                    (rng.random_range(0..history.len() + 2), rng.random_range(0..5));
+                let expected: Vec<_> = history.iter().skip(after).take(limit).cloned().collect();
+                assert_eq!(store.entries(&object, Seq(after as u64), limit)?, expected);
+            }
+        }
+        for key in (0..500).map(key) {
+            assert_eq!(store.receipt(key)?, self.receipt(key));
+        }
+        Ok(())
+    }
+}
