@@ -1,0 +1,143 @@
+//! Keeps track of what has been written, and of how much of that is durable.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use hopwire_model::{LogEntry, LogPosition, LogWrite, Moment, WriteNumber};
+use serde::{Deserialize, Serialize};
+
+/// The first write of each founding disk. Its one entry is what sets it apart from an empty disk.
+pub fn founding_log() -> LogWrite {
+    let entry = LogEntry { position: LogPosition { term: 1, index: 1 }, data: Bytes::new() };
+    let standing = Standing { term: 1, vote: 0 };
+    LogWrite { entries: vec![entry], standing: Some(standing.encode()), ..LogWrite::default() }
+}
+
+/// The commit index is left out: a leader supplies it again, and saving it would cost writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub term: u64,
+    pub vote: u64,
+}
+
+impl Standing {
+    /// One that is missing or unreadable is just an old one, which rejoining makes good.
+    pub fn decode(saved: Option<&[u8]>) -> Self {
+        saved.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+    }
+
+    fn encode(self) -> Bytes {
+        postcard::to_stdvec(&self).expect("two numbers can be encoded").into()
+    }
+}
+
+/// Proof that every write up to a number is durable. Only [`Disk`] can make one.
+#[derive(Clone, Copy)]
+pub(crate) struct Synced(WriteNumber);
+
+/// A value that cannot be had until a write is durable.
+pub(crate) struct AfterSync<T> {
+    write: WriteNumber,
+    value: T,
+}
+
+impl<T> AfterSync<T> {
+    pub fn take_front(queue: &mut VecDeque<Self>, synced: Synced) -> Option<T> {
+        queue.pop_front_if(|front| front.write <= synced.0).map(|front| front.value)
+    }
+}
+
+struct InFlight {
+    began: Moment,
+    last_entry: Option<LogPosition>,
+}
+
+pub(crate) struct Disk {
+    /// Gathers the changes for the next write.
+    next: LogWrite,
+    standing: Standing,
+    last_write: WriteNumber,
+    last_standing_write: WriteNumber,
+    synced: Synced,
+    in_flight: VecDeque<AfterSync<InFlight>>,
+}
+
+impl Disk {
+    pub fn new(standing: Standing) -> Self {
+        Self {
+            next: LogWrite::default(),
+            standing,
+            last_write: WriteNumber(0),
+            last_standing_write: WriteNumber(0),
+            synced: Synced(WriteNumber(0)),
+            in_flight: VecDeque::new(),
+        }
+    }
+
+    pub fn replace_log(&mut self, entries: Vec<LogEntry>) {
+        self.next.clear = true;
+        self.next.entries = entries;
+    }
+
+    pub fn trim_through(&mut self, index: u64) {
+        self.next.trim_below = Some(index + 1);
+    }
+
+    /// One write with all that has changed since the last, unless nothing has.
+    pub fn write(
+        &mut self,
+        entries: Vec<LogEntry>,
+        standing: Standing,
+        now: Moment,
+    ) -> Option<LogWrite> {
+        let mut write = mem::take(&mut self.next);
+        write.number = WriteNumber(self.last_write.0 + 1);
+        if let Some(first) = entries.first() {
+            write.entries.retain(|entry| entry.position.index < first.position.index);
+            write.entries.extend(entries);
+        }
+        if mem::replace(&mut self.standing, standing) != standing {
+            write.standing = Some(standing.encode());
+            self.last_standing_write = write.number;
+        }
+        let changes_log = write.clear || write.trim_below.is_some() || !write.entries.is_empty();
+        if !changes_log && write.standing.is_none() {
+            return None;
+        }
+        self.last_write = write.number;
+        let last_entry = write.entries.last().map(|entry| entry.position);
+        self.in_flight.push_back(self.after_log(InFlight { began: now, last_entry }));
+        Some(write)
+    }
+
+    /// Returns the last entry that has become durable by this, if any.
+    pub fn handle_synced(&mut self, number: WriteNumber) -> Option<LogPosition> {
+        assert!(number <= self.last_write, "only a write that was asked for can be synced");
+        self.synced = Synced(self.synced.0.max(number));
+        let mut last_entry = None;
+        while let Some(write) = AfterSync::take_front(&mut self.in_flight, self.synced) {
+            last_entry = write.last_entry.or(last_entry);
+        }
+        last_entry
+    }
+
+    pub fn synced(&self) -> Synced {
+        self.synced
+    }
+
+    /// When the oldest write that is not yet durable began.
+    pub fn busy_since(&self) -> Option<Moment> {
+        self.in_flight.front().map(|write| write.value.began)
+    }
+
+    /// Holds `value` until everything written so far is durable.
+    pub fn after_log<T>(&self, value: T) -> AfterSync<T> {
+        AfterSync { write: self.last_write, value }
+    }
+
+    /// Holds `value` until the term and vote are durable.
+    pub fn after_standing<T>(&self, value: T) -> AfterSync<T> {
+        AfterSync { write: self.last_standing_write, value }
+    }
+}

@@ -1,0 +1,326 @@
+//! A replica as its owner sees it. Each submodule adds one of its duties.
+
+mod catching_up;
+mod checkpointing;
+mod handing_over;
+mod leading;
+mod receiving;
+mod rejoining;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hopwire_model::{Checkpoints, LogPosition, Moment, SavedLog, StoreResult, WriteNumber};
+use raft::StateRole;
+use raft::eraftpb::{Entry, MessageType};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use self::catching_up::Snapshots;
+use self::checkpointing::CheckpointSchedule;
+use self::leading::Leadership;
+use crate::disk::{Disk, Standing};
+use crate::election::ElectionTimer;
+use crate::fence::Fences;
+use crate::library::{self, Raft};
+use crate::log::{Log, weight};
+use crate::message::{Body, Rpc};
+use crate::outbox::{Outbox, Outgoing};
+use crate::rejoin::Rejoin;
+use crate::{Counters, Event, Role, SEATS, Settings, Status};
+
+/// The most that one advance applies, so that a backlog does not silence the replica.
+const APPLY_BYTES: u64 = 1 << 20;
+
+/// One replica's part in a group.
+///
+/// After [`Self::advance`], and after each [`Self::handle_message`], the owner drains
+/// [`Self::poll_event`] before it touches the store or proposes.
+pub struct Group {
+    settings: Settings,
+    random: ChaCha8Rng,
+    raft: Raft,
+    disk: Disk,
+    outbox: Outbox,
+    events: VecDeque<Event>,
+
+    fences: Fences,
+    rejoin: Rejoin,
+    started_at: Moment,
+    ask_at: Moment,
+
+    election: ElectionTimer,
+    leadership: Option<Leadership>,
+    applied: LogPosition,
+    checkpoints: CheckpointSchedule,
+    snapshots: Snapshots,
+    counters: Counters,
+
+    /// The latest time it was told.
+    now: Moment,
+    needs_advance: bool,
+}
+
+impl Group {
+    /// The owner's state must be that of `checkpoint`. Entries are applied from there on.
+    pub fn new(settings: Settings, saved: SavedLog, checkpoint: LogPosition, now: Moment) -> Self {
+        assert!(usize::from(settings.replica.max(settings.preferred_leader)) < SEATS);
+        let mut random = ChaCha8Rng::seed_from_u64(settings.seed);
+        random.set_stream(now.0.wrapping_mul(SEATS as u64).wrapping_add(settings.replica.into()));
+
+        let standing = Standing::decode(saved.standing.as_deref());
+        let mut disk = Disk::new(standing);
+        let log = Log::reconcile(&saved.entries, checkpoint);
+        let is_repaired = saved.entries.last().is_some_and(|last| last.position != log.last());
+        if is_repaired {
+            disk.replace_log(log.entries_after(0).cloned().collect());
+        }
+        Self {
+            raft: library::start(&settings, log, standing, checkpoint.index),
+            disk,
+            outbox: Outbox::default(),
+            events: VecDeque::new(),
+            fences: Fences::new(&mut random),
+            rejoin: Rejoin::new(settings.replica),
+            started_at: now,
+            ask_at: now,
+            election: ElectionTimer::new(settings.clone()),
+            leadership: None,
+            applied: checkpoint,
+            checkpoints: CheckpointSchedule::new(checkpoint, &settings.tuning, &mut random),
+            snapshots: Snapshots::default(),
+            counters: Counters { logs_repaired: is_repaired.into(), ..Counters::default() },
+            now,
+            needs_advance: true,
+            random,
+            settings,
+        }
+    }
+
+    /// Adds an entry, which may still be lost. Ignored except between `Lead` and `Follow`.
+    pub fn propose(&mut self, data: Bytes) {
+        if self.leadership.as_ref().is_some_and(Leadership::is_serving) {
+            let is_appended = self.raft.append_entry(&mut [Entry { data, ..Entry::default() }]);
+            assert!(is_appended, "the library was given no limit on uncommitted entries");
+            self.needs_advance = true;
+        }
+    }
+
+    /// Every write up to `number` is durable.
+    pub fn handle_synced(&mut self, number: WriteNumber) {
+        if let Some(last) = self.disk.handle_synced(number) {
+            self.raft.on_persist_entries(last.index, last.term);
+            self.collect_messages();
+        }
+        self.needs_advance = true;
+    }
+
+    /// A hint that `peer` may be gone. A wrong or missing one costs only time.
+    pub fn handle_link_down(&mut self, peer: u8, now: Moment) {
+        if self.is_peer(peer) {
+            self.wake(now);
+            self.election.handle_link_down(peer, now, &mut self.random);
+            if self.leadership.is_some() {
+                self.step(library::local_message(MessageType::MsgUnreachable, peer));
+            }
+        }
+    }
+
+    /// Runs the timers, and turns all that was handled or proposed into events: at most one
+    /// write, and as a rule at most one append for each follower.
+    pub fn advance(&mut self, now: Moment, store: &mut impl Checkpoints) -> StoreResult<()> {
+        if !self.needs_advance && now < self.next_wakeup() {
+            return Ok(());
+        }
+        self.wake(now);
+        self.advance_rejoin();
+        self.advance_election();
+        self.apply();
+        self.advance_leadership();
+        self.advance_snapshots(store)?;
+        self.advance_checkpoints(store)?;
+        self.write();
+        self.release_messages();
+        self.needs_advance = self.applied.index < self.applicable();
+        Ok(())
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// When to call [`Self::advance`] next. It may have passed already.
+    pub fn next_wakeup(&self) -> Moment {
+        if self.needs_advance {
+            return self.now;
+        }
+        let role = self.leadership_wakeup().unwrap_or(self.election.deadline());
+        role.min(self.rejoin_wakeup()).min(self.checkpoints.wakeup())
+    }
+
+    /// The leader, if it was confirmed recently. A hint for routing, never a lease.
+    pub fn leader(&self, now: Moment) -> Option<u8> {
+        let Some(leadership) = &self.leadership else {
+            return self.election.leader(now);
+        };
+        let is_confirmed = leadership.silence(now) < self.settings.tuning.election_timeout;
+        is_confirmed.then_some(self.settings.replica)
+    }
+
+    /// Whether it has rejoined, and applied all that was committed before it started.
+    pub fn is_ready(&self) -> bool {
+        self.rejoin.is_caught_up(self.applied)
+    }
+
+    pub fn status(&self, now: Moment) -> Status {
+        let role = match self.raft.state {
+            _ if !self.rejoin.is_finished() => Role::Rejoining,
+            StateRole::Follower => Role::Follower,
+            StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
+            StateRole::Leader => Role::Leader,
+        };
+        let followers = self.peers().into_iter().filter(|_| role == Role::Leader);
+        Status {
+            role,
+            term: self.raft.term,
+            leader: self.leader(now),
+            ready: self.is_ready(),
+            waiting_for: self.rejoin.unheard().filter(|_| role == Role::Rejoining).collect(),
+            must_reach: self.rejoin.bar(),
+            disk_stalled: self.is_disk_stalled(now),
+            last: self.last(),
+            committed: self.raft.raft_log.committed,
+            applied: self.applied.index,
+            checkpoint: self.checkpoints.durable().index,
+            log_bytes: self.log().bytes_after(0),
+            followers: followers.map(|peer| (peer, self.progress(peer).matched)).collect(),
+            sending: self.snapshots.sending(),
+            receiving: self.snapshots.receiving(),
+            counters: self.counters,
+        }
+    }
+
+    fn advance_election(&mut self) {
+        if self.leadership.is_some() || self.now < self.election.deadline() {
+            return;
+        }
+        if self.rejoin.may_elect(self.last()) && !self.is_disk_stalled(self.now) {
+            self.step(library::local_message(MessageType::MsgHup, self.settings.replica));
+        }
+        self.election.retry_soon(self.now, &mut self.random);
+    }
+
+    fn apply(&mut self) {
+        let mut bytes = 0;
+        while self.applied.index < self.applicable() && bytes < APPLY_BYTES {
+            let next = self.log().entry(self.applied.index + 1);
+            let entry = next.expect("only applied entries are trimmed").clone();
+            self.applied = entry.position;
+            bytes += weight(&entry.data);
+            // An empty entry marks the founding, or the beginning of a term.
+            if !entry.data.is_empty() {
+                self.events.push_back(Event::Apply(entry.data));
+            }
+        }
+        self.raft.raft_log.applied = self.applied.index;
+        self.checkpoints.note_applied(bytes, self.now);
+    }
+
+    fn write(&mut self) {
+        let entries = library::take_new_entries(&mut self.raft);
+        let write = self.disk.write(entries, self.standing(), self.now);
+        self.events.extend(write.map(Event::Write));
+    }
+
+    fn release_messages(&mut self) {
+        let released = self.outbox.release(&self.disk, self.settings.tuning.append_bytes);
+        for Outgoing { to, mut message } in released {
+            if let Body::Raft { term, rpc } = &mut message.body {
+                // Its entries may have been overwritten by a later leader's, and never synced.
+                if *term < self.raft.term {
+                    continue;
+                }
+                if let (Rpc::Append(append), Some(leadership)) = (rpc, &mut self.leadership) {
+                    append.committed = self.raft.raft_log.committed;
+                    leadership.note_told(to, append.committed);
+                }
+            }
+            self.events.push_back(Event::Send { to, message });
+        }
+    }
+
+    /// Lets the library act, and keeps in step with what it did.
+    fn step(&mut self, message: raft::eraftpb::Message) {
+        let before = self.standing();
+        self.raft.step(message).expect("the library refuses only proposals");
+        if self.standing() != before {
+            self.election.forget_leader();
+            self.election.restart(self.now, &mut self.random);
+            self.snapshots.drop_import();
+        }
+        self.note_role();
+        self.collect_messages();
+    }
+
+    fn collect_messages(&mut self) {
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let (to, term) = (library::seat_of(message.to), message.term);
+            let Some(rpc) = library::from_library(message) else { continue };
+            if let (Rpc::Append(_), Some(leadership)) = (&rpc, &mut self.leadership) {
+                leadership.note_sent(to, self.now);
+            }
+            self.send(to, Body::Raft { term, rpc });
+        }
+    }
+
+    fn send(&mut self, to: u8, body: Body) {
+        self.outbox.push(to, self.fences.address(to, body));
+    }
+
+    fn send_rpc(&mut self, to: u8, rpc: Rpc) {
+        self.send(to, Body::Raft { term: self.raft.term, rpc });
+    }
+
+    fn wake(&mut self, now: Moment) {
+        self.now = self.now.max(now);
+        self.needs_advance = true;
+    }
+
+    fn is_disk_stalled(&self, now: Moment) -> bool {
+        let limit = self.settings.tuning.disk_stall;
+        self.disk.busy_since().is_some_and(|since| now.since(since) >= limit)
+    }
+
+    fn applicable(&self) -> u64 {
+        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
+    }
+
+    fn standing(&self) -> Standing {
+        Standing { term: self.raft.term, vote: self.raft.vote }
+    }
+
+    /// The last entry accepted, whether or not it has been written.
+    fn last(&self) -> LogPosition {
+        LogPosition { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    fn progress(&self, peer: u8) -> &raft::Progress {
+        self.raft.prs().get(library::id_of(peer)).expect("seats never change")
+    }
+
+    fn progress_mut(&mut self, peer: u8) -> &mut raft::Progress {
+        self.raft.mut_prs().get_mut(library::id_of(peer)).expect("seats never change")
+    }
+
+    fn peers(&self) -> [u8; 2] {
+        crate::peers_of(self.settings.replica)
+    }
+
+    fn is_peer(&self, seat: u8) -> bool {
+        self.peers().contains(&seat)
+    }
+}

@@ -1,0 +1,168 @@
+//! Brings a follower up to date by snapshot, when the log no longer reaches back to it.
+
+use hopwire_model::{Checkpoints, LogPosition, Moment, StoreError, StoreResult};
+use raft::ProgressState;
+
+use super::Group;
+use crate::log::Log;
+use crate::message::{Piece, Rpc};
+use crate::snapshot::{Export, Import};
+use crate::{Event, SEATS, SnapshotProgress, library};
+
+#[derive(Default)]
+pub(super) struct Snapshots {
+    transfers_begun: u64,
+    recipients: [Recipient; SEATS],
+    import: Option<Import>,
+}
+
+#[derive(Default)]
+struct Recipient {
+    export: Option<Export>,
+    /// The export was for another life or term, and ends as soon as the store is at hand.
+    is_cancelled: bool,
+    /// The log that piled up during its transfer, less what it has made up since.
+    backlog: u64,
+}
+
+impl Snapshots {
+    pub fn handle_taken(&mut self, peer: u8, transfer: u64, count: u64, now: Moment) {
+        if let Some(export) = &mut self.recipients[usize::from(peer)].export {
+            export.handle_taken(transfer, count, now);
+        }
+    }
+
+    pub fn cancel_export(&mut self, peer: u8) {
+        let recipient = &mut self.recipients[usize::from(peer)];
+        recipient.is_cancelled = recipient.export.is_some();
+        recipient.backlog = 0;
+    }
+
+    pub fn cancel_exports(&mut self) {
+        (0..SEATS as u8).for_each(|peer| self.cancel_export(peer));
+    }
+
+    pub fn drop_import(&mut self) {
+        self.import = None;
+    }
+
+    /// How much log `peer` may need beyond the usual limit. Were the log trimmed under a long
+    /// transfer, the follower would need another as soon as it was done, for ever.
+    pub fn allowance(&self, peer: u8, log: &Log) -> u64 {
+        let recipient = &self.recipients[usize::from(peer)];
+        let piled_up = |export: &Export| log.bytes_after(export.progress().position.index);
+        recipient.export.as_ref().map_or(recipient.backlog, piled_up)
+    }
+
+    pub fn sending(&self) -> Vec<SnapshotProgress> {
+        self.recipients.iter().filter_map(|to| to.export.as_ref().map(Export::progress)).collect()
+    }
+
+    pub fn receiving(&self) -> Option<SnapshotProgress> {
+        self.import.as_ref().map(Import::progress)
+    }
+}
+
+impl Group {
+    pub(super) fn advance_snapshots(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
+        for peer in self.peers() {
+            self.end_export_if_over(peer, store);
+            if self.needs_snapshot(peer) {
+                self.send_pieces(peer, store)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn needs_snapshot(&self, peer: u8) -> bool {
+        self.leadership.is_some() && self.progress(peer).state == ProgressState::Snapshot
+    }
+
+    fn end_export_if_over(&mut self, peer: u8, store: &mut impl Checkpoints) {
+        let behind = self.log().bytes_after(self.progress(peer).matched);
+        let is_needed = self.needs_snapshot(peer);
+        let recipient = &mut self.snapshots.recipients[usize::from(peer)];
+        let Some(export) = &recipient.export else {
+            recipient.backlog = recipient.backlog.min(behind);
+            return;
+        };
+        if recipient.is_cancelled {
+            *recipient = Recipient::default();
+        } else if !is_needed {
+            *recipient = Recipient { backlog: behind, ..Recipient::default() };
+        } else if export.idle_for(self.now) >= self.settings.tuning.snapshot_patience {
+            *recipient = Recipient::default();
+            self.counters.snapshots_abandoned += 1;
+            let progress = self.progress_mut(peer);
+            progress.snapshot_failure();
+            progress.become_probe();
+            // The library asks for no other until the follower is heard again.
+            progress.recent_active = false;
+        } else {
+            return;
+        }
+        store.end_export(peer);
+    }
+
+    fn send_pieces(&mut self, peer: u8, store: &mut impl Checkpoints) -> StoreResult<()> {
+        let mut export = match self.snapshots.recipients[usize::from(peer)].export.take() {
+            Some(export) => export,
+            None => {
+                self.counters.snapshots_begun += 1;
+                self.snapshots.transfers_begun += 1;
+                Export::begin(peer, self.snapshots.transfers_begun, self.now, store)?
+            }
+        };
+        let timeout = self.settings.tuning.election_timeout;
+        if let Some(piece) = export.overdue_piece(self.now, timeout, store)? {
+            self.counters.chunks_resent += 1;
+            self.send_rpc(peer, Rpc::Piece(piece));
+        }
+        while let Some(piece) = export.fresh_piece(store)? {
+            self.send_rpc(peer, Rpc::Piece(piece));
+        }
+        self.snapshots.recipients[usize::from(peer)].export = Some(export);
+        Ok(())
+    }
+
+    pub(super) fn handle_piece(
+        &mut self,
+        leader: u8,
+        piece: Piece,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<()> {
+        let position = piece.position;
+        // A log that holds the position must stay: it may hold acknowledged entries beyond it.
+        self.learn_commit(position);
+        if self.raft.raft_log.committed < position.index {
+            let current = self.snapshots.import.take().filter(|i| i.transfer() >= piece.transfer);
+            let mut import = current.unwrap_or_else(|| Import::begin(leader, &piece));
+            if !import.take(piece, store)? {
+                let (transfer, count) = (import.transfer(), import.progress().chunks_done);
+                self.send_rpc(leader, Rpc::PiecesTaken { transfer, count });
+                self.snapshots.import = Some(import);
+                return Ok(());
+            }
+            self.install(position, store)?;
+        }
+        self.send_rpc(leader, Rpc::Accepted { index: position.index });
+        Ok(())
+    }
+
+    /// A crash before the log is cleared leaves one that `Log::reconcile` drops.
+    fn install(&mut self, position: LogPosition, store: &mut impl Checkpoints) -> StoreResult<()> {
+        let checkpoint = store.finish_import()?;
+        if checkpoint.position != position {
+            return Err(StoreError::Damaged("a peer's checkpoint is not the one it named".into()));
+        }
+        let (standing, leader) = (self.standing(), self.raft.leader_id);
+        self.raft = library::start(&self.settings, Log::after(position), standing, position.index);
+        self.raft.become_follower(standing.term, leader);
+        self.disk.replace_log(Vec::new());
+        self.applied = position;
+        self.checkpoints.note_imported(position);
+        self.counters.snapshots_installed += 1;
+        self.events.push_back(Event::Restore(checkpoint));
+        Ok(())
+    }
+}

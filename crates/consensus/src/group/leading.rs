@@ -1,0 +1,194 @@
+//! What a leader does: replicate, keep its followers informed, and know when to stop.
+
+use std::time::Duration;
+
+use hopwire_model::{LogPosition, Moment};
+use raft::{Progress, ProgressState, StateRole};
+
+use super::Group;
+use super::handing_over::Handover;
+use crate::library::{APPENDS_IN_FLIGHT, id_of};
+use crate::message::Rpc;
+use crate::{Event, SEATS};
+
+/// The window for a follower that is far behind, whose appends are all of full size.
+const FULL_APPENDS_IN_FLIGHT: usize = 16;
+
+pub(super) struct Leadership {
+    /// Whether the owner was last told `Lead`.
+    is_serving: bool,
+    /// When either follower was last heard. With the leader, one is a majority.
+    confirmed_at: Moment,
+    heartbeat_at: Moment,
+    followers: [Follower; SEATS],
+    pub handover: Handover,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Follower {
+    heard_at: Option<Moment>,
+    sent_at: Moment,
+    /// The highest commit index it was sent.
+    told: u64,
+}
+
+impl Leadership {
+    pub fn is_serving(&self) -> bool {
+        self.is_serving
+    }
+
+    pub fn silence(&self, now: Moment) -> Duration {
+        now.since(self.confirmed_at)
+    }
+
+    pub fn heard_at(&self, peer: u8) -> Option<Moment> {
+        self.followers[usize::from(peer)].heard_at
+    }
+
+    pub fn note_sent(&mut self, peer: u8, now: Moment) {
+        self.followers[usize::from(peer)].sent_at = now;
+    }
+
+    pub fn note_told(&mut self, peer: u8, committed: u64) {
+        self.followers[usize::from(peer)].told = committed;
+    }
+}
+
+impl Group {
+    /// Begins or ends a leadership if the library has.
+    pub(super) fn note_role(&mut self) {
+        match (self.raft.state == StateRole::Leader, self.leadership.is_some()) {
+            (true, false) => {
+                self.counters.elections_won += 1;
+                self.leadership = Some(Leadership {
+                    is_serving: false,
+                    confirmed_at: self.now,
+                    heartbeat_at: self.now,
+                    followers: Default::default(),
+                    handover: Handover::new(self.now),
+                });
+            }
+            (false, true) => {
+                self.set_serving(false);
+                self.leadership = None;
+                self.snapshots.cancel_exports();
+                self.election.hear_leader(self.settings.replica, self.now, &mut self.random);
+                self.election.forget_leader();
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn advance_leadership(&mut self) {
+        self.step_down_if_unfit();
+        let Some(leadership) = &mut self.leadership else { return };
+        let is_heartbeat_due = self.now >= leadership.heartbeat_at;
+        if is_heartbeat_due {
+            leadership.heartbeat_at = self.now + self.settings.tuning.heartbeat;
+            self.advance_handover();
+        }
+        if self.raft.lead_transferee.is_none() && self.applied == self.last() {
+            self.set_serving(true);
+        }
+        for peer in self.peers() {
+            self.replicate(peer);
+            let committed = self.committed();
+            if is_heartbeat_due {
+                self.tell(
+                    peer,
+                    Rpc::Heartbeat { committed, unneeded: self.unneeded_by_followers() },
+                );
+            } else if self.now >= self.notice_due_at(peer) {
+                self.tell(peer, Rpc::Committed(committed));
+            }
+        }
+    }
+
+    pub(super) fn leadership_wakeup(&self) -> Option<Moment> {
+        let heartbeat_at = self.leadership.as_ref()?.heartbeat_at;
+        self.peers().map(|peer| self.notice_due_at(peer)).into_iter().chain([heartbeat_at]).min()
+    }
+
+    /// Notes that a follower is alive, if this replica leads in that term.
+    pub(super) fn hear_follower(&mut self, peer: u8, term: u64) -> bool {
+        let Some(leadership) = self.leadership.as_mut().filter(|_| term == self.raft.term) else {
+            return false;
+        };
+        leadership.confirmed_at = self.now;
+        leadership.followers[usize::from(peer)].heard_at = Some(self.now);
+        true
+    }
+
+    /// `peer` has started again, and may no longer have what it acknowledged.
+    pub(super) fn forget_follower(&mut self, peer: u8) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.followers[usize::from(peer)] = Follower::default();
+        *self.progress_mut(peer) = Progress::new(self.last().index + 1, APPENDS_IN_FLIGHT);
+        self.snapshots.cancel_export(peer);
+    }
+
+    /// The library bounds appends in flight by count alone, and would send a whole backlog at once.
+    pub(super) fn fit_window(&mut self, peer: u8, acknowledged: u64) {
+        let backlog = self.log().bytes_after(acknowledged.max(self.progress(peer).matched));
+        let is_far_behind =
+            backlog > FULL_APPENDS_IN_FLIGHT as u64 * self.settings.tuning.append_bytes;
+        let window = if is_far_behind { FULL_APPENDS_IN_FLIGHT } else { APPENDS_IN_FLIGHT };
+        self.raft.adjust_max_inflight_msgs(id_of(peer), window);
+    }
+
+    pub(super) fn set_serving(&mut self, is_serving: bool) {
+        if let Some(leadership) = &mut self.leadership
+            && leadership.is_serving != is_serving
+        {
+            leadership.is_serving = is_serving;
+            self.events.push_back(if is_serving { Event::Lead } else { Event::Follow });
+        }
+    }
+
+    /// Heartbeats do not wait for the disk, so followers would never notice that it had stalled.
+    fn step_down_if_unfit(&mut self) {
+        let Some(leadership) = &self.leadership else { return };
+        if self.is_disk_stalled(self.now) {
+            self.counters.disk_stalls += 1;
+        } else if leadership.silence(self.now) >= 2 * self.settings.tuning.election_timeout {
+            self.counters.quorums_lost += 1;
+        } else {
+            return;
+        }
+        self.raft.become_follower(self.standing().term, raft::INVALID_ID);
+        self.note_role();
+    }
+
+    fn replicate(&mut self, peer: u8) {
+        self.fit_window(peer, 0);
+        while self.progress(peer).next_idx <= self.raft.raft_log.last_index() {
+            self.raft.send_append(id_of(peer));
+            if self.raft.msgs.is_empty() {
+                break;
+            }
+            self.collect_messages();
+        }
+    }
+
+    /// When a follower that is keeping up must be sent the commit index by itself.
+    fn notice_due_at(&self, peer: u8) -> Moment {
+        let Some(leadership) = &self.leadership else { return Moment::MAX };
+        let follower = &leadership.followers[usize::from(peer)];
+        let has_news = follower.told < self.raft.raft_log.committed
+            && self.progress(peer).state == ProgressState::Replicate;
+        if has_news { follower.sent_at + self.settings.tuning.commit_notice } else { Moment::MAX }
+    }
+
+    fn tell(&mut self, peer: u8, news: Rpc) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.note_sent(peer, self.now);
+            leadership.note_told(peer, self.raft.raft_log.committed);
+        }
+        self.send_rpc(peer, news);
+    }
+
+    fn committed(&self) -> LogPosition {
+        let (index, term) = self.raft.raft_log.commit_info();
+        LogPosition { term, index }
+    }
+}

@@ -1,0 +1,131 @@
+//! The checks that a peer's message passes on its way to the library.
+
+use hopwire_model::{Checkpoints, LogPosition, Moment, StoreResult};
+use raft::StateRole;
+
+use super::Group;
+use crate::library;
+use crate::message::{Ballot, Body, Message, Rpc};
+
+impl Group {
+    /// Fails only if the store does.
+    pub fn handle_message(
+        &mut self,
+        from: u8,
+        message: Message,
+        now: Moment,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<()> {
+        if !self.is_peer(from) || !message.body.is_well_formed() {
+            self.counters.messages_malformed += 1;
+            return Ok(());
+        }
+        self.wake(now);
+        let is_let_in = self.fences.lets_in(from, &message);
+        match message.body {
+            Body::Hello(hello) => self.handle_hello(from, message.from, hello),
+            _ if !is_let_in => self.counters.messages_fenced += 1,
+            Body::Ask => self.handle_ask(from),
+            Body::Report(report) => self.handle_report(from, report),
+            // With a stalled disk it could only pile up entries, and keep a leader hoping.
+            Body::Raft { .. } if !self.rejoin.is_finished() || self.is_disk_stalled(now) => {}
+            Body::Raft { term, rpc } => self.handle_rpc(from, term, rpc, store)?,
+        }
+        Ok(())
+    }
+
+    fn handle_rpc(
+        &mut self,
+        from: u8,
+        term: u64,
+        rpc: Rpc,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<()> {
+        match rpc {
+            Rpc::Append(_) => {
+                self.step_rpc(from, term, rpc);
+                self.hear_leader(from, term);
+            }
+            Rpc::Heartbeat { committed, unneeded } => {
+                self.step_rpc(from, term, rpc);
+                if self.hear_leader(from, term) {
+                    self.learn_commit(committed);
+                    self.checkpoints.note_unneeded(unneeded);
+                }
+            }
+            Rpc::Committed(committed) if self.hear_leader(from, term) => {
+                self.learn_commit(committed);
+            }
+            Rpc::Piece(piece) if self.hear_leader(from, term) => {
+                self.handle_piece(from, piece, store)?;
+            }
+            Rpc::Accepted { index } | Rpc::Rejected { index, .. } => {
+                self.handle_append_reply(from, term, index, rpc);
+            }
+            Rpc::HeartbeatReply => {
+                self.hear_follower(from, term);
+                self.step_rpc(from, term, rpc);
+            }
+            Rpc::PiecesTaken { transfer, count } if self.hear_follower(from, term) => {
+                self.snapshots.handle_taken(from, transfer, count, self.now);
+            }
+            Rpc::AskVote { last, .. } if !self.rejoin.may_elect(last) => {
+                self.counters.votes_withheld += 1;
+            }
+            Rpc::AskVote { ballot, .. } if ballot == Ballot::Handover || !self.is_loyal() => {
+                self.step_rpc(from, term, rpc);
+            }
+            Rpc::Vote { is_trial, granted } if is_trial || !granted || self.is_log_synced() => {
+                self.step_rpc(from, term, rpc);
+            }
+            Rpc::TakeOver if self.rejoin.may_elect(self.last()) => self.step_rpc(from, term, rpc),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_append_reply(&mut self, from: u8, term: u64, index: u64, rpc: Rpc) {
+        if self.hear_follower(from, term) {
+            if index > self.raft.raft_log.persisted {
+                self.counters.messages_malformed += 1;
+                return;
+            }
+            self.fit_window(from, index);
+        }
+        self.step_rpc(from, term, rpc);
+    }
+
+    fn step_rpc(&mut self, from: u8, term: u64, rpc: Rpc) {
+        if let Some(message) = library::to_library(from, term, rpc) {
+            self.step(message);
+        }
+    }
+
+    /// Notes that the leader is alive, if this is from the leader.
+    fn hear_leader(&mut self, from: u8, term: u64) -> bool {
+        let is_leader = self.raft.state == StateRole::Follower
+            && (self.raft.term, self.raft.leader_id) == (term, library::id_of(from));
+        if is_leader {
+            self.election.hear_leader(from, self.now, &mut self.random);
+        }
+        is_leader
+    }
+
+    /// Has no effect unless this log holds that very entry.
+    pub(super) fn learn_commit(&mut self, committed: LogPosition) {
+        self.raft.raft_log.maybe_commit(committed.index, committed.term);
+    }
+
+    /// A replica that cannot hear the leader must not unseat it while the others can.
+    fn is_loyal(&self) -> bool {
+        match self.leadership {
+            Some(_) => self.leader(self.now).is_some(),
+            None => self.election.is_loyal(self.now),
+        }
+    }
+
+    /// True whenever an honest vote arrives, for the request left only after the sync.
+    fn is_log_synced(&self) -> bool {
+        self.raft.raft_log.persisted == self.raft.raft_log.last_index()
+    }
+}

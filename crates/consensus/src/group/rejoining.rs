@@ -1,0 +1,78 @@
+//! Asking and answering at a start. The rules and their reasons are in `rejoin` and `fence`.
+
+use hopwire_model::Moment;
+
+use super::Group;
+use crate::fence::{Hello, Life};
+use crate::message::Body;
+use crate::rejoin::Report;
+
+impl Group {
+    pub(super) fn handle_hello(&mut self, peer: u8, life: Life, hello: Hello) {
+        let before = self.fences.admitted(peer);
+        if let Some(reply) = self.fences.handle_hello(peer, life, hello, &mut self.random) {
+            self.send(peer, Body::Hello(reply));
+        }
+        if self.fences.admitted(peer) == before {
+            return;
+        }
+        self.counters.lives_fenced += u64::from(before.is_some());
+        self.forget_follower(peer);
+        if !self.rejoin.has_heard(peer) {
+            self.send(peer, Body::Ask);
+        }
+    }
+
+    pub(super) fn handle_ask(&mut self, peer: u8) {
+        self.send(peer, Body::Report(self.own_report()));
+    }
+
+    pub(super) fn handle_report(&mut self, peer: u8, report: Report) {
+        self.rejoin.handle_report(peer, report);
+        self.try_rejoin();
+    }
+
+    pub(super) fn advance_rejoin(&mut self) {
+        self.try_rejoin();
+        self.rejoin.note_own_log(self.last());
+        if self.now < self.rejoin_wakeup() {
+            return;
+        }
+        self.ask_at = self.now + self.settings.tuning.heartbeat;
+        let is_stuck = self.rejoin.bar().is_some() && self.leader(self.now).is_none();
+        for peer in self.peers() {
+            if is_stuck || !self.rejoin.has_heard(peer) {
+                self.ask(peer);
+            }
+        }
+    }
+
+    pub(super) fn rejoin_wakeup(&self) -> Moment {
+        let has_questions = self.rejoin.bar().is_some() || self.rejoin.unheard().next().is_some();
+        if has_questions { self.ask_at } else { Moment::MAX }
+    }
+
+    /// A report shows that each side has admitted the other. Until one comes, either may not have.
+    fn ask(&mut self, peer: u8) {
+        self.send(peer, Body::Hello(self.fences.greeting(peer)));
+        if self.fences.admitted(peer).is_some() {
+            self.send(peer, Body::Ask);
+        }
+    }
+
+    fn try_rejoin(&mut self) {
+        // Even a trusted disk gives both peers time to answer: the operator may be wrong.
+        let has_waited = self.now.since(self.started_at) >= self.settings.tuning.election_timeout;
+        let excused = usize::from(self.settings.trust_disk && has_waited);
+        let Some(term) = self.rejoin.try_finish(self.own_report(), excused) else { return };
+        self.counters.disks_trusted += self.rejoin.unheard().count() as u64;
+        self.raft.become_follower(term, raft::INVALID_ID);
+        // A vote for itself, in a term in which it will never stand, is a vote spent.
+        self.raft.vote = self.raft.id;
+        self.election.start(self.now, &mut self.random);
+    }
+
+    fn own_report(&self) -> Report {
+        Report { term: self.raft.term, last: self.last() }
+    }
+}

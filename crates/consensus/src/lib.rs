@@ -1,0 +1,39 @@
+//! One replica of a Raft group of three seats.
+//!
+//! The `raft` library decides elections, log matching and commits. This crate supplies what it
+//! leaves to its user (timers, a log, checkpoints, snapshots, the order of syncing and sending)
+//! and what Raft itself lacks: safety when a replica returns with an old or empty disk.
+//!
+//! There is no I/O here, and no ambient time or randomness. The owner of a [`Group`] feeds it with
+//! `handle_*` and [`Group::propose`], calls [`Group::advance`], and obeys the [`Event`]s.
+//!
+//! To read it, start at `group`. Then `fence` and `rejoin` tell what happens at every start, and
+//! `outbox` why nothing is said before it is durable.
+
+mod disk;
+mod election;
+mod event;
+mod fence;
+mod group;
+mod library;
+mod log;
+mod message;
+mod outbox;
+mod rejoin;
+mod settings;
+mod snapshot;
+mod status;
+
+pub use disk::founding_log;
+pub use event::Event;
+pub use group::Group;
+pub use message::Message;
+pub use settings::{Settings, Tuning};
+pub use status::{Counters, Role, SnapshotProgress, Status};
+
+/// The rejoin rules are sound for exactly this many.
+const SEATS: usize = 3;
+
+fn peers_of(replica: u8) -> [u8; 2] {
+    [(replica + 1) % SEATS as u8, (replica + 2) % SEATS as u8]
+}

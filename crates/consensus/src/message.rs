@@ -1,0 +1,149 @@
+//! What replicas say to each other. The library's own protobuf types never reach the wire.
+
+use bytes::Bytes;
+use hopwire_model::{Chunk, LogPosition};
+use serde::{Deserialize, Serialize};
+
+use crate::fence::{Hello, Life};
+use crate::rejoin::Report;
+
+/// No honest term or index comes near this, and below it the library's sums cannot overflow.
+const LARGEST_NUMBER: u64 = 1 << 62;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from: Life,
+    /// The life of the receiver that the sender had admitted when it spoke.
+    pub(crate) to: Option<Life>,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Hello(Hello),
+    /// Asks for a report. Always answered.
+    Ask,
+    Report(Report),
+    Raft {
+        term: u64,
+        rpc: Rpc,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Rpc {
+    Append(Append),
+    /// The sender's synced log matches the leader's up to here.
+    Accepted {
+        index: u64,
+    },
+    /// The append that followed `index` did not fit. The logs cannot match above `hint`.
+    Rejected {
+        index: u64,
+        hint: LogPosition,
+    },
+    /// The commit is a whole position, so a follower that lacks that entry simply ignores it.
+    /// No replica needs the entries up to `unneeded`.
+    Heartbeat {
+        committed: LogPosition,
+        unneeded: u64,
+    },
+    HeartbeatReply,
+    /// News of a commit that found no append to ride on. Not answered.
+    Committed(LogPosition),
+    AskVote {
+        ballot: Ballot,
+        last: LogPosition,
+    },
+    Vote {
+        is_trial: bool,
+        granted: bool,
+    },
+    /// The leader asks the receiver to stand at once.
+    TakeOver,
+    Piece(Piece),
+    /// The first `count` pieces of this transfer have been imported.
+    PiecesTaken {
+        transfer: u64,
+        count: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub previous: LogPosition,
+    /// Each entry's term and data. Their indexes follow from `previous`.
+    pub entries: Vec<(u64, Bytes)>,
+    pub committed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ballot {
+    /// Raft's pre-vote: it changes nobody's term.
+    Trial,
+    Real,
+    /// Called at the leader's own request, so loyalty to that leader is no reason to ignore it.
+    Handover,
+}
+
+/// One chunk of the checkpoint at `position`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    /// Rises with each transfer that one leader begins.
+    pub transfer: u64,
+    pub position: LogPosition,
+    pub number: u64,
+    pub chunk: Chunk,
+}
+
+impl Body {
+    /// Whether an honest peer could have said this. The library panics on much that none would.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Hello(_) | Self::Ask => true,
+            Self::Report(Report { term, last }) => {
+                *term < LARGEST_NUMBER && can_exist(*last, *term)
+            }
+            Self::Raft { term, rpc } => (1..LARGEST_NUMBER).contains(term) && rpc.fits(*term),
+        }
+    }
+}
+
+impl Rpc {
+    fn fits(&self, term: u64) -> bool {
+        match self {
+            Self::Append(Append { previous, entries, .. }) => {
+                let terms = entries.iter().map(|(term, _)| *term);
+                can_exist(*previous, term)
+                    && [previous.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
+            }
+            Self::Rejected { index, hint } => hint.index <= *index,
+            Self::Heartbeat { committed, .. } | Self::Committed(committed) => {
+                can_exist(*committed, term)
+            }
+            Self::AskVote { last, .. } => last.index > 0 && can_exist(*last, term),
+            Self::Piece(piece) => piece.position.index > 0 && can_exist(piece.position, term),
+            Self::Accepted { .. }
+            | Self::HeartbeatReply
+            | Self::Vote { .. }
+            | Self::TakeOver
+            | Self::PiecesTaken { .. } => true,
+        }
+    }
+}
+
+fn can_exist(position: LogPosition, by_term: u64) -> bool {
+    position.term <= by_term
+        && position.index < LARGEST_NUMBER
+        && (position.term == 0) == (position.index == 0)
+}
+
+impl Append {
+    pub fn last_index(&self) -> u64 {
+        self.previous.index + self.entries.len() as u64
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.entries.iter().map(|(_, data)| crate::log::weight(data)).sum()
+    }
+}

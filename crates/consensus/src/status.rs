@@ -1,0 +1,95 @@
+//! What an operator is shown of a replica.
+
+use hopwire_model::LogPosition;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Started, and waiting for its peers to say what it may have forgotten.
+    #[default]
+    Rejoining,
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub role: Role,
+    pub term: u64,
+    /// The seat of a recently confirmed leader.
+    pub leader: Option<u8>,
+    pub ready: bool,
+    /// The seats whose answer it needs before it can rejoin.
+    pub waiting_for: Vec<u8>,
+    /// Set while it may have forgotten entries up to here, and so elects only who has them.
+    pub must_reach: Option<LogPosition>,
+    pub disk_stalled: bool,
+    pub last: LogPosition,
+    pub committed: u64,
+    pub applied: u64,
+    pub checkpoint: u64,
+    /// The size of the log held in memory.
+    pub log_bytes: u64,
+    /// On a leader: each follower's seat, and the last index it is known to have synced.
+    pub followers: Vec<(u8, u64)>,
+    pub sending: Vec<SnapshotProgress>,
+    pub receiving: Option<SnapshotProgress>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    pub peer: u8,
+    pub position: LogPosition,
+    pub chunks_done: u64,
+}
+
+/// How often each rare path has run since this replica started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub elections_won: u64,
+    pub quorums_lost: u64,
+    /// Times it gave up the lead because its disk had stalled.
+    pub disk_stalls: u64,
+    pub handovers_begun: u64,
+    pub handovers_abandoned: u64,
+    /// Peers seen to have started again.
+    pub lives_fenced: u64,
+    /// Messages dropped for being from, or to, another life.
+    pub messages_fenced: u64,
+    pub messages_malformed: u64,
+    /// Candidates ignored for lacking entries that this replica may have forgotten.
+    pub votes_withheld: u64,
+    /// 1 if it rejoined on the operator's word, without hearing from both peers.
+    pub disks_trusted: u64,
+    /// 1 if the saved log did not fit the checkpoint, and some or all of it was dropped.
+    pub logs_repaired: u64,
+    pub snapshots_begun: u64,
+    pub snapshots_abandoned: u64,
+    pub snapshots_installed: u64,
+    pub chunks_resent: u64,
+}
+
+impl Counters {
+    pub fn named(&self) -> [(&'static str, u64); 15] {
+        [
+            ("elections_won", self.elections_won),
+            ("quorums_lost", self.quorums_lost),
+            ("disk_stalls", self.disk_stalls),
+            ("handovers_begun", self.handovers_begun),
+            ("handovers_abandoned", self.handovers_abandoned),
+            ("lives_fenced", self.lives_fenced),
+            ("messages_fenced", self.messages_fenced),
+            ("messages_malformed", self.messages_malformed),
+            ("votes_withheld", self.votes_withheld),
+            ("disks_trusted", self.disks_trusted),
+            ("logs_repaired", self.logs_repaired),
+            ("snapshots_begun", self.snapshots_begun),
+            ("snapshots_abandoned", self.snapshots_abandoned),
+            ("snapshots_installed", self.snapshots_installed),
+            ("chunks_resent", self.chunks_resent),
+        ]
+    }
+}
