@@ -121,3 +121,78 @@ impl Clock {
         self.contradictions += 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const AHEAD: Duration = Duration::from_secs(1_000);
+
+    fn at(millis: u64) -> Moment {
+        Moment(millis * 1_000_000)
+    }
+
+    /// What a witness whose time is `AHEAD` of our own clock shows at `millis`.
+    fn reading(millis: u64) -> Reading {
+        let shown = Time(at(millis).0) + AHEAD;
+        Reading { shown, ceiling: shown + LEASE }
+    }
+
+    fn poll_two(clock: &mut Clock, sent: u64, shown: u64, received: u64) {
+        let poll = clock.begin_poll(at(sent));
+        for witness in [0, 1] {
+            clock.record(witness, poll, reading(shown), at(received));
+        }
+    }
+
+    #[test]
+    fn the_fastest_trip_out_and_the_fastest_trip_back_need_not_be_of_one_poll() {
+        let mut clock = Clock::new(0);
+        poll_two(&mut clock, 0, 30, 100);
+        poll_two(&mut clock, 100, 170, 200);
+        let wait = clock.upper(at(200)).unwrap().since(clock.passed(at(200)).unwrap());
+        assert_eq!(wait.as_millis(), 60);
+    }
+
+    #[test]
+    fn a_time_passes_when_promised_and_hardly_sooner() {
+        let mut clock = Clock::new(0);
+        poll_two(&mut clock, 0, 30, 60);
+        for step in 0..10_000 {
+            let now = at(60) + Duration::from_nanos(step * 7_919);
+            let time = clock.passed(now).unwrap() + Duration::from_nanos(1 + step * step * 13);
+            let then = clock.passes_at(time, now).unwrap();
+            assert!(clock.passed(then) >= Some(time));
+            assert!(clock.passed(then - Duration::from_micros(1)) < Some(time));
+        }
+    }
+
+    #[test]
+    fn readings_end_below_the_ceiling() {
+        let mut clock = Clock::new(0);
+        poll_two(&mut clock, 0, 30, 60);
+        let last = (60..10_000).map_while(|millis| clock.upper(at(millis))).last().unwrap();
+        assert!(last <= reading(30).ceiling && reading(30).ceiling.since(last).as_millis() <= 1);
+    }
+
+    #[test]
+    fn proof_that_the_bounds_are_wrong_drops_them_until_the_next_poll() {
+        let mut clock = Clock::new(0);
+        poll_two(&mut clock, 0, 1, 2);
+        poll_two(&mut clock, 100, 500, 102);
+        assert_eq!((clock.upper(at(102)), clock.contradictions()), (None, 1));
+        poll_two(&mut clock, 200, 600, 202);
+        assert!(clock.upper(at(202)) > Some(reading(600).shown));
+    }
+
+    #[test]
+    fn answers_to_the_polls_of_an_earlier_process_are_ignored() {
+        let stale = Clock::new(0).begin_poll(at(0));
+        let mut clock = Clock::new(1);
+        clock.begin_poll(at(0));
+        (0..3).for_each(|witness| clock.record(witness, stale, reading(0), at(1)));
+        assert_eq!(clock.upper(at(1)), None);
+    }
+}

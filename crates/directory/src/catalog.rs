@@ -1,0 +1,220 @@
+//! What the directory knows and every node caches: programs, and the members that have moved.
+//!
+//! Every command names the version of the catalog that it was given against, and may replace only
+//! what has not changed since. So a command can be repeated freely, and a copy that turns up late
+//! cannot undo a later one, with no table of requests to keep or to forget.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hopwire_model::schema::Schema;
+use hopwire_model::{Digest, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Rejection;
+use crate::command::Change;
+
+/// Counts the changes to the catalog.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CatalogVersion(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    pub hash: Digest,
+    pub schema: Schema,
+    pub module: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    /// Where other nodes reach it.
+    pub peer: String,
+    /// Where clients reach it.
+    pub url: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub(crate) listing: Listing,
+    /// Every version ever deployed: an audit runs each transaction with the one it ran with.
+    pub(crate) programs: BTreeMap<Digest, Arc<Program>>,
+}
+
+/// All of a catalog but its modules. It is small, and always travels whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub version: CatalogVersion,
+    pub deployed: BTreeSet<Digest>,
+    /// The current version of each program, by the program's name.
+    current: BTreeMap<String, Setting<Digest>>,
+    /// The same, by each of its kinds.
+    kinds: BTreeMap<String, Digest>,
+    addresses: BTreeMap<NodeId, Setting<Address>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Setting<T> {
+    value: T,
+    since: CatalogVersion,
+}
+
+impl Catalog {
+    pub fn version(&self) -> CatalogVersion {
+        self.listing.version
+    }
+
+    /// The current version of the program that declares `kind`.
+    pub fn program_for(&self, kind: &str) -> Option<&Program> {
+        self.program(*self.listing.kinds.get(kind)?)
+    }
+
+    /// Any version that was ever deployed.
+    pub fn program(&self, hash: Digest) -> Option<&Program> {
+        self.programs.get(&hash).map(Arc::as_ref)
+    }
+
+    /// The current version of each program, in order of name.
+    pub fn programs(&self) -> impl Iterator<Item = &Program> {
+        self.listing.current.values().filter_map(|current| self.program(current.value))
+    }
+
+    /// `None` for a node that is still where the cluster's configuration says.
+    pub fn address(&self, node: NodeId) -> Option<&Address> {
+        self.listing.addresses.get(&node).map(|address| &address.value)
+    }
+
+    pub(crate) fn apply(&mut self, change: Change, seen: CatalogVersion) -> Result<(), Rejection> {
+        match change {
+            Change::Deploy(program) => self.deploy(program, seen),
+            Change::Relocate { node, address } => self.relocate(node, address, seen),
+        }
+    }
+
+    fn deploy(&mut self, program: Program, seen: CatalogVersion) -> Result<(), Rejection> {
+        let name = program.schema.name.to_string();
+        match self.listing.current.get(&name) {
+            Some(current) if current.value == program.hash => return Ok(()),
+            Some(current) if current.since > seen => return Err(Rejection::Overtaken(name)),
+            Some(current) => program
+                .schema
+                .check_replaces(&self.programs[&current.value].schema)
+                .map_err(|reason| Rejection::Incompatible(reason.to_string()))?,
+            None => {}
+        }
+        self.check_kinds_are_free(&program.schema)?;
+        let setting = self.next_setting(program.hash);
+        self.listing.current.insert(name, setting);
+        for kind in &program.schema.kinds {
+            self.listing.kinds.insert(kind.name.to_string(), program.hash);
+        }
+        self.listing.deployed.insert(program.hash);
+        self.programs.insert(program.hash, Arc::new(program));
+        Ok(())
+    }
+
+    fn check_kinds_are_free(&self, schema: &Schema) -> Result<(), Rejection> {
+        for kind in &schema.kinds {
+            if let Some(owner) = self.program_for(&kind.name)
+                && owner.schema.name != schema.name
+            {
+                let (kind, owner) = (kind.name.to_string(), owner.schema.name.to_string());
+                return Err(Rejection::KindTaken { kind, owner });
+            }
+        }
+        Ok(())
+    }
+
+    fn relocate(
+        &mut self,
+        node: NodeId,
+        to: Address,
+        seen: CatalogVersion,
+    ) -> Result<(), Rejection> {
+        match self.listing.addresses.get(&node) {
+            Some(current) if current.value == to => Ok(()),
+            Some(current) if current.since > seen => Err(Rejection::Overtaken(node.to_string())),
+            _ => {
+                let setting = self.next_setting(to);
+                self.listing.addresses.insert(node, setting);
+                Ok(())
+            }
+        }
+    }
+
+    fn next_setting<T>(&mut self, value: T) -> Setting<T> {
+        self.listing.version.0 += 1;
+        Setting { value, since: self.listing.version }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::schema::{Field, Kind, Type};
+
+    use super::*;
+
+    fn program(name: &str, kind: &str, fields: &[&str]) -> Program {
+        let field = |&name: &&str| Field { name: name.into(), r#type: Type::I64, default: None };
+        let fields = fields.iter().map(field).collect();
+        let kinds = vec![Kind { name: kind.into(), fields, messages: Vec::new() }];
+        let schema = Schema { name: name.into(), kinds };
+        Program { hash: Digest::of_encoded(&schema), schema, module: Bytes::new() }
+    }
+
+    fn deploy(catalog: &mut Catalog, program: &Program) -> Result<(), Rejection> {
+        catalog.apply(Change::Deploy(program.clone()), catalog.version())
+    }
+
+    #[test]
+    fn a_new_version_takes_over_its_kinds_and_the_old_one_is_kept() {
+        let (old, new) = (program("bank", "account", &[]), program("bank", "account", &["limit"]));
+        let mut catalog = Catalog::default();
+        deploy(&mut catalog, &old).unwrap();
+        deploy(&mut catalog, &new).unwrap();
+        assert_eq!(catalog.program_for("account"), Some(&new));
+        assert_eq!(catalog.program(old.hash), Some(&old));
+        assert_eq!(catalog.programs().collect::<Vec<_>>(), [&new]);
+    }
+
+    #[test]
+    fn repeated_and_rejected_deployments_change_nothing() {
+        let bank = program("bank", "account", &["firm", "limit"]);
+        let mut catalog = Catalog::default();
+        deploy(&mut catalog, &bank).unwrap();
+        let before = catalog.clone();
+        assert_eq!(deploy(&mut catalog, &bank), Ok(()));
+        for misreading in [
+            program("bank", "order", &[]),
+            program("bank", "account", &["firm"]),
+            program("bank", "account", &["limit", "firm"]),
+        ] {
+            assert!(matches!(deploy(&mut catalog, &misreading), Err(Rejection::Incompatible(_))));
+        }
+        let rival = program("rival", "account", &["firm", "limit"]);
+        assert!(matches!(deploy(&mut catalog, &rival), Err(Rejection::KindTaken { .. })));
+        assert_eq!(catalog, before);
+    }
+
+    #[test]
+    fn a_late_copy_of_a_command_does_not_undo_a_later_one() {
+        let moved_to = |host: &str| Change::Relocate {
+            node: NodeId(4),
+            address: Address { peer: host.into(), url: host.into() },
+        };
+        let bank = program("bank", "account", &[]);
+        let mended = Program { hash: Digest::of(b"mended"), ..bank.clone() };
+        for (first, second) in
+            [(moved_to("a"), moved_to("b")), (Change::Deploy(bank), Change::Deploy(mended))]
+        {
+            let mut catalog = Catalog::default();
+            catalog.apply(first.clone(), CatalogVersion(0)).unwrap();
+            catalog.apply(second, CatalogVersion(1)).unwrap();
+            let before = catalog.clone();
+            let late = catalog.apply(first.clone(), CatalogVersion(0));
+            assert!(matches!(late, Err(Rejection::Overtaken(_))));
+            assert_eq!(catalog, before);
+            assert_eq!(catalog.apply(first, CatalogVersion(2)), Ok(()), "going back is allowed");
+        }
+    }
+}

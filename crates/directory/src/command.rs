@@ -1,0 +1,77 @@
+//! What an operator may ask of the directory, and why it may say no.
+
+use bytes::Bytes;
+use hopwire_model::{Digest, NodeId, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Catalog, Program};
+
+const ADDRESS_BYTES_MAX: usize = 512;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Makes a module the current version of the program that it names.
+    Deploy { module: Bytes },
+    /// Says where the machine that now fills a seat is to be found.
+    Relocate { node: NodeId, address: Address },
+}
+
+/// A command that has been checked as far as it can be outside the log. A module is inspected
+/// once, before it is proposed, so replaying the log never depends on what the VM accepts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Deploy(Program),
+    Relocate { node: NodeId, address: Address },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DirectoryError {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// A command may or may not have taken effect. Giving it again is safe.
+    #[error("the directory did not answer in time; check that two of its nodes are up, then retry")]
+    Unavailable,
+}
+
+/// Why a command is not in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("{0}")]
+    InvalidModule(String),
+    #[error("this version would misread stored objects: {0}")]
+    Incompatible(String),
+    #[error("the kind \"{kind}\" belongs to the program \"{owner}\"; give yours another name")]
+    KindTaken { kind: String, owner: String },
+    #[error("this cluster has no node {0}; `hopwire status` lists those it has")]
+    NoSuchNode(NodeId),
+    #[error("a peer address and a url are both needed, each of at most {ADDRESS_BYTES_MAX} bytes")]
+    InvalidAddress,
+    #[error("someone else changed {0} at the same time, and theirs is in force; look, then retry")]
+    Overtaken(String),
+}
+
+impl Command {
+    pub(crate) fn check(self, catalog: &Catalog, topology: Topology) -> Result<Change, Rejection> {
+        match self {
+            Self::Deploy { module } => {
+                let hash = Digest::of(&module);
+                let schema = match catalog.program(hash) {
+                    Some(known) => known.schema.clone(),
+                    None => hopwire_vm::inspect(&module)
+                        .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
+                };
+                Ok(Change::Deploy(Program { hash, schema, module }))
+            }
+            Self::Relocate { node, address } => {
+                let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
+                if usize::from(node.0) >= topology.nodes().len() {
+                    Err(Rejection::NoSuchNode(node))
+                } else if !fits(&address.peer) || !fits(&address.url) {
+                    Err(Rejection::InvalidAddress)
+                } else {
+                    Ok(Change::Relocate { node, address })
+                }
+            }
+        }
+    }
+}

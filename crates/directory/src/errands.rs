@@ -1,0 +1,144 @@
+//! A subscriber's commands and refreshes, from being asked for to being answered.
+//!
+//! Both begin with a *look*: an empty request that passes through the log and brings back the
+//! catalog's version. One look is under way at a time, for all who were waiting when it left. A
+//! command is then sent against that version. Last, the caller waits for this node's own catalog.
+
+use std::time::Duration;
+
+use hopwire_model::Moment;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::message::{Answer, Order, RequestId};
+use crate::{CatalogVersion, Command, DirectoryError};
+
+/// Long enough to outlast an election, and shorter than a client waits by default.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+const RESEND_AFTER: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+struct Errand {
+    ticket: u64,
+    deadline: Moment,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// The look under way left before this was asked for, so it may miss a change.
+    Queued(Option<Command>),
+    Looking(Option<Command>),
+    Ordering(Request),
+    Answered(Answer),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Request {
+    pub id: RequestId,
+    pub order: Option<Order>,
+    pub times_sent: u8,
+    send_at: Moment,
+}
+
+#[derive(Debug)]
+pub(crate) struct Errands {
+    /// Oldest first.
+    errands: Vec<Errand>,
+    look: Option<Request>,
+    random: ChaCha8Rng,
+}
+
+impl Errands {
+    pub fn new(seed: u64) -> Self {
+        Self { errands: Vec::new(), look: None, random: ChaCha8Rng::seed_from_u64(seed) }
+    }
+
+    pub fn add(&mut self, ticket: u64, command: Option<Command>, now: Moment) {
+        let deadline = now + REQUEST_TIMEOUT;
+        self.errands.push(Errand { ticket, deadline, stage: Stage::Queued(command) });
+    }
+
+    pub fn handle_answer(&mut self, id: RequestId, answer: &Answer, now: Moment) {
+        let ends_look = self.look.take_if(|look| look.id == id).is_some();
+        for errand in &mut self.errands {
+            errand.stage = match &mut errand.stage {
+                Stage::Looking(command) if ends_look => match command.take() {
+                    Some(command) => {
+                        let order = Order { command, seen: answer.version };
+                        Stage::Ordering(Request::new(Some(order), &mut self.random, now))
+                    }
+                    None => Stage::Answered(answer.clone()),
+                },
+                Stage::Ordering(request) if request.id == id => Stage::Answered(answer.clone()),
+                _ => continue,
+            };
+        }
+    }
+
+    /// Removes the errands that are over, given the version of this node's catalog.
+    pub fn take_finished(
+        &mut self,
+        version: CatalogVersion,
+        now: Moment,
+    ) -> Vec<(u64, Result<(), DirectoryError>)> {
+        let mut finished = Vec::new();
+        self.errands.retain(|errand| {
+            let result = match &errand.stage {
+                Stage::Answered(Answer { result: Err(why), .. }) => Err(why.clone().into()),
+                Stage::Answered(answer) if answer.version <= version => Ok(()),
+                _ if now >= errand.deadline => Err(DirectoryError::Unavailable),
+                _ => return true,
+            };
+            finished.push((errand.ticket, result));
+            false
+        });
+        if !self.errands.iter().any(|errand| matches!(errand.stage, Stage::Looking(_))) {
+            self.look = None;
+        }
+        finished
+    }
+
+    /// The requests to send now, for the first time or again.
+    pub fn take_due(&mut self, now: Moment) -> Vec<Request> {
+        if self.look.is_none() {
+            self.begin_look(now);
+        }
+        let orders = self.errands.iter_mut().filter_map(|errand| match &mut errand.stage {
+            Stage::Ordering(request) => Some(request),
+            _ => None,
+        });
+        let due = self.look.iter_mut().chain(orders).filter(|request| now >= request.send_at);
+        due.map(|request| request.send(now)).collect()
+    }
+
+    pub fn next_wakeup(&self) -> Moment {
+        let wakeups = self.errands.iter().map(|errand| match &errand.stage {
+            Stage::Ordering(request) => request.send_at.min(errand.deadline),
+            _ => errand.deadline,
+        });
+        wakeups.chain(self.look.iter().map(|look| look.send_at)).min().unwrap_or(Moment::MAX)
+    }
+
+    fn begin_look(&mut self, now: Moment) {
+        for errand in &mut self.errands {
+            if let Stage::Queued(command) = &mut errand.stage {
+                errand.stage = Stage::Looking(command.take());
+                self.look.get_or_insert_with(|| Request::new(None, &mut self.random, now));
+            }
+        }
+    }
+}
+
+impl Request {
+    fn new(order: Option<Order>, random: &mut ChaCha8Rng, now: Moment) -> Self {
+        Self { id: RequestId(random.random()), order, times_sent: 0, send_at: now }
+    }
+
+    fn send(&mut self, now: Moment) -> Self {
+        let sent = self.clone();
+        self.times_sent = self.times_sent.wrapping_add(1);
+        self.send_at = now + RESEND_AFTER;
+        sent
+    }
+}

@@ -1,0 +1,24 @@
+//! The directory: one Raft group that keeps the cluster's programs, addresses and time.
+//!
+//! No transaction passes through it. Each of its three replicas runs a [`Directory`], and every
+//! node, those three included, runs a [`Subscriber`]: a clock and a copy of the [`Catalog`], kept
+//! fresh by polling all three replicas a few times a second.
+//!
+//! Neither does any I/O. Messages may be lost, delayed, duplicated and reordered. The `now` given
+//! with a message must have been read after that message arrived: cluster time rests on it.
+
+mod catalog;
+mod command;
+mod errands;
+mod message;
+mod mirror;
+mod replica;
+mod state;
+mod subscriber;
+
+pub use catalog::{Address, Catalog, CatalogVersion, Program};
+pub use command::{Command, DirectoryError, Rejection};
+pub use errands::REQUEST_TIMEOUT;
+pub use message::Message;
+pub use replica::{Directory, DirectoryEvent};
+pub use subscriber::{Subscriber, SubscriberEvent};

@@ -1,0 +1,100 @@
+//! What subscribers and directory replicas say to each other.
+
+use bytes::Bytes;
+use hopwire_clock::{PollId, Reading, Report};
+use hopwire_model::{Digest, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::mirror::Parcel;
+use crate::{CatalogVersion, Command, Rejection};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+impl Message {
+    /// If not, it is for the [`crate::Directory`].
+    pub fn is_for_subscriber(&self) -> bool {
+        matches!(self.0, Body::Reply(_))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Query(Query),
+    Reply(Reply),
+    Sibling(Sibling),
+}
+
+/// From a subscriber to any replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Query {
+    Poll { poll: PollId, settled: Time },
+    Fetch { held: Vec<Digest> },
+    Request { id: RequestId, order: Option<Order> },
+}
+
+/// From a replica to a subscriber.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Bulletin(Bulletin),
+    Parcel(Parcel),
+    Answer { id: RequestId, answer: Answer },
+}
+
+/// Between replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Sibling {
+    Consensus(hopwire_consensus::Message),
+    /// An entry for the leader to propose. It is passed on no further.
+    Forward(Bytes),
+    Poll(PollId),
+    Report(PollId, Report),
+}
+
+/// The answer to a poll.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Bulletin {
+    pub poll: PollId,
+    pub reading: Option<Reading>,
+    pub version: CatalogVersion,
+    /// Whether this replica could get a request into the log.
+    pub takes_requests: bool,
+    /// By controller.
+    pub settled: Vec<Time>,
+}
+
+/// Random, and the same in every resend. A request with no order only passes through the log, and
+/// so learns a version that is at least as new as any acknowledged before it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RequestId(pub u64);
+
+/// A command, and the version of the catalog that it was given against.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub command: Command,
+    pub seen: CatalogVersion,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub result: Result<(), Rejection>,
+    pub version: CatalogVersion,
+}
+
+impl From<Query> for Message {
+    fn from(query: Query) -> Self {
+        Self(Body::Query(query))
+    }
+}
+
+impl From<Reply> for Message {
+    fn from(reply: Reply) -> Self {
+        Self(Body::Reply(reply))
+    }
+}
+
+impl From<Sibling> for Message {
+    fn from(sibling: Sibling) -> Self {
+        Self(Body::Sibling(sibling))
+    }
+}

@@ -1,0 +1,261 @@
+//! One replica of the directory: a Raft voter, a witness of time, and a source of the catalog.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hopwire_clock::{PollId, Witness, WitnessEvent};
+use hopwire_consensus::{Event, Group, Settings};
+use hopwire_model::encoding::{decode, encode};
+use hopwire_model::{
+    Checkpoint, Checkpoints, LogWrite, Moment, NodeId, SavedLog, StoreError, StoreResult, Time,
+    Topology, WriteNumber,
+};
+use serde::de::DeserializeOwned;
+
+use crate::Message;
+use crate::message::{Answer, Body, Bulletin, Order, Query, Reply, RequestId, Sibling};
+use crate::mirror::Parcel;
+use crate::state::{Entry, Origin, State};
+
+#[derive(Debug)]
+pub enum DirectoryEvent {
+    Send { to: NodeId, message: Message },
+    Write(LogWrite),
+}
+
+pub struct Directory {
+    me: NodeId,
+    topology: Topology,
+    group: Group,
+    is_leading: bool,
+    state: State,
+    witness: Witness,
+    /// The highest mark that each controller has reported. Not logged: the next polls restore it.
+    settled: Vec<Time>,
+    events: VecDeque<DirectoryEvent>,
+}
+
+impl Directory {
+    /// `settings.seed` must differ each time a process starts.
+    pub fn new(
+        me: NodeId,
+        topology: Topology,
+        settings: Settings,
+        log: SavedLog,
+        checkpoint: Option<Checkpoint>,
+        now: Moment,
+    ) -> StoreResult<Self> {
+        let (state, position) = match checkpoint {
+            Some(checkpoint) => (decode_stored(&checkpoint.memory)?, checkpoint.position),
+            None => Default::default(),
+        };
+        Ok(Self {
+            me,
+            topology,
+            witness: Witness::new(me.replica(), settings.seed ^ now.0, now),
+            group: Group::new(settings, log, position, now),
+            is_leading: false,
+            state,
+            settled: vec![Time(0); usize::from(topology.controllers)],
+            events: VecDeque::new(),
+        })
+    }
+
+    pub fn handle_message(
+        &mut self,
+        from: NodeId,
+        message: Message,
+        now: Moment,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<()> {
+        match message.0 {
+            Body::Query(query) => self.handle_query(from, query, now),
+            Body::Sibling(sibling) if self.is_sibling(from) => {
+                self.handle_sibling(from, sibling, now, store)?;
+            }
+            Body::Sibling(_) | Body::Reply(_) => {}
+        }
+        Ok(())
+    }
+
+    pub fn handle_link_down(&mut self, peer: NodeId, now: Moment) {
+        if self.is_sibling(peer) {
+            self.group.handle_link_down(peer.replica(), now);
+        }
+    }
+
+    pub fn handle_synced(&mut self, number: WriteNumber) {
+        self.group.handle_synced(number);
+    }
+
+    /// `wall` is used only to start cluster time when no witness has it.
+    pub fn advance(
+        &mut self,
+        now: Moment,
+        wall: Time,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<()> {
+        self.advance_group(now, store)?;
+        self.witness.advance(now, wall, self.group.is_ready().then_some(&self.state.ledger));
+        while let Some(event) = self.witness.poll_event() {
+            match event {
+                WitnessEvent::Poll(poll) => self.poll_siblings(poll),
+                WitnessEvent::Propose(motion) => {
+                    self.propose(&Entry::Motion(motion), now);
+                    self.advance_group(now, store)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn next_wakeup(&self) -> Moment {
+        self.group.next_wakeup().min(self.witness.next_wakeup())
+    }
+
+    pub fn poll_event(&mut self) -> Option<DirectoryEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    /// Whether it shows a time. A restarted replica does not, for [`hopwire_clock::LEASE`].
+    pub fn is_witnessing(&self, now: Moment) -> bool {
+        self.witness.reading(now).is_some()
+    }
+
+    fn handle_query(&mut self, from: NodeId, query: Query, now: Moment) {
+        match query {
+            Query::Poll { poll, settled } => self.handle_poll(from, poll, settled, now),
+            Query::Fetch { held } => {
+                self.send(from, Reply::Parcel(Parcel::pack(&self.state.catalog, &held)));
+            }
+            Query::Request { id, order } => self.handle_request(from, id, order, now),
+        }
+    }
+
+    fn handle_poll(&mut self, from: NodeId, poll: PollId, settled: Time, now: Moment) {
+        if let Some(mark) = from.controller().and_then(|c| self.settled.get_mut(usize::from(c.0))) {
+            *mark = settled.max(*mark);
+        }
+        let bulletin = Bulletin {
+            poll,
+            reading: self.witness.reading(now),
+            version: self.state.catalog.version(),
+            takes_requests: self.takes_requests(now),
+            settled: self.settled.clone(),
+        };
+        self.send(from, Reply::Bulletin(bulletin));
+    }
+
+    fn handle_request(&mut self, from: NodeId, id: RequestId, order: Option<Order>, now: Moment) {
+        let catalog = &self.state.catalog;
+        let check = |order: Order| Ok((order.command.check(catalog, self.topology)?, order.seen));
+        match order.map(check).transpose() {
+            Ok(change) => {
+                let origin = Origin { subscriber: from, id, taken_by: self.me };
+                self.propose(&Entry::Request { origin, change }, now);
+            }
+            Err(rejection) => {
+                let answer = Answer { result: Err(rejection), version: catalog.version() };
+                self.send(from, Reply::Answer { id, answer });
+            }
+        }
+    }
+
+    fn handle_sibling(
+        &mut self,
+        from: NodeId,
+        message: Sibling,
+        now: Moment,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<()> {
+        match message {
+            Sibling::Consensus(message) => {
+                self.group.handle_message(from.replica(), message, now, store)?;
+                self.obey_group(store)?;
+            }
+            // An entry that cannot be read would stop every replica that applied it.
+            Sibling::Forward(entry) if self.is_leading && decode::<Entry>(&entry).is_ok() => {
+                self.group.propose(entry);
+            }
+            Sibling::Forward(_) => {}
+            Sibling::Poll(poll) => self.send(from, Sibling::Report(poll, self.witness.report(now))),
+            Sibling::Report(poll, report) => {
+                self.witness.handle_report(from.replica(), poll, report, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// With no leader the entry is dropped. Whoever wants it asks again.
+    fn propose(&mut self, entry: &Entry, now: Moment) {
+        let entry = Bytes::from(encode(entry));
+        if self.is_leading {
+            self.group.propose(entry);
+        } else if let Some(leader) = self.group.leader(now).filter(|&l| l != self.me.replica()) {
+            self.send(self.me.sibling(leader), Sibling::Forward(entry));
+        }
+    }
+
+    fn advance_group(&mut self, now: Moment, store: &mut impl Checkpoints) -> StoreResult<()> {
+        self.group.advance(now, store)?;
+        self.obey_group(store)
+    }
+
+    fn obey_group(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
+        while let Some(event) = self.group.poll_event() {
+            match event {
+                Event::Send { to, message } => {
+                    self.send(self.me.sibling(to), Sibling::Consensus(message));
+                }
+                Event::Write(write) => self.events.push_back(DirectoryEvent::Write(write)),
+                Event::Apply(entry) => self.apply(decode_stored(&entry)?),
+                Event::Lead => self.is_leading = true,
+                Event::Follow => self.is_leading = false,
+                Event::Restore(checkpoint) => self.state = decode_stored(&checkpoint.memory)?,
+                Event::Checkpoint(position) => {
+                    let memory = encode(&self.state).into();
+                    store.begin_checkpoint(Checkpoint { position, memory })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, entry: Entry) {
+        // A replica that is still catching up would be answering the requests of an earlier life.
+        if let Some((origin, answer)) = self.state.apply(entry)
+            && origin.taken_by == self.me
+            && self.group.is_ready()
+        {
+            self.send(origin.subscriber, Reply::Answer { id: origin.id, answer });
+        }
+    }
+
+    fn poll_siblings(&mut self, poll: PollId) {
+        for sibling in NodeId::DIRECTORY {
+            if sibling != self.me {
+                self.send(sibling, Sibling::Poll(poll));
+            }
+        }
+    }
+
+    fn takes_requests(&self, now: Moment) -> bool {
+        self.group.is_ready() && self.group.leader(now).is_some()
+    }
+
+    fn is_sibling(&self, node: NodeId) -> bool {
+        node.controller().is_none() && node != self.me
+    }
+
+    fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.events.push_back(DirectoryEvent::Send { to, message: message.into() });
+    }
+}
+
+fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> StoreResult<T> {
+    decode(bytes).map_err(|error| StoreError::Damaged(format!("in the directory, {error}")))
+}

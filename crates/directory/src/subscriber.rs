@@ -1,0 +1,188 @@
+//! Every node's side of the directory.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopwire_clock::{Clock, POLL_INTERVAL};
+use hopwire_model::{ControllerId, Moment, NodeId, REPLICAS, Time, Topology};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::errands::Errands;
+use crate::message::{Body, Bulletin, Query, Reply};
+use crate::mirror::Mirror;
+use crate::{Catalog, CatalogVersion, Command, DirectoryError, Message};
+
+/// A node that cannot tell the time can do nothing else either, so it asks more often.
+const EAGER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that has missed two polls is passed over.
+const RESPONSIVE_FOR: Duration = Duration::from_millis(600);
+
+#[derive(Debug)]
+pub enum SubscriberEvent {
+    Send { to: NodeId, message: Message },
+    CatalogChanged,
+    Done { ticket: u64, result: Result<(), DirectoryError> },
+}
+
+#[derive(Debug)]
+pub struct Subscriber {
+    me: NodeId,
+    /// The directory replica in this node's region.
+    nearest: u8,
+    clock: Clock,
+    mirror: Mirror,
+    errands: Errands,
+    /// By controller.
+    settled: Vec<Time>,
+    takes_requests_until: [Moment; REPLICAS as usize],
+    next_poll: Moment,
+    random: ChaCha8Rng,
+    events: VecDeque<SubscriberEvent>,
+}
+
+impl Subscriber {
+    /// `seed` must differ each time a process starts.
+    pub fn new(
+        me: NodeId,
+        topology: Topology,
+        seed: u64,
+        cached: Option<Catalog>,
+        now: Moment,
+    ) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed ^ now.0);
+        Self {
+            me,
+            nearest: topology.region(me).0,
+            clock: Clock::new(random.random()),
+            mirror: Mirror::new(cached.unwrap_or_default(), now),
+            errands: Errands::new(random.random()),
+            settled: vec![Time(0); usize::from(topology.controllers)],
+            takes_requests_until: [now; REPLICAS as usize],
+            next_poll: now,
+            random,
+            events: VecDeque::new(),
+        }
+    }
+
+    #[inline]
+    pub fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    #[inline]
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        self.mirror.catalog()
+    }
+
+    /// Answered exactly once, within [`crate::REQUEST_TIMEOUT`]; with success only after this
+    /// node's catalog shows the change.
+    pub fn submit(&mut self, ticket: u64, command: Command, now: Moment) {
+        self.errands.add(ticket, Some(command), now);
+        self.run_errands(now);
+    }
+
+    /// Answered like a command, once this node's catalog has every change acknowledged by now.
+    pub fn refresh(&mut self, ticket: u64, now: Moment) {
+        self.errands.add(ticket, None, now);
+        self.run_errands(now);
+    }
+
+    /// Raises the mark of this node's controller. The polls carry it to every other node.
+    pub fn report_settled(&mut self, mark: Time) {
+        if let Some(own) = self.me.controller().and_then(|c| self.settled.get_mut(usize::from(c.0)))
+        {
+            *own = mark.max(*own);
+        }
+    }
+
+    /// The highest mark that this process has heard of, or zero.
+    pub fn settled(&self, controller: ControllerId) -> Time {
+        self.settled.get(usize::from(controller.0)).copied().unwrap_or_default()
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: Message, now: Moment) {
+        let (None, Body::Reply(reply)) = (from.controller(), message.0) else { return };
+        let offered = match reply {
+            Reply::Bulletin(bulletin) => self.read_bulletin(from.replica(), bulletin, now),
+            Reply::Parcel(parcel) => {
+                let version = parcel.version;
+                if self.mirror.unpack(parcel, now) {
+                    self.events.push_back(SubscriberEvent::CatalogChanged);
+                }
+                version
+            }
+            Reply::Answer { id, answer } => {
+                self.errands.handle_answer(id, &answer, now);
+                answer.version
+            }
+        };
+        if let Some(held) = self.mirror.begin_fetch(offered, now) {
+            self.send(from, Query::Fetch { held });
+        }
+        self.run_errands(now);
+    }
+
+    pub fn advance(&mut self, now: Moment) {
+        if now >= self.next_poll {
+            self.poll(now);
+        }
+        if now >= self.errands.next_wakeup() {
+            self.run_errands(now);
+        }
+    }
+
+    pub fn next_wakeup(&self) -> Moment {
+        self.next_poll.min(self.errands.next_wakeup())
+    }
+
+    pub fn poll_event(&mut self) -> Option<SubscriberEvent> {
+        self.events.pop_front()
+    }
+
+    fn poll(&mut self, now: Moment) {
+        let poll = self.clock.begin_poll(now);
+        let settled = self.me.controller().map_or(Time(0), |own| self.settled(own));
+        for replica in NodeId::DIRECTORY {
+            self.send(replica, Query::Poll { poll, settled });
+        }
+        // Nodes that started together must not go on polling together, and queue behind each other.
+        let interval = if self.clock.tells_time(now) { POLL_INTERVAL } else { EAGER_POLL_INTERVAL };
+        self.next_poll = now + interval * self.random.random_range(900..1_100) / 1_000;
+    }
+
+    fn read_bulletin(&mut self, replica: u8, bulletin: Bulletin, now: Moment) -> CatalogVersion {
+        if let Some(reading) = bulletin.reading {
+            self.clock.record(replica, bulletin.poll, reading, now);
+        }
+        self.takes_requests_until[usize::from(replica)] =
+            if bulletin.takes_requests { now + RESPONSIVE_FOR } else { now };
+        for (known, heard) in self.settled.iter_mut().zip(bulletin.settled) {
+            *known = heard.max(*known);
+        }
+        bulletin.version
+    }
+
+    fn run_errands(&mut self, now: Moment) {
+        for (ticket, result) in self.errands.take_finished(self.catalog().version(), now) {
+            self.events.push_back(SubscriberEvent::Done { ticket, result });
+        }
+        for request in self.errands.take_due(now) {
+            let to = self.replica_to_ask(request.times_sent, now);
+            self.send(to, Query::Request { id: request.id, order: request.order });
+        }
+    }
+
+    /// The nearest that is responsive at first, and then each in turn.
+    fn replica_to_ask(&self, times_sent: u8, now: Moment) -> NodeId {
+        let mut replicas = NodeId::DIRECTORY;
+        replicas.rotate_left(usize::from(self.nearest.wrapping_add(times_sent) % REPLICAS));
+        let is_responsive = |node: &NodeId| now < self.takes_requests_until[usize::from(node.0)];
+        replicas.into_iter().find(is_responsive).unwrap_or(replicas[0])
+    }
+
+    fn send(&mut self, to: NodeId, query: Query) {
+        self.events.push_back(SubscriberEvent::Send { to, message: query.into() });
+    }
+}

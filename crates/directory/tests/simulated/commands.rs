@@ -1,0 +1,107 @@
+//! Commands, refreshes and settled marks, from one subscriber to another.
+
+use hopwire_directory::{Address, Command, DirectoryError, REQUEST_TIMEOUT, Rejection};
+use hopwire_model::{ControllerId, NodeId, Time};
+use rand::Rng;
+
+use crate::faults::{Nemesis, heal, rough_world, seeds};
+use crate::world::{Network, World, millis, seconds};
+
+const MOVED: NodeId = NodeId(5);
+
+fn running_world() -> World {
+    let mut world = World::new(0, Network { delay: millis(30), ..Network::default() });
+    world.run_until(seconds(5), World::tells_time);
+    world
+}
+
+/// Gives a command, or refreshes, and runs the world until that is answered.
+fn ask(world: &mut World, machine: usize, command: Option<Command>) -> Result<(), DirectoryError> {
+    let ticket = world.real;
+    let (subscriber, now) = world.subscriber(machine);
+    match command {
+        Some(command) => subscriber.submit(ticket, command, now),
+        None => subscriber.refresh(ticket, now),
+    }
+    world.run_machine(machine, None);
+    world.run_until(REQUEST_TIMEOUT + millis(10), |world| world.answers.contains_key(&ticket));
+    world.answers[&ticket].clone()
+}
+
+fn relocate(node: NodeId, host: u64) -> Option<Command> {
+    let address = Address { peer: host.to_string(), url: format!("http://{host}") };
+    Some(Command::Relocate { node, address })
+}
+
+fn host_seen_by(world: &mut World, machine: usize) -> u64 {
+    let address = world.subscriber(machine).0.catalog().address(MOVED);
+    address.map_or(0, |address| address.peer.parse().unwrap())
+}
+
+/// A controller's node that is running and not paused.
+fn any_awake(world: &mut World) -> usize {
+    let machine = world.random.random_range(3..world.machines.len());
+    if world.machines[machine].process.is_none() || world.machines[machine].paused_until > 0 {
+        world.restart(machine);
+    }
+    machine
+}
+
+#[test]
+fn under_faults_a_refresh_shows_the_last_acknowledged_command_and_none_is_undone() {
+    let mut acknowledgments = 0;
+    for seed in seeds() {
+        let mut world = rough_world(seed);
+        let mut nemesis = Nemesis::new(&mut world);
+        let mut acknowledged = 0;
+        for host in 1..=40 {
+            nemesis.strike(&mut world);
+            let (writer, reader) = (any_awake(&mut world), any_awake(&mut world));
+            if ask(&mut world, writer, relocate(MOVED, host)).is_ok() {
+                assert!(host_seen_by(&mut world, writer) >= host, "seed {seed}");
+                (acknowledged, acknowledgments) = (host, acknowledgments + 1);
+            }
+            if ask(&mut world, reader, None).is_ok() {
+                assert!(host_seen_by(&mut world, reader) >= acknowledged, "seed {seed}");
+            }
+        }
+        heal(&mut world);
+        world.network.mishap = 0.0;
+        world.run_for(seconds(30));
+        assert_eq!(ask(&mut world, 3, None), Ok(()), "seed {seed}");
+        let last = host_seen_by(&mut world, 3);
+        assert!(last >= acknowledged, "seed {seed}");
+        assert!((0..world.machines.len()).all(|node| host_seen_by(&mut world, node) == last));
+    }
+    assert!(acknowledgments > 10 * seeds().end, "too few commands got through to show much");
+}
+
+#[test]
+fn a_bad_command_is_rejected_and_a_lost_majority_is_unavailable() {
+    let mut world = running_world();
+    let junk = ask(&mut world, 3, Some(Command::Deploy { module: "junk".into() }));
+    assert!(matches!(junk, Err(DirectoryError::Rejected(Rejection::InvalidModule(_)))));
+    let stranger = NodeId(99);
+    assert_eq!(
+        ask(&mut world, 3, relocate(stranger, 1)),
+        Err(Rejection::NoSuchNode(stranger).into())
+    );
+    world.kill(0);
+    assert_eq!(ask(&mut world, 3, relocate(MOVED, 1)), Ok(()), "an election is outlasted");
+    world.kill(1);
+    assert_eq!(ask(&mut world, 3, relocate(MOVED, 2)), Err(DirectoryError::Unavailable));
+    assert_eq!(ask(&mut world, 3, None), Err(DirectoryError::Unavailable));
+}
+
+#[test]
+fn the_highest_settled_mark_reaches_every_node_and_survives_the_directory() {
+    let mut world = running_world();
+    world.subscriber(3).0.report_settled(Time(9));
+    world.subscriber(4).0.report_settled(Time(7));
+    world.run_for(seconds(1));
+    [0, 1, 2, 3, 8].into_iter().for_each(|machine| world.restart(machine));
+    world.run_for(seconds(1));
+    for (node, _) in world.running() {
+        assert_eq!([0, 1, 2].map(|c| node.settled(ControllerId(c))), [Time(9), Time(0), Time(0)]);
+    }
+}
