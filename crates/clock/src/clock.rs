@@ -98,7 +98,11 @@ impl Clock {
         self.passed_before = self.highest_passed(now);
         match self.bounds(witness, now).map_or(Some(sample), |known| known.intersect(sample)) {
             Some(bounds) => self.witnesses[witness] = Some(bounds),
-            None => self.start_over(),
+            // The clock at fault may be our own, so nothing measured with it is kept.
+            None => {
+                self.contradictions += 1;
+                self.forget();
+            }
         }
     }
 
@@ -113,12 +117,10 @@ impl Clock {
         median([lower(0), lower(1), lower(2)]).unwrap_or_default().max(self.passed_before)
     }
 
-    /// The clock at fault may be our own, so nothing measured with it is kept.
-    fn start_over(&mut self) {
+    pub(crate) fn forget(&mut self) {
         self.witnesses = [None; WITNESSES];
         self.passed_before = Time(0);
         self.polls.clear();
-        self.contradictions += 1;
     }
 }
 

@@ -1,11 +1,12 @@
 //! What a witness makes of the other two: where to start, where to steer, and when to give way.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use hopwire_model::{Moment, Time};
 
 use crate::bounds::Bounds;
-use crate::{Clock, LEASE, WITNESSES, median};
+use crate::{Clock, LEASE, WITNESSES};
 
 /// A peer unheard for this long is no guide, though its bounds still hold.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -40,23 +41,31 @@ impl Peers {
         (present >= floor || must_lead).then_some(present.max(floor))
     }
 
+    /// Halfway between the earliest and the latest, so that both ends give way. Toward the median
+    /// only one would, and steering is too gentle to make up for two clocks' drift by itself.
     pub fn steering_target(&self, own: Time) -> Time {
-        match self.speaking[..] {
-            [a, b] => median([own, a.middle(self.now), b.middle(self.now)]),
-            [peer] => Time(own.0.midpoint(peer.middle(self.now).0)),
-            _ => own,
+        let near = self.speaking.iter().filter(|peer| self.compare(peer, own).is_eq());
+        let times = near.map(|peer| peer.middle(self.now));
+        let (earliest, latest) = times.fold((own, own), |(low, high), t| (low.min(t), high.max(t)));
+        Time(earliest.0.midpoint(latest.0))
+    }
+
+    /// Whether `own` is the time that should give way. Between just two witnesses that
+    /// is the earlier, which can jump; the later would have to wait.
+    pub fn outvote(&self, own: Time) -> bool {
+        match &self.speaking[..] {
+            [a, b] => self.compare(a, own).is_ne() && self.compare(a, own) == self.compare(b, own),
+            [peer] => self.compare(peer, own).is_gt(),
+            _ => false,
         }
     }
 
-    /// Whether `own` is provably the time that should give way. Between just two witnesses that
-    /// is the earlier, which can jump; the later would have to wait.
-    pub fn outvote(&self, own: Time) -> bool {
-        let is_later = |peer: &Bounds| peer.lower(self.now).since(own) > FAR_OFF;
-        let is_earlier = |peer: &Bounds| own.since(peer.upper(self.now)) > FAR_OFF;
-        match &self.speaking[..] {
-            [a, b] => (is_later(a) && is_later(b)) || (is_earlier(a) && is_earlier(b)),
-            [peer] => is_later(peer),
-            _ => false,
-        }
+    /// Equal unless the peer is far from `own`. This goes by the best guess and not by proof, which
+    /// over a long link would let pass a gap of half a round trip. A wrong guess does no harm.
+    fn compare(&self, peer: &Bounds, own: Time) -> Ordering {
+        let doubt = peer.upper(self.now).since(peer.lower(self.now)) / 32;
+        let time = peer.middle(self.now);
+        let gap = time.since(own).max(own.since(time));
+        if gap > FAR_OFF + doubt { time.cmp(&own) } else { Ordering::Equal }
     }
 }

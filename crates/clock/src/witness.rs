@@ -183,6 +183,8 @@ impl Witness {
             }
             Phase::Speaking { dial, ceiling, .. } if dial.shows(now) >= ceiling => {
                 (self.floor, self.last_dial) = (ceiling, Some(dial));
+                // If our clock misbehaved, samples taken meanwhile would mislead us again.
+                self.peers.forget();
                 Phase::Silent { free_at: now }
             }
             Phase::Speaking { dial, ceiling, renewal: None } => {
