@@ -1,0 +1,150 @@
+//! What a client may ask of a node, and what the node answers.
+
+use std::time::Duration;
+
+use hopwire_directory::DirectoryError;
+use hopwire_model::{
+    AttemptId, Call, ControllerId, Entry, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Seq,
+};
+use serde::{Deserialize, Serialize};
+
+/// Chosen by whoever makes a request, to recognise its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Runs a transaction. The call has been checked against the program's schema.
+    Send { call: Call, timeout: Duration },
+    /// Reads at a cut; without one, at a cut that covers everything acknowledged so far.
+    Read { query: Query, at: Option<HistoryId> },
+    /// Asks for a cut that covers everything acknowledged so far.
+    Now,
+    /// Changes the directory.
+    Command(hopwire_directory::Command),
+    /// Brings this node's catalog up to date.
+    Refresh,
+    /// Asks every node for its status.
+    Survey,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    Object(ObjectId),
+    History { object: ObjectId, after: Seq, limit: u32 },
+    Receipt { object: ObjectId, key: ReceiptKey },
+}
+
+impl Query {
+    pub fn object(&self) -> &ObjectId {
+        let (Self::Object(object) | Self::History { object, .. } | Self::Receipt { object, .. }) =
+            self;
+        object
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// To `Send`: committed or refused, for good. `route` lists the nodes that the program ran
+    /// on, and is empty if the answer comes from a receipt.
+    Settled {
+        receipt: Box<Receipt>,
+        route: Vec<NodeId>,
+    },
+    /// To `Read`.
+    Found {
+        at: HistoryId,
+        found: Found,
+    },
+    Now(HistoryId),
+    /// To `Command` and `Refresh`.
+    Directory(Result<(), DirectoryError>),
+    /// To `Survey`: the nodes that replied in time.
+    Survey(Vec<Status>),
+    /// To `Send`, `Read` or `Now`.
+    Failed(Failure),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub history_id: HistoryId,
+    pub record: Record,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Found {
+    /// The last entry at the cut. After a destroy, its state is `None`.
+    Object(Option<Entry>),
+    History(Vec<Entry>),
+    Receipt(Option<Box<Receipt>>),
+}
+
+/// Why a request was not settled. Only after `Unknown` can it have changed anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("too many transactions want {0} at once; send again later")]
+    Contended(ObjectId),
+    #[error("controller {0} is unreachable; send again later")]
+    Unreachable(ControllerId),
+    #[error("this node cannot tell the time without a majority of the directory; try another")]
+    NoClock,
+    #[error("this node has more work than it can finish in time; send again later")]
+    Overloaded,
+    #[error("not decided in time; send again with the same key")]
+    Unknown,
+    #[error("this key was already used with another message or other arguments")]
+    KeyReused,
+    #[error("no deployed program has this kind of object")]
+    NoProgram,
+    #[error("that history identifier is in the future")]
+    FutureCut,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub node: NodeId,
+    /// It has caught up, and can tell the time.
+    pub ready: bool,
+    pub leader: Option<NodeId>,
+    pub consensus: hopwire_consensus::Status,
+    /// Yes votes whose outcome is not yet known here.
+    pub pending: u32,
+    /// The oldest of those that are overdue, on a leader.
+    pub in_doubt: Vec<InDoubt>,
+    pub counters: Counters,
+}
+
+/// An attempt whose holds must stay until other controllers answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InDoubt {
+    pub attempt: AttemptId,
+    pub waited: Duration,
+    pub holds: Vec<ObjectId>,
+    pub waiting_for: Vec<ControllerId>,
+}
+
+/// Something worth counting. The simulator demands that it reaches each of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Counter {
+    ProgramStarted,
+    ProgramResumed,
+    Hopped,
+    RunRelaunched,
+    RunWaited,
+    Committed,
+    Retried,
+    AnsweredFromReceipt,
+    VotedYes,
+    VotedNo,
+    PrepareWaited,
+    LatePrepareFenced,
+    Withdrawn,
+    Sealed,
+    RecoveredCommit,
+    RecoveredAbort,
+    HeardForgotten,
+    ReadWaited,
+    Restored,
+}
+
+pub type Counters = std::collections::BTreeMap<Counter, u64>;

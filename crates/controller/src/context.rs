@@ -1,0 +1,121 @@
+//! What every part of a replica shares: who it is, what time it is, and the way out.
+
+use std::collections::VecDeque;
+
+use hopwire_directory::{Catalog, Subscriber};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, REPLICAS, Time, Topology};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::api::{Answer, Counter, Counters, Ticket};
+use crate::links::Links;
+use crate::message::{Errand, Message};
+use crate::replica::Output;
+
+pub struct Context {
+    pub me: NodeId,
+    pub topology: Topology,
+    pub now: Moment,
+    pub directory: Subscriber,
+    pub links: Links,
+    pub random: ChaCha8Rng,
+    pub counters: Counters,
+    pub outputs: VecDeque<Output>,
+    /// What this node has sent to itself.
+    pub loopback: VecDeque<Message>,
+    serial: u64,
+}
+
+impl Context {
+    pub fn new(
+        me: NodeId,
+        topology: Topology,
+        seed: u64,
+        catalog: Option<Catalog>,
+        now: Moment,
+    ) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        Self {
+            me,
+            topology,
+            now,
+            directory: Subscriber::new(me, topology, random.random(), catalog, now),
+            links: Links::new(topology),
+            counters: Counters::new(),
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+            // No disk can be trusted to remember where the last life stopped counting.
+            serial: u64::from(me.0) << 52 | random.random::<u64>() >> 13,
+            random,
+        }
+    }
+
+    /// A number that no node has used before.
+    pub fn serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    /// A time above everything that any node has acknowledged.
+    pub fn fresh_time(&self) -> Option<Time> {
+        self.directory.clock().upper(self.now)
+    }
+
+    /// A time below every fresh time from now on, on any node.
+    pub fn passed_time(&self) -> Option<Time> {
+        self.directory.clock().passed(self.now)
+    }
+
+    pub fn passes_at(&self, time: Time) -> Option<Moment> {
+        self.directory.clock().passes_at(time, self.now)
+    }
+
+    pub fn owns(&self, object: &ObjectId) -> bool {
+        Some(self.topology.owner(object)) == self.me.controller()
+    }
+
+    /// The replica of `controller` in our region; or, if all three share a region, one of them.
+    pub fn nearest(&self, controller: ControllerId) -> NodeId {
+        NodeId::new(Some(controller), self.me.replica() % REPLICAS)
+    }
+
+    pub fn count(&mut self, counter: Counter) {
+        *self.counters.entry(counter).or_default() += 1;
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.outputs.push_back(Output::Answer { ticket, answer });
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me {
+            self.loopback.push_back(message);
+        } else {
+            self.outputs.push_back(Output::Send { to, message });
+        }
+    }
+
+    /// Sends, and comes to suspect `to` if it stays silent.
+    pub fn send_watched(&mut self, to: NodeId, message: Message) {
+        if to != self.me {
+            self.links.watch(to, self.now);
+        }
+        self.send(to, message);
+    }
+
+    /// Sends to `controller`'s leader, or to a replica that can find it. Returns whom it chose.
+    pub fn tell_leader(&mut self, controller: ControllerId, errand: Errand) -> NodeId {
+        let leader = self.links.leader(controller);
+        let to = self.links.alive_from(leader).unwrap_or(leader);
+        self.send(to, Message::ForLeader { sender: self.me, errand });
+        to
+    }
+
+    /// As [`Self::tell_leader`], when something has already gone unanswered.
+    pub fn press_leader(&mut self, controller: ControllerId, errand: Errand) {
+        let to = self.tell_leader(controller, errand);
+        if to != self.me {
+            self.links.watch(to, self.now);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! A node's dealings with its own clients.
+//!
+//! A transaction's program leaves from here and comes home here, and this node coordinates the
+//! commit. Nothing here is durable: if the node dies, the participants finish without it, and the
+//! client's resend finds the receipt.
+
+mod answers;
+mod commit;
+mod read;
+mod survey;
+mod transaction;
+
+use hopwire_model::{AttemptId, ControllerId, Moment};
+
+use self::answers::Answers;
+use self::read::Reads;
+use self::survey::Surveys;
+use self::transaction::Transactions;
+use crate::api::{Found, Request, Status, Ticket};
+use crate::context::Context;
+use crate::message::{Homecoming, Standing};
+
+#[derive(Default)]
+pub struct Gateway {
+    transactions: Transactions,
+    reads: Reads,
+    surveys: Surveys,
+    answers: Answers,
+}
+
+impl Gateway {
+    pub fn handle_request(&mut self, ticket: Ticket, request: Request, cx: &mut Context) {
+        match request {
+            Request::Send { call, timeout } => self.transactions.begin(ticket, call, timeout, cx),
+            Request::Read { query, at } => {
+                self.reads.begin(ticket, Some(query), at, &mut self.answers, cx);
+            }
+            Request::Now => self.reads.begin(ticket, None, None, &mut self.answers, cx),
+            Request::Command(command) => cx.directory.submit(ticket.0, command, cx.now),
+            Request::Refresh => cx.directory.refresh(ticket.0, cx.now),
+            Request::Survey => self.surveys.begin(ticket, cx),
+        }
+    }
+
+    pub fn handle_homecoming(&mut self, homecoming: Homecoming, cx: &mut Context) {
+        self.transactions.handle_homecoming(homecoming, &mut self.answers, cx);
+    }
+
+    pub fn handle_report(
+        &mut self,
+        from: ControllerId,
+        attempt: AttemptId,
+        standing: Standing,
+        cx: &mut Context,
+    ) {
+        self.transactions.handle_report(from, attempt, standing, &mut self.answers, cx);
+    }
+
+    pub fn handle_found(&mut self, read: u64, found: Found) {
+        self.reads.handle_found(read, found, &mut self.answers);
+    }
+
+    pub fn handle_status(&mut self, survey: u64, status: Status, cx: &mut Context) {
+        self.surveys.handle_status(survey, status, cx);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.answers.release_passed(cx);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.transactions.tick(cx);
+        self.reads.tick(&mut self.answers, cx);
+        self.surveys.tick(cx);
+        self.answers.tick(cx);
+    }
+
+    pub fn next_wakeup(&self, cx: &Context) -> Moment {
+        self.answers.next_wakeup(cx)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.transactions.is_idle()
+            && self.reads.is_idle()
+            && self.surveys.is_idle()
+            && self.answers.is_idle()
+    }
+}

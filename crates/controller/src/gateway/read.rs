@@ -1,0 +1,101 @@
+//! Reads from outside a transaction: pick a cut, and ask a replica of the owner.
+
+use std::collections::BTreeMap;
+
+use hopwire_model::{HistoryId, Moment, NodeId};
+
+use super::answers::Answers;
+use crate::api::{Answer, Failure, Found, Query, Ticket};
+use crate::context::Context;
+use crate::message::{Message, Read};
+use crate::timing::{FUTURE_SLACK, READ_TIMEOUT, RESEND_AFTER};
+
+const READS_MAX: usize = 16_384;
+
+#[derive(Default)]
+pub struct Reads {
+    open: BTreeMap<u64, OpenRead>,
+}
+
+struct OpenRead {
+    ticket: Ticket,
+    /// `None` if the client only wants a fresh cut.
+    query: Option<Query>,
+    at: Option<HistoryId>,
+    asked: Option<NodeId>,
+    ask_at: Moment,
+    deadline: Moment,
+}
+
+impl Reads {
+    pub fn begin(
+        &mut self,
+        ticket: Ticket,
+        query: Option<Query>,
+        at: Option<HistoryId>,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) {
+        if self.open.len() >= READS_MAX {
+            return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
+        }
+        let serial = cx.serial();
+        let deadline = cx.now + READ_TIMEOUT;
+        let mut read = OpenRead { ticket, query, at, asked: None, ask_at: cx.now, deadline };
+        if read.pursue(serial, answers, cx) {
+            self.open.insert(serial, read);
+        }
+    }
+
+    pub fn handle_found(&mut self, serial: u64, found: Found, answers: &mut Answers) {
+        if let Some(OpenRead { ticket, at: Some(at), deadline, .. }) = self.open.remove(&serial) {
+            answers.hold(ticket, Answer::Found { at, found }, at, deadline);
+        }
+    }
+
+    pub fn tick(&mut self, answers: &mut Answers, cx: &mut Context) {
+        self.open.retain(|&serial, read| cx.now < read.ask_at || read.pursue(serial, answers, cx));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+}
+
+impl OpenRead {
+    /// Asks the next replica. Returns whether the read is still open.
+    fn pursue(&mut self, serial: u64, answers: &mut Answers, cx: &mut Context) -> bool {
+        let is_overdue = cx.now >= self.deadline;
+        let Some(fresh) = cx.fresh_time() else {
+            return !is_overdue || self.fail(Failure::NoClock, cx);
+        };
+        let at = *self.at.get_or_insert(HistoryId::cut_at(fresh));
+        if at.time > fresh + FUTURE_SLACK {
+            return self.fail(Failure::FutureCut, cx);
+        }
+        let Some(query) = &self.query else {
+            answers.hold(self.ticket, Answer::Now(at), at, self.deadline);
+            return false;
+        };
+        let owner = cx.topology.owner(query.object());
+        if is_overdue {
+            return self.fail(Failure::Unreachable(owner), cx);
+        }
+        let next = match self.asked {
+            None => cx.links.alive_from(cx.nearest(owner)),
+            Some(asked) => cx.links.alive_after(asked),
+        };
+        if let Some(next) = next {
+            let read = Read { gateway: cx.me, serial, query: query.clone(), at };
+            cx.send_watched(next, Message::Read(Box::new(read)));
+            self.asked = Some(next);
+            self.ask_at = cx.now + 2 * RESEND_AFTER;
+        }
+        true
+    }
+
+    fn fail(&self, failure: Failure, cx: &mut Context) -> bool {
+        cx.answer(self.ticket, Answer::Failed(failure));
+        false
+    }
+}

@@ -1,0 +1,312 @@
+//! One client request, from its arrival to its answer: launch the program, commit what it brings
+//! home, and try again if that aborts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use hopwire_model::{AttemptId, Call, ControllerId, Moment, NodeId, Record, Time};
+use hopwire_vm::{Finished, Invocation};
+use rand::Rng;
+
+use super::answers::Answers;
+use super::commit::{Commit, Decision, Plan};
+use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
+use crate::context::Context;
+use crate::message::{
+    Age, Contest, Ending, Errand, Homecoming, Journey, Message, Participants, Run, Standing,
+};
+use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, TICK};
+
+const TRANSACTIONS_MAX: usize = 4_096;
+/// Failed attempts after which a transaction reserves what it could not have.
+const ATTEMPTS_BEFORE_RESERVING: u16 = 2;
+
+#[derive(Default)]
+pub struct Transactions {
+    open: BTreeMap<u64, Box<Transaction>>,
+    by_attempt: HashMap<AttemptId, u64>,
+}
+
+struct Transaction {
+    ticket: Ticket,
+    call: Call,
+    serial: u64,
+    began: Option<Time>,
+    phase: Phase,
+    launches: u16,
+    attempts: u16,
+    contested: Vec<Contest>,
+    /// What the client is told if we give up.
+    obstacle: Failure,
+    /// Whether an attempt was left with its outcome unknown.
+    may_have_committed: bool,
+    give_up_at: Moment,
+    deadline: Moment,
+}
+
+enum Phase {
+    Resting {
+        until: Moment,
+    },
+    /// Any launch from `first_launch` on may come home. Running a program changes nothing, so
+    /// one that seems lost is simply launched again.
+    Running {
+        first_launch: u16,
+        relaunch_at: Moment,
+    },
+    Voting {
+        commit: Box<Commit>,
+        route: Vec<NodeId>,
+    },
+    Answered,
+}
+
+impl Transactions {
+    pub fn begin(&mut self, ticket: Ticket, call: Call, timeout: Duration, cx: &mut Context) {
+        if self.open.len() >= TRANSACTIONS_MAX {
+            return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
+        }
+        let mut transaction = Box::new(Transaction {
+            ticket,
+            call,
+            serial: cx.serial(),
+            began: None,
+            phase: Phase::Resting { until: cx.now },
+            launches: 0,
+            attempts: 0,
+            contested: Vec::new(),
+            obstacle: Failure::Overloaded,
+            may_have_committed: false,
+            give_up_at: cx.now + GIVE_UP_AFTER,
+            deadline: cx.now + timeout,
+        });
+        transaction.launch(cx);
+        if !transaction.is_answered() {
+            self.open.insert(transaction.serial, transaction);
+        }
+    }
+
+    pub fn handle_homecoming(&mut self, home: Homecoming, answers: &mut Answers, cx: &mut Context) {
+        let Homecoming { journey, ending } = home;
+        let serial = journey.age.serial;
+        let Some(transaction) = self.open.get_mut(&serial) else { return };
+        match transaction.phase {
+            Phase::Running { first_launch, .. } if journey.launch >= first_launch => {}
+            _ => return,
+        }
+        match ending {
+            Ending::Finished { invocation, finished } => {
+                if let Some(attempt) = transaction.prepare(journey, invocation, finished, cx) {
+                    self.by_attempt.insert(attempt, serial);
+                }
+            }
+            Ending::Receipt(receipt) => {
+                cx.count(Counter::AnsweredFromReceipt);
+                transaction.settle(receipt, Vec::new(), answers, cx);
+            }
+            // A later launch may yet find a way.
+            Ending::Stopped(_) if journey.launch < transaction.launches => {}
+            Ending::Stopped(failure) => transaction.rest(failure, cx),
+        }
+        if transaction.is_answered() {
+            self.open.remove(&serial);
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        from: ControllerId,
+        attempt: AttemptId,
+        standing: Standing,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) {
+        let Some(&serial) = self.by_attempt.get(&attempt) else { return };
+        let transaction = self.open.get_mut(&serial).expect("an attempt has its transaction");
+        let Phase::Voting { commit, .. } = &mut transaction.phase else { return };
+        let Some(decision) = commit.count(from, standing, cx) else { return };
+        self.by_attempt.remove(&attempt);
+        transaction.conclude(decision, answers, cx);
+        if transaction.is_answered() {
+            self.open.remove(&serial);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.open.retain(|_, transaction| {
+            if cx.now < transaction.deadline {
+                transaction.tick(cx);
+            } else {
+                if let Phase::Voting { commit, .. } = &transaction.phase {
+                    self.by_attempt.remove(&commit.attempt());
+                    transaction.may_have_committed = true;
+                }
+                transaction.give_up(cx);
+            }
+            !transaction.is_answered()
+        });
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+}
+
+impl Transaction {
+    fn tick(&mut self, cx: &mut Context) {
+        match &mut self.phase {
+            Phase::Resting { until } if cx.now >= *until => self.launch(cx),
+            Phase::Running { relaunch_at, .. } if cx.now >= *relaunch_at => {
+                cx.count(Counter::RunRelaunched);
+                self.launch(cx);
+            }
+            Phase::Voting { commit, .. } => commit.tick(cx),
+            _ => {}
+        }
+    }
+
+    fn launch(&mut self, cx: &mut Context) {
+        let Some(time) = cx.fresh_time() else { return self.rest(Failure::NoClock, cx) };
+        let Some(program) = cx.directory.catalog().program_for(self.call.object.kind()) else {
+            return self.fail(Failure::NoProgram, cx);
+        };
+        let invocation = Invocation { call: self.call.clone(), program: program.hash, time };
+        let owner = cx.topology.owner(&self.call.object);
+        let Some(first_stop) = cx.links.alive_from(cx.links.leader(owner)) else {
+            return self.rest(Failure::Unreachable(owner), cx);
+        };
+        self.launches += 1;
+        let first_launch = match self.phase {
+            Phase::Running { first_launch, .. } => first_launch,
+            _ => self.launches,
+        };
+        let patience = RELAUNCH_AFTER * (1 << (self.launches - first_launch).min(4));
+        self.phase = Phase::Running { first_launch, relaunch_at: cx.now + patience };
+        let age = Age { began: *self.began.get_or_insert(time), serial: self.serial };
+        let run = Run {
+            gateway: cx.me,
+            invocation,
+            journey: Journey { age, launch: self.launches, stops: Vec::new() },
+            contested: self.contested.clone(),
+            suspended: None,
+            detours: 0,
+        };
+        cx.send_watched(first_stop, Message::Run(Box::new(run)));
+    }
+
+    /// Puts what the program brought home to the vote.
+    fn prepare(
+        &mut self,
+        journey: Journey,
+        invocation: Invocation,
+        finished: Finished,
+        cx: &mut Context,
+    ) -> Option<AttemptId> {
+        let Some(fresh) = cx.fresh_time() else {
+            self.rest(Failure::NoClock, cx);
+            return None;
+        };
+        // Above the time the program was told, and so above any cut it read at.
+        let attempt = AttemptId { time: fresh.max(invocation.time.next()), serial: cx.serial() };
+        self.attempts += 1;
+        let mut participants = Participants::new();
+        for stop in &journey.stops {
+            cx.links.learn_leader(stop.leader);
+            participants.extend(stop.node.controller().filter(|c| !participants.contains(c)));
+        }
+        let Finished { verdict, claims, .. } = finished;
+        let record = Record {
+            call: invocation.call,
+            program: invocation.program,
+            time: invocation.time,
+            verdict,
+            appended: claims.iter().filter(|c| c.appends()).map(|c| c.object.clone()).collect(),
+            attempt,
+            attempts: self.attempts,
+            hops: journey.stops.len().saturating_sub(1) as u16,
+        };
+        let insist = self.attempts >= ATTEMPTS_BEFORE_RESERVING;
+        let plan = Plan { age: journey.age, record, claims, participants, insist };
+        let route = journey.stops.iter().map(|stop| stop.node).collect();
+        self.phase = Phase::Voting { commit: Box::new(Commit::begin(plan, cx)), route };
+        Some(attempt)
+    }
+
+    fn conclude(&mut self, decision: Decision, answers: &mut Answers, cx: &mut Context) {
+        let resting = Phase::Resting { until: cx.now };
+        let Phase::Voting { commit, route } = std::mem::replace(&mut self.phase, resting) else {
+            unreachable!("only a vote is decided");
+        };
+        match decision {
+            Decision::Committed(history_id) => {
+                cx.count(Counter::Committed);
+                self.settle(Receipt { history_id, record: commit.record }, route, answers, cx);
+            }
+            Decision::Aborted { failure, contested } => {
+                cx.count(Counter::Retried);
+                if self.attempts >= ATTEMPTS_BEFORE_RESERVING {
+                    self.contested.retain(|old| contested.iter().all(|c| c.object != old.object));
+                    self.contested.extend(contested);
+                }
+                self.rest(failure, cx);
+            }
+            Decision::Forgotten => {
+                cx.count(Counter::HeardForgotten);
+                self.may_have_committed = true;
+                self.launch(cx);
+            }
+        }
+    }
+
+    /// Waits a little before the next launch, unless it is time to tell the client.
+    fn rest(&mut self, obstacle: Failure, cx: &mut Context) {
+        self.obstacle = obstacle;
+        if cx.now >= self.give_up_at {
+            return self.give_up(cx);
+        }
+        let longest = TICK * (1 << self.launches.min(3));
+        let pause = cx.random.random_range(Duration::ZERO..longest);
+        self.phase = Phase::Resting { until: cx.now + pause };
+    }
+
+    fn settle(
+        &mut self,
+        receipt: Receipt,
+        route: Vec<NodeId>,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) {
+        let id = receipt.history_id;
+        let answer = if receipt.record.call == self.call {
+            Answer::Settled { receipt: Box::new(receipt), route }
+        } else {
+            Answer::Failed(Failure::KeyReused)
+        };
+        answers.hold(self.ticket, answer, id, self.deadline);
+        self.finish(cx);
+    }
+
+    fn give_up(&mut self, cx: &mut Context) {
+        self.fail(self.obstacle.clone(), cx);
+    }
+
+    fn fail(&mut self, failure: Failure, cx: &mut Context) {
+        let failure = if self.may_have_committed { Failure::Unknown } else { failure };
+        cx.answer(self.ticket, Answer::Failed(failure));
+        self.finish(cx);
+    }
+
+    fn finish(&mut self, cx: &mut Context) {
+        self.phase = Phase::Answered;
+        let Some(began) = self.began else { return };
+        for Contest { object, .. } in self.contested.drain(..) {
+            let age = Age { began, serial: self.serial };
+            cx.tell_leader(cx.topology.owner(&object), Errand::Release(age, object));
+        }
+    }
+
+    fn is_answered(&self) -> bool {
+        matches!(self.phase, Phase::Answered)
+    }
+}

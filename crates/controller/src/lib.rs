@@ -1,0 +1,29 @@
+//! Everything a Hopwire node decides, with no I/O, threads or ambient time.
+//!
+//! A [`Replica`] is fed requests, messages and the time, and says what to send, write and answer.
+//! It plays two parts in a transaction:
+//!
+//! - As the [`gateway`], it takes a client's request, launches the program, and when the program
+//!   comes home it collects the votes and answers.
+//! - As an [`owner`] of objects, it runs the programs that hop to it, votes on their claims, and
+//!   appends what commits.
+//!
+//! [`message`] lists what the two say to each other, in the order of a transaction's life.
+//!
+//! The simulator replays this crate from a seed, so nothing here may depend on the order of a hash
+//! map. Hash maps are for lookups; whatever is walked is ordered.
+
+mod api;
+mod context;
+mod gateway;
+mod links;
+mod message;
+mod owner;
+mod replica;
+mod timing;
+
+pub use api::{
+    Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Status, Ticket,
+};
+pub use message::Message;
+pub use replica::{Output, Replica, Saved, Settings};

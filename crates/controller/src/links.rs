@@ -1,0 +1,115 @@
+//! Which nodes seem alive, and which lead. These are hints: a wrong one costs time and no more.
+//!
+//! A node is watched only while we have given it work and heard nothing since, so an idle cluster
+//! exchanges nothing here.
+
+use std::collections::BTreeSet;
+
+use hopwire_model::{ControllerId, Moment, NodeId, REPLICAS, Topology};
+
+use crate::timing::{PING_AFTER, SUSPECT_AFTER};
+
+#[derive(Clone, Copy, Default)]
+enum Link {
+    #[default]
+    Quiet,
+    Awaited {
+        since: Moment,
+    },
+    Pinged {
+        at: Moment,
+    },
+    Suspect {
+        pinged: Moment,
+    },
+}
+
+pub struct Links {
+    links: Vec<Link>,
+    /// Includes every node whose link is not quiet.
+    watched: BTreeSet<NodeId>,
+    leaders: Vec<NodeId>,
+}
+
+impl Links {
+    pub fn new(topology: Topology) -> Self {
+        let leader = |controller: ControllerId| topology.preferred_leader(controller.replicas()[0]);
+        Self {
+            links: vec![Link::Quiet; topology.nodes().len()],
+            watched: BTreeSet::new(),
+            leaders: topology.controller_ids().map(leader).collect(),
+        }
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        usize::from(node.0) < self.links.len()
+    }
+
+    pub fn watch(&mut self, node: NodeId, now: Moment) {
+        if let link @ Link::Quiet = &mut self.links[usize::from(node.0)] {
+            *link = Link::Awaited { since: now };
+            self.watched.insert(node);
+        }
+    }
+
+    pub fn heard_from(&mut self, node: NodeId) {
+        self.links[usize::from(node.0)] = Link::Quiet;
+    }
+
+    pub fn lost(&mut self, node: NodeId, now: Moment) {
+        self.links[usize::from(node.0)] = Link::Suspect { pinged: now };
+        self.watched.insert(node);
+    }
+
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        matches!(self.links[usize::from(node.0)], Link::Suspect { .. })
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.watched.is_empty()
+    }
+
+    /// The nodes to ping now.
+    pub fn tick(&mut self, now: Moment) -> Vec<NodeId> {
+        let mut due = Vec::new();
+        self.watched.retain(|&node| {
+            let link = &mut self.links[usize::from(node.0)];
+            *link = match *link {
+                Link::Quiet => return false,
+                Link::Awaited { since } if now >= since + PING_AFTER => Link::Pinged { at: now },
+                Link::Pinged { at: pinged } | Link::Suspect { pinged }
+                    if now >= pinged + SUSPECT_AFTER =>
+                {
+                    Link::Suspect { pinged: now }
+                }
+                _ => return true,
+            };
+            due.push(node);
+            true
+        });
+        due
+    }
+
+    pub fn learn_leader(&mut self, leader: NodeId) {
+        let slot = leader.controller().and_then(|c| self.leaders.get_mut(usize::from(c.0)));
+        if let Some(known) = slot {
+            *known = leader;
+        }
+    }
+
+    pub fn leader(&self, controller: ControllerId) -> NodeId {
+        self.leaders[usize::from(controller.0)]
+    }
+
+    /// `node`, or the next replica of its group that is not suspect.
+    pub fn alive_from(&self, node: NodeId) -> Option<NodeId> {
+        (0..REPLICAS)
+            .map(|step| node.sibling((node.replica() + step) % REPLICAS))
+            .find(|&node| !self.is_suspect(node))
+    }
+
+    /// The next replica of `node`'s group that is not suspect, which may be `node` again.
+    pub fn alive_after(&self, node: NodeId) -> Option<NodeId> {
+        self.alive_from(node.sibling((node.replica() + 1) % REPLICAS))
+    }
+}

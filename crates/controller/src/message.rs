@@ -1,0 +1,202 @@
+//! What nodes say to each other. Any message may be lost, delayed, repeated or overtaken.
+
+use hopwire_model::{
+    AttemptId, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, RequestKey,
+    Time,
+};
+use hopwire_vm::{Continuation, Finished, Invocation, Need};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::api::{Failure, Found, Query, Receipt, Status};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// A program on its way to the owner of the next object it needs.
+    Run(Box<Run>),
+    /// A program back at its gateway.
+    Home(Box<Homecoming>),
+    /// For a controller's leader. A follower passes it on, once.
+    ForLeader {
+        sender: NodeId,
+        errand: Errand,
+    },
+    /// Where an attempt stands at the sender's controller. Always drawn from the committed log.
+    Report {
+        attempt: AttemptId,
+        standing: Standing,
+    },
+
+    Read(Box<Read>),
+    Found {
+        read: u64,
+        found: Box<Found>,
+    },
+
+    /// Corrects a sender that took a follower for the leader.
+    LeaderIs(NodeId),
+    Ping,
+    Pong,
+    AskStatus {
+        survey: u64,
+    },
+    Status {
+        survey: u64,
+        status: Box<Status>,
+    },
+
+    Consensus(hopwire_consensus::Message),
+    Directory(hopwire_directory::Message),
+}
+
+/// When a transaction began. It keeps this across attempts, and the older wins a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Age {
+    pub began: Time,
+    /// Names the transaction at its gateway.
+    pub serial: u64,
+}
+
+/// A program in flight.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub gateway: NodeId,
+    pub invocation: Invocation,
+    pub journey: Journey,
+    /// Objects that this transaction has lost before. It reserves them as it reads them.
+    pub contested: Vec<Contest>,
+    /// What the program is waiting to read, and the program itself. `None` before it starts.
+    pub suspended: Option<(Need, Continuation)>,
+    /// How often it was passed between replicas in search of one that could run it.
+    pub detours: u8,
+}
+
+impl Run {
+    /// The object whose owner it is bound for.
+    pub fn next_object(&self) -> &ObjectId {
+        self.suspended.as_ref().map_or(&self.invocation.call.object, |(need, _)| &need.object)
+    }
+}
+
+/// Which run this is, and where it has been.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Journey {
+    pub age: Age,
+    /// Counts the transaction's launches.
+    pub launch: u16,
+    pub stops: Vec<Stop>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stop {
+    /// Where the program ran.
+    pub node: NodeId,
+    /// The leader that this replica had just heard from. So no prepare is ever sent to a
+    /// controller without a recently confirmed leader.
+    pub leader: NodeId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Homecoming {
+    pub journey: Journey,
+    pub ending: Ending,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ending {
+    /// Nothing in it can be believed until every participant has voted.
+    Finished {
+        invocation: Invocation,
+        finished: Finished,
+    },
+    /// The request was settled before.
+    Receipt(Receipt),
+    Stopped(Failure),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Errand {
+    /// Vote on this.
+    Prepare(Box<Prepare>),
+    /// From the coordinator, or from a participant that worked it out.
+    Outcome(AttemptId, Outcome),
+    /// From a coordinator that will never announce a commit: make your vote No unless it is sealed.
+    Withdraw(AttemptId),
+    /// From a participant in doubt: seal your Yes, or if you have not voted, vote No.
+    Inquire(AttemptId),
+    /// A transaction has ended, and no longer needs its reservation.
+    Release(Age, ObjectId),
+    /// A reader is waiting for the floor to reach this time.
+    RaiseFloor(Time),
+}
+
+pub type Participants = SmallVec<[ControllerId; 8]>;
+
+/// One participant's share of an attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub attempt: AttemptId,
+    pub age: Age,
+    pub coordinator: NodeId,
+    pub participants: Participants,
+    pub request: RequestKey,
+    pub claims: Vec<Claim>,
+    /// Only for the owner of the addressed object.
+    pub receipt: Option<(ReceiptKey, Box<Record>)>,
+    /// If the vote is No, reserve the objects that were in the way.
+    pub insist: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(HistoryId),
+    Aborted,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Standing {
+    /// Yes, at this time or later. Only the coordinator may count it, since only the coordinator
+    /// knows that it has not withdrawn.
+    Yes(Time),
+    /// A Yes that can no longer be withdrawn.
+    Sealed(Time),
+    Committed(HistoryId),
+    /// One No aborts the attempt, so a No and an abort are the same thing. With the objects that
+    /// were in the way, if any.
+    Aborted(Vec<Contest>),
+    /// Too old to get a vote. Either it never had one here, or every participant has its outcome.
+    Forgotten,
+}
+
+/// How a transaction uses an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mode {
+    Shared,
+    Exclusive,
+}
+
+impl Mode {
+    pub fn of(claim: &Claim) -> Self {
+        if claim.appends() { Self::Exclusive } else { Self::Shared }
+    }
+
+    pub fn conflicts_with(self, other: Self) -> bool {
+        self == Self::Exclusive || other == Self::Exclusive
+    }
+}
+
+/// An object that a transaction could not have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Contest {
+    pub object: ObjectId,
+    pub mode: Mode,
+}
+
+/// A read at a cut. It takes no holds, and any replica may answer it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub gateway: NodeId,
+    pub serial: u64,
+    pub query: Query,
+    pub at: HistoryId,
+}

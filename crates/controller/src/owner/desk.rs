@@ -1,0 +1,310 @@
+//! Where a leader judges: the ledger, plus every ruling it has made since, committed or not.
+//!
+//! A desk lives for one spell of leadership, and starts only when the ledger has applied all that
+//! the leader inherited. Nothing on it is ever told to anyone. What it rules goes into the log,
+//! and is reported from the ledger if it commits. So a deposed leader's desk does no harm.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use hopwire_model::{Archive, AttemptId, Moment, NodeId, ObjectId, ReceiptKey, StoreResult, Time};
+
+use super::holds::Access;
+use super::ledger::{Ledger, Pending, Ruling, Vote};
+use super::table::Table;
+use crate::api::Counter;
+use crate::context::Context;
+use crate::message::{Age, Contest, Mode, Outcome, Prepare};
+use crate::timing::{CLOSE_AFTER, FLOOR_EVERY, FUTURE_SLACK, PREPARE_PATIENCE, RESERVATION_LIFE};
+
+#[derive(Default)]
+pub struct Desk {
+    pub table: Table,
+    floor: Time,
+    closed: Time,
+    pending: HashMap<AttemptId, Pending>,
+    /// Attempts decided in the log, but not yet in the ledger.
+    deciding: HashSet<AttemptId>,
+    /// Receipts that a Yes would create, and that the archive does not have yet.
+    receipts: HashSet<ReceiptKey>,
+    /// Prepares waiting for younger holders, each with the end of its patience.
+    waiting: BTreeMap<Age, (Prepare, Moment)>,
+    /// The lowest and highest times that readers want the floor to reach.
+    floor_wanted: Option<(Time, Time)>,
+    /// Not yet proposed to the log.
+    rulings: Vec<Ruling>,
+}
+
+impl Desk {
+    pub fn new(ledger: &Ledger) -> Self {
+        let mut desk = Self { floor: ledger.floor(), closed: ledger.closed(), ..Self::default() };
+        ledger.pending().values().for_each(|pending| desk.hold(pending.clone()));
+        desk
+    }
+
+    pub fn take_rulings(&mut self) -> Vec<Ruling> {
+        std::mem::take(&mut self.rulings)
+    }
+
+    /// Whether the log already has, or rules out, a vote on an attempt that the ledger lacks.
+    fn has_ruled(&self, attempt: AttemptId) -> bool {
+        attempt.time < self.closed
+            || self.pending.contains_key(&attempt)
+            || self.deciding.contains(&attempt)
+    }
+
+    /// For an attempt that has no standing in the ledger.
+    pub fn handle_prepare(
+        &mut self,
+        prepare: Prepare,
+        archive: &mut impl Archive,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        if let Some((waiter, _)) = self.waiting.get(&prepare.age)
+            && waiter.attempt >= prepare.attempt
+        {
+            return Ok(());
+        }
+        // A transaction has one live attempt, so an earlier one that still waits was aborted.
+        self.stop_waiting(prepare.age);
+        self.judge(prepare, cx.now + PREPARE_PATIENCE, archive, cx)
+    }
+
+    fn judge(
+        &mut self,
+        prepare: Prepare,
+        patience: Moment,
+        archive: &mut impl Archive,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        if self.has_ruled(prepare.attempt) {
+            self.cancel_reservations(&prepare);
+            return Ok(());
+        }
+        let mut access = self.judge_request(&prepare, archive, cx)?;
+        let mut contested = Vec::new();
+        for claim in &prepare.claims {
+            let claim_access = self.table.judge(claim, prepare.age, archive)?;
+            if claim_access != Access::Granted {
+                contested.push(Contest { object: claim.object.clone(), mode: Mode::of(claim) });
+            }
+            access = access.max(claim_access);
+        }
+        match access {
+            Access::Granted => self.vote_yes(prepare, cx),
+            Access::Wait if cx.now < patience => {
+                cx.count(Counter::PrepareWaited);
+                self.reserve(prepare.age, &contested, cx.now);
+                self.waiting.insert(prepare.age, (prepare, patience));
+            }
+            Access::Wait | Access::Denied => self.vote_no(&prepare, contested, cx),
+        }
+        Ok(())
+    }
+
+    /// Judges all but the claims: a request is settled once, and its time must be believable.
+    fn judge_request(
+        &self,
+        prepare: &Prepare,
+        archive: &mut impl Archive,
+        cx: &Context,
+    ) -> StoreResult<Access> {
+        let is_from_future =
+            cx.fresh_time().is_some_and(|fresh| prepare.attempt.time > fresh + FUTURE_SLACK);
+        let is_repeat = match prepare.receipt {
+            Some((key, _)) => self.receipts.contains(&key) || archive.receipt(key)?.is_some(),
+            None => false,
+        };
+        Ok(if is_from_future || is_repeat { Access::Denied } else { Access::Granted })
+    }
+
+    fn vote_yes(&mut self, prepare: Prepare, cx: &mut Context) {
+        cx.count(Counter::VotedYes);
+        let proposal = prepare.attempt.time.max(self.floor.next());
+        let vote = Arc::new(Vote { prepare, proposal });
+        self.rulings.push(Ruling::Yes(vote.clone()));
+        self.hold(Pending { vote, sealed: false, since: cx.now });
+    }
+
+    fn hold(&mut self, pending: Pending) {
+        let prepare = &pending.vote.prepare;
+        prepare.claims.iter().for_each(|claim| self.table.take(claim, prepare.age));
+        self.receipts.extend(prepare.receipt.as_ref().map(|(key, _)| *key));
+        self.pending.insert(prepare.attempt, pending);
+    }
+
+    fn vote_no(&mut self, prepare: &Prepare, contested: Vec<Contest>, cx: &mut Context) {
+        cx.count(Counter::VotedNo);
+        if prepare.insist {
+            self.reserve(prepare.age, &contested, cx.now);
+        } else {
+            self.cancel_reservations(prepare);
+        }
+        self.abort(prepare.attempt, Some(prepare.coordinator), contested);
+    }
+
+    fn abort(&mut self, attempt: AttemptId, asker: Option<NodeId>, contested: Vec<Contest>) {
+        if let Some(Pending { vote, .. }) = self.pending.remove(&attempt) {
+            let prepare = &vote.prepare;
+            prepare.claims.iter().for_each(|claim| self.table.release(claim, prepare.age));
+            if let Some((key, _)) = &prepare.receipt {
+                self.receipts.remove(key);
+            }
+        }
+        self.deciding.insert(attempt);
+        self.rulings.push(Ruling::Abort { attempt, asker, contested });
+    }
+
+    /// Makes sure that an attempt with no vote here never gets a Yes.
+    fn fence(&mut self, attempt: AttemptId, asker: Option<NodeId>) {
+        if !self.has_ruled(attempt) {
+            let waiter = self.waiting.iter().find(|(_, (waiter, _))| waiter.attempt == attempt);
+            if let Some((&age, _)) = waiter {
+                self.stop_waiting(age);
+            }
+            self.abort(attempt, asker, Vec::new());
+        }
+    }
+
+    /// For an attempt that the ledger has not decided.
+    pub fn handle_outcome(
+        &mut self,
+        attempt: AttemptId,
+        outcome: Outcome,
+        archive: &mut impl Archive,
+    ) -> StoreResult<()> {
+        match (outcome, self.pending.contains_key(&attempt)) {
+            (Outcome::Aborted, true) => self.abort(attempt, None, Vec::new()),
+            (Outcome::Aborted, false) => self.fence(attempt, None),
+            (Outcome::Committed(_), false) => {}
+            (Outcome::Committed(id), true) => {
+                let Pending { vote, .. } = self.pending.remove(&attempt).expect("just seen");
+                for claim in &vote.prepare.claims {
+                    if claim.appends() {
+                        self.table.commit(claim, id, archive)?;
+                    }
+                    self.table.release(claim, vote.prepare.age);
+                }
+                self.floor = self.floor.max(id.time);
+                self.deciding.insert(attempt);
+                self.rulings.push(Ruling::Commit { attempt, id });
+            }
+        }
+        Ok(())
+    }
+
+    /// For an attempt that the ledger has neither decided nor sealed.
+    pub fn handle_withdraw(&mut self, attempt: AttemptId, asker: NodeId) {
+        match self.pending.get(&attempt) {
+            Some(Pending { sealed: true, .. }) => {}
+            Some(_) => self.abort(attempt, Some(asker), Vec::new()),
+            None => self.fence(attempt, Some(asker)),
+        }
+    }
+
+    /// For an attempt that the ledger has neither decided nor sealed.
+    pub fn handle_inquiry(&mut self, attempt: AttemptId, asker: NodeId, cx: &mut Context) {
+        match self.pending.get_mut(&attempt) {
+            Some(pending) => {
+                cx.count(Counter::Sealed);
+                pending.sealed = true;
+                self.rulings.push(Ruling::Seal { attempt, asker });
+            }
+            None => self.fence(attempt, Some(asker)),
+        }
+    }
+
+    /// The ledger has caught up with one of our rulings, which resolved `vote`.
+    pub fn handle_applied(&mut self, ruling: &Ruling, vote: Option<&Vote>) {
+        if let Ruling::Abort { attempt, .. } | Ruling::Commit { attempt, .. } = ruling {
+            self.deciding.remove(attempt);
+        }
+        if let (Ruling::Commit { .. }, Some(Vote { prepare, .. })) = (ruling, vote) {
+            prepare.claims.iter().filter(|c| c.appends()).for_each(|c| self.table.applied(c));
+            if let Some((key, _)) = &prepare.receipt {
+                self.receipts.remove(key);
+            }
+        }
+    }
+
+    pub fn is_creating_receipt(&self, key: ReceiptKey) -> bool {
+        self.receipts.contains(&key)
+    }
+
+    pub fn reserve(&mut self, age: Age, contested: &[Contest], now: Moment) {
+        for Contest { object, mode } in contested {
+            self.table.reserve(object, age, *mode, now + RESERVATION_LIFE);
+        }
+    }
+
+    fn cancel_reservations(&mut self, prepare: &Prepare) {
+        for claim in &prepare.claims {
+            self.table.cancel_reservation(&claim.object, prepare.age);
+        }
+    }
+
+    fn stop_waiting(&mut self, age: Age) {
+        if let Some((waiter, _)) = self.waiting.remove(&age)
+            && !waiter.insist
+        {
+            self.cancel_reservations(&waiter);
+        }
+    }
+
+    /// Judges again, oldest first, the prepares that wait for an object whose holders changed.
+    pub fn judge_waiters(
+        &mut self,
+        object: &ObjectId,
+        archive: &mut impl Archive,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        let mut ages: Vec<Age> = self.table.reserved_by(object).collect();
+        ages.sort_unstable();
+        for age in ages {
+            if let Some((prepare, patience)) = self.waiting.remove(&age) {
+                self.judge(prepare, patience, archive, cx)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, archive: &mut impl Archive, cx: &mut Context) -> StoreResult<()> {
+        let now = cx.now;
+        self.table.expire_reservations(now);
+        let overdue: Vec<_> = self.waiting.extract_if(.., |_, (_, until)| now >= *until).collect();
+        overdue.into_iter().try_for_each(|(_, (prepare, _))| self.judge(prepare, now, archive, cx))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && !self.table.has_reservations()
+    }
+
+    pub fn close_old_attempts(&mut self, passed: Time) {
+        self.closed = self.closed.max(passed - CLOSE_AFTER);
+        self.rulings.push(Ruling::Close(self.closed));
+    }
+
+    pub fn want_floor(&mut self, time: Time) {
+        if time > self.floor {
+            let (lowest, highest) = self.floor_wanted.unwrap_or((time, time));
+            self.floor_wanted = Some((lowest.min(time), highest.max(time)));
+        }
+    }
+
+    /// The time that must pass before the floor is next raised.
+    pub fn next_floor(&self) -> Option<Time> {
+        self.floor_wanted.map(|(lowest, _)| lowest)
+    }
+
+    /// The floor rises only to a time that has passed, so that readers never push a writer's
+    /// identifier into the future, where it would have to wait.
+    pub fn raise_floor(&mut self, passed: Time) {
+        if let Some((_, highest)) = self.floor_wanted.take_if(|(lowest, _)| *lowest <= passed) {
+            self.floor = self.floor.max(passed);
+            self.rulings.push(Ruling::Floor(passed));
+            self.floor_wanted =
+                (highest > passed).then(|| (highest.min(passed + FLOOR_EVERY), highest));
+        }
+    }
+}

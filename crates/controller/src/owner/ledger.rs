@@ -1,0 +1,226 @@
+//! A controller's replicated state: a function of its committed log, the same on every replica.
+//!
+//! The ledger makes no judgements. The leader has made them all, and the log holds its rulings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hopwire_model::encoding::{decode, encode};
+use hopwire_model::{
+    Archive, AttemptId, ControllerId, Entry, HistoryId, Moment, NodeId, ObjectId, ReceiptKey,
+    StoreError, StoreResult, Time,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Contest, Participants, Prepare, Standing};
+
+/// What a leader writes in the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ruling {
+    Yes(Arc<Vote>),
+    Seal {
+        attempt: AttemptId,
+        asker: NodeId,
+    },
+    /// A No, a withdrawn Yes, an abort, or a fence against a prepare that has not come yet.
+    Abort {
+        attempt: AttemptId,
+        asker: Option<NodeId>,
+        contested: Vec<Contest>,
+    },
+    Commit {
+        attempt: AttemptId,
+        id: HistoryId,
+    },
+    /// Every later proposal is above this time.
+    Floor(Time),
+    /// No attempt from before this time will get a vote.
+    Close(Time),
+}
+
+/// A Yes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub prepare: Prepare,
+    pub proposal: Time,
+}
+
+/// Something that a transaction can change, and a reader can wait for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Subject {
+    Object(ObjectId),
+    Receipt(ReceiptKey),
+}
+
+impl Vote {
+    /// What committing it would change.
+    pub fn changes(&self) -> impl Iterator<Item = Subject> {
+        let appends = self.prepare.claims.iter().filter(|claim| claim.appends());
+        let receipt = self.prepare.receipt.as_ref().map(|(key, _)| Subject::Receipt(*key));
+        appends.map(|claim| Subject::Object(claim.object.clone())).chain(receipt)
+    }
+}
+
+/// A Yes whose outcome is not known here.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pending {
+    pub vote: Arc<Vote>,
+    pub sealed: bool,
+    /// When this replica learned of it.
+    #[serde(skip)]
+    pub since: Moment,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Decided {
+    Committed(HistoryId, Participants),
+    Aborted,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ledger {
+    floor: Time,
+    closed: Time,
+    pending: BTreeMap<AttemptId, Pending>,
+    decided: BTreeMap<AttemptId, Decided>,
+    /// The proposal of the pending vote that would change each subject.
+    #[serde(skip)]
+    changing: HashMap<Subject, Time>,
+}
+
+impl Ledger {
+    pub fn save(&self) -> Bytes {
+        encode(self).into()
+    }
+
+    pub fn restore(memory: &[u8], now: Moment) -> StoreResult<Self> {
+        let mut ledger: Self =
+            decode(memory).map_err(|error| StoreError::Damaged(format!("checkpoint: {error}")))?;
+        for pending in std::mem::take(&mut ledger.pending).into_values() {
+            ledger.add_pending(Pending { since: now, ..pending });
+        }
+        Ok(ledger)
+    }
+
+    /// Returns the vote that the ruling resolved, if any.
+    pub fn apply(
+        &mut self,
+        ruling: &Ruling,
+        archive: &mut impl Archive,
+        now: Moment,
+    ) -> StoreResult<Option<Arc<Vote>>> {
+        match ruling {
+            Ruling::Yes(vote) => {
+                self.add_pending(Pending { vote: vote.clone(), sealed: false, since: now });
+            }
+            Ruling::Seal { attempt, .. } => {
+                self.pending.get_mut(attempt).expect("only a Yes is sealed").sealed = true;
+            }
+            Ruling::Abort { attempt, .. } => {
+                self.decided.insert(*attempt, Decided::Aborted);
+                return Ok(self.remove_pending(*attempt));
+            }
+            Ruling::Commit { attempt, id } => {
+                let vote = self.remove_pending(*attempt).expect("only a Yes is committed");
+                self.commit(&vote.prepare, *id, archive)?;
+                return Ok(Some(vote));
+            }
+            Ruling::Floor(time) => self.floor = self.floor.max(*time),
+            Ruling::Close(time) => self.closed = self.closed.max(*time),
+        }
+        Ok(None)
+    }
+
+    fn commit(
+        &mut self,
+        prepare: &Prepare,
+        id: HistoryId,
+        archive: &mut impl Archive,
+    ) -> StoreResult<()> {
+        self.floor = self.floor.max(id.time);
+        self.decided.insert(prepare.attempt, Decided::Committed(id, prepare.participants.clone()));
+        for claim in prepare.claims.iter().filter(|claim| claim.appends()) {
+            let head = archive.head(&claim.object)?;
+            assert!(head.as_ref().is_none_or(|head| head.history_id < id), "histories only rise");
+            let entry = Entry::after(head.as_ref(), claim, id, prepare.request.clone());
+            archive.append(&claim.object, entry)?;
+        }
+        match &prepare.receipt {
+            Some((key, record)) => archive.record(*key, id, record),
+            None => Ok(()),
+        }
+    }
+
+    fn add_pending(&mut self, pending: Pending) {
+        let vote = pending.vote.clone();
+        self.changing.extend(vote.changes().map(|subject| (subject, vote.proposal)));
+        let earlier = self.pending.insert(vote.prepare.attempt, pending);
+        assert!(earlier.is_none(), "an attempt gets one vote");
+    }
+
+    fn remove_pending(&mut self, attempt: AttemptId) -> Option<Arc<Vote>> {
+        let Pending { vote, .. } = self.pending.remove(&attempt)?;
+        for subject in vote.changes() {
+            self.changing.remove(&subject);
+        }
+        Some(vote)
+    }
+
+    /// `None` if the attempt may still get a vote.
+    pub fn standing(&self, attempt: AttemptId) -> Option<Standing> {
+        if let Some(Pending { vote, sealed, .. }) = self.pending.get(&attempt) {
+            return Some(if *sealed { Standing::Sealed } else { Standing::Yes }(vote.proposal));
+        }
+        match self.decided.get(&attempt) {
+            Some(Decided::Committed(id, _)) => Some(Standing::Committed(*id)),
+            Some(Decided::Aborted) => Some(Standing::Aborted(Vec::new())),
+            None => (attempt.time < self.closed).then_some(Standing::Forgotten),
+        }
+    }
+
+    pub fn floor(&self) -> Time {
+        self.floor
+    }
+
+    pub fn closed(&self) -> Time {
+        self.closed
+    }
+
+    pub fn pending(&self) -> &BTreeMap<AttemptId, Pending> {
+        &self.pending
+    }
+
+    /// Whether a pending vote could change `subject` at or below `time`.
+    pub fn may_change(&self, subject: &Subject, time: Time) -> bool {
+        self.changing.get(subject).is_some_and(|&proposal| proposal <= time)
+    }
+
+    /// Whether it remembers an attempt that closing would let it, or others, forget.
+    pub fn has_open_attempts(&self) -> bool {
+        let newest = self.decided.keys().next_back().max(self.pending.keys().next_back());
+        newest.is_some_and(|attempt| attempt.time >= self.closed)
+    }
+
+    /// This controller will never again be in doubt about an attempt from before this time.
+    pub fn settled(&self) -> Time {
+        self.pending.keys().next().map_or(self.closed, |oldest| oldest.time.min(self.closed))
+    }
+
+    /// Drops the outcomes that nobody can need. This follows from facts that are durable
+    /// elsewhere, so each replica does it in its own time, outside the log.
+    ///
+    /// A closed abort can go at once: to a participant in doubt, `Forgotten` means No. A commit
+    /// stays until no participant can be in doubt about it, which is what keeps that true.
+    pub fn forget(&mut self, settled: impl Fn(ControllerId) -> Time) {
+        let closed = ..AttemptId { time: self.closed, serial: 0 };
+        let is_unneeded = |attempt: &AttemptId, decided: &mut Decided| match decided {
+            Decided::Aborted => true,
+            Decided::Committed(_, participants) => {
+                participants.iter().all(|&participant| attempt.time < settled(participant))
+            }
+        };
+        self.decided.extract_if(closed, is_unneeded).for_each(drop);
+    }
+}

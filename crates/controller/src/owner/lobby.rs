@@ -1,0 +1,86 @@
+//! Where programs and reads wait when they cannot go on yet.
+
+use std::collections::BTreeMap;
+
+use hopwire_model::{Moment, Time};
+
+use super::ledger::Subject;
+use crate::message::{Read, Run};
+
+/// Beyond this a visitor is dropped, as if lost on the way, and its gateway sends it again.
+const VISITORS_MAX: usize = 16_384;
+
+pub enum Visit {
+    Run(Box<Run>),
+    Read(Box<Read>),
+}
+
+pub struct Visitor {
+    pub visit: Visit,
+    /// The end of its patience.
+    pub until: Moment,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    /// The floor is below this time.
+    Floor(Time),
+    /// Another transaction is in the way.
+    Subject(Subject),
+    /// This replica has no leader, or lacks the program. Looked at again on every tick.
+    NotReady,
+}
+
+#[derive(Default)]
+pub struct Lobby {
+    waiting: BTreeMap<Obstacle, Vec<Visitor>>,
+    count: usize,
+    /// Worth trying again.
+    roused: Vec<Visitor>,
+}
+
+impl Lobby {
+    pub fn wait(&mut self, obstacle: Obstacle, visitor: Visitor) {
+        if self.count < VISITORS_MAX {
+            self.count += 1;
+            self.waiting.entry(obstacle).or_default().push(visitor);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn rouse(&mut self, obstacle: &Obstacle) {
+        self.roused.extend(self.waiting.remove(obstacle).unwrap_or_default());
+    }
+
+    pub fn rouse_at_floor(&mut self, floor: Time) {
+        let reached = self.waiting.extract_if(..=Obstacle::Floor(floor), |_, _| true);
+        self.roused.extend(reached.flat_map(|(_, visitors)| visitors));
+    }
+
+    pub fn rouse_all(&mut self) {
+        self.roused.extend(std::mem::take(&mut self.waiting).into_values().flatten());
+    }
+
+    pub fn rouse_impatient(&mut self, now: Moment) {
+        self.waiting.retain(|_, visitors| {
+            self.roused.extend(visitors.extract_if(.., |visitor| now >= visitor.until));
+            !visitors.is_empty()
+        });
+    }
+
+    pub fn take_roused(&mut self) -> Vec<Visitor> {
+        self.count -= self.roused.len();
+        std::mem::take(&mut self.roused)
+    }
+
+    /// The highest time that a visitor wants the floor to reach.
+    pub fn highest_floor(&self) -> Option<Time> {
+        match self.waiting.range(..=Obstacle::Floor(Time::MAX)).next_back() {
+            Some((Obstacle::Floor(time), _)) => Some(*time),
+            _ => None,
+        }
+    }
+}

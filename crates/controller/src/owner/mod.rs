@@ -1,0 +1,352 @@
+//! One replica of a controller: the owner of a share of the objects.
+//!
+//! Every replica keeps the [`ledger`], which follows the committed log. The leader also has a
+//! [`desk`], where it judges attempts and rules on them. A ruling goes through the log into the
+//! ledger, and only then is it reported.
+
+mod desk;
+mod holds;
+mod hop;
+mod ledger;
+mod lobby;
+mod pin;
+mod recover;
+mod table;
+
+use std::collections::VecDeque;
+
+use hopwire_consensus::{Event, Group};
+use hopwire_model::encoding::{decode, encode_into};
+use hopwire_model::{
+    AttemptId, Checkpoint, ControllerId, Moment, NodeId, SavedLog, Store, StoreError, StoreResult,
+};
+use hopwire_vm::Machine;
+
+use self::desk::Desk;
+use self::ledger::{Ledger, Ruling, Subject};
+use self::lobby::{Lobby, Obstacle, Visit, Visitor};
+use self::recover::Recovery;
+use crate::api::{Counter, InDoubt};
+use crate::context::Context;
+use crate::message::{Errand, Message, Standing};
+use crate::replica::Output;
+use crate::timing::{FORGET_EVERY, RESEND_AFTER};
+
+const STRANDED_MAX: usize = 16_384;
+
+pub struct Owner<S> {
+    group: Group,
+    store: S,
+    ledger: Ledger,
+    leading: Option<Leading>,
+    machine: Machine,
+    lobby: Lobby,
+    /// Errands that came while there was no leader to take them, with when and from whom.
+    stranded: VecDeque<(Moment, NodeId, Errand)>,
+    /// When this replica last knew of a leader.
+    last_led: Moment,
+    ask_floor_at: Moment,
+    forget_at: Moment,
+}
+
+struct Leading {
+    desk: Desk,
+    recovery: Recovery,
+}
+
+impl<S: Store> Owner<S> {
+    pub fn start(
+        settings: hopwire_consensus::Settings,
+        log: SavedLog,
+        checkpoint: Option<Checkpoint>,
+        store: S,
+        now: Moment,
+    ) -> StoreResult<Self> {
+        let ledger = checkpoint.as_ref().map(|saved| Ledger::restore(&saved.memory, now));
+        Ok(Self {
+            group: Group::new(settings, log, checkpoint.unwrap_or_default().position, now),
+            store,
+            ledger: ledger.transpose()?.unwrap_or_default(),
+            leading: None,
+            machine: Machine::new(),
+            lobby: Lobby::default(),
+            stranded: VecDeque::new(),
+            last_led: now,
+            ask_floor_at: now,
+            forget_at: now,
+        })
+    }
+
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    pub fn group_mut(&mut self) -> &mut Group {
+        &mut self.group
+    }
+
+    pub fn pending(&self) -> u32 {
+        self.ledger.pending().len() as u32
+    }
+
+    pub fn in_doubt(&self, now: Moment) -> Vec<InDoubt> {
+        self.leading.as_ref().map_or(Vec::new(), |l| l.recovery.in_doubt(&self.ledger, now))
+    }
+
+    fn leader(&self, cx: &Context) -> Option<NodeId> {
+        self.group.leader(cx.now).map(|replica| cx.me.sibling(replica))
+    }
+
+    pub fn handle_consensus(
+        &mut self,
+        from: u8,
+        message: hopwire_consensus::Message,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        self.group.handle_message(from, message, cx.now, &mut self.store)?;
+        self.drain_group(cx)
+    }
+
+    pub fn handle_errand(
+        &mut self,
+        sender: NodeId,
+        errand: Errand,
+        from: NodeId,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        if !self.answer_from_ledger(sender, &errand, cx) {
+            match self.leader(cx) {
+                _ if self.leading.is_some() => return self.rule(sender, errand, cx),
+                Some(leader) if leader != cx.me && from == sender => {
+                    cx.send(sender, Message::LeaderIs(leader));
+                    cx.send(leader, Message::ForLeader { sender, errand });
+                }
+                _ if self.stranded.len() < STRANDED_MAX => {
+                    self.stranded.push_back((cx.now, sender, errand));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Deals with an errand that the committed log has already dealt with, as any replica can.
+    fn answer_from_ledger(&self, sender: NodeId, errand: &Errand, cx: &mut Context) -> bool {
+        let attempt = match errand {
+            Errand::Prepare(prepare) => prepare.attempt,
+            Errand::Outcome(attempt, _) | Errand::Withdraw(attempt) | Errand::Inquire(attempt) => {
+                *attempt
+            }
+            Errand::Release(..) | Errand::RaiseFloor(_) => return false,
+        };
+        match (errand, self.ledger.standing(attempt)) {
+            (_, None)
+            | (Errand::Outcome(..), Some(Standing::Yes(_) | Standing::Sealed(_)))
+            | (Errand::Withdraw(_) | Errand::Inquire(_), Some(Standing::Yes(_))) => return false,
+            (Errand::Outcome(..), Some(_)) => {}
+            (_, Some(standing)) => {
+                if let (Errand::Prepare(_), Standing::Aborted(_)) = (errand, &standing) {
+                    cx.count(Counter::LatePrepareFenced);
+                }
+                cx.send(sender, Message::Report { attempt, standing });
+            }
+        }
+        true
+    }
+
+    fn rule(&mut self, sender: NodeId, errand: Errand, cx: &mut Context) -> StoreResult<()> {
+        let desk = &mut self.leading.as_mut().expect("only a leader rules").desk;
+        match errand {
+            Errand::Prepare(prepare) => desk.handle_prepare(*prepare, &mut self.store, cx)?,
+            Errand::Outcome(attempt, outcome) => {
+                desk.handle_outcome(attempt, outcome, &mut self.store)?;
+            }
+            Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, sender),
+            Errand::Inquire(attempt) => desk.handle_inquiry(attempt, sender, cx),
+            Errand::Release(age, object) => desk.table.cancel_reservation(&object, age),
+            Errand::RaiseFloor(time) => desk.want_floor(time),
+        }
+        Ok(())
+    }
+
+    pub fn handle_report(
+        &mut self,
+        from: ControllerId,
+        attempt: AttemptId,
+        standing: &Standing,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        let recovery = self.leading.as_mut().map(|leading| &mut leading.recovery);
+        match recovery.and_then(|recovery| recovery.count(from, attempt, standing, cx)) {
+            Some(outcome) => {
+                self.handle_errand(cx.me, Errand::Outcome(attempt, outcome), cx.me, cx)
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn wait(&mut self, obstacle: Obstacle, visitor: Visitor, cx: &mut Context) {
+        if let Obstacle::Floor(time) = obstacle
+            && Some(time) > self.lobby.highest_floor()
+        {
+            self.ask_floor_at = cx.now;
+        }
+        self.lobby.wait(obstacle, visitor);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> StoreResult<()> {
+        loop {
+            self.advance_desk(cx)?;
+            self.group.advance(cx.now, &mut self.store)?;
+            self.drain_group(cx)?;
+            let roused = self.lobby.take_roused();
+            if roused.is_empty() {
+                break;
+            }
+            for Visitor { visit, until } in roused {
+                match visit {
+                    Visit::Run(run) => self.host(run, until, cx)?,
+                    Visit::Read(read) => self.serve_read(read, until, cx)?,
+                }
+            }
+        }
+        if let Some(leader) = self.leader(cx) {
+            self.last_led = cx.now;
+            self.send_errands(leader, cx);
+        }
+        Ok(())
+    }
+
+    /// Proposes everything ruled since the last call, as one entry.
+    fn advance_desk(&mut self, cx: &mut Context) -> StoreResult<()> {
+        let Some(Leading { desk, .. }) = &mut self.leading else { return Ok(()) };
+        while let Some(object) = desk.table.pop_stirred() {
+            desk.judge_waiters(&object, &mut self.store, cx)?;
+            self.lobby.rouse(&Obstacle::Subject(Subject::Object(object)));
+        }
+        if let Some(passed) = cx.passed_time() {
+            desk.raise_floor(passed);
+        }
+        let rulings = desk.take_rulings();
+        if !rulings.is_empty() {
+            let mut entry = Vec::with_capacity(256 * rulings.len());
+            encode_into(&rulings, &mut entry);
+            self.group.propose(entry.into());
+        }
+        Ok(())
+    }
+
+    fn send_errands(&mut self, leader: NodeId, cx: &mut Context) {
+        if leader == cx.me && self.leading.is_none() {
+            return;
+        }
+        for (_, sender, errand) in self.stranded.drain(..) {
+            cx.send(leader, Message::ForLeader { sender, errand });
+        }
+        if cx.now >= self.ask_floor_at
+            && let Some(time) = self.lobby.highest_floor()
+        {
+            self.ask_floor_at = cx.now + RESEND_AFTER;
+            cx.send(leader, Message::ForLeader { sender: cx.me, errand: Errand::RaiseFloor(time) });
+        }
+    }
+
+    fn drain_group(&mut self, cx: &mut Context) -> StoreResult<()> {
+        while let Some(event) = self.group.poll_event() {
+            match event {
+                Event::Send { to, message } => {
+                    cx.send(cx.me.sibling(to), Message::Consensus(message));
+                }
+                Event::Write(write) => cx.outputs.push_back(Output::Write(write)),
+                Event::Apply(entry) => {
+                    let rulings: Vec<Ruling> = decode(&entry)
+                        .map_err(|error| StoreError::Damaged(format!("log entry: {error}")))?;
+                    rulings.into_iter().try_for_each(|ruling| self.apply(ruling, cx))?;
+                    self.lobby.rouse_at_floor(self.ledger.floor());
+                }
+                Event::Lead => {
+                    let desk = Desk::new(&self.ledger);
+                    self.leading = Some(Leading { desk, recovery: Recovery::default() });
+                    self.lobby.rouse_all();
+                }
+                Event::Follow => {
+                    self.leading = None;
+                    self.lobby.rouse_all();
+                }
+                Event::Restore(checkpoint) => {
+                    cx.count(Counter::Restored);
+                    self.ledger = Ledger::restore(&checkpoint.memory, cx.now)?;
+                    self.lobby.rouse_all();
+                }
+                Event::Checkpoint(position) => {
+                    self.store
+                        .begin_checkpoint(Checkpoint { position, memory: self.ledger.save() })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Enters a committed ruling in the ledger, and tells whoever is waiting for it.
+    fn apply(&mut self, ruling: Ruling, cx: &mut Context) -> StoreResult<()> {
+        let resolved = self.ledger.apply(&ruling, &mut self.store, cx.now)?;
+        if let Some(vote) = resolved.as_ref().filter(|_| !self.lobby.is_empty()) {
+            vote.changes().for_each(|subject| self.lobby.rouse(&Obstacle::Subject(subject)));
+        }
+        let Some(leading) = &mut self.leading else { return Ok(()) };
+        leading.desk.handle_applied(&ruling, resolved.as_deref());
+        let (asker, attempt, standing) = match ruling {
+            Ruling::Yes(vote) => {
+                (vote.prepare.coordinator, vote.prepare.attempt, Standing::Yes(vote.proposal))
+            }
+            Ruling::Seal { attempt, asker } => {
+                (asker, attempt, self.ledger.standing(attempt).expect("just sealed"))
+            }
+            Ruling::Abort { attempt, asker: Some(asker), contested } => {
+                (asker, attempt, Standing::Aborted(contested))
+            }
+            _ => return Ok(()),
+        };
+        cx.send(asker, Message::Report { attempt, standing });
+        Ok(())
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) -> StoreResult<()> {
+        self.lobby.rouse(&Obstacle::NotReady);
+        self.lobby.rouse_impatient(cx.now);
+        // Their senders have sent them again by now, or no longer care.
+        self.stranded.retain(|(since, ..)| cx.now < *since + 2 * RESEND_AFTER);
+        if let Some(Leading { desk, recovery }) = &mut self.leading {
+            desk.tick(&mut self.store, cx)?;
+            recovery.tick(&self.ledger, cx);
+        }
+        if cx.now >= self.forget_at {
+            self.forget_at = cx.now + FORGET_EVERY;
+            self.forget(cx);
+        }
+        Ok(())
+    }
+
+    fn forget(&mut self, cx: &mut Context) {
+        if let (Some(leading), Some(passed)) = (&mut self.leading, cx.passed_time())
+            && self.ledger.has_open_attempts()
+        {
+            leading.desk.close_old_attempts(passed);
+        }
+        cx.directory.report_settled(self.ledger.settled());
+        self.ledger.forget(|controller| cx.directory.settled(controller));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.lobby.is_empty()
+            && self.stranded.is_empty()
+            && (self.leading.as_ref())
+                .is_none_or(|leading| leading.desk.is_idle() && self.ledger.pending().is_empty())
+    }
+
+    pub fn next_wakeup(&self, cx: &Context) -> Moment {
+        let next_floor = self.leading.as_ref().and_then(|leading| leading.desk.next_floor());
+        let raise_at = next_floor.and_then(|time| cx.passes_at(time));
+        self.group.next_wakeup().min(raise_at.unwrap_or(Moment::MAX))
+    }
+}

@@ -1,0 +1,81 @@
+//! Reads pinned to a cut. Any replica answers one, from its ledger alone, once nothing at or
+//! below the cut can still change.
+
+use hopwire_model::{HistoryId, Moment, Store, StoreResult};
+
+use super::Owner;
+use super::ledger::{Ledger, Subject};
+use super::lobby::{Obstacle, Visit, Visitor};
+use crate::api::{Counter, Found, Query, Receipt};
+use crate::context::Context;
+use crate::message::{Message, Read};
+use crate::timing::RUN_PATIENCE;
+
+/// Keeps a page of history within a peer message.
+const PAGE_BYTES_MAX: usize = 4 << 20;
+
+/// What keeps `subject` at `cut` from being final, if anything.
+pub fn obstacle(ledger: &Ledger, subject: Subject, cut: HistoryId) -> Option<Obstacle> {
+    if ledger.floor() < cut.time {
+        Some(Obstacle::Floor(cut.time))
+    } else {
+        ledger.may_change(&subject, cut.time).then_some(Obstacle::Subject(subject))
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub fn handle_read(&mut self, read: Box<Read>, cx: &mut Context) -> StoreResult<()> {
+        self.serve_read(read, cx.now + RUN_PATIENCE, cx)
+    }
+
+    pub(super) fn serve_read(
+        &mut self,
+        read: Box<Read>,
+        until: Moment,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        let subject = match &read.query {
+            Query::Receipt { key, .. } => Subject::Receipt(*key),
+            query => Subject::Object(query.object().clone()),
+        };
+        let obstacle = if self.group.is_ready() {
+            obstacle(&self.ledger, subject, read.at)
+        } else {
+            Some(Obstacle::NotReady)
+        };
+        match obstacle {
+            None => {
+                let found = Box::new(self.find(&read.query, read.at)?);
+                cx.send(read.gateway, Message::Found { read: read.serial, found });
+            }
+            Some(obstacle) if cx.now < until => {
+                cx.count(Counter::ReadWaited);
+                self.wait(obstacle, Visitor { visit: Visit::Read(read), until }, cx);
+            }
+            // Its gateway has gone on to another replica.
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    fn find(&mut self, query: &Query, cut: HistoryId) -> StoreResult<Found> {
+        Ok(match query {
+            Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
+            Query::History { object, after, limit } => {
+                let mut entries = self.store.entries(object, *after, *limit as usize)?;
+                let mut bytes = 0;
+                entries.retain(|entry| {
+                    bytes += entry.version.state.as_ref().map_or(0, |state| state.plain.len());
+                    entry.history_id <= cut && bytes <= PAGE_BYTES_MAX
+                });
+                Found::History(entries)
+            }
+            Query::Receipt { key, .. } => {
+                let receipt = self.store.receipt(*key)?.filter(|(id, _)| *id <= cut);
+                Found::Receipt(
+                    receipt.map(|(history_id, record)| Box::new(Receipt { history_id, record })),
+                )
+            }
+        })
+    }
+}

@@ -1,0 +1,99 @@
+//! Finding an attempt's outcome without its coordinator.
+//!
+//! A leader whose Yes has waited too long asks every participant, itself included. One that has
+//! not voted durably votes No. One that has voted Yes durably seals it against withdrawal. Any No
+//! aborts; all sealed commits, at the identifier the coordinator would have found.
+
+use std::collections::BTreeMap;
+
+use hopwire_model::{AttemptId, ControllerId, Moment, Time};
+
+use super::ledger::Ledger;
+use crate::api::{Counter, InDoubt};
+use crate::context::Context;
+use crate::message::{Errand, Outcome, Participants, Standing};
+use crate::timing::{INQUIRE_AFTER, RESEND_AFTER};
+
+const IN_DOUBT_LISTED_MAX: usize = 100;
+
+#[derive(Default)]
+pub struct Recovery {
+    inquiries: BTreeMap<AttemptId, Inquiry>,
+}
+
+struct Inquiry {
+    /// Empty once the outcome is known.
+    unsealed: Participants,
+    highest_proposal: Time,
+    ask_at: Moment,
+    rounds: u32,
+}
+
+impl Recovery {
+    pub fn tick(&mut self, ledger: &Ledger, cx: &mut Context) {
+        self.inquiries.retain(|attempt, _| ledger.pending().contains_key(attempt));
+        for (&attempt, pending) in ledger.pending() {
+            if cx.now < pending.since + INQUIRE_AFTER {
+                continue;
+            }
+            let inquiry = self.inquiries.entry(attempt).or_insert_with(|| Inquiry {
+                unsealed: pending.vote.prepare.participants.clone(),
+                highest_proposal: Time(0),
+                ask_at: cx.now,
+                rounds: 0,
+            });
+            if cx.now >= inquiry.ask_at {
+                // Keen through an election, then slower: a lost majority may be gone for hours.
+                inquiry.ask_at = cx.now + RESEND_AFTER * if inquiry.rounds < 10 { 1 } else { 5 };
+                inquiry.rounds += 1;
+                for &participant in &inquiry.unsealed {
+                    cx.press_leader(participant, Errand::Inquire(attempt));
+                }
+            }
+        }
+    }
+
+    /// The outcome, if this report settles it.
+    pub fn count(
+        &mut self,
+        from: ControllerId,
+        attempt: AttemptId,
+        standing: &Standing,
+        cx: &mut Context,
+    ) -> Option<Outcome> {
+        let inquiry = self.inquiries.get_mut(&attempt).filter(|i| !i.unsealed.is_empty())?;
+        let outcome = match *standing {
+            Standing::Yes(_) => return None,
+            Standing::Sealed(proposal) => {
+                inquiry.unsealed.retain(|participant| *participant != from);
+                inquiry.highest_proposal = inquiry.highest_proposal.max(proposal);
+                if !inquiry.unsealed.is_empty() {
+                    return None;
+                }
+                Outcome::Committed(attempt.committed_at(inquiry.highest_proposal))
+            }
+            Standing::Committed(id) => Outcome::Committed(id),
+            // A commit is not forgotten while we are in doubt, so this one never had the vote.
+            Standing::Aborted(_) | Standing::Forgotten => Outcome::Aborted,
+        };
+        inquiry.unsealed.clear();
+        cx.count(match outcome {
+            Outcome::Committed(_) => Counter::RecoveredCommit,
+            Outcome::Aborted => Counter::RecoveredAbort,
+        });
+        Some(outcome)
+    }
+
+    pub fn in_doubt(&self, ledger: &Ledger, now: Moment) -> Vec<InDoubt> {
+        let describe = |(attempt, inquiry): (&AttemptId, &Inquiry)| {
+            let pending = ledger.pending().get(attempt)?;
+            Some(InDoubt {
+                attempt: *attempt,
+                waited: now.since(pending.since),
+                holds: pending.vote.prepare.claims.iter().map(|c| c.object.clone()).collect(),
+                waiting_for: inquiry.unsealed.to_vec(),
+            })
+        };
+        self.inquiries.iter().filter_map(describe).take(IN_DOUBT_LISTED_MAX).collect()
+    }
+}

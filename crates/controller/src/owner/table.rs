@@ -1,0 +1,124 @@
+//! The leader's table of objects in play: their holds, and their versions ahead of the ledger.
+
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+use hopwire_model::{Archive, Claim, HistoryId, Moment, ObjectId, StoreResult, Version};
+
+use super::holds::{Access, Holds};
+use crate::message::{Age, Mode};
+
+#[derive(Default)]
+pub struct Table {
+    rows: HashMap<ObjectId, Row>,
+    /// Includes every object that has a reservation.
+    reserved: BTreeSet<ObjectId>,
+    /// Objects that someone is waiting for, and whose holders have changed.
+    stirred: BTreeSet<ObjectId>,
+}
+
+#[derive(Default)]
+struct Row {
+    holds: Holds,
+    /// The version after commits that are in the log but not yet in the ledger, and how many.
+    ahead: Option<(Version, u32)>,
+}
+
+impl Table {
+    /// The object as the whole log has it, committed or not.
+    pub fn latest(&self, object: &ObjectId, archive: &mut impl Archive) -> StoreResult<Version> {
+        match self.rows.get(object).and_then(|row| row.ahead.as_ref()) {
+            Some((version, _)) => Ok(version.clone()),
+            None => Ok(archive.head(object)?.map(|head| head.version).unwrap_or_default()),
+        }
+    }
+
+    pub fn access(&self, object: &ObjectId, age: Age, mode: Mode) -> Access {
+        self.rows.get(object).map_or(Access::Granted, |row| row.holds.access(age, mode))
+    }
+
+    pub fn judge(
+        &self,
+        claim: &Claim,
+        age: Age,
+        archive: &mut impl Archive,
+    ) -> StoreResult<Access> {
+        if self.latest(&claim.object, archive)?.revision != claim.revision {
+            return Ok(Access::Denied);
+        }
+        Ok(self.access(&claim.object, age, Mode::of(claim)))
+    }
+
+    pub fn take(&mut self, claim: &Claim, age: Age) {
+        self.change(&claim.object, |row| row.holds.take(age, Mode::of(claim)));
+    }
+
+    pub fn release(&mut self, claim: &Claim, age: Age) {
+        self.change(&claim.object, |row| row.holds.release(age, Mode::of(claim)));
+    }
+
+    /// Notes a commit that has entered the log.
+    pub fn commit(
+        &mut self,
+        claim: &Claim,
+        id: HistoryId,
+        archive: &mut impl Archive,
+    ) -> StoreResult<()> {
+        let version = claim.applied_to(&self.latest(&claim.object, archive)?, id);
+        self.change(&claim.object, |row| {
+            row.ahead = Some((version, row.ahead.take().map_or(0, |(_, commits)| commits) + 1));
+        });
+        Ok(())
+    }
+
+    /// Notes that such a commit has reached the ledger.
+    pub fn applied(&mut self, claim: &Claim) {
+        self.change(&claim.object, |row| {
+            let (version, commits) = row.ahead.take().expect("the commit was noted");
+            row.ahead = (commits > 1).then_some((version, commits - 1));
+        });
+    }
+
+    pub fn reserve(&mut self, object: &ObjectId, age: Age, mode: Mode, expires: Moment) {
+        self.rows.entry(object.clone()).or_default().holds.reserve(age, mode, expires);
+        self.reserved.insert(object.clone());
+    }
+
+    pub fn cancel_reservation(&mut self, object: &ObjectId, age: Age) {
+        self.change(object, |row| row.holds.cancel_reservation(age));
+    }
+
+    pub fn expire_reservations(&mut self, now: Moment) {
+        for object in std::mem::take(&mut self.reserved) {
+            if self.rows.get_mut(&object).is_some_and(|row| row.holds.expire_reservations(now)) {
+                self.change(&object, |_| {});
+                self.stirred.insert(object.clone());
+            }
+            if self.reserved_by(&object).next().is_some() {
+                self.reserved.insert(object);
+            }
+        }
+    }
+
+    pub fn has_reservations(&self) -> bool {
+        !self.reserved.is_empty()
+    }
+
+    pub fn reserved_by(&self, object: &ObjectId) -> impl Iterator<Item = Age> {
+        self.rows.get(object).into_iter().flat_map(|row| row.holds.reserved_by())
+    }
+
+    pub fn pop_stirred(&mut self) -> Option<ObjectId> {
+        self.stirred.pop_first()
+    }
+
+    fn change(&mut self, object: &ObjectId, change: impl FnOnce(&mut Row)) {
+        let row = self.rows.entry(object.clone()).or_default();
+        change(row);
+        if row.holds.is_reserved() {
+            self.stirred.insert(object.clone());
+        } else if row.holds.is_empty() && row.ahead.is_none() {
+            self.rows.remove(object);
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! One node: routes each input to the part of it that is concerned.
+
+use std::sync::Arc;
+
+use hopwire_directory::{Catalog, Directory, DirectoryEvent, SubscriberEvent};
+use hopwire_model::{
+    Checkpoint, LogWrite, Moment, NodeId, SavedLog, Store, StoreResult, Time, Topology, WriteNumber,
+};
+use rand::Rng;
+
+use crate::api::{Answer, Request, Status, Ticket};
+use crate::context::Context;
+use crate::gateway::Gateway;
+use crate::message::Message;
+use crate::owner::Owner;
+use crate::timing::TICK;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub me: NodeId,
+    pub topology: Topology,
+    /// Must differ at every start.
+    pub seed: u64,
+    /// The operator's word that the disk is current, so that it need not wait for both peers.
+    pub trust_disk: bool,
+    pub tuning: hopwire_consensus::Tuning,
+}
+
+/// What a node finds on its disk.
+#[derive(Default)]
+pub struct Saved {
+    pub log: SavedLog,
+    pub checkpoint: Option<Checkpoint>,
+    pub catalog: Option<Catalog>,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Write this, sync it, and then call [`Replica::handle_synced`].
+    Write(LogWrite),
+    Answer {
+        ticket: Ticket,
+        answer: Answer,
+    },
+    /// [`Replica::catalog`] has changed, and may be saved for the next start.
+    CatalogChanged,
+}
+
+pub struct Replica<S> {
+    cx: Context,
+    gateway: Gateway,
+    seat: Seat<S>,
+    next_tick: Moment,
+}
+
+enum Seat<S> {
+    Owner(Box<Owner<S>>),
+    Directory(Box<Directory>, S),
+}
+
+impl<S: Store> Replica<S> {
+    pub fn start(settings: Settings, saved: Saved, store: S, now: Moment) -> StoreResult<Self> {
+        let Settings { me, topology, seed, trust_disk, tuning } = settings;
+        let Saved { log, checkpoint, catalog } = saved;
+        let mut cx = Context::new(me, topology, seed, catalog, now);
+        let group = hopwire_consensus::Settings {
+            replica: me.replica(),
+            preferred_leader: topology.preferred_leader(me).replica(),
+            seed: cx.random.random(),
+            trust_disk,
+            tuning,
+        };
+        let seat = if me.controller().is_some() {
+            Seat::Owner(Box::new(Owner::start(group, log, checkpoint, store, now)?))
+        } else {
+            let directory = Directory::new(me, topology, group, log, checkpoint, now)?;
+            Seat::Directory(Box::new(directory), store)
+        };
+        Ok(Self { cx, gateway: Gateway::default(), seat, next_tick: now })
+    }
+
+    /// Every request is answered exactly once, in bounded time.
+    pub fn handle_request(
+        &mut self,
+        ticket: Ticket,
+        request: Request,
+        now: Moment,
+    ) -> StoreResult<()> {
+        self.cx.now = now;
+        self.gateway.handle_request(ticket, request, &mut self.cx);
+        self.drain_loopback()
+    }
+
+    pub fn handle_message(
+        &mut self,
+        from: NodeId,
+        message: Message,
+        now: Moment,
+    ) -> StoreResult<()> {
+        self.cx.now = now;
+        if !self.cx.links.knows(from) {
+            return Ok(());
+        }
+        self.cx.links.heard_from(from);
+        self.dispatch(from, message)?;
+        self.drain_loopback()
+    }
+
+    /// A connection to `peer` was reset or refused.
+    pub fn handle_link_down(&mut self, peer: NodeId, now: Moment) {
+        self.cx.links.lost(peer, now);
+        if peer.controller() == self.cx.me.controller() {
+            match &mut self.seat {
+                Seat::Owner(owner) => owner.group_mut().handle_link_down(peer.replica(), now),
+                Seat::Directory(directory, _) => directory.handle_link_down(peer, now),
+            }
+        }
+    }
+
+    /// Every write up to `number` is durable.
+    pub fn handle_synced(&mut self, number: WriteNumber) {
+        match &mut self.seat {
+            Seat::Owner(owner) => owner.group_mut().handle_synced(number),
+            Seat::Directory(directory, _) => directory.handle_synced(number),
+        }
+    }
+
+    /// Does all that is due. Call it after each batch of inputs, and at [`Self::next_wakeup`].
+    /// Whatever the batch added to the log becomes one entry.
+    pub fn advance(&mut self, now: Moment, wall: Time) -> StoreResult<()> {
+        self.cx.now = now;
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick()?;
+        }
+        loop {
+            self.drain_loopback()?;
+            self.advance_subscriber();
+            self.advance_seat(wall)?;
+            self.gateway.advance(&mut self.cx);
+            if self.cx.loopback.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    pub fn next_wakeup(&self) -> Moment {
+        let (seat_wakeup, seat_is_idle) = match &self.seat {
+            Seat::Owner(owner) => (owner.next_wakeup(&self.cx), owner.is_idle()),
+            Seat::Directory(directory, _) => (directory.next_wakeup(), true),
+        };
+        let is_idle = seat_is_idle && self.gateway.is_idle() && self.cx.links.is_idle();
+        let tick = if is_idle { Moment::MAX } else { self.next_tick };
+        tick.min(seat_wakeup)
+            .min(self.gateway.next_wakeup(&self.cx))
+            .min(self.cx.directory.next_wakeup())
+    }
+
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        self.cx.directory.catalog()
+    }
+
+    pub fn status(&self, now: Moment) -> Status {
+        let (group, pending, in_doubt) = match &self.seat {
+            Seat::Owner(owner) => (owner.group(), owner.pending(), owner.in_doubt(now)),
+            Seat::Directory(directory, _) => (directory.group(), 0, Vec::new()),
+        };
+        Status {
+            node: self.cx.me,
+            ready: group.is_ready() && self.cx.directory.clock().upper(now).is_some(),
+            leader: group.leader(now).map(|replica| self.cx.me.sibling(replica)),
+            consensus: group.status(now),
+            pending,
+            in_doubt,
+            counters: self.cx.counters.clone(),
+        }
+    }
+
+    fn drain_loopback(&mut self) -> StoreResult<()> {
+        while let Some(message) = self.cx.loopback.pop_front() {
+            self.dispatch(self.cx.me, message)?;
+        }
+        Ok(())
+    }
+
+    fn dispatch(&mut self, from: NodeId, message: Message) -> StoreResult<()> {
+        let cx = &mut self.cx;
+        match (message, &mut self.seat) {
+            (Message::Run(run), Seat::Owner(owner)) => owner.handle_run(run, from, cx)?,
+            (Message::Home(homecoming), _) => self.gateway.handle_homecoming(*homecoming, cx),
+            (Message::ForLeader { sender, errand }, Seat::Owner(owner)) => {
+                owner.handle_errand(sender, errand, from, cx)?;
+            }
+            (Message::Report { attempt, standing }, seat) => {
+                let Some(controller) = from.controller() else { return Ok(()) };
+                if let Seat::Owner(owner) = seat {
+                    owner.handle_report(controller, attempt, &standing, cx)?;
+                }
+                self.gateway.handle_report(controller, attempt, standing, cx);
+            }
+            (Message::Read(read), Seat::Owner(owner)) => owner.handle_read(read, cx)?,
+            (Message::Found { read, found }, _) => self.gateway.handle_found(read, *found),
+            (Message::LeaderIs(leader), _) => cx.links.learn_leader(leader),
+            (Message::Ping, _) => cx.send(from, Message::Pong),
+            (Message::AskStatus { survey }, _) => {
+                let status = Box::new(self.status(self.cx.now));
+                self.cx.send(from, Message::Status { survey, status });
+            }
+            (Message::Status { survey, status }, _) => {
+                self.gateway.handle_status(survey, *status, cx);
+            }
+            (Message::Consensus(message), Seat::Owner(owner)) => {
+                if from.controller() == cx.me.controller() {
+                    owner.handle_consensus(from.replica(), message, cx)?;
+                }
+            }
+            (Message::Directory(message), _) if message.is_for_subscriber() => {
+                cx.directory.handle_message(from, message, cx.now);
+            }
+            (Message::Directory(message), Seat::Directory(directory, store)) => {
+                directory.handle_message(from, message, cx.now, store)?;
+            }
+            // A pong has done its work by arriving. The rest were sent to the wrong sort of node.
+            (Message::Pong | Message::Directory(_), _) | (_, Seat::Directory(..)) => {}
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) -> StoreResult<()> {
+        for node in self.cx.links.tick(self.cx.now) {
+            self.cx.send(node, Message::Ping);
+        }
+        self.gateway.tick(&mut self.cx);
+        match &mut self.seat {
+            Seat::Owner(owner) => owner.tick(&mut self.cx),
+            Seat::Directory(..) => Ok(()),
+        }
+    }
+
+    fn advance_subscriber(&mut self) {
+        let cx = &mut self.cx;
+        cx.directory.advance(cx.now);
+        while let Some(event) = cx.directory.poll_event() {
+            match event {
+                SubscriberEvent::Send { to, message } => cx.send(to, Message::Directory(message)),
+                SubscriberEvent::CatalogChanged => cx.outputs.push_back(Output::CatalogChanged),
+                SubscriberEvent::Done { ticket, result } => {
+                    cx.answer(Ticket(ticket), Answer::Directory(result));
+                }
+            }
+        }
+    }
+
+    fn advance_seat(&mut self, wall: Time) -> StoreResult<()> {
+        let cx = &mut self.cx;
+        let (directory, store) = match &mut self.seat {
+            Seat::Owner(owner) => return owner.advance(cx),
+            Seat::Directory(directory, store) => (directory, store),
+        };
+        directory.advance(cx.now, wall, store)?;
+        while let Some(event) = directory.poll_event() {
+            match event {
+                DirectoryEvent::Send { to, message } => cx.send(to, Message::Directory(message)),
+                DirectoryEvent::Write(write) => cx.outputs.push_back(Output::Write(write)),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! Every timeout of the transaction layer. None of them bears on safety. They suit links of up to
+//! about 100 ms one way.
+
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// How often waiting work is looked at, while there is any.
+pub const TICK: Duration = ms(10);
+
+/// Silence from a node that owes us work, after which it is pinged.
+pub const PING_AFTER: Duration = ms(150);
+/// Silence after a ping, after which a node is avoided.
+pub const SUSPECT_AFTER: Duration = ms(300);
+
+/// How long an unanswered prepare, withdrawal, inquiry or read waits to be sent again.
+pub const RESEND_AFTER: Duration = ms(200);
+/// How long a program may be away before a second copy is launched. Doubles each time.
+pub const RELAUNCH_AFTER: Duration = ms(500);
+/// How long a program waits in one place before it goes home with the reason.
+pub const RUN_PATIENCE: Duration = ms(1_000);
+/// How long a replica that lost its leader expects an election to bring a new one.
+pub const ELECTION_PATIENCE: Duration = ms(1_200);
+
+/// How long a prepare waits for younger holders before it gets a No.
+pub const PREPARE_PATIENCE: Duration = ms(400);
+/// How long a coordinator waits for votes before it withdraws.
+pub const WITHDRAW_AFTER: Duration = ms(600);
+/// How long a participant waits for an outcome before it asks the others.
+pub const INQUIRE_AFTER: Duration = ms(800);
+const _: () = assert!(WITHDRAW_AFTER.as_nanos() < INQUIRE_AFTER.as_nanos());
+
+/// How long a reservation lasts if its transaction is not heard from.
+pub const RESERVATION_LIFE: Duration = ms(500);
+/// How long a transaction is tried again before the client is told what stands in its way.
+pub const GIVE_UP_AFTER: Duration = ms(1_500);
+/// How long a read may take.
+pub const READ_TIMEOUT: Duration = ms(5_000);
+/// How long a survey waits for the slowest node.
+pub const SURVEY_TIMEOUT: Duration = ms(500);
+
+/// The age at which an attempt can no longer get a vote, and may start to be forgotten.
+pub const CLOSE_AFTER: Duration = ms(5_000);
+/// How often old attempts are closed and forgotten.
+pub const FORGET_EVERY: Duration = ms(500);
+/// The least time between two raisings of the floor for readers.
+pub const FLOOR_EVERY: Duration = ms(2);
+/// How far beyond our own clock a time from a client or a peer may be.
+pub const FUTURE_SLACK: Duration = ms(1_000);
