@@ -20,6 +20,8 @@ pub(super) struct Leadership {
     /// When either follower was last heard. With the leader, one is a majority.
     confirmed_at: Moment,
     heartbeat_at: Moment,
+    /// Where the log ended at the heartbeat before last, and at the last.
+    log_ends: [u64; 2],
     followers: [Follower; SEATS],
     pub handover: Handover,
 }
@@ -64,6 +66,7 @@ impl Group {
                     is_serving: false,
                     confirmed_at: self.now,
                     heartbeat_at: self.now,
+                    log_ends: [0; 2],
                     followers: Default::default(),
                     handover: Handover::new(self.now),
                 });
@@ -85,6 +88,7 @@ impl Group {
         let is_heartbeat_due = self.now >= leadership.heartbeat_at;
         if is_heartbeat_due {
             leadership.heartbeat_at = self.now + self.settings.tuning.heartbeat;
+            leadership.log_ends = [leadership.log_ends[1], self.raft.raft_log.last_index()];
             self.advance_handover();
         }
         if self.raft.lead_transferee.is_none() && self.applied == self.last() {
@@ -117,6 +121,14 @@ impl Group {
         leadership.confirmed_at = self.now;
         leadership.followers[usize::from(peer)].heard_at = Some(self.now);
         true
+    }
+
+    /// The library probes a follower at each heartbeat's reply unless it has everything. That is
+    /// wasted on one whose appends are merely on their way.
+    pub(super) fn is_keeping_up(&self, peer: u8) -> bool {
+        let progress = self.progress(peer);
+        progress.state == ProgressState::Replicate
+            && self.leadership.as_ref().is_some_and(|it| progress.matched >= it.log_ends[0])
     }
 
     /// `peer` has started again, and may no longer have what it acknowledged.

@@ -62,8 +62,9 @@ impl Group {
             Rpc::Accepted { index } | Rpc::Rejected { index, .. } => {
                 self.handle_append_reply(from, term, index, rpc);
             }
-            Rpc::HeartbeatReply => {
-                self.hear_follower(from, term);
+            Rpc::HeartbeatReply
+                if !(self.hear_follower(from, term) && self.is_keeping_up(from)) =>
+            {
                 self.step_rpc(from, term, rpc);
             }
             Rpc::PiecesTaken { transfer, count } if self.hear_follower(from, term) => {

@@ -1,0 +1,189 @@
+//! One story for each way in which a lying disk could undo a promise.
+
+use hopwire_consensus::{Role, Tuning};
+
+use crate::world::{Disk, Link, SEATS, World};
+
+fn settled() -> World {
+    World::settled(1, Tuning::default())
+}
+
+fn has_rejoined(seat: u8) -> impl Fn(&World) -> bool {
+    move |world| world.status(seat).role != Role::Rejoining
+}
+
+/// With every link open, all three come to hold whatever any has applied, and one entry more.
+fn assert_heals(world: &mut World) {
+    world.open_links();
+    world.run(10_000);
+    let applied_before = world.ledger.count();
+    world.propose(0);
+    world.run(500);
+    assert!(world.ledger.count() > applied_before);
+    assert_eq!(SEATS.map(|seat| world.applied(seat)), [world.ledger.count(); 3]);
+}
+
+/// Seats 0 and 1 commit an entry that seat 2 never sees. Returns seat 1's disk from before that.
+fn commit_without_seat_2(world: &mut World) -> Disk {
+    let old = world.machine(1).disk.clone();
+    world.set_link(0, 2, Link::Cut);
+    world.propose(0);
+    world.run_until(200, |world| world.applied(0) == 1).unwrap();
+    old
+}
+
+#[test]
+fn one_peers_answer_is_not_enough_to_rejoin() {
+    let mut world = settled();
+    let old = commit_without_seat_2(&mut world);
+    world.isolate(0);
+    world.restart_with(1, old);
+    world.run(5000);
+    assert_eq!(world.status(1).waiting_for, [0]);
+    assert_eq!(world.leader(), None);
+    assert_heals(&mut world);
+}
+
+#[test]
+fn a_replica_elects_nobody_who_lacks_what_it_forgot() {
+    for preferred_leader in [1, 2] {
+        let mut world = settled();
+        let old = commit_without_seat_2(&mut world);
+        // The leader restarts too, so it no longer knows that the entry was committed.
+        world.crash(0);
+        world.open_links();
+        world.start(0);
+        world.preferred_leader = preferred_leader;
+        world.restart_with(1, old);
+        world.run_until(500, has_rejoined(1)).unwrap();
+        world.crash(0);
+        world.run(5000);
+        assert_eq!(world.leader(), None);
+        assert!(world.status(1).must_reach.is_some());
+        world.start(0);
+        world.run_until(5000, |world| world.applied(2) == 1).unwrap();
+    }
+}
+
+#[test]
+fn a_forgotten_vote_is_not_cast_again() {
+    let mut world = settled();
+    let old = world.machine(0).disk.clone();
+    // Seat 1 wins with the vote of seat 0, and loses power before its term leaves any entry.
+    world.preferred_leader = 1;
+    world.restart_with(0, old.clone());
+    world.run_until(500, has_rejoined(0)).unwrap();
+    world.isolate(2);
+    world.run_until(2000, |world| world.status(1).role == Role::Leader).unwrap();
+    let (term, durable) = (world.status(1).term, world.machine(1).disk.clone());
+    world.restart_with(1, durable);
+    // Seat 2, which has not heard of that term, asks for the same vote.
+    world.restart_with(0, old);
+    world.open_links();
+    world.cut_between(1, 2);
+    world.run_until(3000, |world| world.leader() == Some(2)).unwrap();
+    assert!(world.status(2).term > term);
+}
+
+#[test]
+fn an_acknowledgement_from_an_earlier_life_commits_nothing() {
+    let mut world = settled();
+    world.set_link(0, 2, Link::Cut);
+    world.set_link(1, 0, Link::Holding);
+    world.propose(0);
+    world.run(50);
+    world.set_link(1, 0, Link::Open);
+    world.restart_with(1, Disk::default());
+    world.run_until(500, |world| world.status(0).counters.lives_fenced == 1).unwrap();
+    world.set_link(0, 1, Link::Cut);
+    world.release_held();
+    world.run(100);
+    assert_eq!(world.applied(0), 0, "only the leader has the entry");
+    assert_heals(&mut world);
+}
+
+#[test]
+fn an_append_from_an_earlier_life_is_not_taken() {
+    let mut world = settled();
+    let old = world.machine(0).disk.clone();
+    world.set_link(0, 1, Link::Holding);
+    world.set_link(0, 2, Link::Cut);
+    world.propose(0);
+    world.run(10);
+    world.open_links();
+    world.restart_with(0, old);
+    world.run_until(500, has_rejoined(0)).unwrap();
+    let reported = world.status(1).last;
+    world.release_held();
+    world.run(2);
+    assert_eq!(world.status(1).last, reported);
+    assert_heals(&mut world);
+}
+
+#[test]
+fn replaying_the_greetings_of_earlier_lives_locks_nobody_out() {
+    let mut world = settled();
+    let mut recorded = Vec::new();
+    world.set_link(1, 0, Link::Holding);
+    for _ in 0..3 {
+        world.restart_with(1, Disk::default());
+        for _ in 0..50 {
+            world.run(10);
+            recorded.extend(world.held.clone());
+            world.release_held();
+        }
+    }
+    world.open_links();
+    world.crash(2);
+    world.held = recorded.into_iter().rev().collect();
+    world.release_held();
+    world.propose(0);
+    world.run(200);
+    assert_eq!((world.applied(0), world.status(0).counters.lives_fenced), (1, 3));
+}
+
+#[test]
+fn a_bar_that_nobody_can_reach_any_more_is_lowered() {
+    let mut world = settled();
+    commit_without_seat_2(&mut world);
+    // The leader writes an entry that nobody else gets, and seat 1 learns only that it exists.
+    world.isolate(0);
+    world.propose(0);
+    world.run(10);
+    world.crash(0);
+    world.crash(1);
+    world.open_links();
+    world.start(0);
+    world.start(1);
+    world.run_until(500, has_rejoined(1)).unwrap();
+    world.restart_with(0, Disk::default());
+    assert!(world.status(1).must_reach > Some(world.status(1).last));
+    assert_heals(&mut world);
+}
+
+#[test]
+fn empty_disks_never_found_a_group() {
+    let mut world = World::new(1);
+    for seat in SEATS {
+        world.machine(seat).trust_disk = true;
+        world.restart_with(seat, Disk::default());
+    }
+    world.run(10_000);
+    for seat in SEATS {
+        assert_eq!((world.status(seat).term, world.status(seat).ready), (0, false));
+    }
+}
+
+#[test]
+fn a_trusted_disk_does_not_wait_for_a_dead_peer() {
+    let mut world = settled();
+    commit_without_seat_2(&mut world);
+    world.crash(0);
+    world.crash(1);
+    world.machine(1).trust_disk = true;
+    world.start(1);
+    world.run_until(3000, |world| world.applied(2) == 1).unwrap();
+    assert_eq!(world.status(1).counters.disks_trusted, 1);
+    world.start(0);
+    assert_heals(&mut world);
+}

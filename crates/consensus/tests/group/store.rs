@@ -1,0 +1,76 @@
+//! Checkpoints in memory. It insists on every condition that the trait sets for its caller.
+
+use bytes::Bytes;
+use hopwire_model::{Checkpoint, Checkpoints, Chunk, LogPosition, StoreResult};
+
+#[derive(Default)]
+pub struct MemoryStore {
+    pub durable: Checkpoint,
+    pub saving: Option<Checkpoint>,
+    /// Stands in for the bulk of an archive.
+    padding_chunks: usize,
+    exports: [Vec<Chunk>; 3],
+    imported: Vec<Chunk>,
+}
+
+impl MemoryStore {
+    pub fn open(durable: Checkpoint, padding_chunks: usize) -> Self {
+        Self { durable, padding_chunks, ..Self::default() }
+    }
+
+    pub fn finish_saving(&mut self) {
+        if let Some(checkpoint) = self.saving.take() {
+            self.durable = checkpoint;
+        }
+    }
+
+    pub fn is_exporting(&self) -> bool {
+        self.exports.iter().any(|chunks| !chunks.is_empty())
+    }
+}
+
+impl Checkpoints for MemoryStore {
+    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()> {
+        assert!(checkpoint.position > self.durable.position);
+        assert!(self.saving.replace(checkpoint).is_none(), "two checkpoints at once");
+        Ok(())
+    }
+
+    fn checkpointed(&mut self) -> StoreResult<LogPosition> {
+        Ok(self.durable.position)
+    }
+
+    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition> {
+        let data = Bytes::from(postcard::to_stdvec(&self.durable).unwrap());
+        let last = self.padding_chunks;
+        let chunk = |number| Chunk { data: data.clone(), is_last: number == last };
+        self.exports[usize::from(peer)] = (0..=last).map(chunk).collect();
+        Ok(self.durable.position)
+    }
+
+    fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
+        Ok(self.exports[usize::from(peer)].get(number as usize).cloned())
+    }
+
+    fn end_export(&mut self, peer: u8) {
+        self.exports[usize::from(peer)].clear();
+    }
+
+    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
+        if number == 0 {
+            self.imported.clear();
+        }
+        assert_eq!(number, self.imported.len() as u64, "chunks out of order");
+        self.imported.push(chunk.clone());
+        Ok(())
+    }
+
+    fn finish_import(&mut self) -> StoreResult<Checkpoint> {
+        let chunks = std::mem::take(&mut self.imported);
+        assert_eq!(chunks.len(), self.padding_chunks + 1);
+        assert!(chunks.iter().all(|chunk| chunk.data == chunks[0].data), "two transfers mixed");
+        self.saving = None;
+        self.durable = postcard::from_bytes(&chunks[0].data).unwrap();
+        Ok(self.durable.clone())
+    }
+}
