@@ -1,0 +1,133 @@
+// Reads the @object classes of a program, and says what they declare.
+
+import { CommonFlags, LiteralKind, NodeKind, Token } from "assemblyscript";
+
+const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string: "string" };
+const ZEROS = { bool: "false", i32: "0", i64: "0", string: '""' };
+const RESERVED_MESSAGES = ["history", "owner", "requests"];
+
+/** A mistake in the program, with the place where it is. */
+export class SourceError extends Error {
+  constructor(node, message) {
+    const { source, start } = node.range;
+    super(`${source.normalizedPath}:${source.lineAt(start)}: ${message}`);
+  }
+}
+
+/** Each kind as the schema has it, plus the syntax it came from under `node`. */
+export function readKinds(sources) {
+  const statements = sources.flatMap((source) => source.statements);
+  const classes = statements.filter(
+    (node) => node.kind === NodeKind.ClassDeclaration && hasDecorator(node, "object"),
+  );
+  const scope = {
+    kinds: new Map(classes.map((node) => [node.name.text, snakeCase(node.name.text)])),
+    constants: statements
+      .filter((node) => node.kind === NodeKind.Variable)
+      .flatMap((node) => node.declarations)
+      .filter((node) => node.is(CommonFlags.Const)),
+  };
+  return classes.map((node) => readKind(node, scope));
+}
+
+function hasDecorator(node, name) {
+  return (node.decorators ?? []).some((decorator) => decorator.name.text === name);
+}
+
+function snakeCase(name) {
+  return name.replace(/([a-z0-9])([A-Z])/g, "$1_$2").toLowerCase();
+}
+
+function readKind(node, scope) {
+  if (node.extendsType || node.implementsTypes?.length || node.isGeneric) {
+    throw new SourceError(node, "an @object class cannot extend, implement or be generic");
+  }
+  const constructor = node.members.find((member) => member.is(CommonFlags.Constructor));
+  if (constructor) {
+    throw new SourceError(constructor, "an @object has no constructor; use a @create message");
+  }
+  const isField = (m) => m.kind === NodeKind.FieldDeclaration && !m.is(CommonFlags.Static);
+  const isMessage = (m) => hasDecorator(m, "message") || hasDecorator(m, "create");
+  return {
+    node,
+    name: scope.kinds.get(node.name.text),
+    fields: node.members.filter(isField).map((member) => readField(member, scope)),
+    messages: node.members.filter(isMessage).map((member) => readMessage(member, scope)),
+  };
+}
+
+function readField(node, scope) {
+  const name = node.name.text;
+  if (!node.type) throw new SourceError(node, `give the field ${name} a type`);
+  if (node.type.range.toString() === "Tally") {
+    if (node.initializer && node.initializer.range.toString() !== "new Tally()") {
+      throw new SourceError(node, "a tally starts at zero: write `new Tally()`, then add to it");
+    }
+    return { node, name, type: "tally" };
+  }
+  const type = readType(node.type, scope);
+  const zero = ZEROS[type] ?? (type.ref ? "null" : "[]");
+  return { node, name, type, default: node.initializer ? literal(node.initializer, scope) : zero };
+}
+
+function readMessage(node, scope) {
+  const name = node.name.text;
+  if (node.kind !== NodeKind.MethodDeclaration || node.is(CommonFlags.Static)) {
+    throw new SourceError(node, "a message is an ordinary method");
+  }
+  if (RESERVED_MESSAGES.includes(name)) {
+    throw new SourceError(node, `the HTTP API uses the name ${name}; choose another`);
+  }
+  const { parameters, returnType } = node.signature;
+  return {
+    node,
+    name,
+    creates: hasDecorator(node, "create"),
+    parameters: parameters.map((parameter) => ({
+      node: parameter,
+      name: parameter.name.text,
+      type: readType(parameter.type, scope),
+      default: parameter.initializer ? literal(parameter.initializer, scope) : undefined,
+    })),
+    result: returnType.range.toString() === "void" ? undefined : readType(returnType, scope),
+  };
+}
+
+function readType(node, scope) {
+  const name = node.isNullable ? undefined : node.name?.identifier.text;
+  const [argument] = node.typeArguments ?? [];
+  if (Object.hasOwn(SCALARS, name)) return SCALARS[name];
+  if (name === "Array" && argument) return { array: readType(argument, scope) };
+  const kind = name === "Ref" && scope.kinds.get(argument?.name?.identifier.text);
+  if (kind) return { ref: kind };
+  throw new SourceError(
+    node,
+    `\`${node.range}\` cannot be stored or sent; use bool, i32, i64, string, ` +
+      "a Ref to an @object class, or an array of these",
+  );
+}
+
+/** A default as JSON text. The host applies defaults too, so it must know them without running. */
+function literal(node, scope) {
+  if (node.kind === NodeKind.True || node.kind === NodeKind.False) return node.range.toString();
+  if (node.kind === NodeKind.Literal) {
+    if (node.literalKind === LiteralKind.String) return JSON.stringify(node.value);
+    if (node.literalKind === LiteralKind.Integer) {
+      return BigInt(node.range.toString().replaceAll("_", "")).toString();
+    }
+    if (node.literalKind === LiteralKind.Array) {
+      return `[${node.elementExpressions.map((element) => literal(element, scope))}]`;
+    }
+  }
+  if (node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus) {
+    return (-BigInt(literal(node.operand, scope))).toString();
+  }
+  if (node.kind === NodeKind.New && node.args.length === 0) {
+    const made = { Ref: "null", Array: "[]" }[node.typeName.identifier.text];
+    if (made) return made;
+  }
+  const isNamed = (c) => c.name.text === node.text && c.range.source === node.range.source;
+  const constant = node.kind === NodeKind.Identifier && scope.constants.find(isNamed);
+  if (constant?.initializer) return literal(constant.initializer, scope);
+  throw new SourceError(node, "a default must be a literal, or a constant of this file that is one");
+}

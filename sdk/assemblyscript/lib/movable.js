@@ -1,0 +1,76 @@
+// Turns a compiled program into a module that the host can suspend: see docs/guest-abi.md.
+
+import binaryen from "binaryen";
+
+export const START = "__start";
+
+/** `entries` maps each compiled function's export name to the name that the host looks for. */
+export function makeMovable(binary, entries, schema) {
+  const module = binaryen.readBinary(binary);
+  try {
+    const { MutableGlobals, SignExt, NontrappingFPToInt, BulkMemory, BulkMemoryOpt } =
+      binaryen.Features;
+    module.setFeatures(MutableGlobals | SignExt | NontrappingFPToInt | BulkMemory | BulkMemoryOpt);
+    binaryen.setOptimizeLevel(3);
+    binaryen.setShrinkLevel(0);
+    binaryen.setDebugInfo(false);
+    exportOnly(module, entries);
+    module.optimize();
+    checkImports(module);
+    asyncify(module);
+    exportMutableGlobals(module);
+    module.addCustomSection("hopwire.schema", new TextEncoder().encode(JSON.stringify(schema)));
+    if (!module.validate()) throw new Error("Binaryen made an invalid module");
+    return module.emitBinary();
+  } finally {
+    module.dispose();
+  }
+}
+
+function list(count, at) {
+  return Array.from({ length: count }, (_, index) => at(index));
+}
+
+function exportsOf(module) {
+  return list(module.getNumExports(), (i) => binaryen.getExportInfo(module.getExportByIndex(i)));
+}
+
+/** Every transaction begins on a new instance, so every entry first sets up the globals. */
+function exportOnly(module, entries) {
+  const old = new Map(exportsOf(module).map(({ name, value }) => [name, value]));
+  for (const name of old.keys()) if (name !== "memory") module.removeExport(name);
+  for (const [compiled, name] of entries) {
+    const calls = [START, compiled].map((each) => module.call(old.get(each), [], binaryen.none));
+    module.addFunction(name, binaryen.none, binaryen.none, [], module.block(null, calls));
+    module.addFunctionExport(name, name);
+  }
+}
+
+function checkImports(module) {
+  const at = (index) => binaryen.getFunctionInfo(module.getFunctionByIndex(index));
+  const foreign = list(module.getNumFunctions(), at).find((f) => f.base && f.module !== "hopwire");
+  if (foreign) {
+    throw new Error(
+      `the program uses ${foreign.module}.${foreign.base}, but a program has no clock, ` +
+        "randomness or output of its own: an auditor must be able to run it again",
+    );
+  }
+}
+
+/** The host drives asyncify through its globals, so its functions are dropped. */
+function asyncify(module) {
+  binaryen.setPassArgument("asyncify-imports", "hopwire.open");
+  module.runPasses(["asyncify"]);
+  for (const { name } of exportsOf(module)) {
+    if (name.startsWith("asyncify_")) module.removeExport(name);
+  }
+  module.addGlobalExport("__asyncify_state", "__asyncify_state");
+  module.optimize();
+}
+
+function exportMutableGlobals(module) {
+  const at = (index) => binaryen.getGlobalInfo(module.getGlobalByIndex(index));
+  list(module.getNumGlobals(), at)
+    .filter(({ name, mutable }) => mutable && name !== "__asyncify_state")
+    .forEach(({ name }, index) => module.addGlobalExport(name, `g${index}`));
+}

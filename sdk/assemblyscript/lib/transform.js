@@ -1,0 +1,102 @@
+// Writes the code that a program's author does not: each @object's encoding, and an exported
+// function for each message.
+
+import { CommonFlags, Parser, SourceKind } from "assemblyscript";
+import { readKinds } from "./declarations.js";
+
+const IMPORTS = `
+  import { Heap as __Heap } from "hopwire/heap";
+  import { Wire as __Wire } from "hopwire/wire";`;
+
+/** The name that a message's function is compiled under. It is exported as `kind.message`. */
+export function entryName(kind, message) {
+  return `__on_${kind.name}__${message.name}`;
+}
+
+/** A transform for `asc`. After compiling, `kinds` holds what it found. */
+export class ObjectTransform {
+  kinds = [];
+
+  afterParse(parser) {
+    this.kinds = readKinds(parser.sources.filter((source) => !source.isLibrary));
+    this.kinds.forEach(complete);
+    for (const source of new Set(this.kinds.map((kind) => kind.node.range.source))) {
+      source.statements.unshift(...parse(IMPORTS, source));
+      // Only an entry file's exports become the module's.
+      source.sourceKind = SourceKind.UserEntry;
+    }
+  }
+}
+
+function parse(text, source) {
+  const parser = new Parser();
+  parser.parseFile(text, source.normalizedPath, true);
+  return parser.sources[0].statements;
+}
+
+function complete(kind) {
+  const { source } = kind.node.range;
+  const [additions, ...entries] = parse(generate(kind), source);
+  kind.node.members.push(...additions.members);
+  source.statements.push(...entries);
+  for (const field of kind.fields) {
+    field.node.flags |= field.node.initializer ? 0 : CommonFlags.DefinitelyAssigned;
+    field.node.flags |= field.type === "tally" ? CommonFlags.Readonly : 0;
+  }
+}
+
+function generate(kind) {
+  const className = kind.node.name.text;
+  const plain = kind.fields.filter((field) => field.type !== "tally");
+  const tallies = kind.fields.filter((field) => field.type === "tally");
+  const set = (field, value) =>
+    `store<${typeOf(field)}>(changetype<usize>(this), ${value}, ` +
+    `offsetof<${className}>("${field.name}"));`;
+  const decodePlain = (field) =>
+    `if (__isComplete = __Wire.hasMore()) ${set(field, `__Wire.read<${typeOf(field)}>()`)}
+     else ${set(field, initialValue(field))}`;
+  const entry = (message) =>
+    `export function ${entryName(kind, message)}(): void { ${className}.__on_${message.name}(); }`;
+  return `
+    class ${className} {
+      @inline __kind(): string { return "${kind.name}:"; }
+      __decode(__handle: i32): bool {
+        let __isComplete = true;
+        ${plain.map(decodePlain).join("\n")}
+        ${tallies.map((field, index) => set(field, `Tally.__of(__handle, ${index})`)).join("\n")}
+        return __isComplete;
+      }
+      @inline __encode(): void {
+        ${plain.map((field) => `__Wire.write<${typeOf(field)}>(this.${field.name});`).join("\n")}
+      }
+      ${kind.messages.map((message) => handler(className, message)).join("\n")}
+    }
+    ${kind.messages.map(entry).join("\n")}`;
+}
+
+function handler(className, message) {
+  const values = message.parameters.map((parameter) => `__Wire.read<${typeOf(parameter)}>()`);
+  const call = `addressed.${message.name}(${values.join(", ")})`;
+  const resultType = message.node.signature.returnType.range;
+  return `
+    static __on_${message.name}(): void {
+      const addressed = __Heap.addressed<${className}>(${message.creates});
+      __Wire.openArguments();
+      ${message.result ? `__Wire.reply<${resultType}>(${call})` : call};
+      __Heap.saveAll();
+    }`;
+}
+
+function typeOf(field) {
+  return spell(field.node.type);
+}
+
+function spell(type) {
+  const typeArguments = type.typeArguments?.length ? `<${type.typeArguments.map(spell)}>` : "";
+  return type.name.identifier.text + typeArguments;
+}
+
+function initialValue(field) {
+  if (field.node.initializer) return field.node.initializer.range.toString();
+  return field.type.ref ? `new ${typeOf(field)}()` : field.default;
+}
