@@ -1,0 +1,165 @@
+//! Modules and continuations that no SDK made. None may panic the host.
+
+use hopwire_model::Digest;
+use hopwire_model::encoding::{decode, encode};
+use hopwire_vm::limits::MODULE_BYTES_MAX;
+use hopwire_vm::{InvalidContinuation, InvalidModule, Machine, Step, inspect};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use serde_json::json;
+
+use crate::ledger::{Ledger, continuation, invocation, machine, outcome};
+
+/// The least that is a program. IMPORTS, OTHER and BODY are for a test to fill in.
+const SMALLEST: &str = r#"(module IMPORTS OTHER
+  (@custom "hopwire.schema" "{'name': 'p', 'kinds': [{'name': 'account',"
+    "'fields': [{'name': 'firm', 'type': 'string'}, {'name': 'balance', 'type': 'tally'}],"
+    "'messages': [{'name': 'hoard', 'creates': false, 'parameters': []}]}]}")
+  (memory (export "memory") 1)
+  (global $state (export "__asyncify_state") (mut i32) (i32.const 0))
+  (data (i32.const 100) "account:border:1")
+  (func $entry (export "account.hoard") BODY))"#;
+
+const IMPORTS: &str = r#"
+  (import "hopwire" "open" (func $open (param i32 i32 i32 i32) (result i32)))
+  (import "hopwire" "put" (func $put (param i32 i32 i32)))
+  (import "hopwire" "reply" (func $reply (param i32 i32)))
+  (import "hopwire" "refuse" (func $refuse (param i32 i32 i32 i32)))
+  (import "hopwire" "tally_add" (func $add (param i32 i32 i64)))"#;
+
+fn module(changes: &[(&str, &str)]) -> Vec<u8> {
+    let blanks = [("IMPORTS", IMPORTS), ("OTHER", ""), ("BODY", ""), ("'", "\\\"")];
+    let fill = |text: String, (old, new): &(&str, &str)| text.replace(old, new);
+    wat::parse_str(changes.iter().chain(&blanks).fold(SMALLEST.into(), fill)).unwrap()
+}
+
+#[test]
+fn a_module_that_could_misbehave_is_rejected_with_the_reason() {
+    assert_eq!(inspect(&module(&[])).unwrap().name, "p");
+    for (old, new, reason) in [
+        ("IMPORTS", r#"(import "wasi" "clock" (func))"#, "cannot be instantiated"),
+        ("IMPORTS", r#"(import "hopwire" "now" (func))"#, "cannot be instantiated"),
+        ("OTHER", "(start $entry)", "a start section"),
+        ("OTHER", "(global (mut i32) (i32.const 0))", "not exported"),
+        ("OTHER", "(global funcref (ref.null func))", "not a number"),
+        ("OTHER", "(table 1 funcref) (func (table.set (i32.const 0) (ref.null func)))", "a table"),
+        ("OTHER", "(table 99999999 funcref)", "cannot be instantiated"),
+        ("OTHER", r#"(data (i32.const 65536) "x")"#, "cannot be instantiated"),
+        ("BODY", "(data.drop 0)", "drops a segment"),
+        ("BODY", "(i32.const 1)", "not a valid WebAssembly module"),
+        ("BODY", "(param i32)", "must export `account.hoard`"),
+        ("\"memory\") 1", "\"memory\") 60000", "cannot be instantiated"),
+        ("\"memory\"", "\"other\"", "must export `memory`"),
+        ("__asyncify_state", "other", "must export `__asyncify_state`"),
+        ("hopwire.schema", "other", "needs one `hopwire.schema`"),
+        ("'tally'", "'float'", "schema is not valid"),
+        ("'tally'", "{'ref': 'order'}", "no kind"),
+        ("'tally'", "{'array': 'tally'}", "only be a field"),
+        ("'string'", "'string', 'default': '1'", "not of its type"),
+        ("'balance'", "'firm'", "declared twice"),
+        ("'account'", "'Account'", "lower-case"),
+        ("'hoard'", "'history'", "HTTP API"),
+    ] {
+        let error = inspect(&module(&[(old, new)])).expect_err(new).to_string();
+        assert!(error.contains(reason), "{new}: {error}");
+    }
+    assert!(matches!(inspect(b"(module)"), Err(InvalidModule::Malformed(_))));
+    assert_eq!(inspect(&vec![0; MODULE_BYTES_MAX + 1]), Err(InvalidModule::TooLarge));
+}
+
+/// Runs `account:a`'s `hoard` in a world that has only that object.
+fn run(module: &[u8]) -> Option<Step> {
+    let mut invocation = invocation("account:a", "hoard", json!({}));
+    invocation.program = Digest::of(module);
+    let mut machine = Machine::new();
+    machine.load(invocation.program, module).ok()?;
+    Some(machine.start(&invocation, &mut Ledger::with_accounts().visit(1)))
+}
+
+#[test]
+fn a_program_that_abuses_the_host_is_refused() {
+    let call = |function: &str, arguments: &[i32]| {
+        let arguments: String = arguments.iter().map(|a| format!("i32.const {a} ")).collect();
+        format!("{arguments} {function}")
+    };
+    let open_b = call("call $open drop", &[100, 9, 0, 0]);
+    for (body, code) in [
+        (call("call $open drop", &[109, 7, 0, 0]), "foreign_kind"),
+        (call("call $open drop", &[-1, -1, 0, 0]), "invalid_id"),
+        (call("call $put", &[1, 0, 0]), "trapped"),
+        (call("call $put", &[0, 65535, 2]), "trapped"),
+        (call("call $put", &[0, 100, 9]), "trapped"),
+        (call("call $reply", &[0, 1]), "trapped"),
+        (call("call $reply", &[0, -1]), "too_large"),
+        (call("call $refuse", &[100, 9, 0, 0]), "trapped"),
+        (call("i64.const 1 call $add", &[0, 256]), "trapped"),
+        (format!("loop {} br 0 end", call("call $reply", &[0, 0])), "out_of_fuel"),
+        // Asked to unwind, these carry on instead.
+        (format!("{open_b} loop br 0 end"), "trapped"),
+        (format!("{open_b} {open_b}"), "trapped"),
+        (format!("{open_b} {}", call("i64.const 1 call $add", &[0, 0])), "trapped"),
+        (format!("{open_b} {}", call("i32.store", &[0, -1])), "trapped"),
+    ] {
+        let Some(Step::Finished(finished)) = run(&module(&[("BODY", &body)])) else {
+            panic!("{body} did not finish");
+        };
+        assert_eq!(outcome(&finished), Err(code), "{body}");
+    }
+}
+
+#[test]
+fn a_continuation_resumes_only_its_own_invocation() {
+    let ledger = Ledger::with_accounts();
+    let pay = |from| invocation(from, "pay", json!({"to": "account:b", "amount": 1}));
+    let travelling = continuation(machine().start(&pay("account:a"), &mut ledger.visit(1)));
+    let resumed = machine().resume(&pay("account:c"), travelling.clone(), &mut ledger.visit(1));
+    assert_eq!(resumed, Err(InvalidContinuation::Damaged));
+    let resumed = Machine::new().resume(&pay("account:a"), travelling, &mut ledger.visit(1));
+    assert!(matches!(resumed, Err(InvalidContinuation::ProgramNotLoaded(_))));
+}
+
+fn damage(mut bytes: Vec<u8>, changes: Vec<(Index, u8)>) -> Vec<u8> {
+    for (place, byte) in changes {
+        *place.get_mut(&mut bytes) = byte;
+    }
+    bytes
+}
+
+fn changes() -> impl Strategy<Value = Vec<(Index, u8)>> {
+    prop::collection::vec((any::<Index>(), prop_oneof![0..4_u8, any::<u8>()]), 1..4)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn a_damaged_module_is_rejected_or_runs_within_its_limits(changes in changes()) {
+        let body = "(call $add (i32.const 0) (i32.const 0) (i64.const 1))
+                    (drop (call $open (i32.const 100) (i32.const 9) (i32.const 0) (i32.const 0)))";
+        run(&damage(module(&[("BODY", body)]), changes));
+    }
+
+    #[test]
+    fn a_damaged_continuation_never_panics_or_makes_claims_that_would(changes in changes()) {
+        let (ledger, mut machine) = (Ledger::with_accounts(), machine());
+        let invocation = invocation("account:a", "obey", json!({
+            "steps": ["debit", "create", "note", "add"],
+            "targets": ["account:a", "account:new", "account:b", "account:c"],
+            "amounts": [1, 2, 3, 4],
+        }));
+        let bytes = encode(&continuation(machine.start(&invocation, &mut ledger.visit(3))));
+        if let Ok(damaged) = decode(&damage(bytes, changes))
+            && let Ok(Step::Finished(finished)) =
+                machine.resume(&invocation, damaged, &mut ledger.visit(9))
+        {
+            let mut as_read = Ledger::default();
+            let unpinned = finished.reads.into_iter().filter(|(need, _)| need.at.is_none());
+            as_read.objects.extend(unpinned.map(|(need, version)| (need.object, version)));
+            as_read.commit(&finished.claims);
+        }
+        let Step::Finished(afterwards) = machine.start(&invocation, &mut ledger.visit(9)) else {
+            panic!("every need was met");
+        };
+        prop_assert_eq!(afterwards, ledger.run(&invocation, []));
+    }
+}

@@ -1,0 +1,136 @@
+//! Objects in a map, and the fixture program run against them with hops and without.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use hopwire_model::encoding::{decode, encode};
+use hopwire_model::{
+    Call, Caller, Claim, Digest, HistoryId, ObjectId, Role, Schema, Time, Verdict, Version, value,
+};
+use hopwire_vm::{Continuation, Finished, Invocation, Machine, Need, Step, World, inspect};
+use serde_json::{Value, json};
+
+const FIXTURE: &[u8] = include_bytes!("../fixture/fixture.wasm");
+static SCHEMA: LazyLock<Schema> = LazyLock::new(|| inspect(FIXTURE).unwrap());
+pub const NOW: Time = Time(5_000_000_000);
+
+thread_local! {
+    /// Kept between runs, as a node keeps its own, so that anything left behind in one shows.
+    static MACHINES: RefCell<[Machine; 2]> = RefCell::new([machine(), machine()]);
+}
+
+pub fn machine() -> Machine {
+    let mut machine = Machine::new();
+    machine.load(Digest::of(FIXTURE), FIXTURE).unwrap();
+    machine
+}
+
+pub fn invocation(object: &str, message: &str, arguments: Value) -> Invocation {
+    let object: ObjectId = object.parse().unwrap();
+    let declared = SCHEMA.kind(object.kind()).unwrap().message(message).unwrap();
+    let call = Call {
+        object,
+        message: message.into(),
+        arguments: declared.encode_arguments(&arguments).unwrap(),
+        caller: Caller { role: Role::Operator, name: "olga".into() },
+        key: "key".into(),
+    };
+    Invocation { call, program: Digest::of(FIXTURE), time: NOW }
+}
+
+/// The result as JSON, or the refusal's code.
+pub fn outcome(finished: &Finished) -> Result<Value, &str> {
+    match &finished.verdict {
+        Verdict::Returned(result) => Ok(value::render(result)),
+        Verdict::Refused { code, .. } => Err(code),
+    }
+}
+
+pub fn continuation(step: Step) -> Continuation {
+    match step {
+        Step::Suspended { continuation, .. } => continuation,
+        Step::Finished(finished) => panic!("it finished: {:?}", finished.verdict),
+    }
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub objects: BTreeMap<ObjectId, Version>,
+    commits: u64,
+}
+
+/// A world that meets so many needs, and no more.
+pub struct Visit<'a> {
+    pub ledger: &'a Ledger,
+    pub reads: usize,
+}
+
+impl World for Visit<'_> {
+    fn read(&mut self, need: &Need) -> Option<Version> {
+        self.reads = self.reads.checked_sub(1)?;
+        Some(self.ledger.objects.get(&need.object).cloned().unwrap_or_default())
+    }
+}
+
+impl Ledger {
+    /// `account:a`, `account:b` and `account:c`, with 100 each.
+    pub fn with_accounts() -> Self {
+        let mut ledger = Self::default();
+        for account in ["account:a", "account:b", "account:c"] {
+            ledger.send(account, "open", json!({"balance": 100}));
+        }
+        ledger
+    }
+
+    pub fn visit(&self, reads: usize) -> Visit<'_> {
+        Visit { ledger: self, reads }
+    }
+
+    /// Runs a message in one place, and again with a hop before every read, and commits it.
+    /// So every test is also a test that hops make no difference.
+    pub fn send(&mut self, object: &str, message: &str, arguments: Value) -> Finished {
+        let invocation = invocation(object, message, arguments);
+        let finished = self.run(&invocation, [usize::MAX]);
+        assert_eq!(self.run(&invocation, [0]), finished, "hops made a difference");
+        self.commit(&finished.claims);
+        finished
+    }
+
+    /// Meets as many needs at each stop as `stops` says, and then one at a time. Each stop is on
+    /// the other machine, and only bytes pass between them.
+    pub fn run(&self, invocation: &Invocation, stops: impl IntoIterator<Item = usize>) -> Finished {
+        let mut stops = stops.into_iter();
+        let mut next_visit = || self.visit(stops.next().unwrap_or(1));
+        MACHINES.with_borrow_mut(|[here, there]| {
+            let mut step = here.start(invocation, &mut next_visit());
+            loop {
+                let bytes = match step {
+                    Step::Finished(finished) => return finished,
+                    Step::Suspended { continuation, .. } => encode(&continuation),
+                };
+                std::mem::swap(here, there);
+                step = here.resume(invocation, decode(&bytes).unwrap(), &mut next_visit()).unwrap();
+            }
+        })
+    }
+
+    pub fn commit(&mut self, claims: &[Claim]) {
+        self.commits += 1;
+        let id = HistoryId { time: NOW, serial: self.commits };
+        for claim in claims.iter().filter(|claim| claim.appends()) {
+            let version = self.objects.entry(claim.object.clone()).or_default();
+            *version = claim.applied_to(version, id);
+        }
+    }
+
+    pub fn version(&mut self, object: &str) -> &mut Version {
+        self.objects.entry(object.parse().unwrap()).or_default()
+    }
+
+    pub fn fields(&self, object: &str) -> Value {
+        let object: ObjectId = object.parse().unwrap();
+        let state = self.objects[&object].state.as_ref().unwrap();
+        SCHEMA.kind(object.kind()).unwrap().render_fields(state)
+    }
+}
