@@ -11,3 +11,5 @@ pub use request::{BadStep, Request, Step};
 pub const OPEN: &str = "open";
 /// Performs the steps. The addressed cell must exist.
 pub const RUN: &str = "run";
+/// The built program, ready to deploy.
+pub const MODULE: &[u8] = include_bytes!("../../../../programs/probe/probe.wasm");
