@@ -120,6 +120,13 @@ impl Kind {
         self.fields.len() - self.plain_fields().count()
     }
 
+    /// False if a newer version, with more fields, wrote `state`.
+    pub fn names_all_of(&self, state: &State) -> bool {
+        let mut plain = Reader::new(&state.plain);
+        self.plain_fields().for_each(|_| drop(plain.json()));
+        plain.is_empty() && state.tallies.len() <= self.tally_count()
+    }
+
     /// An object's fields by name, tallies among them.
     pub fn render_fields(&self, state: &State) -> Json {
         let mut plain = Reader::new(&state.plain);
@@ -296,6 +303,18 @@ mod tests {
         let state = State { plain: plain.into(), tallies: [3].as_slice().into() };
         let fields = schema().kinds[0].render_fields(&state);
         assert_eq!(fields, json!({"firm": "acme", "balance": 3, "limit": 7}));
+    }
+
+    #[test]
+    fn a_field_or_tally_from_a_newer_version_is_noticed() {
+        let is_named = |fields: usize, tallies: usize| {
+            let mut plain = Vec::new();
+            (0..fields).for_each(|_| Token::Null.write(&mut plain));
+            let state = State { plain: plain.into(), tallies: vec![0; tallies].into() };
+            schema().kinds[0].names_all_of(&state)
+        };
+        assert!(is_named(1, 0) && is_named(2, 1));
+        assert!(!is_named(3, 1) && !is_named(2, 2));
     }
 
     #[test]
