@@ -83,13 +83,20 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened, OpenError> {
 
 /// Moves the data in `dir` aside, where an operator can still look at it, leaving an empty disk.
 /// Whatever was opened from it must not be used again.
+///
+/// Three copies are kept at most: the latest, and the first two, since on a failing disk the later
+/// ones hold only what peers had just sent.
 pub fn quarantine(dir: &Path) -> io::Result<()> {
     let data = dir.join("data");
     if !data.try_exists()? {
         return Ok(());
     }
-    let mut names = (1..).map(|number: u64| dir.join(format!("damaged-{number}")));
-    fs::rename(data, names.find(|name| !name.exists()).expect("numbers do not run out"))?;
+    let [first, second, latest] = [1, 2, 3].map(|number| dir.join(format!("damaged-{number}")));
+    let place = [first, second].into_iter().find(|place| !place.exists()).unwrap_or(latest);
+    if place.try_exists()? {
+        fs::remove_dir_all(&place)?;
+    }
+    fs::rename(data, place)?;
     File::open(dir)?.sync_all()
 }
 

@@ -36,3 +36,17 @@ fn quarantine_keeps_the_data_and_leaves_an_empty_disk() {
         assert!(dir.path().join(kept).join("manifest").exists());
     }
 }
+
+#[test]
+fn repeated_quarantines_do_not_fill_the_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    for round in 1..=5 {
+        std::fs::create_dir(dir.path().join("data")).unwrap();
+        std::fs::write(dir.path().join("data/round"), [round]).unwrap();
+        quarantine(dir.path()).unwrap();
+    }
+    let round = |copy: std::fs::DirEntry| std::fs::read(copy.path().join("round")).unwrap()[0];
+    let mut kept: Vec<u8> = dir.path().read_dir().unwrap().flatten().map(round).collect();
+    kept.sort();
+    assert_eq!(kept, [1, 2, 5]);
+}
