@@ -44,7 +44,7 @@ pub struct ClusterConfig {
 }
 
 /// Where a node can be reached.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NodeAddress {
     /// `host:port`, for other nodes.

@@ -1,3 +1,24 @@
-//! One replica as a process: everything with I/O around the controller's logic.
+//! One replica as a process: everything with I/O around [`hopwire_controller::Replica`].
+//!
+//! One thread runs the peer sockets, the HTTP API and the replica, so a message costs no hand-off
+//! between threads. A second thread waits for the log to sync. Follow a payment through
+//! `api::send`, `inbox`, `event_loop`, and from there to `peer` and `log_thread`.
 
+mod api;
+mod clock;
 pub mod config;
+mod data_dir;
+mod error;
+mod event_loop;
+mod frame;
+mod inbox;
+mod listener;
+mod log_thread;
+mod metrics;
+mod peer;
+mod process;
+mod progress;
+
+pub use data_dir::found;
+pub use error::NodeError;
+pub use process::{NodeOptions, run};

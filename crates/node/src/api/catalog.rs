@@ -1,0 +1,111 @@
+//! What the directory keeps: programs, and the addresses of replaced machines.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use hopwire_controller::{Answer, Request};
+use hopwire_directory::{Address, Catalog, Command, Program};
+use hopwire_model::schema::Kind;
+use hopwire_model::{Digest, ObjectId};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::input::{self, Authorized, InPath};
+use super::problem::{Code, Problem};
+use super::{Api, Reply, Shared, ok};
+use crate::config::NodeAddress;
+
+/// The VM has a lower limit of its own, and explains it.
+const MODULE_BYTES_MAX: usize = 4 << 20;
+
+#[derive(Serialize, ToSchema)]
+struct ProgramView<'a> {
+    name: &'a str,
+    /// The BLAKE3 hash of its module.
+    hash: String,
+    /// Its kinds of object, with their fields and messages.
+    #[schema(value_type = Vec<Object>)]
+    kinds: &'a [Kind],
+}
+
+#[derive(Serialize, ToSchema)]
+struct Programs<'a> {
+    programs: Vec<ProgramView<'a>>,
+}
+
+impl<'a> ProgramView<'a> {
+    fn of(Program { hash, schema, .. }: &'a Program) -> Self {
+        Self { name: &schema.name, hash: hash.to_string(), kinds: &schema.kinds }
+    }
+}
+
+/// The programs in force.
+#[utoipa::path(
+    get, path = "/v1/programs", tag = "programs",
+    responses((status = 200, body = Programs, description = "Each with its kinds and messages")),
+)]
+pub async fn programs(State(api): Shared, _: Authorized) -> Reply {
+    let catalog = refreshed(&api).await?;
+    ok(&Programs { programs: catalog.programs().map(ProgramView::of).collect() })
+}
+
+/// Deploys a program, or a new version of one. Deploying the same module again changes nothing.
+#[utoipa::path(
+    post, path = "/v1/programs", tag = "programs",
+    request_body(content_type = "application/wasm", description = "From `hopwire build`"),
+    responses((status = 200, body = ProgramView, description = "It is in force")),
+)]
+pub async fn deploy(State(api): Shared, _: Authorized, body: Body) -> Reply {
+    let module = input::body(body, MODULE_BYTES_MAX).await?;
+    let hash = Digest::of(&module);
+    command(&api, Command::Deploy { module: module.into() }).await?;
+    let catalog = api.replica.catalog();
+    let lost = || Code::Undecided.because("this node restarted meanwhile; deploy again");
+    ok(&ProgramView::of(catalog.program(hash).ok_or_else(lost)?))
+}
+
+/// Tells every node that another machine has taken a node's place.
+#[utoipa::path(
+    put, path = "/v1/members/{name}", tag = "cluster",
+    params(("name" = String, Path, example = "c7-b")), request_body = NodeAddress,
+    responses((status = 200, body = NodeAddress, description = "The directory has saved it")),
+)]
+pub async fn relocate(
+    State(api): Shared,
+    _: Authorized,
+    InPath(name): InPath<String>,
+    body: Body,
+) -> Reply {
+    let moved: NodeAddress = input::parse_json(&input::body(body, input::JSON_BYTES_MAX).await?)?;
+    let node = api.config.node_named(&name).map_err(|error| Code::UnknownNode.because(error))?;
+    let sockets = moved.peer_socket().and(moved.http_socket());
+    sockets.map_err(|error| Code::InvalidAddress.because(error))?;
+    let address = Address { peer: moved.peer.clone(), url: moved.url.clone() };
+    command(&api, Command::Relocate { node, address }).await?;
+    ok(&moved)
+}
+
+/// A catalog with every change that was acknowledged before the call.
+pub async fn refreshed(api: &Api) -> Result<Arc<Catalog>, Problem> {
+    match api.replica.ask(Request::Refresh).await {
+        Answer::Directory(Ok(())) => Ok(api.replica.catalog()),
+        _ => Err(Code::Unreachable.because(
+            "this node cannot ask the directory which programs are deployed; try another",
+        )),
+    }
+}
+
+pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, Problem> {
+    let name = object.kind();
+    catalog.program_for(name).and_then(|program| program.schema.kind(name)).ok_or_else(|| {
+        Code::UnknownKind.because(format_args!("no deployed program has the kind \"{name}\""))
+    })
+}
+
+async fn command(api: &Api, command: Command) -> Result<(), Problem> {
+    match api.replica.ask(Request::Command(command)).await {
+        Answer::Directory(Ok(())) => Ok(()),
+        other => Err(Problem::instead_of(other)),
+    }
+}

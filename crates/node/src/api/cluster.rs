@@ -1,0 +1,183 @@
+//! How this node and its cluster are doing.
+
+use axum::body::Body;
+use axum::extract::State;
+use hopwire_controller::{Answer, Counters, InDoubt, Request, Status};
+use hopwire_model::{NodeId, ObjectId, Placement};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::input::{self, Authorized};
+use super::problem::{Code, Problem};
+use super::{Api, Reply, Shared, ok, text};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Serialize, ToSchema)]
+struct ClusterView<'a> {
+    cluster_id: String,
+    controllers: u16,
+    /// `spread` or `homed`.
+    #[schema(value_type = String)]
+    placement: Placement,
+    /// Injected between regions, one way.
+    link_delay_ms: f64,
+    nodes: Vec<NodeView<'a>>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct NodeView<'a> {
+    name: String,
+    /// Null for the directory.
+    controller: Option<u16>,
+    region: u8,
+    peer: String,
+    url: String,
+    /// It replied in time. If not, all that follows is false, zero, empty or null.
+    up: bool,
+    /// It has caught up, and can tell the time.
+    ready: bool,
+    /// It leads its group.
+    leader: bool,
+    /// The leader that it has recently heard from.
+    led_by: Option<String>,
+    /// Yes votes whose outcome it does not know yet.
+    pending: u32,
+    in_doubt: Vec<InDoubtView<'a>>,
+    #[schema(value_type = Option<Object>)]
+    consensus: Option<&'a hopwire_consensus::Status>,
+    #[schema(value_type = Option<Object>)]
+    counters: Option<&'a Counters>,
+}
+
+/// An attempt whose holds must stay until other controllers answer.
+#[derive(Serialize, ToSchema)]
+struct InDoubtView<'a> {
+    attempt: String,
+    waited_ms: u64,
+    #[schema(value_type = Vec<String>)]
+    holds: &'a [ObjectId],
+    waiting_for: Vec<u16>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Cuts {
+    /// Node names. They replace those given before, so none heals the cuts.
+    nodes: Vec<String>,
+}
+
+impl<'a> NodeView<'a> {
+    fn new(api: &Api, node: NodeId, status: Option<&'a Status>) -> Self {
+        let (catalog, founded) = (api.replica.catalog(), api.config.address(node));
+        let moved = catalog.address(node);
+        let leader = status.and_then(|status| status.leader);
+        Self {
+            name: node.to_string(),
+            controller: node.controller().map(|controller| controller.0),
+            region: api.config.topology().region(node).0,
+            peer: moved.map_or(&founded.peer, |moved| &moved.peer).clone(),
+            url: moved.map_or(&founded.url, |moved| &moved.url).clone(),
+            up: status.is_some(),
+            ready: status.is_some_and(|status| status.ready),
+            leader: leader == Some(node),
+            led_by: leader.map(|leader| leader.to_string()),
+            pending: status.map_or(0, |status| status.pending),
+            in_doubt: status.iter().flat_map(|up| &up.in_doubt).map(InDoubtView::of).collect(),
+            consensus: status.map(|status| &status.consensus),
+            counters: status.map(|status| &status.counters),
+        }
+    }
+}
+
+impl<'a> InDoubtView<'a> {
+    fn of(InDoubt { attempt, waited, holds, waiting_for }: &'a InDoubt) -> Self {
+        Self {
+            attempt: format!("{:016x}", attempt.serial),
+            waited_ms: waited.as_millis() as u64,
+            holds,
+            waiting_for: waiting_for.iter().map(|controller| controller.0).collect(),
+        }
+    }
+}
+
+/// Every node's role and health, as this one finds them.
+#[utoipa::path(
+    get, path = "/v1/cluster", tag = "cluster",
+    responses((status = 200, body = ClusterView, description = "Every node, up or not")),
+)]
+pub async fn cluster(State(api): Shared, _: Authorized) -> Reply {
+    let statuses = match api.replica.ask(Request::Survey).await {
+        Answer::Survey(statuses) => statuses,
+        other => return Err(Problem::instead_of(other)),
+    };
+    let view = |node| NodeView::new(&api, node, statuses.iter().find(|up| up.node == node));
+    ok(&ClusterView {
+        cluster_id: api.config.cluster_id.to_string(),
+        controllers: api.config.controllers,
+        placement: api.config.placement,
+        link_delay_ms: api.config.link_delay.as_micros() as f64 / 1000.0,
+        nodes: api.config.topology().nodes().map(view).collect(),
+    })
+}
+
+/// This node's role, health and counters.
+#[utoipa::path(
+    get, path = "/v1/node", tag = "cluster",
+    responses((status = 200, body = NodeView, description = "The node that answers")),
+)]
+pub async fn node(State(api): Shared, _: Authorized) -> Reply {
+    ok(&NodeView::new(&api, api.me, Some(&status(&api).await?)))
+}
+
+/// This node's metrics, for Prometheus.
+#[utoipa::path(
+    get, path = "/metrics", tag = "cluster",
+    responses((status = 200, body = String, description = "OpenMetrics text")),
+)]
+pub async fn metrics(State(api): Shared, _: Authorized) -> Reply {
+    text(OPEN_METRICS, api.metrics.render(&status(&api).await?))
+}
+
+/// Whether the process is alive.
+#[utoipa::path(
+    get, path = "/healthz", tag = "cluster", security(()),
+    responses((status = 200, body = String, description = "It is")),
+)]
+pub async fn health() -> &'static str {
+    "alive\n"
+}
+
+/// Whether the replica has caught up and can tell the time.
+#[utoipa::path(
+    get, path = "/readyz", tag = "cluster", security(()),
+    responses(
+        (status = 200, body = String, description = "It has"),
+        (status = 503, body = Problem, description = "Not yet"),
+    ),
+)]
+pub async fn readiness(State(api): Shared) -> Result<&'static str, Problem> {
+    status(&api).await?.ready.then_some("ready\n").ok_or_else(not_ready)
+}
+
+/// Makes this node drop what it would send to some others. Only with `rehearsal = true`.
+#[utoipa::path(
+    put, path = "/v1/rehearsal/cuts", tag = "cluster", request_body = Cuts,
+    responses((status = 200, body = Cuts, description = "The cuts now in force")),
+)]
+pub async fn cut(State(api): Shared, _: Authorized, body: Body) -> Reply {
+    let cuts: Cuts = input::parse_json(&input::body(body, input::JSON_BYTES_MAX).await?)?;
+    let nodes: Result<_, _> = cuts.nodes.iter().map(|name| api.config.node_named(name)).collect();
+    api.replica.cut(nodes.map_err(|error| Code::UnknownNode.because(error))?);
+    // Inputs are handled in order, so this returns once the cuts are in force.
+    status(&api).await?;
+    ok(&cuts)
+}
+
+async fn status(api: &Api) -> Result<Status, Problem> {
+    api.replica.status().await.ok_or_else(not_ready)
+}
+
+fn not_ready() -> Problem {
+    Code::NotReady.because("this node is still catching up, or cannot tell the time; try another")
+}

@@ -1,0 +1,136 @@
+//! Takes requests apart. Whatever is wrong with one becomes a [`Problem`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Path, Query};
+use hopwire_model::{Caller, HistoryId, ObjectId, RequestKey, Role};
+use http::request::Parts;
+use http::{HeaderMap, header};
+use http_body_util::BodyExt;
+use serde::de::DeserializeOwned;
+
+use super::Api;
+use super::problem::{Code, Problem};
+
+pub const JSON_BYTES_MAX: usize = 256 << 10;
+const KEY_BYTES_MAX: usize = 128;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
+/// an oversized body is read and thrown away first.
+const DISCARD_BYTES_MAX: usize = 64 << 20;
+const TIMEOUT_DEFAULT: Duration = Duration::from_secs(5);
+const TIMEOUT_MAX: Duration = Duration::from_secs(60);
+
+/// Whom the request's bearer token stands for.
+pub struct Authorized(pub Caller);
+
+pub struct InPath<T>(pub T);
+
+pub struct InQuery<T>(pub T);
+
+impl FromRequestParts<Arc<Api>> for Authorized {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        let token = bearer_token(&parts.headers).ok_or_else(|| {
+            Code::Unauthorized.because("send the header `Authorization: Bearer TOKEN`")
+        })?;
+        // A `blake3::Hash` compares in constant time.
+        if blake3::hash(token.as_bytes()) != api.config.operator_token_hash.0 {
+            return Err(Code::Unauthorized.because("this cluster does not know that token"));
+        }
+        Ok(Self(Caller { role: Role::Operator, name: "operator".into() }))
+    }
+}
+
+impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        let path = Path::from_request_parts(parts, api).await;
+        path.map(|Path(path)| Self(path)).map_err(|error| Code::InvalidParameter.because(error))
+    }
+}
+
+impl<T: DeserializeOwned> FromRequestParts<Arc<Api>> for InQuery<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
+        let query = Query::try_from_uri(&parts.uri);
+        query.map(|Query(query)| Self(query)).map_err(|error| Code::InvalidParameter.because(error))
+    }
+}
+
+fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+pub fn object_id(text: &str) -> Result<ObjectId, Problem> {
+    text.parse().map_err(|error| Code::InvalidId.because(error))
+}
+
+pub fn cut(text: Option<&str>) -> Result<Option<HistoryId>, Problem> {
+    text.map(str::parse).transpose().map_err(|error| Code::InvalidHistoryId.because(error))
+}
+
+pub fn idempotency_key(headers: &HeaderMap) -> Result<RequestKey, Problem> {
+    let text = headers.get("idempotency-key").and_then(|value| value.to_str().ok());
+    key(text.unwrap_or_default())
+}
+
+pub fn key(text: &str) -> Result<RequestKey, Problem> {
+    let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+    if is_printable && (1..=KEY_BYTES_MAX).contains(&text.len()) {
+        return Ok(text.into());
+    }
+    Err(Code::InvalidKey.because(format_args!(
+        "an `Idempotency-Key` of 1 to {KEY_BYTES_MAX} printable ASCII characters is required; \
+         choose a new one for each request, and keep it for resends"
+    )))
+}
+
+pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
+    let Some(value) = headers.get("hopwire-timeout-ms") else { return Ok(TIMEOUT_DEFAULT) };
+    match value.to_str().ok().and_then(|text| text.parse().ok()) {
+        Some(milliseconds @ 1..) => Ok(Duration::from_millis(milliseconds).min(TIMEOUT_MAX)),
+        _ => Err(Code::InvalidParameter.because("`Hopwire-Timeout-Ms` must be a positive integer")),
+    }
+}
+
+/// An empty body is `null`.
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    let parsed = serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes });
+    parsed.map_err(|error| match error.is_data() {
+        true => Code::InvalidArguments.because(error),
+        false => Code::MalformedJson.because(format_args!("the body is not JSON: {error}")),
+    })
+}
+
+pub async fn body(body: Body, bytes_max: usize) -> Result<Vec<u8>, Problem> {
+    let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max)).await;
+    read.unwrap_or_else(|_| {
+        Err(Code::IncompleteBody.because(format_args!("send the body within {BODY_TIMEOUT:?}")))
+    })
+}
+
+async fn read_body(mut body: Body, bytes_max: usize) -> Result<Vec<u8>, Problem> {
+    let mut bytes = Vec::new();
+    let mut received = 0;
+    while received <= DISCARD_BYTES_MAX
+        && let Some(frame) = body.frame().await
+    {
+        let frame = frame.map_err(|error| Code::IncompleteBody.because(error))?;
+        let Some(data) = frame.data_ref() else { continue };
+        received += data.len();
+        if received <= bytes_max {
+            bytes.extend_from_slice(data);
+        }
+    }
+    if received > bytes_max {
+        return Err(Code::TooLarge.because(format_args!("send at most {bytes_max} bytes here")));
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,176 @@
+//! Every way in which a request can fail, and how each is told to the client.
+
+use std::fmt::Display;
+
+use axum::response::{IntoResponse, Response};
+use hopwire_controller::{Answer, Failure};
+use hopwire_directory::{DirectoryError, Rejection};
+use hopwire_model::schema::ArgumentError;
+use http::{HeaderValue, StatusCode, header};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// Clients depend on these names: add to them, and never change one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    InvalidId,
+    InvalidHistoryId,
+    FutureIdentifier,
+    InvalidKey,
+    InvalidParameter,
+    IncompleteBody,
+    MalformedJson,
+    InvalidArguments,
+    InvalidModule,
+    IncompatibleProgram,
+    InvalidAddress,
+    Unauthorized,
+    NotFound,
+    UnknownRoute,
+    UnknownKind,
+    UnknownMessage,
+    UnknownNode,
+    KeyReused,
+    Overtaken,
+    TooLarge,
+    Contended,
+    Overloaded,
+    Unreachable,
+    NotReady,
+    Undecided,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Outcome {
+    /// Bad input. Sending it again will not help.
+    Rejected,
+    /// This request applied nothing. An earlier one that ended `unknown` still may.
+    Aborted,
+    /// It may or may not be applied. Send it again with the same key.
+    Unknown,
+}
+
+/// The body of every answer but a success or a program's refusal.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Problem {
+    outcome: Outcome,
+    code: Code,
+    /// For people: what happened, and what to do next.
+    message: String,
+    /// The object at fault, where one is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    object: Option<String>,
+    /// The controller at fault, where one is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    controller: Option<u16>,
+}
+
+impl Code {
+    pub fn because(self, message: impl Display) -> Problem {
+        let outcome = match self.status() {
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => Outcome::Aborted,
+            StatusCode::GATEWAY_TIMEOUT => Outcome::Unknown,
+            _ => Outcome::Rejected,
+        };
+        Problem {
+            outcome,
+            code: self,
+            message: message.to_string(),
+            object: None,
+            controller: None,
+        }
+    }
+
+    fn status(self) -> StatusCode {
+        use Code::*;
+        match self {
+            InvalidId | InvalidHistoryId | FutureIdentifier | InvalidKey | InvalidParameter
+            | IncompleteBody | MalformedJson | InvalidArguments | InvalidModule
+            | IncompatibleProgram | InvalidAddress => StatusCode::BAD_REQUEST,
+            Unauthorized => StatusCode::UNAUTHORIZED,
+            NotFound | UnknownRoute | UnknownKind | UnknownMessage | UnknownNode => {
+                StatusCode::NOT_FOUND
+            }
+            KeyReused | Overtaken => StatusCode::CONFLICT,
+            TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Contended | Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Unreachable | NotReady => StatusCode::SERVICE_UNAVAILABLE,
+            Undecided => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+}
+
+impl Problem {
+    /// For an answer that is not the success which its request asked for.
+    pub fn instead_of(answer: Answer) -> Self {
+        match answer {
+            Answer::Failed(failure) => failure.into(),
+            Answer::Directory(Err(error)) => error.into(),
+            other => unreachable!("the replica answered another sort of request: {other:?}"),
+        }
+    }
+
+    pub fn about(self, object: impl Display) -> Self {
+        Self { object: Some(object.to_string()), ..self }
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Self {
+        match &failure {
+            Failure::Contended(object) => Code::Contended.because(&failure).about(object),
+            Failure::Unreachable(controller) => {
+                Self { controller: Some(controller.0), ..Code::Unreachable.because(&failure) }
+            }
+            Failure::NoClock => Code::Unreachable.because(failure),
+            Failure::Overloaded => Code::Overloaded.because(failure),
+            Failure::Unknown => Code::Undecided.because(failure),
+            Failure::KeyReused => Code::KeyReused.because(failure),
+            Failure::NoProgram => Code::UnknownKind.because(failure),
+            Failure::FutureCut => Code::FutureIdentifier.because(failure),
+        }
+    }
+}
+
+impl From<DirectoryError> for Problem {
+    fn from(error: DirectoryError) -> Self {
+        let code = match &error {
+            // The command may yet take effect, so it must not be called aborted.
+            DirectoryError::Unavailable => Code::Undecided,
+            DirectoryError::Rejected(rejection) => match rejection {
+                Rejection::InvalidModule(_) => Code::InvalidModule,
+                Rejection::Incompatible(_) | Rejection::KindTaken { .. } => {
+                    Code::IncompatibleProgram
+                }
+                Rejection::NoSuchNode(_) => Code::UnknownNode,
+                Rejection::InvalidAddress => Code::InvalidAddress,
+                Rejection::Overtaken(_) => Code::Overtaken,
+            },
+        };
+        code.because(error)
+    }
+}
+
+impl From<ArgumentError> for Problem {
+    fn from(error: ArgumentError) -> Self {
+        match error {
+            ArgumentError::TooLarge => Code::TooLarge.because(error),
+            _ => Code::InvalidArguments.because(error),
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut response = super::json(self.code.status(), &self);
+        let headers = response.headers_mut();
+        if self.outcome == Outcome::Aborted {
+            headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if self.code == Code::Unauthorized {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}

@@ -1,0 +1,141 @@
+//! Sending a message to an object: the path of every transaction.
+
+use axum::extract::{Request as HttpRequest, State};
+use axum::response::Response;
+use bytes::Bytes;
+use hopwire_controller::{Answer, Receipt, Request};
+use hopwire_directory::Catalog;
+use hopwire_model::schema::Kind;
+use hopwire_model::{Call, HistoryId, NodeId, ObjectId, Verdict, value};
+use http::StatusCode;
+use serde::{Serialize, Serializer};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use super::input::{self, Authorized, InPath};
+use super::problem::{Code, Problem};
+use super::{Api, Reply, Shared, catalog, json};
+use crate::clock;
+use crate::config::as_text;
+
+/// A transaction that is saved. A resend gets the same `history_id` and `result`.
+#[derive(Serialize, ToSchema)]
+pub struct Committed<'a> {
+    #[schema(example = "committed")]
+    outcome: &'a str,
+    /// What the program returned.
+    result: Value,
+    #[serde(flatten)]
+    run: Run<'a>,
+}
+
+/// The program said no, or trapped. It is final for this key.
+#[derive(Serialize, ToSchema)]
+pub struct Refused<'a> {
+    #[schema(example = "refused")]
+    outcome: &'a str,
+    /// The program's own, or the name of a trap or limit.
+    code: &'a str,
+    message: &'a str,
+    #[serde(flatten)]
+    run: Run<'a>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Run<'a> {
+    /// Its place in the serial order. Comparing two as strings gives their order.
+    #[serde(serialize_with = "as_text::serialize")]
+    #[schema(value_type = String)]
+    history_id: HistoryId,
+    hops: u16,
+    attempts: u16,
+    /// The nodes that the program ran on. Empty if the answer came from a receipt.
+    #[serde(serialize_with = "as_names")]
+    #[schema(value_type = Vec<String>)]
+    route: &'a [NodeId],
+}
+
+/// Runs a transaction, exactly once for each key.
+#[utoipa::path(
+    post, path = "/v1/objects/{id}/{message}", tag = "objects",
+    params(
+        ("id" = String, Path, example = "account:acme-17"),
+        ("message" = String, Path, example = "pay"),
+        ("Idempotency-Key" = String, Header, description = "New for each request; kept for resends"),
+        ("Hopwire-Timeout-Ms" = Option<u32>, Header, description = "5000 unless given; 60000 at most"),
+    ),
+    request_body(content = Object, description = "The message's arguments, by name"),
+    responses(
+        (status = 200, body = Committed, description = "Saved"),
+        (status = 422, body = Refused, description = "Refused by the program"),
+        (status = 409, body = Problem, description = "The key was used with other arguments"),
+        (status = 429, body = Problem, description = "Aborted: contended or overloaded"),
+        (status = 503, body = Problem, description = "Aborted: unreachable"),
+        (status = 504, body = Problem, description = "Unknown: send again with the same key"),
+    ),
+)]
+pub async fn send(
+    State(api): Shared,
+    Authorized(caller): Authorized,
+    InPath((id, message)): InPath<(String, String)>,
+    request: HttpRequest,
+) -> Reply {
+    let began = clock::now();
+    let _place = api.admit()?;
+    let (key, timeout) =
+        (input::idempotency_key(request.headers()), input::timeout(request.headers()));
+    // A rejection that leaves the body unread would cost the client its stream or connection.
+    let body = input::body(request.into_body(), input::JSON_BYTES_MAX).await?;
+    let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
+    let arguments = encode_arguments(&api, &object, &message, input::parse_json(&body)?).await?;
+    let call = Call { object, message: message.into(), arguments, caller, key };
+    let answer = api.replica.ask(Request::Send { call, timeout }).await;
+    api.metrics.send_seconds.observe(clock::now().since(began).as_secs_f64());
+    match answer {
+        Answer::Settled { receipt, route } => Ok(settled(&receipt, &route)),
+        other => Err(Problem::instead_of(other)),
+    }
+}
+
+pub fn settled(Receipt { history_id, record }: &Receipt, route: &[NodeId]) -> Response {
+    let run = Run { history_id: *history_id, hops: record.hops, attempts: record.attempts, route };
+    match &record.verdict {
+        Verdict::Returned(result) => {
+            let result = value::render(result);
+            json(StatusCode::OK, &Committed { outcome: "committed", result, run })
+        }
+        Verdict::Refused { code, message } => {
+            let refused = Refused { outcome: "refused", code, message, run };
+            json(StatusCode::UNPROCESSABLE_ENTITY, &refused)
+        }
+    }
+}
+
+/// A request that does not fit may be meant for a program that was just deployed through another
+/// node, so it is rejected only by a fresh catalog.
+async fn encode_arguments(
+    api: &Api,
+    object: &ObjectId,
+    message: &str,
+    arguments: Value,
+) -> Result<Bytes, Problem> {
+    let encode = |catalog: &Catalog| {
+        let kind = catalog::kind_of(catalog, object)?;
+        let message = kind.message(message).ok_or_else(|| unknown_message(kind))?;
+        Ok(message.encode_arguments(&arguments)?)
+    };
+    match encode(&api.replica.catalog()) {
+        Ok(bytes) => Ok(bytes),
+        Err(_) => encode(&*catalog::refreshed(api).await?),
+    }
+}
+
+fn unknown_message(kind: &Kind) -> Problem {
+    let known: Vec<&str> = kind.messages.iter().map(|message| message.name.as_str()).collect();
+    let (kind, known) = (&kind.name, known.join(", "));
+    Code::UnknownMessage.because(format_args!("\"{kind}\" has no such message; it has: {known}"))
+}
+
+fn as_names<S: Serializer>(route: &[NodeId], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_seq(route.iter().map(NodeId::to_string))
+}

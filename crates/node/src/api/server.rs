@@ -1,0 +1,78 @@
+//! Serves HTTP/1.1 and cleartext HTTP/2 on one port, and gives up on clients that stall.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use super::Api;
+use crate::listener::Listener;
+
+pub const CONNECTIONS_MAX: usize = 16_384;
+/// A firm sends all its transactions down one connection, and each waits a wide-area round trip.
+const STREAMS_MAX: u32 = 16_384;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+const HEADER_BYTES_MAX: u32 = 16 << 10;
+/// It also ends an idle HTTP/1.1 connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const PING_AFTER: Duration = Duration::from_secs(30);
+const HTTP2_PREFACE: &[u8; 24] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+
+pub async fn serve(listener: Listener, api: Arc<Api>) {
+    let router = super::router(api);
+    loop {
+        let (stream, place) = listener.accept().await;
+        let router = router.clone();
+        tokio::spawn(async move {
+            // A client that leaves or talks nonsense harms nobody but itself.
+            let _ = serve_connection(stream, router).await;
+            drop(place);
+        });
+    }
+}
+
+async fn serve_connection(stream: TcpStream, router: Router) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let is_http2 = timeout(HEADER_TIMEOUT, opens_as_http2(&stream)).await??;
+    let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(router));
+    let served = if is_http2 {
+        http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_AFTER)
+            .max_concurrent_streams(STREAMS_MAX)
+            // A client that gives up on all its requests at once is not attacking.
+            .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_header_list_size(HEADER_BYTES_MAX)
+            .serve_connection(stream, service)
+            .await
+    } else {
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(4 * HEADER_BYTES_MAX as usize)
+            .serve_connection(stream, service)
+            .await
+    };
+    served.map_err(io::Error::other)
+}
+
+/// Hyper can tell the versions apart itself, but would wait for ever on a silent client.
+async fn opens_as_http2(stream: &TcpStream) -> io::Result<bool> {
+    let mut opening = [0; HTTP2_PREFACE.len()];
+    loop {
+        let length = stream.peek(&mut opening).await?;
+        if length == 0 || length == opening.len() || !HTTP2_PREFACE.starts_with(&opening[..length])
+        {
+            return Ok(opening == *HTTP2_PREFACE);
+        }
+        // Peeking again at once would find the same few bytes, and spin.
+        sleep(Duration::from_millis(50)).await;
+    }
+}

@@ -1,0 +1,142 @@
+//! The routes, with the test standing where the event loop would.
+
+use axum::body::Body;
+use hopwire_controller::{Answer, Failure};
+use hopwire_directory::DirectoryError;
+use hopwire_model::{ControllerId, Digest};
+use http::HeaderMap;
+use http_body_util::BodyExt;
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use serde_json::{Value, json};
+
+use super::*;
+use crate::inbox::{self, Input};
+
+const TOKEN: (&str, &str) = ("authorization", "Bearer sesame");
+const KEY: (&str, &str) = ("idempotency-key", "k1");
+
+struct Told {
+    status: u16,
+    headers: HeaderMap,
+    body: Value,
+}
+
+/// Makes the request `line` of a node whose replica always gives `answer`.
+async fn ask(line: &str, headers: &[(&str, &str)], body: &str, answer: Answer) -> Told {
+    let operator_token_hash = Digest::of(b"sesame");
+    let config = ClusterConfig { operator_token_hash, ..crate::config::tests::example() };
+    let (replica, mut inbox) = inbox::channel();
+    tokio::spawn(async move {
+        while let Some(Input::Request(_, reply)) = inbox.inputs.recv().await {
+            let _ = reply.send(answer.clone());
+        }
+    });
+    let api = Api::new(NodeId(3), Arc::new(config), replica, Arc::default());
+    let (method, uri) = line.split_once(' ').unwrap();
+    let request = Request::builder().method(method).uri(uri);
+    let request = headers.iter().fold(request, |request, &(name, text)| request.header(name, text));
+    let request = request.body(Body::from(body.to_owned())).unwrap();
+    let response = TowerToHyperService::new(router(api)).call(request).await.unwrap();
+    let (parts, body) = response.into_parts();
+    let body = serde_json::from_slice(&body.collect().await.unwrap().to_bytes());
+    Told { status: parts.status.as_u16(), headers: parts.headers, body: body.unwrap_or_default() }
+}
+
+async fn assert_rejected(line: &str, headers: &[(&str, &str)], body: &str, expected: (u16, &str)) {
+    let told = ask(line, headers, body, Answer::Directory(Ok(()))).await;
+    assert_eq!((told.status, told.body["code"].as_str().unwrap_or("")), expected, "{line}");
+    assert_eq!(told.body["outcome"], "rejected");
+}
+
+#[tokio::test]
+async fn bad_paths_and_queries_are_rejected_with_a_stable_code() {
+    for (line, expected) in [
+        ("GET /v2/now", (404, "unknown_route")),
+        ("DELETE /v1/objects/account:a", (404, "unknown_route")),
+        ("PUT /v1/rehearsal/cuts", (404, "unknown_route")),
+        ("GET /v1/objects/account", (400, "invalid_id")),
+        ("GET /v1/objects/account:%ff", (400, "invalid_parameter")),
+        ("GET /v1/objects/account:a?at=yesterday", (400, "invalid_history_id")),
+        ("GET /v1/objects/account:a?as_of=0", (400, "invalid_parameter")),
+        ("GET /v1/objects/account:a/history?limit=-1", (400, "invalid_parameter")),
+        ("GET /v1/objects/account:a/requests/%00", (400, "invalid_key")),
+    ] {
+        assert_rejected(line, &[TOKEN], "", expected).await;
+    }
+}
+
+#[tokio::test]
+async fn bad_sends_are_rejected_with_a_stable_code() {
+    let pay = "POST /v1/objects/account:a/pay";
+    let long_key = "k".repeat(129);
+    let long_key = ("idempotency-key", long_key.as_str());
+    let never = ("hopwire-timeout-ms", "0");
+    assert_rejected(pay, &[TOKEN], "{}", (400, "invalid_key")).await;
+    assert_rejected(pay, &[TOKEN, long_key], "{}", (400, "invalid_key")).await;
+    assert_rejected(pay, &[TOKEN, KEY, never], "{}", (400, "invalid_parameter")).await;
+    assert_rejected(pay, &[TOKEN, KEY], "{\"amount\":", (400, "malformed_json")).await;
+    assert_rejected(pay, &[TOKEN, KEY], &"[".repeat(100_000), (400, "malformed_json")).await;
+    assert_rejected(pay, &[TOKEN, KEY], &" ".repeat(1 << 20), (413, "too_large")).await;
+    assert_rejected(pay, &[TOKEN, KEY], "{}", (404, "unknown_kind")).await;
+    let named_like_a_read = "POST /v1/objects/account:a/history";
+    assert_rejected(named_like_a_read, &[TOKEN, KEY], "{}", (404, "unknown_kind")).await;
+}
+
+#[tokio::test]
+async fn a_move_needs_a_known_node_and_whole_addresses() {
+    let moved = |peer| json!({"peer": peer, "url": "http://spare:2"}).to_string();
+    let (known, unknown) = ("PUT /v1/members/c0-a", "PUT /v1/members/c9-a");
+    assert_rejected(unknown, &[TOKEN], &moved("spare:1"), (404, "unknown_node")).await;
+    assert_rejected(known, &[TOKEN], &moved("spare"), (400, "invalid_address")).await;
+    assert_rejected(known, &[TOKEN], "{}", (400, "invalid_arguments")).await;
+}
+
+#[tokio::test]
+async fn every_described_route_but_the_health_checks_needs_the_token() {
+    let description = ask("GET /openapi.json", &[], "", Answer::Directory(Ok(()))).await.body;
+    let mut paths = description["paths"].as_object().unwrap().clone();
+    for open in ["/healthz", "/readyz", "/v1/rehearsal/cuts"] {
+        paths.remove(open).unwrap();
+    }
+    for (path, methods) in paths {
+        for method in methods.as_object().unwrap().keys() {
+            let line = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
+            assert_rejected(&line, &[], "", (401, "unauthorized")).await;
+            assert_rejected(&line, &[("authorization", "Bearer x")], "", (401, "unauthorized"))
+                .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_failure_has_its_status_and_names_what_is_at_fault() {
+    let hot = Failure::Contended("escrow:hot".parse().unwrap());
+    for (failure, status, mut expected) in [
+        (hot, 429, json!({"outcome": "aborted", "code": "contended", "object": "escrow:hot"})),
+        (Failure::Overloaded, 429, json!({"outcome": "aborted", "code": "overloaded"})),
+        (
+            Failure::Unreachable(ControllerId(1)),
+            503,
+            json!({"outcome": "aborted", "code": "unreachable", "controller": 1}),
+        ),
+        (Failure::NoClock, 503, json!({"outcome": "aborted", "code": "unreachable"})),
+        (Failure::Unknown, 504, json!({"outcome": "unknown", "code": "undecided"})),
+        (Failure::KeyReused, 409, json!({"outcome": "rejected", "code": "key_reused"})),
+        (Failure::FutureCut, 400, json!({"outcome": "rejected", "code": "future_identifier"})),
+    ] {
+        expected["message"] = failure.to_string().into();
+        let told = ask("GET /v1/objects/account:a", &[TOKEN], "", Answer::Failed(failure)).await;
+        assert_eq!((told.status, &told.body), (status, &expected));
+        assert_eq!(told.headers.contains_key("retry-after"), matches!(status, 429 | 503));
+    }
+}
+
+#[tokio::test]
+async fn without_the_directory_nothing_is_claimed_that_it_could_contradict() {
+    let silence = || Answer::Directory(Err(DirectoryError::Unavailable));
+    let send = ask("POST /v1/objects/account:a/pay", &[TOKEN, KEY], "{}", silence()).await;
+    assert_eq!(send.body["outcome"], "aborted");
+    let deploy = ask("POST /v1/programs", &[TOKEN], "module", silence()).await;
+    assert_eq!(deploy.body["outcome"], "unknown");
+}

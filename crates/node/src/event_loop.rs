@@ -1,0 +1,190 @@
+//! Feeds the replica and obeys it.
+//!
+//! Each turn hands over everything that has arrived, advances the replica once, and then makes
+//! one write to each peer and one to the log. Nothing waits for a batch to fill: an idle node
+//! answers at once, and a busy one finds more waiting at each turn.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use foldhash::HashMap;
+use hopwire_controller::{Answer, Message, Output, Replica, Ticket};
+use hopwire_model::{StoreError, StoreResult, WriteNumber};
+use hopwire_store::FileStore;
+use tokio::sync::oneshot;
+
+use crate::clock::{self, Alarm};
+use crate::inbox::{Inbox, Input};
+use crate::log_thread::LogThread;
+use crate::metrics::Metrics;
+use crate::peer::{PeerEvent, Peers};
+use crate::progress::Progress;
+
+/// What outlives a replica that is started again from an empty disk.
+pub struct Surroundings {
+    pub peers: Peers<Message>,
+    pub inbox: Inbox,
+    pub metrics: Arc<Metrics>,
+}
+
+pub struct EventLoop<'a> {
+    replica: Replica<FileStore>,
+    log: LogThread,
+    surroundings: &'a mut Surroundings,
+    alarm: Alarm,
+    arrived: Arrived,
+    waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
+    tickets_issued: u64,
+    progress: Progress,
+}
+
+#[derive(Default)]
+struct Arrived {
+    synced: Option<StoreResult<WriteNumber>>,
+    from_peers: Vec<PeerEvent<Message>>,
+    from_clients: Vec<Input>,
+}
+
+impl<'a> EventLoop<'a> {
+    pub fn new(
+        replica: Replica<FileStore>,
+        log: LogThread,
+        surroundings: &'a mut Surroundings,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            replica,
+            log,
+            surroundings,
+            alarm: Alarm::new()?,
+            arrived: Arrived::default(),
+            waiting: HashMap::default(),
+            tickets_issued: 0,
+            progress: Progress::default(),
+        })
+    }
+
+    /// Runs until the disk fails or turns out to be damaged.
+    pub async fn run(mut self) -> StoreError {
+        self.publish_catalog();
+        loop {
+            if let Err(error) = self.turn() {
+                return error;
+            }
+            // The runtime's budget would cut a batch short; `let_others_run` keeps things fair.
+            tokio::task::unconstrained(self.wait_for_work()).await;
+        }
+    }
+
+    async fn wait_for_work(&mut self) {
+        poll_fn(|context| match self.exchange(context) {
+            Poll::Pending => self.alarm.poll_at(self.replica.next_wakeup(), context),
+            ready => ready,
+        })
+        .await;
+        let_others_run().await;
+        let _ = poll_fn(|context| Poll::Ready(self.exchange(context))).await;
+    }
+
+    /// Writes to the peers and collects what has arrived. Ready if there is anything.
+    fn exchange(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let Arrived { synced, from_peers, from_clients } = &mut self.arrived;
+        self.surroundings.peers.exchange(context, from_peers);
+        while let Poll::Ready(Some(input)) = self.surroundings.inbox.inputs.poll_recv(context) {
+            from_clients.push(input);
+        }
+        while !matches!(synced, Some(Err(_)))
+            && let Poll::Ready(report) = self.log.poll_synced(context)
+        {
+            *synced = Some(report);
+        }
+        let idle = synced.is_none() && from_peers.is_empty() && from_clients.is_empty();
+        if idle { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    fn turn(&mut self) -> StoreResult<()> {
+        self.surroundings.metrics.turns.inc();
+        self.hand_over()?;
+        self.replica.advance(clock::now(), clock::wall())?;
+        self.obey();
+        let now = clock::now();
+        self.progress.report(now, || self.replica.status(now));
+        Ok(())
+    }
+
+    /// Work under way goes before new work.
+    fn hand_over(&mut self) -> StoreResult<()> {
+        let mut arrived = std::mem::take(&mut self.arrived);
+        if let Some(synced) = arrived.synced.take() {
+            self.replica.handle_synced(synced?);
+        }
+        for event in arrived.from_peers.drain(..) {
+            match event {
+                PeerEvent::Message { from, message } => {
+                    self.replica.handle_message(from, message, clock::now())?;
+                }
+                PeerEvent::Down(node) => self.replica.handle_link_down(node, clock::now()),
+            }
+        }
+        arrived.from_clients.drain(..).try_for_each(|input| self.handle_input(input))?;
+        self.arrived = arrived;
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) -> StoreResult<()> {
+        match input {
+            Input::Request(request, reply) => {
+                self.tickets_issued += 1;
+                let ticket = Ticket(self.tickets_issued);
+                self.waiting.insert(ticket, reply);
+                self.replica.handle_request(ticket, request, clock::now())?;
+            }
+            Input::Status(reply) => drop(reply.send(self.replica.status(clock::now()))),
+            Input::Cut(nodes) => self.surroundings.peers.cut(&nodes),
+        }
+        Ok(())
+    }
+
+    fn obey(&mut self) {
+        let mut writes = Vec::new();
+        while let Some(output) = self.replica.poll_output() {
+            match output {
+                Output::Send { to, message } => self.surroundings.peers.send(to, &message),
+                Output::Write(write) => writes.push(write),
+                Output::Answer { ticket, answer } => {
+                    let reply = self.waiting.remove(&ticket).expect("a request is answered once");
+                    // The client may have gone. Its receipt is there when it comes back.
+                    let _ = reply.send(answer);
+                }
+                Output::CatalogChanged => {
+                    self.publish_catalog();
+                    self.log.cache(self.replica.catalog().clone());
+                }
+            }
+        }
+        if !writes.is_empty() {
+            self.log.write(writes);
+        }
+    }
+
+    fn publish_catalog(&mut self) {
+        let catalog = self.replica.catalog();
+        self.surroundings.peers.relocate(|node| catalog.address(node).map(|moved| &*moved.peer));
+        self.surroundings.inbox.catalog.send_replace(catalog.clone());
+    }
+}
+
+/// Goes to the back of the runtime's queue, behind the handlers of requests that were read along
+/// with whatever woke this task. Tokio's own `yield_now` would also poll the sockets again.
+async fn let_others_run() {
+    let mut yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

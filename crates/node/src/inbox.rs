@@ -1,0 +1,58 @@
+//! How the HTTP handlers reach the event loop. Both ends are on one thread, so these channels
+//! only order tasks: they make no system call.
+
+use std::sync::Arc;
+
+use hopwire_controller::{Answer, Failure, Request, Status};
+use hopwire_directory::Catalog;
+use hopwire_model::NodeId;
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub enum Input {
+    Request(Request, oneshot::Sender<Answer>),
+    Status(oneshot::Sender<Status>),
+    /// Replaces the set of nodes to which nothing is sent.
+    Cut(Vec<NodeId>),
+}
+
+/// The event loop's end. It is emptied on every turn, and the API limits what is in flight.
+pub struct Inbox {
+    pub inputs: mpsc::UnboundedReceiver<Input>,
+    pub catalog: watch::Sender<Arc<Catalog>>,
+}
+
+/// The handlers' end.
+pub struct ReplicaHandle {
+    inputs: mpsc::UnboundedSender<Input>,
+    catalog: watch::Receiver<Arc<Catalog>>,
+}
+
+pub fn channel() -> (ReplicaHandle, Inbox) {
+    let (inputs, received) = mpsc::unbounded_channel();
+    let (published, catalog) = watch::channel(Arc::default());
+    (ReplicaHandle { inputs, catalog }, Inbox { inputs: received, catalog: published })
+}
+
+impl ReplicaHandle {
+    /// A replica that stops takes its open requests with it, and their fate is unknown.
+    pub async fn ask(&self, request: Request) -> Answer {
+        let (reply, answer) = oneshot::channel();
+        let _ = self.inputs.send(Input::Request(request, reply));
+        answer.await.unwrap_or(Answer::Failed(Failure::Unknown))
+    }
+
+    /// `None` if the replica has just stopped.
+    pub async fn status(&self) -> Option<Status> {
+        let (reply, status) = oneshot::channel();
+        let _ = self.inputs.send(Input::Status(reply));
+        status.await.ok()
+    }
+
+    pub fn cut(&self, nodes: Vec<NodeId>) {
+        let _ = self.inputs.send(Input::Cut(nodes));
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.borrow().clone()
+    }
+}

@@ -1,0 +1,93 @@
+//! The thread that waits for the disk, so that the event loop does not.
+//!
+//! Whatever is queued while one sync runs goes into the next, so syncs get larger under load
+//! instead of more frequent.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Poll};
+use std::thread::{self, JoinHandle};
+
+use hopwire_directory::Catalog;
+use hopwire_model::{LogWrite, StoreError, StoreResult, WriteNumber};
+use hopwire_store::Log;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::data_dir::CatalogCache;
+use crate::metrics::Metrics;
+
+enum Job {
+    Write(Vec<LogWrite>),
+    Cache(Arc<Catalog>),
+    Stop,
+}
+
+/// Dropping it finishes the queued writes and closes the log. The queue needs no bound of its
+/// own: consensus limits what may be in flight before it is synced.
+pub struct LogThread {
+    jobs: mpsc::Sender<Job>,
+    synced: UnboundedReceiver<StoreResult<WriteNumber>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl LogThread {
+    pub fn start(log: Log, cache: CatalogCache, metrics: Arc<Metrics>) -> io::Result<Self> {
+        let (jobs, queue) = mpsc::channel();
+        let (report, synced) = unbounded_channel();
+        let work = move || work(log, &cache, &queue, &report, &metrics);
+        let thread = thread::Builder::new().name("log".into()).spawn(work)?;
+        Ok(Self { jobs, synced, thread: Some(thread) })
+    }
+
+    pub fn write(&self, writes: Vec<LogWrite>) {
+        self.queue(Job::Write(writes));
+    }
+
+    pub fn cache(&self, catalog: Arc<Catalog>) {
+        self.queue(Job::Cache(catalog));
+    }
+
+    /// The number up to which writes are durable. After an error nothing more is written.
+    pub fn poll_synced(&mut self, context: &mut Context<'_>) -> Poll<StoreResult<WriteNumber>> {
+        let stopped = || Err(StoreError::Failed("the log's thread has stopped".into()));
+        self.synced.poll_recv(context).map(|report| report.unwrap_or_else(stopped))
+    }
+
+    fn queue(&self, job: Job) {
+        // If the thread has stopped, `poll_synced` says why.
+        let _ = self.jobs.send(job);
+    }
+}
+
+impl Drop for LogThread {
+    fn drop(&mut self) {
+        self.queue(Job::Stop);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn work(
+    mut log: Log,
+    cache: &CatalogCache,
+    queue: &mpsc::Receiver<Job>,
+    report: &UnboundedSender<StoreResult<WriteNumber>>,
+    metrics: &Metrics,
+) {
+    let mut stopping = false;
+    while !stopping && let Ok(first) = queue.recv() {
+        let mut group = Vec::new();
+        for job in std::iter::once(first).chain(queue.try_iter()) {
+            match job {
+                Job::Write(writes) => group.extend(writes),
+                Job::Cache(catalog) => cache.save(&catalog),
+                Job::Stop => stopping = true,
+            }
+        }
+        let Some(last) = group.last() else { continue };
+        let began = std::time::Instant::now();
+        let result = log.write(&group).map(|()| last.number);
+        metrics.log_sync_seconds.observe(began.elapsed().as_secs_f64());
+        stopping |= result.is_err();
+        let _ = report.send(result);
+    }
+}

@@ -1,0 +1,125 @@
+//! What a node measures, in Prometheus's text format.
+
+use hopwire_controller::Status;
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::clock;
+
+pub struct Metrics {
+    pub turns: Counter,
+    pub repairs: Counter,
+    pub messages_sent: Counter,
+    pub messages_dropped: Counter,
+    pub peer_writes: Counter,
+    pub peer_bytes_sent: Counter,
+    pub link_round_trip_seconds: Histogram,
+    pub log_sync_seconds: Histogram,
+    pub send_seconds: Histogram,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            turns: Counter::default(),
+            repairs: Counter::default(),
+            messages_sent: Counter::default(),
+            messages_dropped: Counter::default(),
+            peer_writes: Counter::default(),
+            peer_bytes_sent: Counter::default(),
+            link_round_trip_seconds: Histogram::new(round_trip_buckets()),
+            log_sync_seconds: Histogram::new(exponential_buckets(50e-6, 2.0, 17)),
+            send_seconds: Histogram::new(exponential_buckets(500e-6, 1.5, 24)),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn render(&self, status: &Status) -> String {
+        let mut registry = Registry::with_prefix("hopwire");
+        self.register(&mut registry);
+        register_process(&mut registry);
+        register_replica(&mut registry, status);
+        let mut rendered = String::new();
+        text::encode(&mut rendered, &registry).expect("writing to a string cannot fail");
+        rendered
+    }
+
+    fn register(&self, registry: &mut Registry) {
+        for (name, help, counter) in [
+            ("turns", "Turns of the event loop", &self.turns),
+            ("repairs", "Times damaged data was set aside", &self.repairs),
+            ("peer_messages_sent", "Messages for other nodes", &self.messages_sent),
+            ("peer_messages_dropped", "Of those, too large or too many", &self.messages_dropped),
+            ("peer_writes", "Writes to other nodes' sockets", &self.peer_writes),
+            ("peer_bytes_sent", "Bytes in those writes", &self.peer_bytes_sent),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, histogram) in [
+            (
+                "link_round_trip_seconds",
+                "To another region and back",
+                &self.link_round_trip_seconds,
+            ),
+            ("log_sync_seconds", "To write and sync the log once", &self.log_sync_seconds),
+            ("send_seconds", "From a transaction's request to its answer", &self.send_seconds),
+        ] {
+            registry.register(name, help, histogram.clone());
+        }
+    }
+}
+
+fn register_process(registry: &mut Registry) {
+    let cpu = ConstCounter::new(clock::cpu_used().as_secs_f64());
+    registry.register("process_cpu_seconds", "User and system time of all threads", cpu);
+    if let Some(bytes) = resident_bytes() {
+        registry.register("process_resident_bytes", "Memory in use", ConstGauge::new(bytes));
+    }
+}
+
+fn register_replica(registry: &mut Registry, status: &Status) {
+    for (name, help, value) in [
+        ("ready", "Whether it has caught up and can tell the time", i64::from(status.ready)),
+        ("leader", "Whether it leads its group", i64::from(status.leader == Some(status.node))),
+        ("pending_votes", "Yes votes whose outcome is not known here", status.pending.into()),
+        ("in_doubt", "Overdue attempts that /v1/node lists", status.in_doubt.len() as i64),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let events = Family::<[(&str, String); 1], Counter>::default();
+    for (counter, count) in &status.counters {
+        events.get_or_create(&[("event", snake_case(&format!("{counter:?}")))]).inc_by(*count);
+    }
+    registry.register("replica_events", "Steps of the protocol taken here", events);
+}
+
+/// Latency is judged in multiples of the round trip, so wide-area ones are resolved to 2%.
+fn round_trip_buckets() -> impl Iterator<Item = f64> {
+    let next = |&micros: &u32| {
+        let step = if (10_000..250_000).contains(&micros) { micros / 50 } else { micros / 5 };
+        (micros < 5_000_000).then_some(micros + step)
+    };
+    std::iter::successors(Some(20), next).map(|micros| f64::from(micros) / 1e6)
+}
+
+fn resident_bytes() -> Option<i64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: i64 = sizes.split_whitespace().nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as i64)
+}
+
+fn snake_case(name: &str) -> String {
+    let mut snake = String::new();
+    for letter in name.chars() {
+        if letter.is_ascii_uppercase() && !snake.is_empty() {
+            snake.push('_');
+        }
+        snake.push(letter.to_ascii_lowercase());
+    }
+    snake
+}

@@ -1,0 +1,222 @@
+//! Messages between nodes, over TCP.
+//!
+//! Delivery is best effort: the protocols above tolerate loss, so a full queue or a broken
+//! connection drops messages and never blocks. A connection is dialled when first needed and
+//! carries both directions. That halves the sockets, lets acknowledgements ride on replies, and
+//! lets a replacement machine be answered before anybody knows its address.
+
+mod connection;
+mod delay;
+mod handshake;
+mod link;
+mod probe;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use hopwire_model::NodeId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
+use tracing::{error, info, warn};
+
+use self::connection::{Notice, Notices};
+use self::delay::DelayLine;
+use self::link::Link;
+use crate::config::ClusterConfig;
+use crate::frame;
+use crate::listener::Listener;
+use crate::metrics::Metrics;
+
+/// Connections that have not yet proved that they belong to the cluster.
+pub const HANDSHAKES_MAX: usize = 1024;
+
+#[derive(Debug, PartialEq)]
+pub enum PeerEvent<M> {
+    Message {
+        from: NodeId,
+        message: M,
+    },
+    /// The node's last connection broke, or it could not be dialled.
+    Down(NodeId),
+}
+
+/// What every task of the transport knows.
+struct Network {
+    me: NodeId,
+    config: Arc<ClusterConfig>,
+    /// Where to dial each node, by its number.
+    addresses: RefCell<Vec<Rc<str>>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Network {
+    fn address(&self, node: NodeId) -> Rc<str> {
+        self.addresses.borrow()[usize::from(node.0)].clone()
+    }
+
+    fn is_distant(&self, node: NodeId) -> bool {
+        let topology = self.config.topology();
+        topology.region(node) != topology.region(self.me)
+    }
+
+    fn delay_to(&self, node: NodeId) -> Duration {
+        if self.is_distant(node) { self.config.link_delay } else { Duration::ZERO }
+    }
+}
+
+pub struct Peers<M> {
+    network: Rc<Network>,
+    /// By node number.
+    links: Vec<Link>,
+    /// The nodes whose links may have something to write.
+    unflushed: Vec<NodeId>,
+    delay_line: DelayLine,
+    notices: mpsc::UnboundedReceiver<Notice<M>>,
+    notifier: Notices<M>,
+}
+
+impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
+    pub fn start(
+        me: NodeId,
+        config: Arc<ClusterConfig>,
+        listener: Listener,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<Self> {
+        let topology = config.topology();
+        let addresses = topology.nodes().map(|node| config.address(node).peer.as_str().into());
+        let addresses = RefCell::new(addresses.collect());
+        let network = Rc::new(Network { me, config, addresses, metrics });
+        let (notifier, notices) = mpsc::unbounded_channel();
+        spawn_local(connection::accept_all(listener, network.clone(), notifier.clone()));
+        spawn_local(probe::measure_forever(network.clone()));
+        Ok(Self {
+            network,
+            links: topology.nodes().map(|_| Link::default()).collect(),
+            unflushed: Vec::new(),
+            delay_line: DelayLine::new()?,
+            notices,
+            notifier,
+        })
+    }
+
+    /// Queues a message for the next [`Self::exchange`].
+    pub fn send(&mut self, to: NodeId, message: &M) {
+        if self.links.get(usize::from(to.0)).is_none_or(|link| link.is_cut) {
+            return;
+        }
+        self.network.metrics.messages_sent.inc();
+        let delay = self.network.delay_to(to);
+        let queued = match frame::encode(message) {
+            Ok(frame) if delay.is_zero() => self.enqueue(to, &frame),
+            Ok(frame) => self.delay_line.hold(to, frame, delay),
+            Err(error) => {
+                error!(%to, %error, "cannot send a message");
+                false
+            }
+        };
+        self.count_if_dropped(queued);
+    }
+
+    /// Collects what has arrived, and makes one write to each node that has messages waiting.
+    /// The task is woken when there is more of either to do.
+    pub fn exchange(&mut self, context: &mut Context<'_>, events: &mut Vec<PeerEvent<M>>) {
+        while let Poll::Ready(Some(notice)) = self.notices.poll_recv(context) {
+            events.extend(self.handle(notice));
+        }
+        while let Poll::Ready((to, frame)) = self.delay_line.poll_release(context) {
+            let queued = self.enqueue(to, &frame);
+            self.count_if_dropped(queued);
+        }
+        let mut unflushed = std::mem::take(&mut self.unflushed);
+        unflushed.retain(|&node| self.flush(node, context).is_pending());
+        self.unflushed = unflushed;
+    }
+
+    /// Drops what would be sent to exactly these nodes, to rehearse a partition.
+    pub fn cut(&mut self, nodes: &[NodeId]) {
+        warn!(?nodes, "rehearsing: nothing is sent to these nodes");
+        for (node, link) in self.network.config.topology().nodes().zip(&mut self.links) {
+            link.is_cut = nodes.contains(&node);
+        }
+    }
+
+    /// Takes the directory's word on where replaced machines are.
+    pub fn relocate<'a>(&mut self, address_of: impl Fn(NodeId) -> Option<&'a str>) {
+        for node in self.network.config.topology().nodes() {
+            let known = self.network.address(node);
+            let Some(address) = address_of(node).filter(|&address| *address != *known) else {
+                continue;
+            };
+            info!(%node, address, "a node has moved");
+            self.network.addresses.borrow_mut()[usize::from(node.0)] = address.into();
+            self.link(node).keep_only(address);
+        }
+    }
+
+    fn handle(&mut self, notice: Notice<M>) -> Option<PeerEvent<M>> {
+        match notice {
+            Notice::Message { from, message } => return Some(PeerEvent::Message { from, message }),
+            Notice::Opened { node, connection } => {
+                self.link(node).add(connection);
+                self.flush_soon(node);
+            }
+            Notice::Closed { node, connection, cause } => {
+                let was_last = self.link(node).remove(connection);
+                self.flush_soon(node);
+                if was_last {
+                    info!(%node, %cause, "lost the connection to a node");
+                    return Some(PeerEvent::Down(node));
+                }
+            }
+            Notice::DialFailed(node) => {
+                return self.link(node).dial_failed().then_some(PeerEvent::Down(node));
+            }
+            Notice::MayDial(node) => {
+                self.link(node).is_dialling = false;
+                self.flush_soon(node);
+            }
+        }
+        None
+    }
+
+    fn enqueue(&mut self, to: NodeId, frame: &[u8]) -> bool {
+        self.flush_soon(to);
+        self.link(to).enqueue(frame)
+    }
+
+    fn flush_soon(&mut self, node: NodeId) {
+        if !std::mem::replace(&mut self.link(node).is_unflushed, true) {
+            self.unflushed.push(node);
+        }
+    }
+
+    fn flush(&mut self, node: NodeId, context: &mut Context<'_>) -> Poll<()> {
+        let (network, link) = (&self.network, &mut self.links[usize::from(node.0)]);
+        if link.needs_dialling() {
+            link.is_dialling = true;
+            let notifier = self.notifier.clone();
+            spawn_local(connection::dial(node, link.failed_dials, network.clone(), notifier));
+        }
+        let flushed = link.poll_flush(&network.address(node), context, &network.metrics);
+        link.is_unflushed = flushed.is_pending();
+        flushed
+    }
+
+    fn count_if_dropped(&self, queued: bool) {
+        if !queued {
+            self.network.metrics.messages_dropped.inc();
+        }
+    }
+
+    fn link(&mut self, node: NodeId) -> &mut Link {
+        &mut self.links[usize::from(node.0)]
+    }
+}

@@ -1,0 +1,171 @@
+//! The tasks that dial, accept and read connections.
+//!
+//! [`connect`] and [`admit`] are the only places where a socket becomes a trusted stream, so they
+//! are where encryption belongs.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use hopwire_model::NodeId;
+use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedReadHalf;
+use tokio::sync::mpsc;
+use tokio::task::{Id, spawn_local};
+use tokio::time::{sleep, timeout};
+use tracing::{debug, warn};
+
+use super::handshake::{self, Hello, Purpose};
+use super::link::Connection;
+use super::{Network, probe};
+use crate::frame;
+use crate::listener::Listener;
+
+const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Left to itself TCP backs off for minutes, and would stay silent long after a partition heals.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(15);
+const BACKOFF_MIN: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_millis(250);
+/// About once a minute, at the longest backoff.
+const DIALS_PER_WARNING: u32 = 240;
+const READ_BYTES: usize = 64 << 10;
+
+/// What these tasks tell [`super::Peers`]. It takes all of them on every turn, on the same thread,
+/// so they cannot pile up.
+pub enum Notice<M> {
+    Opened {
+        node: NodeId,
+        connection: Connection,
+    },
+    Message {
+        from: NodeId,
+        message: M,
+    },
+    Closed {
+        node: NodeId,
+        connection: Id,
+        cause: io::Error,
+    },
+    DialFailed(NodeId),
+    /// The pause after a dial is over.
+    MayDial(NodeId),
+}
+
+pub type Notices<M> = mpsc::UnboundedSender<Notice<M>>;
+
+pub async fn dial<M: DeserializeOwned + 'static>(
+    node: NodeId,
+    failures: u32,
+    network: Rc<Network>,
+    notices: Notices<M>,
+) {
+    let address = network.address(node);
+    match connect(node, Purpose::Messages, &network).await {
+        Ok(stream) => drop(spawn_local(carry(stream, node, address, network, notices.clone()))),
+        Err(cause) => {
+            // Nodes start in any order, so the first few failures are no news.
+            if failures % DIALS_PER_WARNING == 8 {
+                warn!(%node, %address, %cause, "cannot reach a node");
+            }
+            let _ = notices.send(Notice::DialFailed(node));
+        }
+    }
+    sleep(BACKOFF_MAX.min(BACKOFF_MIN * 2_u32.pow(failures.min(8)))).await;
+    let _ = notices.send(Notice::MayDial(node));
+}
+
+pub async fn connect(node: NodeId, purpose: Purpose, network: &Network) -> io::Result<TcpStream> {
+    let address = network.address(node);
+    let mut stream = timeout(DIAL_TIMEOUT, TcpStream::connect(&*address)).await??;
+    tune(&stream)?;
+    let hello = Hello::new(&network.config, network.me, node, purpose);
+    timeout(HANDSHAKE_TIMEOUT, handshake::greet(&mut stream, &hello, &network.config)).await??;
+    Ok(stream)
+}
+
+pub async fn accept_all<M: DeserializeOwned + 'static>(
+    listener: Listener,
+    network: Rc<Network>,
+    notices: Notices<M>,
+) {
+    loop {
+        let (mut stream, place) = listener.accept().await;
+        let (network, notices) = (network.clone(), notices.clone());
+        spawn_local(async move {
+            let admitted = admit(&mut stream, &network).await;
+            drop(place);
+            match admitted {
+                Ok(Hello { purpose: Purpose::Messages, from, address, .. }) => {
+                    carry(stream, from, address.into(), network, notices).await;
+                }
+                Ok(Hello { purpose: Purpose::Probe, from, .. }) => {
+                    let _ = probe::echo(stream, network.delay_to(from)).await;
+                }
+                // The caller is told why, and it is the one that warns.
+                Err(cause) => debug!(%cause, "turned a connection away"),
+            }
+        });
+    }
+}
+
+async fn admit(stream: &mut TcpStream, network: &Network) -> io::Result<Hello> {
+    tune(stream)?;
+    timeout(HANDSHAKE_TIMEOUT, handshake::answer(stream, network.me, &network.config)).await?
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(stream);
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_AFTER);
+    socket.set_tcp_keepalive(&keepalive.with_interval(UNACKNOWLEDGED_TIMEOUT))
+}
+
+/// Hands the writing half to the link, and reads the other until it ends.
+async fn carry<M: DeserializeOwned>(
+    stream: TcpStream,
+    node: NodeId,
+    address: Rc<str>,
+    network: Rc<Network>,
+    notices: Notices<M>,
+) {
+    let id = tokio::task::id();
+    let (reader, writer) = stream.into_split();
+    let _ = notices.send(Notice::Opened { node, connection: Connection::new(id, address, writer) });
+    let Err(cause) = read_messages(reader, node, &notices).await;
+    if cause.kind() == ErrorKind::InvalidData {
+        warn!(%node, %cause, "closing a connection that carried garbage");
+    }
+    // News of a death travels no faster than any other.
+    sleep(network.delay_to(node)).await;
+    let _ = notices.send(Notice::Closed { node, connection: id, cause });
+}
+
+async fn read_messages<M: DeserializeOwned>(
+    mut reader: OwnedReadHalf,
+    from: NodeId,
+    notices: &Notices<M>,
+) -> io::Result<Infallible> {
+    let mut buffer = BytesMut::new();
+    loop {
+        buffer.reserve(READ_BYTES);
+        if reader.read_buf(&mut buffer).await? == 0 {
+            return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end"));
+        }
+        let has_grown = buffer.capacity() > 4 * READ_BYTES;
+        while let Some((message, taken)) = frame::decode_first(&buffer)? {
+            buffer.advance(taken);
+            let _ = notices.send(Notice::Message { from, message });
+        }
+        if has_grown && buffer.is_empty() {
+            buffer = BytesMut::new();
+        }
+    }
+}

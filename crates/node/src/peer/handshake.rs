@@ -1,0 +1,197 @@
+//! How two nodes make sure of each other before any message passes.
+//!
+//! The caller says who it is and whom it wants. Each end then proves that it knows the cluster's
+//! secret, by a keyed hash over a nonce from each, so that neither proof can be replayed. This
+//! keeps out strangers and other clusters. It does not hide or sign what follows.
+
+use std::io::{self, ErrorKind};
+
+use hopwire_model::{NodeId, Topology, encoding};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::config::{ClusterConfig, ClusterId};
+use crate::frame;
+
+/// Raised whenever the encoding of any message between nodes changes.
+const PROTOCOL: u16 = 1;
+/// All that a stranger can make a node hold.
+const FRAME_BYTES_MAX: usize = 1024;
+
+type Nonce = [u8; 16];
+type Proof = [u8; 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    Messages,
+    Probe,
+}
+
+/// Later versions may only add fields at the end, so that any two can tell that they differ.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    protocol: u16,
+    cluster: ClusterId,
+    topology: Topology,
+    pub from: NodeId,
+    to: NodeId,
+    pub purpose: Purpose,
+    /// Where the caller listens.
+    pub address: String,
+    nonce: Nonce,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+enum Refusal {
+    #[error("it speaks protocol {0} and this node {PROTOCOL}; run the same version on both")]
+    Protocol(u16),
+    #[error("it belongs to another cluster; check the address")]
+    Cluster,
+    #[error("its `controllers` or `placement` differ; give both the same configuration")]
+    Topology,
+    #[error("node {0} listens there; check the address")]
+    Seat(NodeId),
+    #[error("the two nodes' secrets differ; give both the same configuration")]
+    Secret,
+}
+
+#[derive(Serialize)]
+enum End {
+    Caller,
+    Called,
+}
+
+impl Hello {
+    pub fn new(config: &ClusterConfig, from: NodeId, to: NodeId, purpose: Purpose) -> Self {
+        Self {
+            protocol: PROTOCOL,
+            cluster: config.cluster_id,
+            topology: config.topology(),
+            from,
+            to,
+            purpose,
+            address: config.address(from).peer.clone(),
+            nonce: rand::random(),
+        }
+    }
+
+    fn check(&self, me: NodeId, config: &ClusterConfig) -> Result<(), Refusal> {
+        let topology = config.topology();
+        if self.protocol != PROTOCOL {
+            Err(Refusal::Protocol(PROTOCOL))
+        } else if self.cluster != config.cluster_id {
+            Err(Refusal::Cluster)
+        } else if self.topology != topology || usize::from(self.from.0) >= topology.nodes().len() {
+            Err(Refusal::Topology)
+        } else if self.to != me {
+            Err(Refusal::Seat(me))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A `blake3::Hash` compares in constant time.
+    fn proof(&self, by: End, challenge: Nonce, config: &ClusterConfig) -> blake3::Hash {
+        blake3::keyed_hash(&config.secret.0, &encoding::encode(&(by, self, challenge)))
+    }
+}
+
+impl From<Refusal> for io::Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::new(ErrorKind::PermissionDenied, refusal)
+    }
+}
+
+pub async fn greet(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    hello: &Hello,
+    config: &ClusterConfig,
+) -> io::Result<()> {
+    write(stream, hello).await?;
+    let (challenge, proof) = read::<Result<(Nonce, Proof), Refusal>>(stream).await??;
+    if hello.proof(End::Called, challenge, config) != proof {
+        return Err(Refusal::Secret.into());
+    }
+    write(stream, hello.proof(End::Caller, challenge, config).as_bytes()).await
+}
+
+pub async fn answer(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    me: NodeId,
+    config: &ClusterConfig,
+) -> io::Result<Hello> {
+    let hello: Hello = read(stream).await?;
+    let challenge: Nonce = rand::random();
+    let proof: Proof = hello.proof(End::Called, challenge, config).into();
+    let reply = hello.check(me, config).map(|()| (challenge, proof));
+    write(stream, &reply).await?;
+    reply?;
+    if hello.proof(End::Caller, challenge, config) != read::<Proof>(stream).await? {
+        return Err(Refusal::Secret.into());
+    }
+    Ok(hello)
+}
+
+async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
+    stream.write_all(&frame::encode(value)?).await
+}
+
+/// Reads no byte beyond the frame: messages may follow it at once.
+async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let mut header = [0; frame::HEADER_BYTES];
+    stream.read_exact(&mut header).await?;
+    let mut bytes = header.to_vec();
+    bytes.resize(header.len() + frame::payload_bytes(&header, FRAME_BYTES_MAX)?, 0);
+    stream.read_exact(&mut bytes[header.len()..]).await?;
+    Ok(frame::decode(&bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Secret;
+    use crate::config::tests::example;
+
+    const CALLER: NodeId = NodeId(3);
+    const CALLED: NodeId = NodeId(4);
+
+    /// What the caller is told. The called node must agree about whether they succeeded.
+    async fn meet(hello: Hello, caller: &ClusterConfig, called: &ClusterConfig) -> Option<Refusal> {
+        let (mut near, mut far) = tokio::io::duplex(4096);
+        let greeting = async move { greet(&mut near, &hello, caller).await };
+        let (greeted, answered) = tokio::join!(greeting, answer(&mut far, CALLED, called));
+        assert_eq!(greeted.is_ok(), answered.is_ok());
+        greeted.err().map(|error| error.downcast().unwrap())
+    }
+
+    #[tokio::test]
+    async fn only_a_node_of_the_same_cluster_is_let_in() {
+        let config = example();
+        let hello = || Hello::new(&config, CALLER, CALLED, Purpose::Messages);
+        assert_eq!(meet(hello(), &config, &config).await, None);
+        assert_eq!(meet(hello(), &config, &example()).await, Some(Refusal::Cluster));
+        let guessed = ClusterConfig { secret: Secret([0; 32]), ..config.clone() };
+        assert_eq!(meet(hello(), &guessed, &config).await, Some(Refusal::Secret));
+        for (hello, refusal) in [
+            (Hello { protocol: 0, ..hello() }, Refusal::Protocol(PROTOCOL)),
+            (Hello { from: NodeId(999), ..hello() }, Refusal::Topology),
+            (Hello { to: CALLER, ..hello() }, Refusal::Seat(CALLED)),
+        ] {
+            assert_eq!(meet(hello, &config, &config).await, Some(refusal));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_stranger_cannot_pass_off_the_called_nodes_proof_as_its_own() {
+        let config = example();
+        let (mut near, mut far) = tokio::io::duplex(4096);
+        let stranger = async {
+            write(&mut near, &Hello::new(&config, CALLER, CALLED, Purpose::Messages)).await?;
+            let (_, proof) = read::<Result<(Nonce, Proof), Refusal>>(&mut near).await??;
+            write(&mut near, &proof).await
+        };
+        let (_, answered) = tokio::join!(stranger, answer(&mut far, CALLED, &config));
+        assert_eq!(answered.unwrap_err().downcast::<Refusal>().unwrap(), Refusal::Secret);
+    }
+}

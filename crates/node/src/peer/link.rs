@@ -1,0 +1,125 @@
+//! The way to one node: the frames that wait for it, and the connections that lead there.
+//!
+//! There is usually one connection. There are two when both ends dial at once, or when a machine
+//! comes back before its old connection has timed out. All are read, and the best is written to.
+
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::AsyncWrite;
+use tokio::net::tcp::OwnedWriteHalf;
+use tokio::task::Id;
+
+use crate::metrics::Metrics;
+
+/// A frame is taken while less than this waits, so the largest can always get through.
+const QUEUE_BYTES_MAX: usize = 8 << 20;
+const IDLE_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub struct Link {
+    /// Whole frames.
+    queue: Vec<u8>,
+    /// Oldest first.
+    connections: Vec<Connection>,
+    pub failed_dials: u32,
+    pub is_dialling: bool,
+    pub is_unflushed: bool,
+    pub is_cut: bool,
+}
+
+/// The writing half of a connection. Dropping it ends the connection.
+pub struct Connection {
+    /// The task that reads the other half.
+    id: Id,
+    /// Where the other end was dialled, or says that it listens.
+    address: Rc<str>,
+    writer: OwnedWriteHalf,
+    /// Frames that were begun on this connection, and so cannot go on another.
+    batch: Vec<u8>,
+    written: usize,
+}
+
+impl Link {
+    /// False if the frame was dropped.
+    pub fn enqueue(&mut self, frame: &[u8]) -> bool {
+        let has_room = self.queue.len() < QUEUE_BYTES_MAX;
+        if has_room {
+            self.queue.extend_from_slice(frame);
+        }
+        has_room
+    }
+
+    pub fn needs_dialling(&self) -> bool {
+        self.connections.is_empty() && !self.is_dialling && !self.queue.is_empty()
+    }
+
+    pub fn add(&mut self, connection: Connection) {
+        self.failed_dials = 0;
+        self.connections.push(connection);
+    }
+
+    /// Whether that was the last connection.
+    pub fn remove(&mut self, id: Id) -> bool {
+        let before = self.connections.len();
+        self.connections.retain(|connection| connection.id != id);
+        before > 0 && self.connections.is_empty()
+    }
+
+    pub fn keep_only(&mut self, address: &str) {
+        self.connections.retain(|connection| *connection.address == *address);
+    }
+
+    /// Whether that leaves the node out of reach. If so, what waited for it is dropped as stale.
+    pub fn dial_failed(&mut self) -> bool {
+        if self.connections.is_empty() {
+            self.failed_dials = self.failed_dials.saturating_add(1);
+            self.queue = Vec::new();
+        }
+        self.connections.is_empty()
+    }
+
+    /// Pending while the socket is full. It writes to the newest connection, and prefers the
+    /// machine at `address`, so that a replaced machine that comes back cannot divert the traffic.
+    pub fn poll_flush(
+        &mut self,
+        address: &str,
+        context: &mut Context<'_>,
+        metrics: &Metrics,
+    ) -> Poll<()> {
+        let best = self.connections.iter_mut().max_by_key(|other| *other.address == *address);
+        let Some(connection) = best else { return Poll::Ready(()) };
+        loop {
+            ready!(connection.poll_finish_batch(context, metrics));
+            if self.queue.is_empty() {
+                return Poll::Ready(());
+            }
+            std::mem::swap(&mut self.queue, &mut connection.batch);
+        }
+    }
+}
+
+impl Connection {
+    pub fn new(id: Id, address: Rc<str>, writer: OwnedWriteHalf) -> Self {
+        Self { id, address, writer, batch: Vec::new(), written: 0 }
+    }
+
+    fn poll_finish_batch(&mut self, context: &mut Context<'_>, metrics: &Metrics) -> Poll<()> {
+        while self.written < self.batch.len() {
+            let rest = &self.batch[self.written..];
+            // A socket that cannot be written cannot be read either, and its reader reports that.
+            let Ok(count @ 1..) = ready!(Pin::new(&mut self.writer).poll_write(context, rest))
+            else {
+                break;
+            };
+            self.written += count;
+            metrics.peer_writes.inc();
+            metrics.peer_bytes_sent.inc_by(count as u64);
+        }
+        self.written = 0;
+        self.batch.clear();
+        self.batch.shrink_to(IDLE_BUFFER_BYTES);
+        Poll::Ready(())
+    }
+}

@@ -1,0 +1,174 @@
+//! A node's life, from its first checks to the signal or the fault that ends it.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hopwire_controller::{Replica, Saved, Settings};
+use hopwire_model::{NodeId, StoreError};
+use hopwire_store::Opened;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::runtime::LocalRuntime;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{error, info, warn};
+
+use crate::config::ClusterConfig;
+use crate::data_dir::DataDir;
+use crate::event_loop::{EventLoop, Surroundings};
+use crate::listener::Listener;
+use crate::log_thread::LogThread;
+use crate::metrics::Metrics;
+use crate::peer::{self, Peers};
+use crate::{NodeError, api, clock, inbox};
+
+/// A disk that needs more repairs than this within the window is not worth another.
+const REPAIRS_MAX: usize = 5;
+const REPAIR_WINDOW: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub config: ClusterConfig,
+    pub node: NodeId,
+    pub data_dir: PathBuf,
+    /// Listen on this host, such as `0.0.0.0`, instead of the one in the node's own addresses.
+    pub listen: Option<String>,
+    /// The operator's word that the disk holds everything this replica ever acknowledged, so that
+    /// it need not hear from both peers first. If that is false, saved transactions can be lost.
+    pub trust_disk: bool,
+}
+
+/// Runs one replica on this thread until SIGTERM or SIGINT, or until it cannot go on.
+pub fn run(options: NodeOptions) -> Result<(), NodeError> {
+    options.config.validate()?;
+    options.config.node_named(&options.node.to_string())?;
+    raise_open_files_limit();
+    let runtime = LocalRuntime::new().map_err(NodeError::System)?;
+    // As a task it takes its turn in the queue. The future given to `block_on` would jump it.
+    let node = runtime.spawn_local(serve(options));
+    let ended = runtime.block_on(node);
+    // A name lookup that hangs must not hold up the exit.
+    runtime.shutdown_background();
+    ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+async fn serve(options: NodeOptions) -> Result<(), NodeError> {
+    let stop = tokio::spawn(stop_signal().map_err(NodeError::System)?);
+    let (directory, peer_listener, http_listener) = claim_directory_and_ports(&options)?;
+    let config = Arc::new(options.config.clone());
+    let metrics = Arc::new(Metrics::default());
+    let (replica, inbox) = inbox::channel();
+    let peers = Peers::start(options.node, config.clone(), peer_listener, metrics.clone())
+        .map_err(NodeError::System)?;
+    let api = api::Api::new(options.node, config.clone(), replica, metrics.clone());
+    tokio::spawn(api::serve(http_listener, api));
+    let address = config.address(options.node);
+    info!(node = %options.node, peer = address.peer, url = address.url, "listening");
+
+    let mut surroundings = Surroundings { peers, inbox, metrics };
+    tokio::select! {
+        error = run_and_repair(&options, &directory, &mut surroundings) => Err(error),
+        _ = stop => {
+            info!("stopping");
+            Ok(())
+        }
+    }
+}
+
+/// Nothing on disk changes unless both ports are free. An existing directory is checked first,
+/// because a node started twice should be told so, and not that its port is taken.
+fn claim_directory_and_ports(
+    options: &NodeOptions,
+) -> Result<(DataDir, Listener, Listener), NodeError> {
+    let NodeOptions { config, node, data_dir, listen, .. } = options;
+    let lock = || DataDir::lock(data_dir, config, *node);
+    let bind = |(host, port): (String, u16), places| {
+        Listener::bind(listen.as_ref().unwrap_or(&host), port, places)
+    };
+    let existing = data_dir.exists().then(lock).transpose()?;
+    let peers = bind(config.address(*node).peer_socket()?, peer::HANDSHAKES_MAX)?;
+    let http = bind(config.address(*node).http_socket()?, api::CONNECTIONS_MAX)?;
+    Ok((existing.map_or_else(lock, Ok)?, peers, http))
+}
+
+/// Damaged data is set aside, and the replica starts again as an empty one that its peers fill.
+async fn run_and_repair(
+    options: &NodeOptions,
+    directory: &DataDir,
+    surroundings: &mut Surroundings,
+) -> NodeError {
+    let mut trust_disk = options.trust_disk;
+    let mut repairs: Vec<Instant> = Vec::new();
+    loop {
+        let ended = match start_replica(options, trust_disk, directory, surroundings) {
+            Ok(event_loop) => event_loop.run().await.into(),
+            Err(error) => error,
+        };
+        let NodeError::Store(StoreError::Damaged(damage)) = ended else { return ended };
+        repairs.retain(|repair| repair.elapsed() < REPAIR_WINDOW);
+        if repairs.len() >= REPAIRS_MAX {
+            return NodeError::KeepsDamaging(damage);
+        }
+        error!(damage, "setting damaged data aside; the other replicas will repair this one");
+        if let Err(error) = directory.quarantine() {
+            return error;
+        }
+        repairs.push(Instant::now());
+        surroundings.metrics.repairs.inc();
+        // The operator vouched for the data that is now gone.
+        trust_disk = false;
+    }
+}
+
+fn start_replica<'a>(
+    options: &NodeOptions,
+    trust_disk: bool,
+    directory: &DataDir,
+    surroundings: &'a mut Surroundings,
+) -> Result<EventLoop<'a>, NodeError> {
+    let Opened { log, saved_log, store, checkpoint } = directory.open()?;
+    let is_empty = saved_log.standing.is_none();
+    info!(
+        entries = saved_log.entries.len(),
+        checkpoint = checkpoint.as_ref().map(|checkpoint| checkpoint.position.index),
+        is_empty,
+        "opened the disk; rejoining"
+    );
+    if trust_disk && is_empty {
+        warn!("an empty disk cannot be trusted; waiting for both other replicas");
+    }
+    let settings = Settings {
+        me: options.node,
+        topology: options.config.topology(),
+        seed: rand::random(),
+        trust_disk: trust_disk && !is_empty,
+        tuning: Default::default(),
+    };
+    let cache = directory.catalog_cache();
+    let saved = Saved { log: saved_log, checkpoint, catalog: cache.load() };
+    let replica = Replica::start(settings, saved, store, clock::now())?;
+    LogThread::start(log, cache, surroundings.metrics.clone())
+        .and_then(|log| EventLoop::new(replica, log, surroundings))
+        .map_err(NodeError::System)
+}
+
+fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    // With a handler, a write beyond the limit on file size fails like one to a full disk.
+    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// The usual soft limit of 1,024 is less than a large cluster's peers, clients and files.
+fn raise_open_files_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        warn!(%error, "cannot raise the limit on open files");
+    }
+}

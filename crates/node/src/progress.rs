@@ -1,0 +1,73 @@
+//! Tells the operator's log when a replica's standing changes.
+
+use std::time::Duration;
+
+use hopwire_controller::{Counter, Status};
+use hopwire_model::{Moment, NodeId};
+use tracing::{info, warn};
+
+/// A status is too dear to take on every turn.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Progress {
+    next_look: Moment,
+    next_reminder: Option<Moment>,
+    leader: Option<NodeId>,
+    ready: bool,
+    restored: u64,
+}
+
+impl Progress {
+    pub fn report(&mut self, now: Moment, status: impl FnOnce() -> Status) {
+        if now >= self.next_look {
+            self.next_look = now + LOOK_EVERY;
+            let status = status();
+            self.report_changes(&status);
+            self.remind_of_trouble(now, &status);
+        }
+    }
+
+    fn report_changes(&mut self, status: &Status) {
+        let restored = status.counters.get(&Counter::Restored).copied().unwrap_or(0);
+        if restored > self.restored {
+            info!("took a peer's checkpoint in place of this disk's data");
+        }
+        if status.leader != self.leader {
+            match status.leader {
+                Some(leader) if leader == status.node => info!("leading"),
+                Some(leader) => info!(%leader, "following"),
+                None => warn!("lost touch with the leader"),
+            }
+        }
+        match (self.ready, status.ready) {
+            (false, true) => info!("ready: rejoined, caught up and telling the time"),
+            (true, false) => warn!("no longer ready"),
+            _ => {}
+        }
+        (self.leader, self.ready, self.restored) = (status.leader, status.ready, restored);
+    }
+
+    fn remind_of_trouble(&mut self, now: Moment, status: &Status) {
+        if status.ready && status.in_doubt.is_empty() {
+            self.next_reminder = None;
+            return;
+        }
+        if now < *self.next_reminder.get_or_insert(now + REMIND_EVERY) {
+            return;
+        }
+        self.next_reminder = None;
+        match status.in_doubt.first() {
+            Some(oldest) => warn!(
+                waited = ?oldest.waited,
+                waiting_for = ?oldest.waiting_for,
+                "objects are held for attempts in doubt until those controllers answer"
+            ),
+            None => warn!(
+                consensus = ?status.consensus,
+                "not ready yet: it needs both other replicas once, and a majority of the directory"
+            ),
+        }
+    }
+}
