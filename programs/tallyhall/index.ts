@@ -1,0 +1,457 @@
+// Tallyhall, a clearing network. Member firms keep accounts of cash and securities, pay each
+// other, and trade by delivery versus payment.
+//
+// Cash and securities enter only when the operator opens something that holds them. Every other
+// message moves them: what it takes from one tally it adds to another.
+//
+// A firm's objects are named `something@firm`, so they share a controller. Handlers read all they
+// need of one firm before they turn to the next, and so visit each controller once.
+
+/** Bounds a trade's value, so that fees on it cannot overflow. */
+const TRADE_VALUE_MAX: i64 = 1_000_000_000_000_000;
+const BASIS_POINTS_MAX: i64 = 1_000;
+const ESCROWS_PER_TRADE_MAX = 4;
+const CUSTODY_DEPTH_MAX = 16;
+const BULK_MAX = 500;
+
+/** Cash, and a position in one instrument. */
+@object class Account {
+  /** Who may move its money, besides the operator. */
+  firm: string = "";
+  instrument: string = "";
+  frozen: bool = false;
+  /** How far below zero the balance may go. */
+  creditLimit: i64 = 0;
+  /** The latest ticket that a book gave it. */
+  lastTicket: i64 = 0;
+  balance: Tally = new Tally();
+  position: Tally = new Tally();
+
+  @create open(
+    balance: i64,
+    firm: string = "",
+    creditLimit: i64 = 0,
+    instrument: string = "",
+    position: i64 = 0,
+  ): void {
+    requireOperator();
+    requireNotNegative(balance, "balance");
+    requireNotNegative(creditLimit, "creditLimit");
+    requireNotNegative(position, "position");
+    this.firm = firm;
+    this.creditLimit = creditLimit;
+    this.instrument = instrument;
+    this.balance.add(balance);
+    this.position.add(position);
+  }
+
+  @message pay(to: Ref<Account>, amount: i64): void {
+    this.requireUsable();
+    requirePositive(amount, "amount");
+    const payee = to.get(); // the running program hops to the payee's controller
+    if (payee.frozen) refuse("payee_frozen", "the payee's account is frozen");
+    this.debit(amount);
+    payee.balance.add(amount);
+  }
+
+  /** The exact balance. Unlike a payment, this conflicts with everything that moves it. */
+  @message statement(): i64 {
+    requireOwner(this.firm);
+    return this.balance.value;
+  }
+
+  @message freeze(frozen: bool = true): void {
+    requireOperator();
+    this.frozen = frozen;
+  }
+
+  @message setCreditLimit(creditLimit: i64): void {
+    requireOperator();
+    requireNotNegative(creditLimit, "creditLimit");
+    this.creditLimit = creditLimit;
+  }
+
+  @message deposit(escrow: Ref<Escrow>, amount: i64): void {
+    this.requireUsable();
+    requirePositive(amount, "amount");
+    this.debit(amount);
+    escrow.get().receive(amount);
+  }
+
+  /**
+   * Nets accounts against this one: each is brought to `keep`, by taking its surplus or making up
+   * its shortfall. Returns what this account gained.
+   */
+  @message sweep(accounts: Ref<Account>[], keep: i64 = 0): i64 {
+    this.requireUsable();
+    requireNotNegative(keep, "keep");
+    let net: i64 = 0;
+    for (let i = 0; i < accounts.length; i++) {
+      const account = accounts[i].get();
+      if (account == this) refuse("same_account", "an account cannot be swept into itself");
+      account.requireUsable();
+      const surplus = checkedSum(account.balance.value, -keep);
+      account.balance.add(-surplus);
+      net = checkedSum(net, surplus);
+    }
+    if (net < 0) this.debit(-net);
+    else this.balance.add(net);
+    return net;
+  }
+
+  /**
+   * Offers securities for sale. The new order holds them until it is bought or cancelled. The
+   * broker earns a commission, and each escrow that guarantees the offer earns a levy.
+   */
+  @message offer(
+    order: Ref<Order>,
+    quantity: i64,
+    price: i64,
+    broker: Ref<Account>,
+    custodians: Ref<Custodian>[] = [],
+    escrows: Ref<Escrow>[] = [],
+    books: Ref<Book>[] = [],
+  ): void {
+    this.requireUsable();
+    const value = tradeValue(quantity, price);
+    const levy = this.rules().levyOn(value);
+    order.create().hold(Ref.to<Account>(this), quantity, price);
+
+    const agent = broker.get();
+    if (agent.frozen) refuse("broker_frozen", "the broker's account is frozen");
+    const commission = agent.rules().commissionOn(value);
+
+    requireCustody(custodians);
+    const levies = levy * guarantee(escrows, levy);
+    this.register(books, price);
+    this.debit(commission + levies);
+    agent.balance.add(commission);
+    if (!this.position.tryAdd(-quantity, 0)) {
+      refuse("insufficient_position", "the account holds fewer securities than it offers");
+    }
+  }
+
+  /**
+   * Delivery versus payment: the order's securities come here as its price goes to the seller.
+   * Both sides pay a levy to each escrow that guarantees the trade.
+   */
+  @message buy(
+    order: Ref<Order>,
+    custodians: Ref<Custodian>[] = [],
+    escrows: Ref<Escrow>[] = [],
+    books: Ref<Book>[] = [],
+  ): void {
+    this.requireUsable();
+    const ownRules = this.rules();
+
+    const offered = order.get();
+    const seller = offered.seller.get();
+    if (seller.frozen) refuse("seller_frozen", "the seller's account is frozen");
+    if (seller.instrument != this.instrument) {
+      refuse("wrong_instrument", "the order is for " + seller.instrument);
+    }
+    const value = tradeValue(offered.quantity, offered.price);
+    const buyerLevy = ownRules.levyOn(value);
+    const sellerLevy = seller.rules().levyOn(value);
+
+    requireCustody(custodians);
+    const guarantors = guarantee(escrows, buyerLevy + sellerLevy);
+    this.register(books, offered.price);
+    this.debit(value + buyerLevy * guarantors);
+    seller.balance.add(value - sellerLevy * guarantors);
+    this.position.add(offered.quantity);
+    order.destroy();
+  }
+
+  /** Takes back the securities of an order that nobody has bought. */
+  @message cancel(order: Ref<Order>): void {
+    this.requireUsable();
+    const offered = order.get();
+    if (offered.seller != Ref.to<Account>(this)) {
+      refuse("not_seller", "another account placed this order");
+    }
+    this.position.add(offered.quantity);
+    order.destroy();
+  }
+
+  requireUsable(): void {
+    requireOwner(this.firm);
+    if (this.frozen) refuse("frozen", "the account is frozen");
+  }
+
+  debit(amount: i64): void {
+    if (!this.balance.tryAdd(-amount, -this.creditLimit)) {
+      refuse("insufficient_funds", "the balance and credit limit do not cover this");
+    }
+  }
+
+  /** The rules that this account trades under. Its firm must be a member in good standing. */
+  rules(): Rulebook {
+    if (this.firm == "") refuse("no_firm", "only the accounts of a member firm can trade");
+    const rules = memberInGoodStanding(this.firm).rulebook.get();
+    if (rules.halted) refuse("halted", "trading is halted");
+    return rules;
+  }
+
+  register(books: Ref<Book>[], price: i64): void {
+    for (let i = 0; i < books.length; i++) this.lastTicket = books[i].get().record(price);
+  }
+}
+
+/** An offer to sell, holding the securities on offer. */
+@object class Order {
+  seller: Ref<Account>;
+  quantity: i64 = 0;
+  /** For one unit. */
+  price: i64 = 0;
+
+  hold(seller: Ref<Account>, quantity: i64, price: i64): void {
+    this.seller = seller;
+    this.quantity = quantity;
+    this.price = price;
+  }
+}
+
+/** Money that a firm holds for others, up to a cap. */
+@object class Escrow {
+  firm: string = "";
+  cap: i64 = 0;
+  balance: Tally = new Tally();
+
+  @create open(cap: i64, firm: string = ""): void {
+    requireOwner(firm);
+    requirePositive(cap, "cap");
+    this.firm = firm;
+    this.cap = cap;
+  }
+
+  @message release(to: Ref<Account>, amount: i64): void {
+    requireOwner(this.firm);
+    requirePositive(amount, "amount");
+    if (!this.balance.tryAdd(-amount, 0)) refuse("insufficient_funds", "the escrow holds less");
+    const payee = to.get();
+    if (payee.frozen) refuse("payee_frozen", "the payee's account is frozen");
+    payee.balance.add(amount);
+  }
+
+  /** The exact balance. */
+  @message statement(): i64 {
+    requireOwner(this.firm);
+    return this.balance.value;
+  }
+
+  receive(amount: i64): void {
+    if (!this.balance.tryAdd(amount, 0, this.cap)) refuse("escrow_full", "this exceeds its cap");
+  }
+}
+
+/** Numbers the offers and trades that are reported to it, without gaps. */
+@object class Book {
+  tickets: i64 = 0;
+  lastPrice: i64 = 0;
+
+  @create open(): void {
+    requireOperator();
+  }
+
+  record(price: i64): i64 {
+    this.lastPrice = price;
+    this.tickets += 1;
+    return this.tickets;
+  }
+}
+
+/** Keeps securities for others, perhaps through another custodian. */
+@object class Custodian {
+  parent: Ref<Custodian>;
+  suspended: bool = false;
+
+  /** `parent` is the name of the custodian that this one keeps them with, if any. */
+  @create open(parent: string = ""): void {
+    requireOperator();
+    if (parent != "") this.parent = Ref.named<Custodian>(parent);
+  }
+
+  @message suspend(suspended: bool = true): void {
+    requireOperator();
+    this.suspended = suspended;
+  }
+}
+
+/** Fees, in hundredths of a percent. A firm may have its own, or all may share one. */
+@object class Rulebook {
+  commissionBasisPoints: i64 = 0;
+  levyBasisPoints: i64 = 0;
+  halted: bool = false;
+
+  @create open(commissionBasisPoints: i64 = 0, levyBasisPoints: i64 = 0): void {
+    this.amend(commissionBasisPoints, levyBasisPoints);
+  }
+
+  @message amend(commissionBasisPoints: i64, levyBasisPoints: i64): void {
+    requireOperator();
+    this.commissionBasisPoints = validRate(commissionBasisPoints);
+    this.levyBasisPoints = validRate(levyBasisPoints);
+  }
+
+  @message halt(halted: bool = true): void {
+    requireOperator();
+    this.halted = halted;
+  }
+
+  commissionOn(value: i64): i64 {
+    return (value * this.commissionBasisPoints) / 10_000;
+  }
+
+  levyOn(value: i64): i64 {
+    return (value * this.levyBasisPoints) / 10_000;
+  }
+}
+
+/**
+ * A member, at `firm:NAME@NAME`. Its bulk openings bring an existing business onto the network:
+ * each creates `count` objects named `NUMBER@NAME`, numbered from `first`.
+ */
+@object class Firm {
+  name: string = "";
+  rulebook: Ref<Rulebook>;
+  suspended: bool = false;
+
+  @create open(name: string, rulebook: Ref<Rulebook>): void {
+    requireOperator();
+    if (Ref.to<Firm>(this) != firmNamed(name)) {
+      refuse("bad_name", "this firm's id must be " + firmNamed(name).id);
+    }
+    this.name = name;
+    this.adopt(rulebook);
+  }
+
+  @message adopt(rulebook: Ref<Rulebook>): void {
+    requireOperator();
+    if (!rulebook.exists()) refuse("not_found", "there is no " + rulebook.id);
+    this.rulebook = rulebook;
+  }
+
+  @message suspend(suspended: bool = true): void {
+    requireOperator();
+    this.suspended = suspended;
+  }
+
+  @message openAccounts(
+    first: i32,
+    count: i32,
+    balance: i64,
+    instrument: string = "",
+    position: i64 = 0,
+  ): void {
+    requireBulk(first, count);
+    for (let number = first; number < first + count; number++) {
+      const account = Ref.named<Account>(this.nameOf(number)).create();
+      account.open(balance, this.name, 0, instrument, position);
+    }
+  }
+
+  @message openEscrows(first: i32, count: i32, cap: i64): void {
+    requireBulk(first, count);
+    for (let number = first; number < first + count; number++) {
+      Ref.named<Escrow>(this.nameOf(number)).create().open(cap, this.name);
+    }
+  }
+
+  /** Each order is sold by the account of the same number, and brings its securities with it. */
+  @message openOrders(first: i32, count: i32, quantity: i64, price: i64): void {
+    requireBulk(first, count);
+    tradeValue(quantity, price);
+    for (let number = first; number < first + count; number++) {
+      const name = this.nameOf(number);
+      Ref.named<Order>(name).create().hold(Ref.named<Account>(name), quantity, price);
+    }
+  }
+
+  nameOf(number: i32): string {
+    return number.toString() + "@" + this.name;
+  }
+}
+
+function firmNamed(name: string): Ref<Firm> {
+  return Ref.named<Firm>(name + "@" + name);
+}
+
+function memberInGoodStanding(name: string): Firm {
+  const firm = firmNamed(name).get();
+  if (firm.suspended) refuse("firm_suspended", name + " is suspended");
+  return firm;
+}
+
+/** Follows each custodian to the top of its chain. None on the way may be suspended. */
+function requireCustody(custodians: Ref<Custodian>[]): void {
+  for (let i = 0; i < custodians.length; i++) {
+    let link = custodians[i];
+    for (let depth = 0; !link.isNull; depth++) {
+      if (depth == CUSTODY_DEPTH_MAX) refuse("custody_too_deep", "the chain may be a loop");
+      const custodian = link.get();
+      if (custodian.suspended) refuse("custodian_suspended", link.id + " is suspended");
+      link = custodian.parent;
+    }
+  }
+}
+
+/** Credits `levy` to each escrow and returns how many there are. The caller must collect it. */
+function guarantee(escrows: Ref<Escrow>[], levy: i64): i64 {
+  if (escrows.length > ESCROWS_PER_TRADE_MAX) {
+    refuse("too_many_escrows", "the most is " + ESCROWS_PER_TRADE_MAX.toString());
+  }
+  for (let i = 0; i < escrows.length; i++) {
+    const escrow = escrows[i].get();
+    if (escrow.firm != "") memberInGoodStanding(escrow.firm);
+    escrow.receive(levy);
+  }
+  return escrows.length;
+}
+
+function tradeValue(quantity: i64, price: i64): i64 {
+  requirePositive(quantity, "quantity");
+  requirePositive(price, "price");
+  if (quantity > TRADE_VALUE_MAX / price) refuse("bad_amount", "the trade's value is too large");
+  return quantity * price;
+}
+
+function validRate(basisPoints: i64): i64 {
+  if (basisPoints < 0 || basisPoints > BASIS_POINTS_MAX) {
+    refuse("bad_amount", "a fee is 0 to " + BASIS_POINTS_MAX.toString() + " basis points");
+  }
+  return basisPoints;
+}
+
+/** Refuses a sum that overflows, or whose negation would. */
+function checkedSum(a: i64, b: i64): i64 {
+  const sum = a + b;
+  if (((a ^ sum) & (b ^ sum)) < 0 || sum == i64.MIN_VALUE) refuse("overflow", "too large a sum");
+  return sum;
+}
+
+function requireBulk(first: i32, count: i32): void {
+  requireOperator();
+  if (count < 1 || count > BULK_MAX || first < 0 || first > i32.MAX_VALUE - count) {
+    refuse("bad_range", "open 1 to " + BULK_MAX.toString() + " at a time, numbered from 0 up");
+  }
+}
+
+function requirePositive(amount: i64, name: string): void {
+  if (amount <= 0) refuse("bad_amount", name + " must be above zero");
+}
+
+function requireNotNegative(amount: i64, name: string): void {
+  if (amount < 0) refuse("bad_amount", name + " must not be below zero");
+}
+
+function requireOperator(): void {
+  if (!caller().isOperator) refuse("forbidden", "only the operator may do this");
+}
+
+function requireOwner(firm: string): void {
+  const who = caller();
+  if (!who.isOperator && (firm == "" || who.name != firm)) {
+    refuse("forbidden", "only its own firm or the operator may do this");
+  }
+}
