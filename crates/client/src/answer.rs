@@ -75,6 +75,8 @@ pub struct Node {
     pub controller: Option<u16>,
     /// From zero.
     pub region: u8,
+    /// Where other nodes reach it.
+    pub peer: String,
     /// Where it serves clients.
     pub url: String,
     /// It replied in time.
@@ -87,8 +89,21 @@ pub struct Node {
     pub leader: bool,
     /// Attempts whose holds must stay until other controllers answer.
     #[serde(default)]
-    pub in_doubt: Vec<Value>,
+    pub in_doubt: Vec<InDoubt>,
     /// Everything else.
     #[serde(flatten)]
     pub rest: Map<String, Value>,
+}
+
+/// An attempt whose holds must stay until other controllers answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InDoubt {
+    /// Names the attempt, the same on each of its participants.
+    pub attempt: String,
+    /// How long it has been undecided.
+    pub waited_ms: u64,
+    /// The objects that it holds on this controller.
+    pub holds: Vec<String>,
+    /// The controllers that have not answered.
+    pub waiting_for: Vec<u16>,
 }

@@ -30,7 +30,7 @@ mod outcome;
 mod read;
 mod send;
 
-pub use answer::{Cluster, Deployed, Entry, Node, Object};
+pub use answer::{Cluster, Deployed, Entry, InDoubt, Node, Object};
 pub use client::{Client, Response};
 pub use error::Error;
 pub use http::Method;

@@ -88,9 +88,10 @@ impl Client {
 }
 
 fn unless_absent<T: DeserializeOwned>(response: Response) -> Result<Option<T>, Error> {
-    match response.status {
-        // A 404 from something that is not a node must not pass for an absent object.
-        404 => response.problem().map(|_| None),
-        _ => response.success()?.json().map(Some),
+    match response.success() {
+        Ok(found) => found.json().map(Some),
+        // Any other 404, such as a proxy's or a misspelt kind's, must not pass for absence.
+        Err(Error::Answered(problem)) if problem.code == "not_found" => Ok(None),
+        Err(error) => Err(error),
     }
 }
