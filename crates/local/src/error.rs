@@ -1,0 +1,53 @@
+//! What can go wrong in founding or running a cluster.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+use std::time::Duration;
+
+use hopwire_model::Topology;
+use hopwire_node::NodeError;
+use hopwire_node::config::ConfigError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LocalError {
+    #[error("cannot use {path} ({cause})")]
+    File { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Disk(#[from] NodeError),
+    #[error("{0} already holds a cluster, or part of one; choose another folder")]
+    AlreadyFounded(PathBuf),
+    #[error("a cluster is already running in {0}; stop it, or choose another folder")]
+    AlreadyRunning(PathBuf),
+    #[error(
+        "this cluster was founded with {} controllers, placed {:?}, and that cannot change; \
+         ask for the same, or choose another folder", .0.controllers, .0.placement
+    )]
+    OtherShape(Topology),
+    #[error("{0} was set up for other machines; start its nodes there with `hopwire node`")]
+    NotLocal(PathBuf),
+    #[error("this machine has too few free ports; stop other clusters, or use fewer controllers")]
+    NoPorts,
+    #[error("this cluster has no node named {0:?}")]
+    UnknownNode(String),
+    #[error("cannot control the process of {name} ({cause})")]
+    Process { name: String, cause: io::Error },
+    #[error("{name} stopped ({status}); its log, {log}, ends:\n{last_words}")]
+    Exited { name: String, status: ExitStatus, log: PathBuf, last_words: String },
+    #[error("{name} is not ready after {waited:?}; see {log}")]
+    NotReady { name: String, waited: Duration, log: PathBuf },
+    #[error(transparent)]
+    Client(#[from] hopwire_client::Error),
+}
+
+impl LocalError {
+    pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::File { path: path.into(), cause }
+    }
+
+    pub(crate) fn process(name: &str) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Process { name: name.into(), cause }
+    }
+}

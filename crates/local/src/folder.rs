@@ -1,0 +1,106 @@
+//! The folder in which a cluster is founded.
+//!
+//! ```text
+//! cluster.toml     the configuration, with the key that nodes share
+//! operator.token   the operator's token
+//! nodes/NAME/      each node's disk
+//! logs/NAME.log    each node's log, when the cluster runs on this machine
+//! dev.json         where those nodes are
+//! ```
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use hopwire_node::config::ClusterConfig;
+
+use crate::LocalError;
+
+#[derive(Clone, Debug)]
+pub struct ClusterFolder(PathBuf);
+
+impl ClusterFolder {
+    pub fn new(path: &Path) -> Result<Self, LocalError> {
+        std::path::absolute(path).map(Self).map_err(LocalError::file(path))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn config_path(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    pub fn token_path(&self) -> PathBuf {
+        self.0.join("operator.token")
+    }
+
+    pub fn manifest_path(&self) -> PathBuf {
+        self.0.join("dev.json")
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.0.join("nodes").join(name)
+    }
+
+    pub fn log_path(&self, name: &str) -> PathBuf {
+        self.0.join("logs").join(format!("{name}.log"))
+    }
+
+    /// The configuration, if a cluster has been founded here.
+    pub fn config(&self) -> Result<Option<ClusterConfig>, LocalError> {
+        let path = self.config_path();
+        Ok(path.exists().then(|| ClusterConfig::load(&path)).transpose()?)
+    }
+
+    pub fn token(&self) -> Result<String, LocalError> {
+        let path = self.token_path();
+        Ok(fs::read_to_string(&path).map_err(LocalError::file(&path))?.trim().to_owned())
+    }
+
+    /// Writes the keys and every node's founding disk. It never overwrites another cluster's.
+    pub fn found(&self, config: &ClusterConfig, token: &str) -> Result<(), LocalError> {
+        config.validate()?;
+        let disks = self.0.join("nodes");
+        if [&disks, &self.config_path(), &self.token_path()].iter().any(|path| path.exists()) {
+            return Err(LocalError::AlreadyFounded(self.0.clone()));
+        }
+        create_private_dir(&disks)?;
+        for node in config.topology().nodes() {
+            hopwire_node::found(&self.data_dir(&node.to_string()), config, node)?;
+        }
+        write_privately(&self.token_path(), format!("{token}\n").as_bytes())?;
+        // Last, because it is what marks the folder as founded.
+        Ok(config.save(&self.config_path())?)
+    }
+
+    /// Claims the folder for as long as the returned file is open.
+    pub(crate) fn lock(&self) -> Result<File, LocalError> {
+        create_private_dir(&self.0.join("logs"))?;
+        let path = self.0.join("dev.lock");
+        let file = File::create(&path).map_err(LocalError::file(&path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(LocalError::AlreadyRunning(self.0.clone())),
+            Err(TryLockError::Error(cause)) => Err(LocalError::File { path, cause }),
+        }
+    }
+}
+
+fn create_private_dir(path: &Path) -> Result<(), LocalError> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(LocalError::file(path))
+}
+
+/// Replaces a file atomically with one that only its owner can read.
+pub(crate) fn write_privately(path: &Path, bytes: &[u8]) -> Result<(), LocalError> {
+    let write = || -> io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        draft.write_all(bytes)?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        Ok(())
+    };
+    write().map_err(LocalError::file(path))
+}
