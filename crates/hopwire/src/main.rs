@@ -1,0 +1,91 @@
+//! The `hopwire` command. Each subcommand is a module with its `Args` and a `run`.
+
+#[macro_use]
+mod output;
+
+mod build;
+mod connection;
+mod deploy;
+mod dev;
+mod exit;
+mod get;
+mod history;
+mod init;
+mod interrupt;
+mod new;
+mod node;
+mod program;
+mod replace;
+mod sdk;
+mod send;
+mod status;
+mod tour;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A transactional object VM whose programs hop to their data.
+#[derive(Parser)]
+#[command(version, after_help = exit::HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a temporary cluster, and watch a payment settle across its controllers
+    Tour(tour::Args),
+    /// Run a cluster on this machine, with Tallyhall deployed
+    Dev(dev::Args),
+    /// Send a message to an object
+    Send(send::Args),
+    /// Show an object, now or at a history identifier
+    Get(get::Args),
+    /// Show an object's history
+    History(history::Args),
+    /// Show the cluster's health, and anything that is stuck
+    Status(status::Args),
+    /// Start a program in a new folder
+    New(new::Args),
+    /// Compile the program in this folder to WebAssembly
+    Build(build::Args),
+    /// Deploy the built program in this folder
+    Deploy(deploy::Args),
+    /// Write a new cluster's configuration, keys and founding disks
+    Init(init::Args),
+    /// Run one replica
+    Node(node::Args),
+    /// Put this machine in the seat of a dead node, and run it
+    Replace(replace::Args),
+}
+
+fn main() -> ExitCode {
+    let result = match Cli::parse().command {
+        Command::Tour(args) => block_on(tour::run(args)),
+        Command::Dev(args) => block_on(dev::run(args)),
+        Command::Send(args) => block_on(send::run(args)),
+        Command::Get(args) => block_on(get::run(args)),
+        Command::History(args) => block_on(history::run(args)),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::New(args) => new::run(args),
+        Command::Build(args) => build::run(args),
+        Command::Deploy(args) => block_on(deploy::run(args)),
+        Command::Init(args) => init::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Replace(args) => replace::run(args),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        exit::for_error(&error)
+    })
+}
+
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}

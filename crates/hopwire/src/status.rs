@@ -1,0 +1,148 @@
+//! `hopwire status`: one line for each group, then whatever needs an operator's eye.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use hopwire_client::{Cluster, Node};
+
+use crate::connection::Connection;
+use crate::output::{Table, say_json};
+
+const IN_DOUBT_ROWS_MAX: usize = 40;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Show a line for each node, with its address
+    #[arg(long)]
+    nodes: bool,
+    /// Print one JSON object, with all that the nodes report
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let cluster = args.connection.client()?.cluster().await?;
+    if args.json {
+        say_json(&cluster)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    say!("{}\n", headline(&cluster));
+    if args.nodes {
+        say!("{}", node_table(&cluster))
+    } else {
+        say!("{}", group_table(&cluster))
+    }
+    explain_rejoins(&cluster);
+    list_holds_in_doubt(&cluster);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn headline(Cluster { controllers, placement, link_delay_ms, nodes, .. }: &Cluster) -> String {
+    let ready = nodes.iter().filter(|node| node.ready).count();
+    let mut line = format!(
+        "{ready} of {} nodes are ready. {controllers} controllers, {placement}",
+        nodes.len()
+    );
+    if *link_delay_ms > 0.0 {
+        line += &format!(", with {link_delay_ms} ms added between regions");
+    }
+    line + "."
+}
+
+fn groups(cluster: &Cluster) -> impl Iterator<Item = &[Node]> {
+    cluster.nodes.chunk_by(|left, right| left.controller == right.controller)
+}
+
+fn group_table(cluster: &Cluster) -> Table<5> {
+    let rows = groups(cluster).map(|group| {
+        let replica =
+            |index: usize| group.get(index).map(|node| format!("{} {}", node.name, role(node)));
+        let name = group[0].controller.map_or("directory".into(), controller_name);
+        let health = match group.iter().filter(|node| node.ready).count() {
+            _ if !group.iter().any(|node| node.leader) => "NO LEADER",
+            ready if ready < group.len() => "degraded",
+            _ => "ok",
+        };
+        let [a, b, c] = [0, 1, 2].map(|index| replica(index).unwrap_or_default());
+        [name, health.into(), a, b, c]
+    });
+    Table::new(["GROUP", "HEALTH", "REPLICAS", "", ""], rows)
+}
+
+fn node_table(cluster: &Cluster) -> Table<5> {
+    let rows = cluster.nodes.iter().map(|node| {
+        let Node { name, region, url, peer, .. } = node.clone();
+        [name, region.to_string(), role(node).into(), url, peer]
+    });
+    Table::new(["NODE", "REGION", "ROLE", "URL", "PEER"], rows)
+}
+
+fn role(node: &Node) -> &'static str {
+    match node {
+        Node { up: false, .. } => "DOWN",
+        _ if !awaited_replicas(node).is_empty() => "REJOINING",
+        Node { ready: false, .. } => "NOT READY",
+        Node { leader: true, .. } => "leader",
+        _ => "follower",
+    }
+}
+
+/// The places in its group of the peers that must answer before it may rejoin.
+fn awaited_replicas(node: &Node) -> Vec<usize> {
+    let awaited = node.rest.get("consensus").map(|consensus| consensus["waiting_for"].clone());
+    awaited.and_then(|list| serde_json::from_value(list).ok()).unwrap_or_default()
+}
+
+fn explain_rejoins(cluster: &Cluster) {
+    let mut waits = Vec::new();
+    for group in groups(cluster) {
+        for node in group {
+            let peers = awaited_replicas(node).into_iter().filter_map(|index| group.get(index));
+            let names: Vec<_> = peers.map(|peer| peer.name.as_str()).collect();
+            if !names.is_empty() {
+                waits.push(format!("  {} waits to hear from {}", node.name, names.join(" and ")));
+            }
+        }
+    }
+    if !waits.is_empty() {
+        say!(
+            "
+A node that has started cannot tell whether its disk is current, so it first asks both its peers:
+{}
+Bring those peers back, or use `hopwire replace`. Only if you are sure that the waiting node's disk
+was not restored or damaged, restart it with --trust-disk-and-risk-losing-commits.",
+            waits.join("\n")
+        );
+    }
+}
+
+fn list_holds_in_doubt(cluster: &Cluster) {
+    let mut attempts: Vec<_> = cluster
+        .nodes
+        .iter()
+        .flat_map(|node| node.in_doubt.iter().map(move |held| (node, held)))
+        .collect();
+    if attempts.is_empty() {
+        let scope =
+            if cluster.nodes.iter().all(|node| node.up) { "" } else { " on the nodes that are up" };
+        return say!("\nNothing is in doubt{scope}.");
+    }
+    attempts.sort_by_key(|(_, held)| std::cmp::Reverse(held.waited_ms));
+    let rows = attempts.iter().take(IN_DOUBT_ROWS_MAX).map(|(node, held)| {
+        let awaited: Vec<_> = held.waiting_for.iter().copied().map(controller_name).collect();
+        let waited = format!("{:.1?}", Duration::from_millis(held.waited_ms));
+        [node.name.clone(), held.attempt.clone(), waited, awaited.join(", "), held.holds.join(" ")]
+    });
+    say!("\nThe oldest attempts in doubt. Their holds stay until the awaited controllers answer:");
+    say!("{:2}", Table::new(["ON", "ATTEMPT", "WAITED", "WAITS FOR", "HOLDS"], rows));
+    if attempts.len() > IN_DOUBT_ROWS_MAX {
+        say!("  and {} more, which --json lists", attempts.len() - IN_DOUBT_ROWS_MAX);
+    }
+}
+
+fn controller_name(controller: u16) -> String {
+    format!("controller {controller}")
+}
