@@ -142,3 +142,30 @@ impl Request {
         sent
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Moment = Moment(0);
+
+    #[test]
+    fn refreshes_share_a_look_but_never_one_that_left_before_they_were_asked_for() {
+        let mut errands = Errands::new(0);
+        errands.add(1, None, NOW);
+        let first = errands.take_due(NOW).remove(0);
+        errands.add(2, None, NOW);
+        errands.add(3, None, NOW);
+        assert!(errands.take_due(NOW).is_empty());
+
+        let answer = |version| Answer { result: Ok(()), version: CatalogVersion(version) };
+        errands.handle_answer(first.id, &answer(0), NOW);
+        assert_eq!(errands.take_finished(CatalogVersion(0), NOW), [(1, Ok(()))]);
+
+        let [second] = &errands.take_due(NOW)[..] else { panic!("one look serves both") };
+        errands.handle_answer(first.id, &answer(0), NOW);
+        errands.handle_answer(second.id, &answer(1), NOW);
+        assert_eq!(errands.take_finished(CatalogVersion(0), NOW), []);
+        assert_eq!(errands.take_finished(CatalogVersion(1), NOW), [(2, Ok(())), (3, Ok(()))]);
+    }
+}
