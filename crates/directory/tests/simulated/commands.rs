@@ -1,12 +1,14 @@
 //! Commands, refreshes and settled marks, from one subscriber to another.
 
+use bytes::Bytes;
 use hopwire_directory::{Address, Command, DirectoryError, REQUEST_TIMEOUT, Rejection};
-use hopwire_model::{ControllerId, NodeId, Time};
+use hopwire_model::{ControllerId, Digest, NodeId, Time};
 use rand::Rng;
 
 use crate::faults::{Nemesis, heal, rough_world, seeds};
 use crate::world::{Network, World, millis, seconds};
 
+const TALLYHALL: &[u8] = include_bytes!("../../../../programs/tallyhall/tallyhall.wasm");
 const MOVED: NodeId = NodeId(5);
 
 fn running_world() -> World {
@@ -74,6 +76,21 @@ fn under_faults_a_refresh_shows_the_last_acknowledged_command_and_none_is_undone
         assert!((0..world.machines.len()).all(|node| host_seen_by(&mut world, node) == last));
     }
     assert!(acknowledgments > 10 * seeds().end, "too few commands got through to show much");
+}
+
+#[test]
+fn a_deployed_program_reaches_every_node_even_one_that_starts_later() {
+    let module = Bytes::from_static(TALLYHALL);
+    let mut world = running_world();
+    world.kill(7);
+    assert_eq!(ask(&mut world, 4, Some(Command::Deploy { module: module.clone() })), Ok(()));
+    assert_eq!(ask(&mut world, 5, Some(Command::Deploy { module: module.clone() })), Ok(()));
+    world.restart(7);
+    world.run_for(seconds(1));
+    for (node, _) in world.running() {
+        assert_eq!(node.catalog().program_for("account").unwrap().hash, Digest::of(&module));
+        assert_eq!(node.catalog().version().0, 1);
+    }
 }
 
 #[test]
