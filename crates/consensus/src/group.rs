@@ -71,7 +71,7 @@ impl Group {
         let standing = Standing::decode(saved.standing.as_deref());
         let mut disk = Disk::new(standing);
         let log = Log::reconcile(&saved.entries, checkpoint);
-        let is_repaired = saved.entries.last().is_some_and(|last| last.position != log.last());
+        let is_repaired = !log.is_all_of(&saved.entries);
         if is_repaired {
             disk.replace_log(log.entries_after(0).cloned().collect());
         }

@@ -51,6 +51,13 @@ impl Log {
         if fits { log } else { Self::after(checkpoint) }
     }
 
+    /// Whether reconciling dropped nothing. What it dropped must go from the disk too, or it would
+    /// spoil the entries written after it at the next start.
+    pub fn is_all_of(&self, saved: &[LogEntry]) -> bool {
+        let has_base = saved.first().is_some_and(|first| first.position == self.base);
+        saved.len() == self.slots.len() + usize::from(has_base)
+    }
+
     pub fn base(&self) -> LogPosition {
         self.base
     }

@@ -1,6 +1,7 @@
 //! One story for each way in which a lying disk could undo a promise.
 
 use hopwire_consensus::{Role, Tuning};
+use hopwire_model::{LogEntry, LogPosition};
 
 use crate::world::{Disk, Link, SEATS, World};
 
@@ -159,6 +160,22 @@ fn a_bar_that_nobody_can_reach_any_more_is_lowered() {
     world.restart_with(0, Disk::default());
     assert!(world.status(1).must_reach > Some(world.status(1).last));
     assert_heals(&mut world);
+}
+
+#[test]
+fn a_hole_below_the_checkpoint_does_not_cost_later_entries_at_the_next_start() {
+    let mut world = settled();
+    (0..3).for_each(|_| world.propose(0));
+    world.run_until(30_000, |world| world.status(1).checkpoint == 5).unwrap();
+    let mut disk = world.machine(1).disk.clone();
+    let entry = |index| LogEntry { position: LogPosition { term: 2, index }, data: "x".into() };
+    disk.log.entries = vec![entry(3), entry(5)];
+    world.restart_with(1, disk);
+    world.propose(0);
+    world.run_until(1000, |world| world.applied(1) == 4).unwrap();
+    world.crash(1);
+    world.start(1);
+    assert_eq!(world.status(1).last.index, 6);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use crate::world::{CALM, Disk, Link, SEATS, Weather, World};
 
 const FAULTS_PER_SEED: usize = 80;
+const SEEDS_THAT_ONCE_FAILED: [u64; 4] = [36796, 75227, 83936, 85299];
 
 struct Storm {
     world: World,
@@ -171,7 +172,7 @@ fn seeds() -> Range<u64> {
 fn nothing_applied_is_lost_or_changed_and_the_group_heals() {
     let mut paths = BTreeMap::<_, u64>::new();
     let mut failed = Vec::new();
-    for seed in seeds() {
+    for seed in seeds().chain(SEEDS_THAT_ONCE_FAILED) {
         let outcome = std::panic::catch_unwind(|| {
             let mut storm = Storm::new(seed);
             storm.run();
