@@ -1,0 +1,139 @@
+//! A replica whose disk is wrong catches up by itself, and never gives a wrong answer meanwhile.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use hopwire_local::LocalError;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::harness::{TestCluster, committed, copy_dir, eventually};
+use crate::ledger::Ledger;
+
+/// Spoils a leader's disk under load. Once it is back, its group is made to depend on it.
+async fn check_recovery(victim: &str, peer: &str, spoil: impl FnOnce(&Path)) {
+    let cluster = TestCluster::start().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let traffic = ledger.start_traffic(&cluster.client, 6);
+    ledger.wait_for_commits(100).await;
+    cluster.kill(victim).unwrap();
+    spoil(&cluster.folder().data_dir(victim));
+    cluster.restart(victim).unwrap();
+    cluster.wait_ready().await.unwrap();
+
+    cluster.kill(peer).unwrap();
+    ledger.wait_for_commits(20).await;
+    traffic.stop().await;
+    ledger.audit(&cluster.client_of(victim)).await;
+}
+
+fn rewrite_every_file(dir: &Path, edit: &impl Fn(&mut Vec<u8>)) {
+    for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            rewrite_every_file(&path, edit);
+        } else {
+            let mut bytes = fs::read(&path).unwrap();
+            edit(&mut bytes);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+/// The length without the zeros of space that was set aside and not yet used.
+fn used(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)
+}
+
+fn flip_a_bit(bytes: &mut [u8]) {
+    let middle = used(bytes) / 2;
+    if let Some(byte) = bytes.get_mut(middle) {
+        *byte ^= 0x10;
+    }
+}
+
+#[tokio::test]
+async fn a_replica_with_an_empty_disk_catches_up() {
+    check_recovery("c1-b", "c1-c", |disk| fs::remove_dir_all(disk).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_directory_replica_with_an_empty_disk_catches_up() {
+    check_recovery("dir-a", "dir-b", |disk| fs::remove_dir_all(disk).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_replica_with_every_file_truncated_catches_up() {
+    let halve = |bytes: &mut Vec<u8>| bytes.truncate(used(bytes) / 2);
+    check_recovery("c1-b", "c1-c", |disk| rewrite_every_file(disk, &halve)).await;
+}
+
+#[tokio::test]
+async fn a_replica_with_a_bit_flipped_in_every_file_catches_up() {
+    check_recovery("c1-b", "c1-c", |disk| rewrite_every_file(disk, &|bytes| flip_a_bit(bytes)))
+        .await;
+}
+
+#[tokio::test]
+async fn a_replica_with_a_bit_flipped_in_its_large_files_alone_catches_up() {
+    let flip_if_large = |bytes: &mut Vec<u8>| {
+        if used(bytes) > 4096 {
+            flip_a_bit(bytes);
+        }
+    };
+    check_recovery("c1-b", "c1-c", |disk| rewrite_every_file(disk, &flip_if_large)).await;
+}
+
+/// In plain Raft, the restored replica and the one that lagged would elect a leader between them
+/// and forget the payment.
+#[tokio::test]
+async fn a_restored_disk_and_a_lagging_peer_do_not_outvote_a_commit() {
+    let cluster = TestCluster::start().await;
+    let ledger = Ledger::open(&cluster, 3).await;
+    let (payer, payee) = (&ledger.accounts[0], &ledger.accounts[1]);
+    let disk = cluster.folder().data_dir("c0-b");
+    let backup = disk.with_extension("backup");
+    cluster.kill("c0-b").unwrap();
+    copy_dir(&disk, &backup);
+    cluster.restart("c0-b").unwrap();
+    cluster.wait_ready().await.unwrap();
+
+    cluster.cut("c0-a", &["c0-c"]).await;
+    cluster.cut("c0-b", &["c0-c"]).await;
+    committed(ledger.pay(&cluster.client, payer, payee, 10).await);
+    cluster.kill("c0-a").unwrap();
+    cluster.kill("c0-b").unwrap();
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(backup, disk).unwrap();
+    cluster.restart("c0-b").unwrap();
+
+    let brief = cluster.client_of("c0-c").with_patience(Duration::from_secs(5));
+    let answer = brief.get(payer, None).await;
+    assert!(answer.is_err(), "two replicas without the payment answered {answer:?}");
+    assert!(!cluster.client_of("c0-b").is_ready().await);
+
+    cluster.restart("c0-a").unwrap();
+    cluster.wait_ready().await.unwrap();
+    ledger.audit(&cluster.client_of("c0-b")).await;
+}
+
+#[tokio::test]
+async fn a_full_disk_stops_its_replica_cleanly_and_the_rest_carry_on() {
+    let cluster = TestCluster::start().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let traffic = ledger.start_traffic(&cluster.client, 6);
+    ledger.wait_for_commits(20).await;
+
+    // A write past this limit fails as it would on a full disk.
+    let pid = Pid::from_raw(cluster.manifest().node("c1-b").unwrap().pid.cast_signed());
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(64 << 10), maximum: None }).unwrap();
+    let exit = eventually("the replica to stop", async || cluster.take_exits().pop()).await;
+    let LocalError::Exited { name, status, last_words, .. } = &exit else { panic!("{exit}") };
+    assert_eq!((name.as_str(), status.code()), ("c1-b", Some(1)), "{exit}");
+    assert!(last_words.contains("too large") && !last_words.contains("panic"), "{exit}");
+
+    ledger.wait_for_commits(20).await;
+    cluster.restart("c1-b").unwrap();
+    cluster.wait_ready().await.unwrap();
+    traffic.stop().await;
+    ledger.audit(&cluster.client_of("c1-b")).await;
+}

@@ -1,0 +1,16 @@
+//! Hopwire's promises, tested on real processes through the public API and the command.
+
+mod harness;
+mod ledger;
+
+mod bad_input;
+mod bad_setup;
+mod commands;
+mod crashes;
+mod dev;
+mod disks;
+mod hops;
+mod objects;
+mod payments;
+mod seats;
+mod unreachable;
