@@ -51,6 +51,8 @@ enum Command {
     History(history::Args),
     /// Show the cluster's health, and anything that is stuck
     Status(status::Args),
+    /// Run Tallyhall's traffic against a cluster, measure it, and check what it left behind
+    Bench(Box<hopwire_bench::Args>),
     /// Start a program in a new folder
     New(new::Args),
     /// Compile the program in this folder to WebAssembly
@@ -73,6 +75,7 @@ fn main() -> ExitCode {
         Command::Get(args) => block_on(get::run(args)),
         Command::History(args) => block_on(history::run(args)),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Bench(args) => hopwire_bench::run(*args),
         Command::New(args) => new::run(args),
         Command::Build(args) => build::run(args),
         Command::Deploy(args) => block_on(deploy::run(args)),

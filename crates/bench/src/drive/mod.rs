@@ -1,0 +1,13 @@
+//! Talking to the cluster: loading it, offering it traffic, and watching what that costs it.
+
+mod generator;
+mod load;
+mod nodes;
+mod record;
+mod scrape;
+mod settle;
+
+pub use generator::{Plan, generate};
+pub use load::{LOAD_KEY_PREFIX, load};
+pub use nodes::Nodes;
+pub use record::{Fate, Lane, Record, Run, fingerprint};

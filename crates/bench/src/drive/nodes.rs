@@ -1,0 +1,166 @@
+//! Which node a client talks to.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hopwire_client::{Client, Cluster, Node};
+use hopwire_model::{REGIONS, REPLICAS};
+use tokio::time::Instant;
+
+/// How long clients keep away from a node that did not answer.
+const AVOIDED_FOR: Duration = Duration::from_secs(1);
+/// Loading and checking are not measured, and must outlast a cluster that is working off a backlog.
+const CHORE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// The cluster's nodes, and where the clients stand.
+#[derive(Clone)]
+pub struct Nodes {
+    pub all: Vec<Node>,
+    pub controllers: u16,
+    pub token: String,
+    /// The regions that this generator's clients are in.
+    pub regions: Vec<u8>,
+}
+
+impl Nodes {
+    pub fn new(cluster: &Cluster, token: &str, regions: Vec<u8>) -> Result<Self> {
+        let Cluster { controllers, nodes, .. } = cluster;
+        let replicas = |owner| nodes.iter().filter(|node| node.controller == Some(owner)).count();
+        let whole = *controllers > 0 && (0..*controllers).all(|c| replicas(c) >= REPLICAS.into());
+        ensure!(whole, "/v1/cluster does not list every controller's replicas");
+        Ok(Self { all: nodes.clone(), controllers: *controllers, token: token.into(), regions })
+    }
+
+    pub fn client(&self, node: &Node) -> Result<Client> {
+        Client::new([&node.url], &self.token).with_context(|| format!("node {}", node.name))
+    }
+
+    /// For loading and checking: for each controller, clients that fail over among its replicas,
+    /// one that prefers each of this generator's regions.
+    pub fn patient_clients(&self) -> Result<Vec<Vec<Client>>> {
+        let client = |controller, region: u8| {
+            let mut replicas: Vec<_> =
+                self.all.iter().filter(|node| node.controller == Some(controller)).collect();
+            replicas.rotate_left(usize::from(region));
+            replicas.sort_by_key(|node| node.region != region);
+            let client = Client::new(replicas.iter().map(|node| &node.url), &self.token)?;
+            Ok(client.with_patience(CHORE_PATIENCE))
+        };
+        (0..self.controllers)
+            .map(|controller| self.regions.iter().map(|&r| client(controller, r)).collect())
+            .collect()
+    }
+}
+
+/// One generator thread's connections, and its opinion of each node.
+pub struct Router {
+    nodes: Vec<Destination>,
+    /// By region and then by controller, every node in order of preference.
+    preferences: Vec<Vec<Vec<usize>>>,
+}
+
+pub struct Destination {
+    pub client: Client,
+    region: u8,
+    avoided_until: Cell<Option<Instant>>,
+}
+
+impl Destination {
+    pub fn handle_silence(&self) {
+        self.avoided_until.set(Some(Instant::now() + AVOIDED_FOR));
+    }
+
+    fn seems_up(&self) -> bool {
+        self.avoided_until.get().is_none_or(|until| until <= Instant::now())
+    }
+}
+
+impl Router {
+    pub fn new(nodes: &Nodes, timeout: Duration) -> Result<Self> {
+        let destination = |node: &Node| {
+            let client = nodes.client(node)?.with_timeout(timeout);
+            Ok(Destination { client, region: node.region, avoided_until: Cell::new(None) })
+        };
+        let from = |region| {
+            (0..nodes.controllers).map(|owner| preference(&nodes.all, region, owner)).collect()
+        };
+        Ok(Self {
+            nodes: nodes.all.iter().map(destination).collect::<Result<_>>()?,
+            preferences: (0..REGIONS).map(from).collect(),
+        })
+    }
+
+    /// The node for a client in `region` to ask about an object of `controller`. After `failures`
+    /// it looks further along, but it leaves its region only if every node there is down.
+    pub fn choose(&self, region: u8, controller: u16, failures: usize) -> &Destination {
+        let preferred = &self.preferences[usize::from(region)][usize::from(controller)];
+        let up = preferred.iter().map(|&node| &self.nodes[node]).filter(|node| node.seems_up());
+        let near = up.clone().take_while(|node| node.region == region);
+        near.cycle()
+            .nth(failures)
+            .or_else(|| up.clone().next())
+            .unwrap_or(&self.nodes[preferred[0]])
+    }
+}
+
+/// The client's region first, and there the owner's replica. Controllers fall back on different
+/// nodes, so that homed placement, or a death, does not send everything to one.
+fn preference(nodes: &[Node], region: u8, owner: u16) -> Vec<usize> {
+    let mut order: Vec<usize> = (0..nodes.len()).collect();
+    let first_of_owner = nodes.iter().position(|node| node.controller == Some(owner)).unwrap_or(0);
+    order.rotate_left(first_of_owner);
+    order.sort_by_key(|&place| {
+        let node = &nodes[place];
+        (node.region != region, node.controller != Some(owner), node.controller.is_none())
+    });
+    // Under homed placement a region's nodes come in threes, of which the first would get it all.
+    let first = nodes[order[0]].controller;
+    let replicas = order
+        .iter()
+        .take_while(|&&place| nodes[place].controller == first && nodes[place].region == region)
+        .count();
+    order[..replicas].rotate_left(usize::from(owner) % replicas.max(1));
+    order
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Placement, Topology};
+    use serde_json::json;
+
+    use super::*;
+
+    fn cluster(placement: Placement) -> (Nodes, Router) {
+        let topology = Topology { controllers: 6, placement };
+        let node = |id: hopwire_model::NodeId| {
+            let node = json!({"name": id.to_string(), "controller": id.controller(), "up": true,
+                "region": topology.region(id), "url": format!("http://127.0.0.1:{}", 9000 + id.0)});
+            serde_json::from_value(node).unwrap()
+        };
+        let all = topology.nodes().map(node).collect();
+        let nodes = Nodes { all, controllers: 6, token: "token".into(), regions: vec![0, 1, 2] };
+        let router = Router::new(&nodes, Duration::from_secs(1)).unwrap();
+        (nodes, router)
+    }
+
+    #[test]
+    fn a_client_prefers_the_owners_replica_in_its_own_region() {
+        let (nodes, _) = cluster(Placement::Spread);
+        assert_eq!(nodes.all[preference(&nodes.all, 1, 4)[0]].name, "c4-b");
+    }
+
+    #[test]
+    fn a_client_leaves_its_region_only_when_every_node_there_is_down() {
+        for placement in [Placement::Spread, Placement::Homed] {
+            let (nodes, router) = cluster(placement);
+            assert!((0..20).all(|failures| router.choose(2, 0, failures).region == 2));
+            for _ in nodes.all.iter().filter(|node| node.region == 2) {
+                let near = router.choose(2, 0, 0);
+                assert_eq!(near.region, 2);
+                near.avoided_until.set(Some(Instant::now() + Duration::from_secs(3_600)));
+            }
+            assert_ne!(router.choose(2, 0, 0).region, 2);
+        }
+    }
+}

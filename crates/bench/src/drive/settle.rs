@@ -1,0 +1,97 @@
+//! One client's efforts to get one request settled.
+
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use hopwire_client::Outcome;
+use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::nodes::Router;
+use super::{Fate, Record, fingerprint};
+use crate::figures::DEADLINE;
+
+const PAUSE_FIRST: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_millis(640);
+/// A cluster that says it has too much to do is not asked again at once.
+const PAUSE_OVERLOADED: Duration = Duration::from_millis(320);
+
+pub struct Request<A> {
+    pub object: String,
+    pub controller: u16,
+    pub arguments: A,
+    pub key: String,
+    /// The client's region.
+    pub region: u8,
+    pub scheduled: Instant,
+}
+
+impl<A: Serialize> Request<A> {
+    /// Sends until there is a final answer or patience runs out, and fills in `record`. Returns
+    /// the answer if it is one that this trade should never get.
+    pub async fn settle(
+        &self,
+        router: &Router,
+        patience: Duration,
+        record: &mut Record,
+    ) -> Option<Outcome> {
+        let give_up = self.scheduled + patience;
+        let answer = timeout_at(give_up, self.resend(router, record)).await.ok().flatten();
+        record.wait_us = self.scheduled.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
+        answer.filter(|answer| note_final_answer(record, answer) == Fate::WronglyRefused)
+    }
+
+    /// Keeps `record.fate` true at every await, since the caller may stop waiting at any of them.
+    async fn resend(&self, router: &Router, record: &mut Record) -> Option<Outcome> {
+        let (mut in_doubt, mut failures, mut pause) = (false, 0, PAUSE_FIRST);
+        loop {
+            let node = router.choose(self.region, self.controller, failures);
+            record.fate = Fate::Unknown;
+            record.sends = record.sends.saturating_add(1);
+            let message = record.trade.message();
+            let sent = node.client.send_once(&self.object, message, &self.arguments, &self.key);
+            let problem = match sent.await {
+                Outcome::Aborted(problem) => problem,
+                Outcome::Unknown(problem) => {
+                    in_doubt = true;
+                    problem
+                }
+                answer => return Some(answer),
+            };
+            record.fate = if in_doubt { Fate::Unknown } else { Fate::Aborted };
+            match (problem.status, problem.code.as_str()) {
+                (None, _) => node.handle_silence(),
+                (_, "contended") => self.note_contended(record),
+                (_, "overloaded") => pause = pause.max(PAUSE_OVERLOADED),
+                _ => failures += 1,
+            }
+            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+            pause = (pause * 2).min(PAUSE_MAX);
+            // Past the deadline another try cannot count, and would only feed the contention.
+            if problem.code == "contended" && self.scheduled.elapsed() >= DEADLINE {
+                return None;
+            }
+        }
+    }
+
+    fn note_contended(&self, record: &mut Record) {
+        let waited_ms = self.scheduled.elapsed().as_millis().clamp(1, u16::MAX.into()) as u16;
+        record.contended_ms = record.contended_ms.or(NonZeroU16::new(waited_ms));
+        record.attempts = record.attempts.saturating_add(1);
+    }
+}
+
+fn note_final_answer(record: &mut Record, answer: &Outcome) -> Fate {
+    let (fate, attempts, hops) = match answer {
+        Outcome::Committed(commit) => (Fate::Committed, commit.attempts, commit.hops),
+        Outcome::Refused(refusal) if answer.code() == record.trade.expected_refusal() => {
+            (Fate::RightlyRefused, refusal.attempts, refusal.hops)
+        }
+        _ => (Fate::WronglyRefused, 0, 0),
+    };
+    record.fate = fate;
+    record.fingerprint = answer.history_id().map_or(0, fingerprint);
+    record.attempts = record.attempts.saturating_add(attempts.try_into().unwrap_or(u8::MAX));
+    record.hops = hops.try_into().unwrap_or(u8::MAX);
+    fate
+}

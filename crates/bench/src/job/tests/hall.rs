@@ -1,0 +1,80 @@
+//! The built Tallyhall on the real VM, over objects in memory.
+
+use std::collections::HashMap;
+
+use hopwire_model::{
+    Call, Caller, Digest, HistoryId, ObjectId, Role, Schema, Time, Verdict, Version, value,
+};
+use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
+use serde_json::Value;
+
+const TALLYHALL: &[u8] = include_bytes!("../../../../../programs/tallyhall/tallyhall.wasm");
+
+pub struct Hall {
+    machine: Machine,
+    program: Digest,
+    schema: Schema,
+    objects: Objects,
+    serial: u64,
+    /// The member firm that sends, or `None` for the operator.
+    pub member: Option<&'static str>,
+}
+
+#[derive(Default)]
+struct Objects(HashMap<ObjectId, Version>);
+
+impl World for Objects {
+    fn read(&mut self, need: &Need) -> Option<Version> {
+        Some(self.0.get(&need.object).cloned().unwrap_or_default())
+    }
+}
+
+impl Hall {
+    pub fn new() -> Self {
+        let (mut machine, program) = (Machine::new(), Digest::of(TALLYHALL));
+        machine.load(program, TALLYHALL).unwrap();
+        let schema = hopwire_vm::inspect(TALLYHALL).unwrap();
+        Self { machine, program, schema, objects: Objects::default(), serial: 0, member: None }
+    }
+
+    /// Runs one transaction and commits it.
+    pub fn run(&mut self, object: &str, message: &str, arguments: &Value) -> Finished {
+        let object: ObjectId = object.parse().unwrap();
+        let declared = self.schema.kind(object.kind()).unwrap().message(message).unwrap();
+        let role = if self.member.is_some() { Role::Member } else { Role::Operator };
+        let call = Call {
+            object,
+            message: message.into(),
+            arguments: declared.encode_arguments(arguments).unwrap(),
+            caller: Caller { role, name: self.member.unwrap_or("operator").into() },
+            key: "key".into(),
+        };
+        let invocation = Invocation { call, program: self.program, time: Time(0) };
+        let Step::Finished(finished) = self.machine.start(&invocation, &mut self.objects) else {
+            panic!("every object is here");
+        };
+        self.serial += 1;
+        let transaction = HistoryId { time: Time(0), serial: self.serial };
+        for claim in finished.claims.iter().filter(|claim| claim.appends()) {
+            let version = self.objects.0.entry(claim.object.clone()).or_default();
+            *version = claim.applied_to(version, transaction);
+        }
+        finished
+    }
+
+    /// The result, or the code of the refusal.
+    pub fn send(&mut self, object: &str, message: &str, arguments: Value) -> Result<Value, String> {
+        match self.run(object, message, &arguments).verdict {
+            Verdict::Returned(result) => Ok(value::render(&result)),
+            Verdict::Refused { code, .. } => Err(code.into()),
+        }
+    }
+
+    /// Null if the object does not exist.
+    pub fn fields(&self, object: &str) -> Value {
+        let object: ObjectId = object.parse().unwrap();
+        let state = self.objects.0.get(&object).and_then(|version| version.state.as_ref());
+        let kind = self.schema.kind(object.kind()).unwrap();
+        state.map_or(Value::Null, |state| kind.render_fields(state))
+    }
+}

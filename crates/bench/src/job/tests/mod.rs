@@ -1,0 +1,4 @@
+mod hall;
+mod shape;
+mod tallyhall;
+mod traffic;

@@ -1,0 +1,243 @@
+//! What the benchmark says at the end, to programs and to people.
+
+use std::fmt::{self, Display};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::check::Findings;
+use crate::figures::{Class, Measurement, Timeline, Usage, ratio};
+use crate::job::Workload;
+
+/// What generators must agree on for their reports to merge.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setting {
+    pub workload: Workload,
+    pub scale: f64,
+    pub controllers: u16,
+    pub placement: String,
+    pub link_delay_ms: f64,
+    pub hot_objects: u16,
+    pub hot_share: f64,
+    pub rate: f64,
+    pub seconds: u64,
+    pub generators: u16,
+    pub start_at: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub setting: Setting,
+    pub seed: u64,
+    /// The generators whose requests it covers.
+    pub parts: Vec<u16>,
+    pub measurement: Measurement,
+    pub findings: Findings,
+    pub timeline: Timeline,
+    /// Only a search sets this.
+    pub sustained_per_s: Option<f64>,
+    /// Each run of the search, in order.
+    pub trials: Vec<Trial>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trial {
+    pub rate: f64,
+    pub seconds: u64,
+    pub kept_up: bool,
+    pub generator_was_late: bool,
+}
+
+impl Report {
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        ensure!(self.setting == other.setting, "these reports are not of the same run");
+        let repeated = other.parts.iter().any(|part| self.parts.contains(part));
+        ensure!(!repeated, "two of these reports are from the same generator");
+        self.parts.extend(other.parts);
+        self.measurement.add(other.measurement);
+        self.findings.add(other.findings);
+        self.timeline.add(&other.timeline);
+        Ok(())
+    }
+
+    pub fn to_json(&self) -> Value {
+        let Self { measurement, findings, .. } = self;
+        json!({
+            "offered_per_s": self.per_second(measurement.offered()),
+            "settled_per_s": self.per_second(measurement.settled_in_window),
+            "sustained_per_s": self.sustained_per_s,
+            "wrong": findings.wrong,
+            "cold": class_json(&measurement.cold),
+            "hot": class_json(&measurement.hot),
+            "link_round_trip_ms": {"p50": self.round_trip_ms(0.5), "p99": self.round_trip_ms(0.99)},
+            "cpu_us_per_txn": self.per_transaction(|usage| usage.cpu_seconds * 1e6),
+            "messages_per_txn": self.per_transaction(|usage| usage.messages),
+            "writes_per_txn": self.per_transaction(|usage| usage.writes),
+            "rss_mb_max": self.resident_mb(),
+            "nodes_missed": measurement.usage.as_ref().map(|usage| usage.nodes_missed),
+            "kept_up": measurement.kept_up(),
+            "generator": {
+                "lateness_p50_ms": measurement.lateness.quantile_ms(0.5),
+                "lateness_p99_ms": measurement.lateness.quantile_ms(0.99),
+                "bottleneck": self.generator_was_late(),
+                "parts": self.parts.len(),
+            },
+            "checked": findings,
+            "setting": self.setting,
+            "seed": self.seed,
+            "trials": self.trials,
+        })
+    }
+
+    fn per_second(&self, count: u64) -> Option<f64> {
+        ratio(count as f64, self.measurement.seconds as f64)
+    }
+
+    /// The servers' cost is of all generators' requests, so a part cannot divide it.
+    fn per_transaction(&self, spent: impl Fn(&Usage) -> f64) -> Option<f64> {
+        let whole = self.parts.len() == usize::from(self.setting.generators);
+        let usage = self.measurement.usage.as_ref().filter(|_| whole)?;
+        ratio(spent(usage), self.measurement.settled_in_window as f64)
+    }
+
+    fn round_trip_ms(&self, fraction: f64) -> Option<f64> {
+        self.measurement.usage.as_ref()?.round_trip_ms(fraction)
+    }
+
+    fn resident_mb(&self) -> Option<f64> {
+        self.measurement.usage.as_ref().map(|usage| (usage.resident_bytes_max / 1e6).ceil())
+    }
+
+    /// In this run, or in the lowest failure of a search: that is what limits its result.
+    fn generator_was_late(&self) -> bool {
+        let failures = self.trials.iter().filter(|trial| !trial.kept_up);
+        let lowest = failures.min_by(|a, b| a.rate.total_cmp(&b.rate));
+        self.measurement.generator_was_late() || lowest.is_some_and(|t| t.generator_was_late)
+    }
+}
+
+fn class_json(class: &Class) -> Value {
+    let (offered, settled) = (class.waits.count as f64, class.waits.finite() as f64);
+    json!({
+        "p50_ms": class.waits.quantile_ms(0.5),
+        "p99_ms": class.waits.quantile_ms(0.99),
+        "p999_ms": class.waits.quantile_ms(0.999),
+        "within_2s": class.waits.share_within_deadline(),
+        "attempts": ratio(class.attempts as f64, settled),
+        "hops": ratio(class.hops as f64, settled),
+        "sends": ratio(class.sends as f64, offered),
+        "offered": class.waits.count,
+        "settled": class.waits.finite(),
+        "refused": class.refused,
+        "aborted": class.aborted,
+        "unknown": class.unknown,
+        "unsent": class.unsent,
+        "contended": class.contended.count,
+        "contended_p50_ms": class.contended.quantile_ms(0.5),
+        "contended_p99_ms": class.contended.quantile_ms(0.99),
+        "settled_or_contended_within_2s": ratio(class.answered_in_time as f64, offered),
+    })
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Setting { workload, scale, controllers, placement, link_delay_ms, seconds, .. } =
+            &self.setting;
+        let workload = format!("{workload:?}").to_lowercase();
+        writeln!(
+            f,
+            "\n{workload} at scale {scale}: {controllers} controllers, {placement}, \
+             {link_delay_ms} ms links, {seconds} s, seed {}\n",
+            self.seed
+        )?;
+        self.write_waits(f)?;
+        self.write_costs(f)?;
+        self.write_verdict(f)
+    }
+}
+
+impl Report {
+    fn write_waits(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "        requests    p50 ms    p99 ms  p99.9 ms  within 2 s  attempts  unsettled"
+        )?;
+        for (name, class) in [("cold", &self.measurement.cold), ("hot", &self.measurement.hot)] {
+            let Some(share) = class.waits.share_within_deadline() else { continue };
+            let (count, settled) = (class.waits.count, class.waits.finite());
+            let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|fraction| {
+                class.waits.quantile_ms(fraction).map_or("never".into(), |ms| format!("{ms:.1}"))
+            });
+            let attempts = shown(ratio(class.attempts as f64, settled as f64), 2);
+            let (percent, unsettled) = ((share * 1e4).floor() / 1e2, count - settled);
+            writeln!(
+                f,
+                "  {name:<4}{count:>10}{p50:>10}{p99:>10}{p999:>10}{percent:>11.2}%\
+                 {attempts:>10}{unsettled:>11}"
+            )?;
+        }
+        writeln!(f)
+    }
+
+    fn write_costs(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Measurement { settled_in_window, cold, hot, .. } = &self.measurement;
+        let offered = shown(self.per_second(self.measurement.offered()), 0);
+        let settled = shown(self.per_second(*settled_in_window), 0);
+        writeln!(f, "  rate       {offered} offered and {settled} settled a second")?;
+        let mut contended = hot.contended.clone();
+        contended.add(&cold.contended);
+        if let Some(p99) = contended.quantile_ms(0.99) {
+            writeln!(f, "  contended  {} were told so, 99% within {p99:.0} ms", contended.count)?;
+        }
+        let Some(usage) = &self.measurement.usage else { return Ok(()) };
+        let [p50, p99] = [0.5, 0.99].map(|fraction| shown(self.round_trip_ms(fraction), 1));
+        writeln!(f, "  link       round trip p50 {p50} ms, p99 {p99} ms")?;
+        writeln!(
+            f,
+            "  servers    {} µs of CPU and {} messages a transaction, {} MB in the largest",
+            shown(self.per_transaction(|usage| usage.cpu_seconds * 1e6), 0),
+            shown(self.per_transaction(|usage| usage.messages), 1),
+            shown(self.resident_mb(), 0),
+        )?;
+        if usage.nodes_missed > 0 {
+            writeln!(f, "             or more: {} nodes missed a reading", usage.nodes_missed)?;
+        }
+        Ok(())
+    }
+
+    fn write_verdict(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Findings { requests, histories, wrong, examples, .. } = &self.findings;
+        writeln!(
+            f,
+            "  check      {wrong} wrong, in {requests} requests and {histories} histories"
+        )?;
+        for example in examples {
+            writeln!(f, "             {example}")?;
+        }
+        if self.parts.len() < usize::from(self.setting.generators) {
+            let (parts, generators) = (self.parts.len(), self.setting.generators);
+            writeln!(f, "\nThis is {parts} of {generators} generators. --merge gives the whole.")?;
+        }
+        if self.generator_was_late() {
+            writeln!(
+                f,
+                "\nThe generator fell behind its schedule, so these figures understate the \
+                 cluster.\nGive it more threads, or machines of its own."
+            )?;
+        }
+        match (self.sustained_per_s, self.measurement.kept_up()) {
+            _ if *wrong > 0 => write!(f, "\nWRONG: the histories do not match the answers."),
+            (Some(rate), _) => write!(f, "\nThe sustained rate is {rate} a second."),
+            _ if !self.trials.is_empty() => write!(f, "\nNo rate was sustained."),
+            (None, true) => write!(f, "\nIt kept up: 99.9% of hot and of cold settled within 2 s."),
+            (None, false) => {
+                write!(f, "\nIt did not keep up. --find-rate finds a rate that it does.")
+            }
+        }
+    }
+}
+
+fn shown(figure: Option<f64>, decimals: usize) -> String {
+    figure.map_or("-".into(), |figure| format!("{figure:.decimals$}"))
+}
