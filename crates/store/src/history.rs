@@ -131,3 +131,26 @@ impl History {
         Ok(bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::Time;
+
+    use super::*;
+    use crate::block::Extent;
+
+    #[test]
+    fn a_summary_spans_the_identifiers_of_its_own_block_in_whatever_order_they_came() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = Arc::new(BlockFiles::create(dir.path()).unwrap());
+        let (mut history, mut extent) = (History::new(files.clone(), 0, 100), Extent::default());
+        for times in [[5, 9, 2, 4], [7, 6, 8, 7]] {
+            for time in times {
+                history.append(Kind::Record, HistoryId::cut_at(Time(time)), &time);
+            }
+            files.append(&mut extent, &history.seal().unwrap()).unwrap();
+        }
+        let summaries = [0, 1].map(|number| files.summary(number).unwrap());
+        assert_eq!(summaries.map(|s| (s.lowest.time.0, s.highest.time.0)), [(2, 9), (6, 8)]);
+    }
+}

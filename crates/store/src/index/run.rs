@@ -205,3 +205,60 @@ fn tail_checksum(file: &File, file_bytes: u64) -> std::io::Result<u32> {
     let start = file_bytes - tail.len() as u64;
     file.read_exact_at(&mut tail, start).map(|()| crc32fast::hash(&tail))
 }
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::StoreError;
+
+    use super::*;
+
+    const KEYS: u64 = 8000;
+
+    fn shelf(dir: &Path) -> Shelf {
+        Shelf {
+            dir: dir.into(),
+            generation: 0,
+            cache: Arc::new(Cache::with_capacity_bytes(1 << 20)),
+        }
+    }
+
+    /// Holds the even numbers, and is laid out as a run too large to stay in memory is.
+    fn large_run(shelf: &Shelf) -> Arc<Run> {
+        let label = Label { number: 0, tier: 0, first_saved: Time(0), last_saved: Time(0) };
+        let mut writer = RunWriter::new(shelf, label, RESIDENT_KEYS_MAX + 1).unwrap();
+        (0..KEYS).for_each(|n| writer.put(&(n * 2).to_be_bytes(), n * 2).unwrap());
+        writer.finish(shelf).unwrap()
+    }
+
+    fn check(run: &Run, step: usize) -> StoreResult<()> {
+        for n in (0..KEYS * 2 + 10).step_by(step) {
+            let expected = (n.is_multiple_of(2) && n < KEYS * 2).then_some(n);
+            assert_eq!(run.get(&Probe::new(&n.to_be_bytes()))?, expected);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_large_run_is_read_in_parts_even_after_its_file_is_deleted() {
+        let dir = tempfile::tempdir().unwrap();
+        let run = large_run(&shelf(dir.path()));
+        run.delete().unwrap();
+        assert_eq!(run.table.pinned_filter_size(), 0);
+        check(&run, 1).unwrap();
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_large_run_never_hides_or_changes_a_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let sound = large_run(&shelf(dir.path()));
+        let bytes = fs::read(&sound.path).unwrap();
+        let file = File::options().write(true).open(&sound.path).unwrap();
+        for offset in (0..bytes.len()).step_by(41) {
+            file.write_all_at(&[bytes[offset] ^ (1 << (offset % 8))], offset as u64).unwrap();
+            let run = Run::open(&shelf(dir.path()), sound.description.clone());
+            let result = run.and_then(|run| check(&run, 51));
+            assert!(matches!(result, Ok(()) | Err(StoreError::Damaged(_))), "byte {offset}");
+            file.write_all_at(&bytes[offset..=offset], offset as u64).unwrap();
+        }
+    }
+}

@@ -19,6 +19,7 @@ use crate::fault::{At, damaged};
 use crate::frame;
 
 const SALT_BYTES: usize = 8;
+const PAGE_BYTES: usize = 4096;
 /// A sync that lengthens a file waits for the file system's journal; one that overwrites does
 /// not. So a file grows by this many zeros at a time.
 const GROWTH_BYTES: u64 = 256 << 10;
@@ -122,13 +123,23 @@ impl OpenSegment {
         self.buffer.extend(self.segment.salt.to_le_bytes());
         frame::put(batch, self.end, &mut self.buffer);
         let end = self.end + self.buffer.len() as u64;
-        if end > self.file_bytes {
-            self.file_bytes = end.next_multiple_of(GROWTH_BYTES);
-            self.buffer.resize((self.file_bytes - self.end) as usize, 0);
-        }
+        self.grow_to_hold(end)?;
         self.file.write_all_at(&self.buffer, self.end).at(&self.segment.path)?;
         self.end = end;
         self.sync()
+    }
+
+    /// A page at a time: Linux caches one large write as one large page, and would charge each
+    /// later sync of a few bytes in it as a write of the whole.
+    fn grow_to_hold(&mut self, end: u64) -> StoreResult<()> {
+        if end > self.file_bytes {
+            let goal = end.next_multiple_of(GROWTH_BYTES);
+            for offset in (end.next_multiple_of(PAGE_BYTES as u64)..goal).step_by(PAGE_BYTES) {
+                self.file.write_all_at(&[0; PAGE_BYTES], offset).at(&self.segment.path)?;
+            }
+            self.file_bytes = goal;
+        }
+        Ok(())
     }
 
     pub fn sync(&self) -> StoreResult<()> {
