@@ -253,8 +253,9 @@ mod tests {
         let sound = large_run(&shelf(dir.path()));
         let bytes = fs::read(&sound.path).unwrap();
         let file = File::options().write(true).open(&sound.path).unwrap();
-        for offset in (0..bytes.len()).step_by(41) {
-            file.write_all_at(&[bytes[offset] ^ (1 << (offset % 8))], offset as u64).unwrap();
+        let tail = bytes.len() - TAIL_BYTES as usize;
+        for offset in (0..tail).step_by(41).chain(tail..bytes.len()) {
+            file.write_all_at(&[bytes[offset] ^ 0x40], offset as u64).unwrap();
             let run = Run::open(&shelf(dir.path()), sound.description.clone());
             let result = run.and_then(|run| check(&run, 51));
             assert!(matches!(result, Ok(()) | Err(StoreError::Damaged(_))), "byte {offset}");

@@ -118,6 +118,21 @@ fn spoiled_chunks_are_refused_and_leave_the_store_as_it_was() {
     }
 }
 
+#[test]
+fn a_block_of_another_checkpoint_is_refused_even_if_it_fits() {
+    let [mut chunks, other] = ["x", "y"].map(|plain| {
+        let dir = scratch();
+        let mut store = open(dir.path()).store;
+        let entry = entry_after(None, &object(1), Write::Put(plain.into()), 1);
+        store.append(&object(1), entry).unwrap();
+        save(&mut store, 1).unwrap();
+        exported(&mut store).unwrap()
+    });
+    chunks[0] = other[0].clone();
+    let dir = scratch();
+    assert!(is_damage(import(&mut open(dir.path()).store, &chunks)));
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_full_disk_is_a_failure_and_the_last_checkpoint_survives_it() {
