@@ -28,6 +28,8 @@ const UNWINDING: i32 = 1;
 const REWINDING: i32 = 2;
 /// The address of the top of the unwound stack, then the address of the end of its room.
 const HEADER_BYTES: usize = 8;
+/// Moving visits each frame once, so this stops only a module that does not really unwind.
+const MOVE_FUEL: u64 = 2 * FUEL_MAX;
 
 /// Which message to run: the place of its kind in the schema, and its own place in that kind.
 pub(crate) type Entry = (usize, usize);
@@ -129,6 +131,7 @@ impl Guest {
     pub fn thaw(&mut self, entry: Entry, frozen: &Frozen) -> Option<Paused> {
         let is_plausible = frozen.globals.len() == self.globals.len()
             && frozen.fuel <= FUEL_MAX
+            && frozen.pages as usize <= MEMORY_BYTES_MAX / PAGE_BYTES
             && frozen.stack.len() <= PAGE_BYTES - HEADER_BYTES;
         if !is_plausible {
             return None;
@@ -173,9 +176,6 @@ impl Guest {
         self.store.set_fuel(fuel).expect("the engine meters fuel");
     }
 }
-
-/// Moving enters only blocks that the program had paid for, and visits each frame once.
-const MOVE_FUEL: u64 = 2 * FUEL_MAX;
 
 fn new_store(program: &Program) -> Store<Host> {
     let limits = StoreLimitsBuilder::new()

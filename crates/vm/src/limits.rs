@@ -31,6 +31,8 @@ pub const CONTINUATION_BYTES_MAX: usize = 16 * MIB;
 pub(crate) const PAGE_BYTES: usize = 64 * KIB;
 pub(crate) const TABLE_ELEMENTS_MAX: usize = 10_000;
 pub(crate) const GLOBALS_MAX: usize = 1000;
+/// In one function. Each call clears them all, and no fuel is charged for that.
+pub(crate) const LOCALS_MAX: u64 = 512;
 
 // An unwound frame is its locals and a four-byte call index, so the deepest stack fits in the one
 // page that every program has. Suspending cannot fail for want of room.

@@ -12,7 +12,7 @@ use wasmparser::{ExternalKind, FunctionBody, Operator, Parser, Payload, ValType}
 
 use crate::guest::Guest;
 use crate::host::{self, Host};
-use crate::limits::{CALL_DEPTH_MAX, GLOBALS_MAX, MODULE_BYTES_MAX, STACK_BYTES_MAX};
+use crate::limits::{CALL_DEPTH_MAX, GLOBALS_MAX, LOCALS_MAX, MODULE_BYTES_MAX, STACK_BYTES_MAX};
 
 const SCHEMA_SECTION: &str = "hopwire.schema";
 
@@ -155,6 +155,10 @@ impl<'a> Survey<'a> {
 }
 
 fn check_code(body: &FunctionBody) -> Result<(), InvalidModule> {
+    let locals = body.get_locals_reader()?.into_iter().map(|run| run.map(|(n, _)| u64::from(n)));
+    if locals.sum::<Result<u64, _>>()? > LOCALS_MAX {
+        return Err(InvalidModule::Forbidden("a function with too many locals"));
+    }
     body.get_operators_reader()?.into_iter().try_for_each(|operator| match operator? {
         Operator::TableSet { .. }
         | Operator::TableGrow { .. }

@@ -46,6 +46,7 @@ fn a_module_that_could_misbehave_is_rejected_with_the_reason() {
         ("OTHER", "(table 99999999 funcref)", "cannot be instantiated"),
         ("OTHER", r#"(data (i32.const 65536) "x")"#, "cannot be instantiated"),
         ("BODY", "(data.drop 0)", "drops a segment"),
+        ("BODY", &"(local i64)".repeat(513), "too many locals"),
         ("BODY", "(i32.const 1)", "not a valid WebAssembly module"),
         ("BODY", "(param i32)", "must export `account.hoard`"),
         ("\"memory\") 1", "\"memory\") 60000", "cannot be instantiated"),
