@@ -3,7 +3,7 @@
 use hopwire_model::Digest;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_vm::limits::MODULE_BYTES_MAX;
-use hopwire_vm::{InvalidContinuation, InvalidModule, Machine, Step, inspect};
+use hopwire_vm::{Finished, InvalidContinuation, InvalidModule, Machine, Step, inspect};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use serde_json::json;
@@ -119,6 +119,43 @@ fn a_continuation_resumes_only_its_own_invocation() {
     assert!(matches!(resumed, Err(InvalidContinuation::ProgramNotLoaded(_))));
 }
 
+/// What controllers take for granted in the claims they are given.
+fn assert_claims_fit_reads(finished: Finished) {
+    let mut as_read = Ledger::default();
+    let unpinned = finished.reads.into_iter().filter(|(need, _)| need.at.is_none());
+    as_read.objects.extend(unpinned.map(|(need, version)| (need.object, version)));
+    assert_eq!(as_read.objects.len(), finished.claims.len());
+    for claim in &finished.claims {
+        let version = &as_read.objects[&claim.object];
+        assert!(claim.tallies.iter().all(|t| (t.min..=t.max).contains(&version.tally(t.index))));
+    }
+    as_read.commit(&finished.claims);
+}
+
+#[test]
+fn damage_to_any_byte_of_a_continuation_harms_no_other_transaction() {
+    let (ledger, mut machine) = (Ledger::with_accounts(), machine());
+    let script = json!({
+        "steps": ["debit", "create", "note", "add"],
+        "targets": ["account:a", "account:new", "account:b", "account:c"],
+        "amounts": [1, 2, 3, 4],
+    });
+    let invocation = invocation("account:a", "obey", script);
+    let undamaged = machine.start(&invocation, &mut ledger.visit(9));
+    let bytes = encode(&continuation(machine.start(&invocation, &mut ledger.visit(3))));
+    for (place, flipped) in (0..bytes.len()).flat_map(|i| [0x01, 0x03, 0x40, 0xff].map(|f| (i, f)))
+    {
+        let mut bytes = bytes.clone();
+        bytes[place] ^= flipped;
+        let Ok(damaged) = decode(&bytes) else { continue };
+        let resumed = machine.resume(&invocation, damaged, &mut ledger.visit(9));
+        if let Ok(Step::Finished(finished)) = resumed {
+            assert_claims_fit_reads(finished);
+        }
+        assert_eq!(machine.start(&invocation, &mut ledger.visit(9)), undamaged);
+    }
+}
+
 fn damage(mut bytes: Vec<u8>, changes: Vec<(Index, u8)>) -> Vec<u8> {
     for (place, byte) in changes {
         *place.get_mut(&mut bytes) = byte;
@@ -138,29 +175,5 @@ proptest! {
         let body = "(call $add (i32.const 0) (i32.const 0) (i64.const 1))
                     (drop (call $open (i32.const 100) (i32.const 9) (i32.const 0) (i32.const 0)))";
         run(&damage(module(&[("BODY", body)]), changes));
-    }
-
-    #[test]
-    fn a_damaged_continuation_never_panics_or_makes_claims_that_would(changes in changes()) {
-        let (ledger, mut machine) = (Ledger::with_accounts(), machine());
-        let invocation = invocation("account:a", "obey", json!({
-            "steps": ["debit", "create", "note", "add"],
-            "targets": ["account:a", "account:new", "account:b", "account:c"],
-            "amounts": [1, 2, 3, 4],
-        }));
-        let bytes = encode(&continuation(machine.start(&invocation, &mut ledger.visit(3))));
-        if let Ok(damaged) = decode(&damage(bytes, changes))
-            && let Ok(Step::Finished(finished)) =
-                machine.resume(&invocation, damaged, &mut ledger.visit(9))
-        {
-            let mut as_read = Ledger::default();
-            let unpinned = finished.reads.into_iter().filter(|(need, _)| need.at.is_none());
-            as_read.objects.extend(unpinned.map(|(need, version)| (need.object, version)));
-            as_read.commit(&finished.claims);
-        }
-        let Step::Finished(afterwards) = machine.start(&invocation, &mut ledger.visit(9)) else {
-            panic!("every need was met");
-        };
-        prop_assert_eq!(afterwards, ledger.run(&invocation, []));
     }
 }
