@@ -1,0 +1,76 @@
+// What programs do when they run is tested in crates/vm. This is about building them.
+
+import assert from "node:assert/strict";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import test from "node:test";
+import { build } from "../lib/build.js";
+
+async function buildSource(source) {
+  const folder = await mkdtemp(path.join(tmpdir(), "hopwire-sdk-"));
+  try {
+    await writeFile(path.join(folder, "package.json"), '{"name": "example"}');
+    await writeFile(path.join(folder, "index.ts"), source);
+    return (await build(folder)).module;
+  } finally {
+    await rm(folder, { recursive: true });
+  }
+}
+
+test("the schema declares kinds, fields, messages and defaults", async () => {
+  const module = await buildSource(`
+    const LIMIT: i64 = 9_007_199_254_740_993;
+    @object class CreditLine {
+      private limit: i64 = -LIMIT;
+      others: Ref<CreditLine>[][];
+      drawn: Tally;
+      @create open(name: string, rounds: i32[] = [1, 2]): bool { return this.limit < 0; }
+    }`);
+  const [section] = WebAssembly.Module.customSections(
+    new WebAssembly.Module(module),
+    "hopwire.schema",
+  );
+  assert.deepEqual(JSON.parse(new TextDecoder().decode(section)).kinds, [
+    {
+      name: "credit_line",
+      fields: [
+        { name: "limit", type: "i64", default: "-9007199254740993" },
+        { name: "others", type: { array: { array: { ref: "credit_line" } } }, default: "[]" },
+        { name: "drawn", type: "tally" },
+      ],
+      messages: [
+        {
+          name: "open",
+          creates: true,
+          parameters: [
+            { name: "name", type: "string" },
+            { name: "rounds", type: { array: "i32" }, default: "[1,2]" },
+          ],
+          result: "bool",
+        },
+      ],
+    },
+  ]);
+});
+
+test("a program builds to the same bytes in any folder", async () => {
+  const source = "@object class A { @message check(ok: bool): void { assert(ok); } }";
+  assert.deepEqual(await buildSource(source), await buildSource(source));
+});
+
+test("a mistake is reported in words that say what to do", async () => {
+  for (const [members, expected] of [
+    ["rate: f64 = 0;", /index\.ts:2: `f64` cannot be stored/],
+    ["other: Ref<string>;", /cannot be stored/],
+    ["name: string | null = null;", /cannot be stored/],
+    ["opened: i64 = now();", /a default must be a literal/],
+    ["constructor() {}", /use a @create message/],
+    ["@message history(): void {}", /the HTTP API uses/],
+    ["@message roll(): i32 { return <i32>(Math.random() * 6); }", /no clock, randomness/],
+    ["t: Tally; @message set(): void { this.t = new Tally(); }", /read-only/],
+    ["@message wrong(): i32 { return missing; }", /Cannot find name 'missing'/],
+  ]) {
+    await assert.rejects(buildSource(`@object class A {\n${members}\n}`), expected, members);
+  }
+});
