@@ -51,6 +51,10 @@ A new cluster told time everywhere at most 0.31 s after its processes started, o
 links. After all restarted it took at most 7.7 s. In a release build on a busy machine, `upper` took
 4 ns, `passed` 6 ns, and `passes_at` 17 ns for a time still to come.
 
+The promise is checked on every node at every step, under kills, pauses, one-way cuts, old and empty
+disks, wall clocks stepped by hours, and messages lost, repeated and up to 10 s late. Two such tests
+ran clean on 3,000 seeds each, 40 draws a seed (`HOPWIRE_SEEDS=3000`; 100 by default).
+
 ## Wrong guesses
 1. **Steer toward the median.** The median witness never moves, so a clock at +200 ppm had to make up
    400 ppm alone, with 300 ppm of steering. With one witness then killed, the wait was 1.20 ms
