@@ -1,5 +1,6 @@
 //! The HTTP API. Handlers check what a client asks, put it to the replica, and render the answer.
 
+mod admission;
 mod catalog;
 mod cluster;
 mod input;
@@ -21,8 +22,8 @@ use axum::routing::{MethodRouter, get, post, put};
 use hopwire_model::NodeId;
 use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
+use self::admission::Admission;
 use self::input::{Authorized, InPath};
 use self::problem::{Code, Problem};
 pub use self::server::{CONNECTIONS_MAX, serve};
@@ -30,15 +31,13 @@ use crate::config::ClusterConfig;
 use crate::inbox::ReplicaHandle;
 use crate::metrics::Metrics;
 
-/// Bounds the memory behind waiting clients. The replica turns work away well before this.
-const IN_FLIGHT_MAX: usize = 32_768;
-
 pub struct Api {
     me: NodeId,
     config: Arc<ClusterConfig>,
     replica: ReplicaHandle,
     metrics: Arc<Metrics>,
-    in_flight: Semaphore,
+    /// For transactions and reads only: an overloaded node must still obey its operator.
+    admission: Admission,
 }
 
 type Shared = State<Arc<Api>>;
@@ -51,14 +50,7 @@ impl Api {
         replica: ReplicaHandle,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
-        let in_flight = Semaphore::new(IN_FLIGHT_MAX);
-        Arc::new(Self { me, config, replica, metrics, in_flight })
-    }
-
-    /// For transactions and reads only: an overloaded node must still say how it is.
-    fn admit(&self) -> Result<SemaphorePermit<'_>, Problem> {
-        let full = |_| Code::Overloaded.because("this node has too many open requests; wait");
-        self.in_flight.try_acquire().map_err(full)
+        Arc::new(Self { me, config, replica, metrics, admission: Admission::default() })
     }
 }
 

@@ -57,7 +57,7 @@ pub async fn programs(State(api): Shared, _: Authorized) -> Reply {
     responses((status = 200, body = ProgramView, description = "It is in force")),
 )]
 pub async fn deploy(State(api): Shared, _: Authorized, body: Body) -> Reply {
-    let module = input::body(body, MODULE_BYTES_MAX).await?;
+    let module = input::body(body, MODULE_BYTES_MAX, None).await?;
     let hash = Digest::of(&module);
     command(&api, Command::Deploy { module: module.into() }).await?;
     let catalog = api.replica.catalog();
@@ -77,7 +77,8 @@ pub async fn relocate(
     InPath(name): InPath<String>,
     body: Body,
 ) -> Reply {
-    let moved: NodeAddress = input::parse_json(&input::body(body, input::JSON_BYTES_MAX).await?)?;
+    let moved: NodeAddress =
+        input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let node = api.config.node_named(&name).map_err(|error| Code::UnknownNode.because(error))?;
     let sockets = moved.peer_socket().and(moved.http_socket());
     sockets.map_err(|error| Code::InvalidAddress.because(error))?;

@@ -166,7 +166,7 @@ pub async fn readiness(State(api): Shared) -> Result<&'static str, Problem> {
     responses((status = 200, body = Cuts, description = "The cuts now in force")),
 )]
 pub async fn cut(State(api): Shared, _: Authorized, body: Body) -> Reply {
-    let cuts: Cuts = input::parse_json(&input::body(body, input::JSON_BYTES_MAX).await?)?;
+    let cuts: Cuts = input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let nodes: Result<_, _> = cuts.nodes.iter().map(|name| api.config.node_named(name)).collect();
     api.replica.cut(nodes.map_err(|error| Code::UnknownNode.because(error))?);
     // Inputs are handled in order, so this returns once the cuts are in force.

@@ -12,6 +12,7 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 
 use super::Api;
+use super::admission::Place;
 use super::problem::{Code, Problem};
 
 pub const JSON_BYTES_MAX: usize = 256 << 10;
@@ -109,14 +110,22 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     })
 }
 
-pub async fn body(body: Body, bytes_max: usize) -> Result<Vec<u8>, Problem> {
-    let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max)).await;
+pub async fn body(
+    body: Body,
+    bytes_max: usize,
+    place: Option<&mut Place<'_>>,
+) -> Result<Vec<u8>, Problem> {
+    let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max, place)).await;
     read.unwrap_or_else(|_| {
         Err(Code::IncompleteBody.because(format_args!("send the body within {BODY_TIMEOUT:?}")))
     })
 }
 
-async fn read_body(mut body: Body, bytes_max: usize) -> Result<Vec<u8>, Problem> {
+async fn read_body(
+    mut body: Body,
+    bytes_max: usize,
+    mut place: Option<&mut Place<'_>>,
+) -> Result<Vec<u8>, Problem> {
     let mut bytes = Vec::new();
     let mut received = 0;
     while received <= DISCARD_BYTES_MAX
@@ -126,6 +135,7 @@ async fn read_body(mut body: Body, bytes_max: usize) -> Result<Vec<u8>, Problem>
         let Some(data) = frame.data_ref() else { continue };
         received += data.len();
         if received <= bytes_max {
+            place.as_mut().map_or(Ok(()), |place| place.make_room_for(received))?;
             bytes.extend_from_slice(data);
         }
     }

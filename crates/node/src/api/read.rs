@@ -184,7 +184,7 @@ pub async fn owner(State(api): Shared, _: Authorized, InPath(id): InPath<String>
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
 pub async fn now(State(api): Shared, _: Authorized) -> Reply {
-    let _place = api.admit()?;
+    let _place = api.admission.admit()?;
     match api.replica.ask(Request::Now).await {
         Answer::Now(cut) => ok(&Now { history_id: cut.to_string() }),
         other => Err(Problem::instead_of(other)),
@@ -192,7 +192,7 @@ pub async fn now(State(api): Shared, _: Authorized) -> Reply {
 }
 
 async fn read(api: &Api, query: Query, at: Option<&str>) -> Result<(HistoryId, Found), Problem> {
-    let _place = api.admit()?;
+    let _place = api.admission.admit()?;
     match api.replica.ask(Request::Read { query, at: input::cut(at)? }).await {
         Answer::Found { at, found } => Ok((at, found)),
         other => Err(Problem::instead_of(other)),

@@ -81,11 +81,11 @@ pub async fn send(
     request: HttpRequest,
 ) -> Reply {
     let began = clock::now();
-    let _place = api.admit()?;
+    let mut place = api.admission.admit()?;
     let (key, timeout) =
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
     // A rejection that leaves the body unread would cost the client its stream or connection.
-    let body = input::body(request.into_body(), input::JSON_BYTES_MAX).await?;
+    let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
     let arguments = encode_arguments(&api, &object, &message, input::parse_json(&body)?).await?;
     let call = Call { object, message: message.into(), arguments, caller, key };
