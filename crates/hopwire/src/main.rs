@@ -65,6 +65,8 @@ enum Command {
     Node(node::Args),
     /// Put this machine in the seat of a dead node, and run it
     Replace(replace::Args),
+    /// Do harm to a cluster under load, and check what its clients saw against every promise
+    Chaos(hopwire_chaos::Args),
 }
 
 fn main() -> ExitCode {
@@ -82,6 +84,7 @@ fn main() -> ExitCode {
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(args),
         Command::Replace(args) => replace::run(args),
+        Command::Chaos(args) => hopwire_chaos::run(args),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -1,0 +1,157 @@
+//! Carries the workload's calls to nodes chosen at random, and brings back the replies as they are.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Result;
+use hopwire_check::{Call, Record, Reply, Shape, Ticket, Workload};
+use hopwire_client::{Client, Error, Method};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
+use tokio::task::{JoinError, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Args;
+use crate::diary::Diary;
+
+/// Shorter than most faults, so that many sends end unknown, and clients go on to other work.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Timers fire late, so calls may go out in a burst to make up for this much.
+const PACING_SLACK: Duration = Duration::from_millis(5);
+const AUDIT_CALLS_IN_FLIGHT: usize = 256;
+const AUDIT_RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Target {
+    name: String,
+    client: Client,
+}
+
+impl Target {
+    pub fn new(name: &str, url: &str, token: &str) -> Result<Target> {
+        let client = Client::new([url], token)?.with_timeout(CALL_TIMEOUT);
+        Ok(Target { name: name.to_owned(), client })
+    }
+}
+
+struct Completion {
+    ticket: Ticket,
+    reply: Reply,
+    completed_us: u64,
+}
+
+pub struct Load<'a> {
+    workload: Workload,
+    targets: Vec<Target>,
+    random: ChaCha8Rng,
+    clients: usize,
+    gap: Duration,
+    in_flight: JoinSet<Completion>,
+    diary: &'a Diary,
+}
+
+impl<'a> Load<'a> {
+    pub fn new(
+        args: &Args,
+        seed: u64,
+        label: String,
+        targets: Vec<Target>,
+        diary: &'a Diary,
+    ) -> Self {
+        let (hot, escrows, cold) = (args.hot, args.hot, args.cells);
+        Load {
+            workload: Workload::new(seed, Shape { label, hot, escrows, cold, ..Shape::default() }),
+            targets,
+            random: ChaCha8Rng::seed_from_u64(!seed),
+            clients: args.clients.into(),
+            gap: Duration::from_secs(1) / args.rate,
+            in_flight: JoinSet::new(),
+            diary,
+        }
+    }
+
+    /// Keeps up the load until `meanwhile` ends, then waits for the calls in flight.
+    pub async fn run_during(&mut self, meanwhile: impl Future<Output = ()>) {
+        self.diary.note("the load begins");
+        let mut meanwhile = pin!(meanwhile);
+        let mut next_start = Instant::now();
+        loop {
+            tokio::select! {
+                () = &mut meanwhile => break,
+                Some(done) = self.in_flight.join_next() => drop(self.finish(done)),
+                () = sleep_until(next_start), if self.in_flight.len() < self.clients => {
+                    self.start(Duration::ZERO);
+                    next_start = (next_start + self.gap).max(Instant::now() - PACING_SLACK);
+                }
+            }
+        }
+        while let Some(done) = self.in_flight.join_next().await {
+            self.finish(done);
+        }
+    }
+
+    /// Gives up once nothing has been answered for `patience`. The checker then says what is missing.
+    pub async fn audit(&mut self, patience: Duration) {
+        self.workload.begin_audit();
+        let mut last_answer = Instant::now();
+        while last_answer.elapsed() < patience {
+            while self.in_flight.len() < AUDIT_CALLS_IN_FLIGHT && self.start(AUDIT_RETRY_PAUSE) {}
+            let Some(done) = self.in_flight.join_next().await else { return };
+            if self.finish(done) {
+                last_answer = Instant::now();
+            }
+        }
+    }
+
+    pub fn into_record(self) -> Record {
+        self.workload.into_record()
+    }
+
+    /// Makes the next call, if there is one.
+    fn start(&mut self, pause_after_failure: Duration) -> bool {
+        let target = &self.targets[self.random.random_range(0..self.targets.len())];
+        let (client, clock) = (target.client.clone(), self.diary.clock);
+        let Some((ticket, call)) = self.workload.next_call(&target.name, clock.now_us()) else {
+            return false;
+        };
+        self.in_flight.spawn(async move {
+            let reply = exchange(&client, &call).await;
+            let completed_us = clock.now_us();
+            if !is_answer(&reply) && !pause_after_failure.is_zero() {
+                sleep(pause_after_failure).await;
+            }
+            Completion { ticket, reply, completed_us }
+        });
+        true
+    }
+
+    /// Returns whether the call was answered.
+    fn finish(&mut self, done: Result<Completion, JoinError>) -> bool {
+        let Completion { ticket, reply, completed_us } =
+            done.expect("calls neither panic nor are cancelled");
+        let was_answered = is_answer(&reply);
+        self.workload.handle_reply(ticket, reply, completed_us);
+        was_answered
+    }
+}
+
+async fn exchange(client: &Client, call: &Call) -> Reply {
+    let response = match call {
+        Call::Send { arguments, key, .. } => {
+            client.request(Method::POST, &call.path(), Some(key), arguments.to_string()).await
+        }
+        _ => client.request(Method::GET, &call.path(), None, "").await,
+    };
+    match response {
+        Ok(response) => {
+            let as_text = |_| Value::from(String::from_utf8_lossy(&response.body));
+            Reply::Http { status: response.status, body: response.json().unwrap_or_else(as_text) }
+        }
+        Err(Error::Unreachable { .. }) => Reply::NotSent,
+        Err(_) => Reply::Lost,
+    }
+}
+
+fn is_answer(reply: &Reply) -> bool {
+    matches!(reply, Reply::Http { status, .. } if !matches!(status, 429 | 503 | 504))
+}

@@ -1,0 +1,39 @@
+//! `hopwire chaos`, briefly: real processes, every kind of fault, and the checker.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+/// The verdict, and whether the exit code was success. The diary goes to the test's own stderr.
+fn chaos(arguments: &[&str]) -> (Value, bool) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_hopwire"));
+    let output = command.args(["chaos", "--json"]).args(arguments).output().unwrap();
+    eprint!("{}", String::from_utf8_lossy(&output.stderr));
+    (serde_json::from_slice(&output.stdout).unwrap(), output.status.success())
+}
+
+#[test]
+fn every_promise_holds_under_faults_and_a_doctored_record_does_not_pass() {
+    // Removed only at the end, so that a failure leaves its evidence.
+    let folder = tempfile::Builder::new().prefix("hopwire-chaos-").tempdir().unwrap().keep();
+    let dir = folder.to_str().unwrap();
+    let (verdict, passed) =
+        chaos(&["--seed", "1", "--seconds", "20", "--controllers", "3", "--dir", dir]);
+    assert!(passed, "{verdict:#}");
+    assert!(verdict["faults"].as_u64().unwrap() >= 2, "{verdict:#}");
+
+    let record = verdict["record"].as_str().unwrap();
+    let elle = format!("{dir}/elle.edn");
+    let (again, passed) = chaos(&["--check", record, "--elle", &elle]);
+    assert!(passed, "{again:#}");
+    assert_eq!(again["counts"], verdict["counts"]);
+    assert!(fs::read_to_string(&elle).unwrap().contains(":type :ok"));
+
+    let text = fs::read_to_string(record).unwrap();
+    fs::write(record, text.replace(r#""balance":0"#, r#""balance":1"#)).unwrap();
+    let (doctored, passed) = chaos(&["--check", record]);
+    assert!(!passed && doctored["violations"].to_string().contains("money_conserved"));
+
+    fs::remove_dir_all(folder).unwrap();
+}
