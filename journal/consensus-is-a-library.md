@@ -34,7 +34,7 @@ Hopwire needs to do differently. Prototypes before the project:
 
 ## What the Raft library leaves to do
 I had expected a thin wrapper. The library is unmodified and decides every election, log match and
-commit, but the crate around it is about 2,000 lines. Each of these came from reading its source:
+commit, but the crate around it is about 2,400 lines. Each of these came from reading its source:
 
 | The library | What we do | Why |
 |---|---|---|
