@@ -1,0 +1,52 @@
+//! Measures what the client itself costs, against a server that answers at once.
+//!
+//! `cargo run --release -p hopwire-client --example throughput` (Linux only)
+
+use std::time::{Duration, Instant};
+
+use hopwire_client::{Client, fresh_key};
+use serde_json::json;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
+
+const SERVERS: u32 = 12;
+const IN_FLIGHT_EACH: u32 = 64;
+const SENDS_EACH: u32 = 400;
+const ANSWER: &str = r#"{"outcome":"committed","history_id":"18f78a53975926c60035f9d02148ff39",
+    "result":null,"hops":3,"attempts":1,"route":["c0-a","c1-b","c2-c","c3-a"]}"#;
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let servers = Runtime::new()?;
+    let mut clients = Vec::new();
+    for _ in 0..SERVERS {
+        let listener = servers.block_on(TcpListener::bind("127.0.0.1:0"))?;
+        clients.push(Client::new([format!("http://{}", listener.local_addr()?)], "token")?);
+        let app = axum::Router::new().fallback(async |_body: String| ANSWER);
+        servers.spawn(axum::serve(listener, app).into_future());
+    }
+    let (started, cpu_before) = (Instant::now(), thread_cpu_time()?);
+    Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let senders =
+            clients.iter().flat_map(|client| (0..IN_FLIGHT_EACH).map(|_| send(client.clone())));
+        JoinSet::from_iter(senders).join_all().await
+    });
+    let sends = SERVERS * IN_FLIGHT_EACH * SENDS_EACH;
+    let rate = f64::from(sends) / started.elapsed().as_secs_f64();
+    let cost = (thread_cpu_time()? - cpu_before) / sends;
+    println!("{rate:.0} sends a second from one thread, at {cost:.1?} of its CPU time each");
+    Ok(())
+}
+
+async fn send(client: Client) {
+    let payment = json!({"to": "account:bolt", "amount": 250});
+    for _ in 0..SENDS_EACH {
+        let outcome = client.send_once("account:acme", "pay", &payment, &fresh_key()).await;
+        assert!(outcome.is_settled(), "{outcome}");
+    }
+}
+
+fn thread_cpu_time() -> Result<Duration, Box<dyn std::error::Error>> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat")?;
+    Ok(Duration::from_nanos(statistics.split(' ').next().unwrap_or_default().parse()?))
+}
