@@ -21,6 +21,13 @@
     return trail.join(",");
   }
 
+  @message takeTicket(dispenser: Ref<Cell>): i64 {
+    const counter = dispenser.get();
+    counter.value += 1;
+    this.value = counter.value;
+    return this.value;
+  }
+
   @message recall(cell: Ref<Cell>, at: string): i64 {
     const past = cell.at(at);
     return past == null ? -1 : past!.value;
@@ -40,6 +47,15 @@
   @message plunge(other: Ref<Cell>): void {
     other.get().value = -1;
     this.value = plunge(this.value);
+  }
+}
+
+/** Fills a log quickly. */
+@object class Page {
+  text: string = "";
+
+  @create open(text: string): void {
+    this.text = text;
   }
 }
 

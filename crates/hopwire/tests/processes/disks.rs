@@ -7,6 +7,7 @@ use std::time::Duration;
 use hopwire_local::LocalError;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
+use crate::damage;
 use crate::harness::{TestCluster, committed, copy_dir, eventually};
 use crate::ledger::Ledger;
 
@@ -27,60 +28,29 @@ async fn check_recovery(victim: &str, peer: &str, spoil: impl FnOnce(&Path)) {
     ledger.audit(&cluster.client_of(victim)).await;
 }
 
-fn rewrite_every_file(dir: &Path, edit: &impl Fn(&mut Vec<u8>)) {
-    for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
-        if path.is_dir() {
-            rewrite_every_file(&path, edit);
-        } else {
-            let mut bytes = fs::read(&path).unwrap();
-            edit(&mut bytes);
-            fs::write(path, bytes).unwrap();
-        }
-    }
-}
-
-/// The length without the zeros of space that was set aside and not yet used.
-fn used(bytes: &[u8]) -> usize {
-    bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)
-}
-
-fn flip_a_bit(bytes: &mut [u8]) {
-    let middle = used(bytes) / 2;
-    if let Some(byte) = bytes.get_mut(middle) {
-        *byte ^= 0x10;
-    }
-}
-
 #[tokio::test]
 async fn a_replica_with_an_empty_disk_catches_up() {
-    check_recovery("c1-b", "c1-c", |disk| fs::remove_dir_all(disk).unwrap()).await;
+    check_recovery("c1-b", "c1-c", damage::erase).await;
 }
 
 #[tokio::test]
 async fn a_directory_replica_with_an_empty_disk_catches_up() {
-    check_recovery("dir-a", "dir-b", |disk| fs::remove_dir_all(disk).unwrap()).await;
+    check_recovery("dir-a", "dir-b", damage::erase).await;
 }
 
 #[tokio::test]
 async fn a_replica_with_every_file_truncated_catches_up() {
-    let halve = |bytes: &mut Vec<u8>| bytes.truncate(used(bytes) / 2);
-    check_recovery("c1-b", "c1-c", |disk| rewrite_every_file(disk, &halve)).await;
+    check_recovery("c1-b", "c1-c", damage::halve_every_file).await;
 }
 
 #[tokio::test]
 async fn a_replica_with_a_bit_flipped_in_every_file_catches_up() {
-    check_recovery("c1-b", "c1-c", |disk| rewrite_every_file(disk, &|bytes| flip_a_bit(bytes)))
-        .await;
+    check_recovery("c1-b", "c1-c", damage::flip_a_bit_in_every_file).await;
 }
 
 #[tokio::test]
 async fn a_replica_with_a_bit_flipped_in_its_large_files_alone_catches_up() {
-    let flip_if_large = |bytes: &mut Vec<u8>| {
-        if used(bytes) > 4096 {
-            flip_a_bit(bytes);
-        }
-    };
-    check_recovery("c1-b", "c1-c", |disk| rewrite_every_file(disk, &flip_if_large)).await;
+    check_recovery("c1-b", "c1-c", damage::flip_a_bit_in_large_files).await;
 }
 
 /// In plain Raft, the restored replica and the one that lagged would elect a leader between them

@@ -1,10 +1,12 @@
 //! Hopwire's promises, tested on real processes through the public API and the command.
 
+mod damage;
 mod harness;
 mod ledger;
 
 mod bad_input;
 mod bad_setup;
+mod checkpoints;
 mod commands;
 mod crashes;
 mod dev;

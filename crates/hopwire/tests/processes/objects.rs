@@ -1,5 +1,6 @@
 //! An object's life, and reading its past.
 
+use futures_util::future::join_all;
 use hopwire_client::Page;
 use serde_json::json;
 
@@ -56,6 +57,27 @@ async fn a_program_reads_local_and_remote_objects_as_of_an_identifier() {
             assert!(recall.history_id > at);
         }
     }
+}
+
+#[tokio::test]
+async fn rivals_that_rewrite_one_object_lose_no_update() {
+    let cluster = TestCluster::start_with_probe().await;
+    let dispenser = cluster.id_on(0, "cell:dispenser").await;
+    cluster.commit(&dispenser, "open", json!({"value": 0})).await;
+    let queue_up = async |rival: u16| {
+        let cell = cluster.id_on(rival % 3, &format!("cell:rival{rival}")).await;
+        cluster.commit(&cell, "open", json!({"value": 0})).await;
+        let mut tickets = Vec::new();
+        for _ in 0..10 {
+            let commit = cluster.commit(&cell, "takeTicket", json!({"dispenser": dispenser})).await;
+            tickets.push((commit.history_id, commit.result.as_i64().unwrap()));
+        }
+        tickets
+    };
+    let mut tickets = join_all((0..6).map(queue_up)).await.concat();
+    tickets.sort();
+    let in_serial_order: Vec<_> = tickets.into_iter().map(|(_, ticket)| ticket).collect();
+    assert_eq!(in_serial_order, Vec::from_iter(1..=60));
 }
 
 #[tokio::test]

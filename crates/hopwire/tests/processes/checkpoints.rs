@@ -1,0 +1,101 @@
+//! Recovery once the log no longer reaches back to the start.
+
+use std::path::Path;
+
+use hopwire_client::Client;
+use rand::distr::{Alphanumeric, SampleString};
+use serde_json::json;
+
+use crate::damage;
+use crate::harness::{TestCluster, committed, eventually, replicas};
+use crate::ledger::Ledger;
+
+const PAGE_BYTES: usize = 60_000;
+
+/// Pages on controller 1, so many that each of its replicas has taken a checkpoint.
+struct Library(Vec<(String, String)>);
+
+impl Library {
+    async fn fill(cluster: &TestCluster) -> Self {
+        let shelf = cluster.id_on(1, "page:shelf@home").await;
+        let (_, home) = shelf.split_once('@').unwrap();
+        let mut pages = Vec::new();
+        for name in replicas(1) {
+            let replica = cluster.client_of(&name);
+            while checkpoint(&replica).await <= 1 {
+                let id = format!("page:{}@{home}", pages.len());
+                let text = Alphanumeric.sample_string(&mut rand::rng(), PAGE_BYTES);
+                committed(replica.send_with_key(&id, "open", &json!({"text": text}), "key").await);
+                pages.push((id, text));
+            }
+        }
+        Self(pages)
+    }
+
+    async fn check(&self, reader: &Client) {
+        for (id, text) in &self.0 {
+            let history = reader.history(id, None).await.unwrap();
+            assert!(history.len() == 1 && history[0].fields["text"] == *text, "{id} has changed");
+            let receipt = reader.receipt(id, "key").await.unwrap().unwrap();
+            assert_eq!(receipt.history_id(), Some(history[0].history_id.as_str()));
+        }
+    }
+}
+
+async fn checkpoint(replica: &Client) -> u64 {
+    replica.node_status().await.unwrap()["consensus"]["checkpoint"].as_u64().unwrap()
+}
+
+async fn check_recovery_from_a_peers_checkpoint(spoil: fn(&Library, &Path)) {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let traffic = ledger.start_traffic(&cluster.client, 2);
+    let library = Library::fill(&cluster).await;
+    cluster.kill("c1-b").unwrap();
+    spoil(&library, &cluster.folder().data_dir("c1-b"));
+    cluster.restart("c1-b").unwrap();
+    cluster.wait_ready().await.unwrap();
+
+    let victim = cluster.client_of("c1-b");
+    library.check(&victim).await;
+    eventually("the replica to be restored", async || {
+        let status = victim.node_status().await.ok()?;
+        (status["ready"] == true && status["counters"]["Restored"].as_u64() > Some(0)).then_some(())
+    })
+    .await;
+    cluster.kill("c1-c").unwrap();
+    ledger.wait_for_commits(20).await;
+    traffic.stop().await;
+    library.check(&victim).await;
+    ledger.audit(&victim).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_is_filled_from_a_peers_checkpoint() {
+    check_recovery_from_a_peers_checkpoint(|_, disk| damage::erase(disk)).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_an_old_history_is_repaired_and_never_served() {
+    check_recovery_from_a_peers_checkpoint(|Library(pages), disk| {
+        damage::flip_a_bit_in_archived(&pages[0].1, disk)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_killed_whole_resumes_from_its_checkpoints() {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let traffic = ledger.start_traffic(&cluster.client, 2);
+    let library = Library::fill(&cluster).await;
+    cluster.kill_all();
+    cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.wait_ready().await.unwrap();
+    ledger.wait_for_commits(20).await;
+    traffic.stop().await;
+    for reader in replicas(1).map(|name| cluster.client_of(&name)) {
+        library.check(&reader).await;
+        ledger.audit(&reader).await;
+    }
+}
