@@ -114,8 +114,9 @@ function force(from: Ref<Cell>, to: Ref<Cell>, amount: i64): bool {
   return true;
 }
 
+/** Not `list.join`, which in AssemblyScript 0.28.20 cuts a lone i64 down to 32 bits. */
 function spell(list: i64[]): string {
-  return list.join(",");
+  return list.map<string>((value: i64) => value.toString()).join(",");
 }
 
 function digestOfList(list: i64[]): i64 {
