@@ -222,8 +222,8 @@ impl Report {
         if self.generator_was_late() {
             writeln!(
                 f,
-                "\nThe generator fell behind its schedule, so these figures understate the \
-                 cluster.\nGive it more threads, or machines of its own."
+                "\nThe generator fell behind its schedule, and its lateness is in the waits, so it \
+                 may be the bottleneck.\nGive it more --threads, or cores of its own."
             )?;
         }
         match (self.sustained_per_s, self.measurement.kept_up()) {

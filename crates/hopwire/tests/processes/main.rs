@@ -7,6 +7,7 @@ mod ledger;
 mod bad_input;
 mod bad_setup;
 mod checkpoints;
+mod bench;
 mod commands;
 mod crashes;
 mod dev;

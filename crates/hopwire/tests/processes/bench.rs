@@ -1,0 +1,60 @@
+//! The benchmark, at the smallest scale. Its speed is not judged here.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, hopwire, run, turn};
+
+const BRIEF: [&str; 9] =
+    ["bench", "--scale", "0.001", "--seconds", "2", "--rate", "100", "--json", "--seed=1"];
+
+#[track_caller]
+fn assert_settled_and_right(figures: &Value) {
+    assert_eq!(figures["wrong"], 0, "{figures}");
+    let settled = |class: &str| figures[class]["settled"].as_u64().unwrap();
+    assert!(settled("cold") + settled("hot") > 0, "{figures}");
+    assert!(figures["checked"]["entries"].as_u64().unwrap() > 0, "{figures}");
+}
+
+#[tokio::test]
+async fn it_starts_a_cluster_of_its_own_and_leaves_nothing_behind() {
+    let _turn = turn().await;
+    let dir = tempfile::tempdir().unwrap();
+    let figures = run(hopwire(BRIEF).env("TMPDIR", dir.path())).expect_code(0).json();
+    assert_settled_and_right(&figures);
+    assert!(figures["rss_mb_max"].as_f64().unwrap() > 0.0);
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn every_workload_is_right_on_one_running_cluster_even_with_a_repeated_seed() {
+    let cluster = TestCluster::start().await;
+    let url = &cluster.manifest().nodes[0].url;
+    let bench = |more: &[&str]| run(cluster.hopwire(BRIEF).args(["--url", url]).args(more));
+    bench(&["--skip-load"]).expect_code(1).expect_text("load this scale first");
+    bench(&["--load-only"]).expect_code(0);
+    for workload in ["even", "skewed", "rewrite", "tangle", "chain", "single"] {
+        let ran = bench(&["--skip-load", "--warm-up", "0", "--workload", workload]);
+        assert_settled_and_right(&ran.expect_code(0).json());
+    }
+}
+
+#[tokio::test]
+async fn it_fails_when_the_cluster_moves_other_amounts_than_it_should() {
+    let cluster = TestCluster::start().await;
+    let url = &cluster.manifest().nodes[0].url;
+    let bench = |more: &[&str]| run(cluster.hopwire(BRIEF).args(["--url", url]).args(more));
+    bench(&["--load-only", "--shared-rulebook"]).expect_code(0);
+    let mut candidates = (0..).map(|number| format!("rulebook:0@bench{number}"));
+    let rulebook = loop {
+        let id = candidates.next().unwrap();
+        if cluster.client.owner(&id).await.unwrap() == 0 {
+            break id;
+        }
+    };
+    let rates = json!({"commissionBasisPoints": 500, "levyBasisPoints": 500});
+    cluster.commit(&rulebook, "amend", rates).await;
+    let figures = bench(&["--skip-load"]).expect_code(1).expect_text("WRONG").json();
+    assert!(figures["wrong"].as_u64().unwrap() > 0);
+}
