@@ -6,8 +6,8 @@ mod ledger;
 
 mod bad_input;
 mod bad_setup;
-mod checkpoints;
 mod bench;
+mod checkpoints;
 mod commands;
 mod crashes;
 mod dev;
