@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hopwire_client::{Client, Cluster, Node};
+use hopwire_client::{Client, Cluster};
 use hopwire_model::{REGIONS, REPLICAS};
 use tokio::time::Instant;
 
@@ -12,6 +12,14 @@ use tokio::time::Instant;
 const AVOIDED_FOR: Duration = Duration::from_secs(1);
 /// Loading and checking are not measured, and must outlast a cluster that is working off a backlog.
 const CHORE_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub struct Node {
+    name: String,
+    controller: Option<u16>,
+    region: u8,
+    url: String,
+}
 
 /// The cluster's nodes, and where the clients stand.
 #[derive(Clone)]
@@ -29,7 +37,15 @@ impl Nodes {
         let replicas = |owner| nodes.iter().filter(|node| node.controller == Some(owner)).count();
         let whole = *controllers > 0 && (0..*controllers).all(|c| replicas(c) >= REPLICAS.into());
         ensure!(whole, "/v1/cluster does not list every controller's replicas");
-        Ok(Self { all: nodes.clone(), controllers: *controllers, token: token.into(), regions })
+        let all = nodes.iter().cloned().map(
+            |hopwire_client::Node { name, controller, region, url, .. }| Node {
+                name,
+                controller,
+                region,
+                url,
+            },
+        );
+        Ok(Self { all: all.collect(), controllers: *controllers, token: token.into(), regions })
     }
 
     pub fn client(&self, node: &Node) -> Result<Client> {
@@ -126,17 +142,17 @@ fn preference(nodes: &[Node], region: u8, owner: u16) -> Vec<usize> {
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::{Placement, Topology};
-    use serde_json::json;
+    use hopwire_model::{NodeId, Placement, Topology};
 
     use super::*;
 
     fn cluster(placement: Placement) -> (Nodes, Router) {
         let topology = Topology { controllers: 6, placement };
-        let node = |id: hopwire_model::NodeId| {
-            let node = json!({"name": id.to_string(), "controller": id.controller(), "up": true,
-                "region": topology.region(id), "url": format!("http://127.0.0.1:{}", 9000 + id.0)});
-            serde_json::from_value(node).unwrap()
+        let node = |id: NodeId| Node {
+            name: id.to_string(),
+            controller: id.controller().map(|controller| controller.0),
+            region: topology.region(id).0,
+            url: format!("http://127.0.0.1:{}", 9000 + id.0),
         };
         let all = topology.nodes().map(node).collect();
         let nodes = Nodes { all, controllers: 6, token: "token".into(), regions: vec![0, 1, 2] };
