@@ -54,6 +54,28 @@ one that is missing then cannot belong below the cut, and one above the cut is i
   the end. A leaked hold is just the kind that the server would fail to list.
 - **`--url` ignores `HOPWIRE_URL`**, so that a forgotten variable cannot aim this load at a real cluster.
 
+## What the first runs found
+
+All on one machine that was busy with other work (load average 40 to 70 on 32 cores), against the
+first version, in which a tally is an ordinary read and write.
+
+**A false alarm.** `hopwire chaos --seconds 60 --hot 40 --cells 400 --seed 13` reported 193
+violations, and seed 14 with `--faults disk` 806. They began once appended values passed 2^31, and
+only in lists of one element: AssemblyScript's own `join` cuts a lone `i64` to 32 bits. Hopwire had
+stored the right values. The probe now converts each element itself; nothing in the checker, the
+workload or the faults changed, and both commands pass. Shorter runs never got far enough to see it.
+
+**No wrong answer.** After that, ten runs of 60 or 120 s (seeds 13, 14, 16 to 18 and 21 to 25, with 2
+to 6 controllers, both placements, and links of 0 to 30 ms) made 331,805 commits through 405 faults.
+
+**A contended object can stay stuck.** With no faults and no link delay (`--seed 1 --seconds 5
+--faults none`), commits fell from 264 in the first half second to 23 to 44 a second, and 176 sends
+waited their whole second to hear `contended`. In the seed 14 run above, five of 40 escrows, each
+offered under ten transactions a second, settled about one a second for the eight seconds after
+their cluster had healed. No promise is broken, so the checker passes such a run, but it tests less:
+with the default three hot cells and 30 ms links, seed 24 made 1,243 commits in 120 s, against the
+1,200 it must. `--hot` was added to spread the contention. The default stays, so that this shows.
+
 ## Not done
 
 The Elle export follows Elle's documented format, but has not been run through Elle, which could not
