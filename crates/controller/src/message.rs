@@ -124,8 +124,8 @@ pub enum Errand {
     Withdraw(AttemptId),
     /// From a participant in doubt: seal your Yes, or if you have not voted, vote No.
     Inquire(AttemptId),
-    /// A transaction has ended, and no longer needs its reservation.
-    Release(Age, ObjectId),
+    /// A transaction has ended. Drop its reservations, and let no straggler of its make another.
+    Release(Age),
     /// A reader is waiting for the floor to reach this time.
     RaiseFloor(Time),
 }

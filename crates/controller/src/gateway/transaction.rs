@@ -1,7 +1,7 @@
 //! One client request, from its arrival to its answer: launch the program, commit what it brings
 //! home, and try again if that aborts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -37,6 +37,8 @@ struct Transaction {
     launches: u16,
     attempts: u16,
     contested: Vec<Contest>,
+    /// Every controller where it may have left a reservation.
+    insisted_at: BTreeSet<ControllerId>,
     /// What the client is told if we give up.
     obstacle: Failure,
     /// Whether an attempt was left with its outcome unknown.
@@ -76,6 +78,7 @@ impl Transactions {
             launches: 0,
             attempts: 0,
             contested: Vec::new(),
+            insisted_at: BTreeSet::new(),
             obstacle: Failure::Overloaded,
             may_have_committed: false,
             give_up_at: cx.now + GIVE_UP_AFTER,
@@ -227,6 +230,9 @@ impl Transaction {
             hops: journey.stops.len().saturating_sub(1) as u16,
         };
         let insist = self.attempts >= ATTEMPTS_BEFORE_RESERVING;
+        if insist {
+            self.insisted_at.extend(journey.stops.iter().filter_map(|stop| stop.node.controller()));
+        }
         let plan = Plan { age: journey.age, record, claims, participants, insist };
         let route = journey.stops.iter().map(|stop| stop.node).collect();
         self.phase = Phase::Voting { commit: Box::new(Commit::begin(plan, cx)), route };
@@ -300,9 +306,8 @@ impl Transaction {
     fn finish(&mut self, cx: &mut Context) {
         self.phase = Phase::Answered;
         let Some(began) = self.began else { return };
-        for Contest { object, .. } in self.contested.drain(..) {
-            let age = Age { began, serial: self.serial };
-            cx.tell_leader(cx.topology.owner(&object), Errand::Release(age, object));
+        for &controller in &self.insisted_at {
+            cx.tell_leader(controller, Errand::Release(Age { began, serial: self.serial }));
         }
     }
 

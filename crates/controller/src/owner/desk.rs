@@ -233,6 +233,9 @@ impl Desk {
     }
 
     pub fn reserve(&mut self, age: Age, contested: &[Contest], now: Moment) {
+        if self.table.has_ended(age) {
+            return;
+        }
         for Contest { object, mode } in contested {
             self.table.reserve(object, age, *mode, now + RESERVATION_LIFE);
         }

@@ -183,7 +183,8 @@ impl<A: Archive> Objects<'_, A> {
         if let Some(cut) = at {
             return pin::obstacle(self.ledger, Subject::Object(object.clone()), *cut);
         }
-        let contest = self.contested.iter().find(|contest| contest.object == *object)?;
+        let contest = self.contested.iter().find(|contest| contest.object == *object);
+        let contest = contest.filter(|_| !self.desk.table.has_ended(self.age))?;
         self.desk.reserve(self.age, std::slice::from_ref(contest), self.cx.now);
         let is_free = self.desk.table.access(object, self.age, contest.mode) == Access::Granted;
         (!is_free).then(|| Obstacle::Subject(Subject::Object(object.clone())))

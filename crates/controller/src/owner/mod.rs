@@ -30,7 +30,7 @@ use crate::api::{Counter, InDoubt};
 use crate::context::Context;
 use crate::message::{Errand, Message, Standing};
 use crate::replica::Output;
-use crate::timing::{FORGET_EVERY, RESEND_AFTER};
+use crate::timing::{FORGET_EVERY, RESEND_AFTER, RUN_PATIENCE};
 
 const STRANDED_MAX: usize = 16_384;
 
@@ -163,7 +163,7 @@ impl<S: Store> Owner<S> {
             }
             Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, sender),
             Errand::Inquire(attempt) => desk.handle_inquiry(attempt, sender, cx),
-            Errand::Release(age, object) => desk.table.cancel_reservation(&object, age),
+            Errand::Release(age) => desk.table.end(age, cx.now + 2 * RUN_PATIENCE),
             Errand::RaiseFloor(time) => desk.want_floor(time),
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! The leader's table of objects in play: their holds, and their versions ahead of the ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use hopwire_model::{Archive, Claim, HistoryId, Moment, ObjectId, StoreResult, Version};
@@ -15,6 +15,8 @@ pub struct Table {
     reserved: BTreeSet<ObjectId>,
     /// Objects that someone is waiting for, and whose holders have changed.
     stirred: BTreeSet<ObjectId>,
+    /// Transactions that have ended, each until its last program or prepare is surely gone.
+    ended: BTreeMap<Age, Moment>,
 }
 
 #[derive(Default)]
@@ -88,7 +90,22 @@ impl Table {
         self.change(object, |row| row.holds.cancel_reservation(age));
     }
 
+    /// A reservation that nobody will come back for would stall its object until it expired.
+    pub fn end(&mut self, age: Age, forget_at: Moment) {
+        self.ended.insert(age, forget_at);
+        let is_its = |object: &&ObjectId| self.reserved_by(object).any(|other| other == age);
+        for object in self.reserved.iter().filter(is_its).cloned().collect::<Vec<_>>() {
+            self.cancel_reservation(&object, age);
+            self.stirred.insert(object);
+        }
+    }
+
+    pub fn has_ended(&self, age: Age) -> bool {
+        self.ended.contains_key(&age)
+    }
+
     pub fn expire_reservations(&mut self, now: Moment) {
+        self.ended.retain(|_, forget_at| now < *forget_at);
         for object in std::mem::take(&mut self.reserved) {
             if self.rows.get_mut(&object).is_some_and(|row| row.holds.expire_reservations(now)) {
                 self.change(&object, |_| {});
