@@ -22,6 +22,8 @@ struct OpenRead {
     /// `None` if the client only wants a fresh cut.
     query: Option<Query>,
     at: Option<HistoryId>,
+    /// Whether the client chose the cut.
+    is_pinned: bool,
     asked: Option<NodeId>,
     ask_at: Moment,
     deadline: Moment,
@@ -41,7 +43,9 @@ impl Reads {
         }
         let serial = cx.serial();
         let deadline = cx.now + READ_TIMEOUT;
-        let mut read = OpenRead { ticket, query, at, asked: None, ask_at: cx.now, deadline };
+        let is_pinned = at.is_some();
+        let mut read =
+            OpenRead { ticket, query, at, is_pinned, asked: None, ask_at: cx.now, deadline };
         if read.pursue(serial, answers, cx) {
             self.open.insert(serial, read);
         }
@@ -70,7 +74,8 @@ impl OpenRead {
             return !is_overdue || self.fail(Failure::NoClock, cx);
         };
         let at = *self.at.get_or_insert(HistoryId::cut_at(fresh));
-        if at.time > fresh + FUTURE_SLACK {
+        // A fresh time falls when a better reading comes in, so our own cut can seem early too.
+        if self.is_pinned && at.time > fresh + FUTURE_SLACK {
             return self.fail(Failure::FutureCut, cx);
         }
         let Some(query) = &self.query else {
