@@ -111,6 +111,10 @@ pub struct Status {
     pub pending: u32,
     /// The oldest of those that are overdue, on a leader.
     pub in_doubt: Vec<InDoubt>,
+    /// Outcomes kept in case another participant asks for them.
+    pub remembered: u32,
+    /// It has no request, program, read or hold in hand.
+    pub is_idle: bool,
     pub counters: Counters,
 }
 

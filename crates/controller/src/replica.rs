@@ -173,6 +173,10 @@ impl<S: Store> Replica<S> {
             Seat::Owner(owner) => (owner.group(), owner.pending(), owner.in_doubt(now)),
             Seat::Directory(directory, _) => (directory.group(), 0, Vec::new()),
         };
+        let (remembered, seat_is_clear) = match &self.seat {
+            Seat::Owner(owner) => (owner.remembered(), owner.is_clear()),
+            Seat::Directory(..) => (0, true),
+        };
         Status {
             node: self.cx.me,
             ready: group.is_ready() && self.cx.directory.clock().upper(now).is_some(),
@@ -180,6 +184,8 @@ impl<S: Store> Replica<S> {
             consensus: group.status(now),
             pending,
             in_doubt,
+            remembered,
+            is_idle: seat_is_clear && self.gateway.is_idle(),
             counters: self.cx.counters.clone(),
         }
     }

@@ -43,6 +43,13 @@ impl Desk {
         desk
     }
 
+    pub fn is_clear(&self) -> bool {
+        self.table.is_empty()
+            && self.pending.is_empty()
+            && self.deciding.is_empty()
+            && self.receipts.is_empty()
+    }
+
     pub fn take_rulings(&mut self) -> Vec<Ruling> {
         std::mem::take(&mut self.rulings)
     }

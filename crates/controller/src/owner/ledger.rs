@@ -184,6 +184,10 @@ impl Ledger {
         self.floor
     }
 
+    pub fn remembered(&self) -> usize {
+        self.decided.len()
+    }
+
     pub fn closed(&self) -> Time {
         self.closed
     }

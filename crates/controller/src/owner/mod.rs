@@ -89,6 +89,15 @@ impl<S: Store> Owner<S> {
         self.ledger.pending().len() as u32
     }
 
+    pub fn remembered(&self) -> u32 {
+        self.ledger.remembered() as u32
+    }
+
+    /// Whether nothing at all is left of any transaction but its outcome.
+    pub fn is_clear(&self) -> bool {
+        self.is_idle() && self.leading.as_ref().is_none_or(|leading| leading.desk.is_clear())
+    }
+
     pub fn in_doubt(&self, now: Moment) -> Vec<InDoubt> {
         self.leading.as_ref().map_or(Vec::new(), |l| l.recovery.in_doubt(&self.ledger, now))
     }

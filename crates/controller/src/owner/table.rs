@@ -117,6 +117,10 @@ impl Table {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
     pub fn has_reservations(&self) -> bool {
         !self.reserved.is_empty()
     }
