@@ -1,0 +1,57 @@
+//! How often each rare path ran. Seeds that never reach a path say nothing about it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use hopwire_controller::{Counter, Status};
+use hopwire_model::encoding::decode;
+
+/// The simulator sends no malformed message, and gives no operator's word.
+const OUT_OF_REACH: [&str; 2] = ["messages_malformed", "disks_trusted"];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<String, u64>);
+
+impl Default for Coverage {
+    /// Lists the counters by decoding each number in turn, so that a new one cannot be left out.
+    fn default() -> Self {
+        let counters = (0..=u8::MAX).map_while(|number| decode::<Counter>(&[number]).ok());
+        let consensus = hopwire_consensus::Counters::default().named();
+        let names = (counters.map(|counter| format!("{counter:?}")))
+            .chain(consensus.map(|(name, _)| name.to_owned()));
+        Self(names.map(|name| (name, 0)).collect())
+    }
+}
+
+impl Coverage {
+    /// Adds one life of one node.
+    pub(crate) fn count(&mut self, status: &Status) {
+        let consensus = status.consensus.counters;
+        assert_eq!(consensus.messages_malformed, 0, "{} refused an honest message", status.node);
+        consensus.named().into_iter().for_each(|(name, times)| self.add(name, times));
+        status.counters.iter().for_each(|(name, times)| self.add(&format!("{name:?}"), *times));
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, times)| self.add(name, *times));
+    }
+
+    pub fn times(&self, counter: Counter) -> u64 {
+        self.0[&format!("{counter:?}")]
+    }
+
+    pub fn never_reached(&self) -> Vec<&str> {
+        let unreached = self.0.iter().filter(|(_, times)| **times == 0).map(|(name, _)| &**name);
+        unreached.filter(|name| !OUT_OF_REACH.contains(name)).collect()
+    }
+
+    fn add(&mut self, name: &str, times: u64) {
+        *self.0.get_mut(name).expect("every counter is listed") += times;
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(name, times)| writeln!(f, "{times:>12} {name}"))
+    }
+}

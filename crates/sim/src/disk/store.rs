@@ -1,0 +1,147 @@
+//! A [`hopwire_model::Store`] in memory. It insists on every condition that the traits set for
+//! their caller. The replica holds one handle to it, and the machine another.
+
+use std::cell::{Ref, RefCell};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use hopwire_model::encoding::{decode, encode};
+use hopwire_model::{
+    Archive, Checkpoint, Checkpoints, Chunk, Entry, HistoryId, LogPosition, ObjectId, REPLICAS,
+    ReceiptKey, Record, Seq, StoreResult,
+};
+use serde::{Deserialize, Serialize};
+
+use super::archive::{Addition, Contents};
+
+/// A checkpoint, with the archive as it then was.
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub checkpoint: Checkpoint,
+    additions: Vec<Addition>,
+}
+
+#[derive(Clone)]
+pub struct MemoryStore(Rc<RefCell<Inner>>);
+
+#[derive(Default)]
+struct Inner {
+    contents: Contents,
+    durable: Option<Rc<Snapshot>>,
+    saving: Option<Rc<Snapshot>>,
+    chunk_bytes: usize,
+    exports: [Bytes; REPLICAS as usize],
+    imported: Vec<Chunk>,
+}
+
+impl MemoryStore {
+    pub fn open(durable: Option<Rc<Snapshot>>, chunk_bytes: usize) -> Self {
+        let contents = Contents::of(durable.as_ref().map_or(&[], |saved| &saved.additions));
+        Self(Rc::new(RefCell::new(Inner { contents, durable, chunk_bytes, ..Inner::default() })))
+    }
+
+    pub(super) fn contents(&self) -> Ref<'_, Contents> {
+        Ref::map(self.0.borrow(), |inner| &inner.contents)
+    }
+
+    pub fn durable(&self) -> Option<Rc<Snapshot>> {
+        self.0.borrow().durable.clone()
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.0.borrow().saving.is_some()
+    }
+
+    pub fn finish_saving(&self) {
+        let inner = &mut *self.0.borrow_mut();
+        inner.durable = inner.saving.take().or(inner.durable.take());
+    }
+
+    pub fn is_exporting(&self) -> bool {
+        self.0.borrow().exports.iter().any(|export| !export.is_empty())
+    }
+}
+
+impl Archive for MemoryStore {
+    fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>> {
+        Ok(self.contents().history(object).last().map(|entry| Entry::clone(entry)))
+    }
+
+    fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {
+        let contents = self.contents();
+        let entry = contents.history(object).iter().rfind(|entry| entry.history_id <= cut);
+        Ok(entry.map(|entry| Entry::clone(entry)))
+    }
+
+    fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>> {
+        let contents = self.contents();
+        let page = contents.history(object).iter().skip(after.0 as usize).take(limit);
+        Ok(page.map(|entry| Entry::clone(entry)).collect())
+    }
+
+    fn append(&mut self, object: &ObjectId, entry: Entry) -> StoreResult<()> {
+        self.0.borrow_mut().contents.add(Addition::Entry(object.clone(), Rc::new(entry)));
+        Ok(())
+    }
+
+    fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>> {
+        Ok(self.contents().records.get(&key).map(|(id, record)| (*id, Record::clone(record))))
+    }
+
+    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
+        self.0.borrow_mut().contents.add(Addition::Record(key, id, Rc::new(record.clone())));
+        Ok(())
+    }
+}
+
+impl Checkpoints for MemoryStore {
+    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()> {
+        assert!(checkpoint.position > self.checkpointed()?, "a checkpoint went back");
+        let inner = &mut *self.0.borrow_mut();
+        let snapshot = Snapshot { checkpoint, additions: inner.contents.additions.clone() };
+        assert!(inner.saving.replace(Rc::new(snapshot)).is_none(), "two checkpoints at once");
+        Ok(())
+    }
+
+    fn checkpointed(&mut self) -> StoreResult<LogPosition> {
+        Ok(self.durable().map(|snapshot| snapshot.checkpoint.position).unwrap_or_default())
+    }
+
+    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition> {
+        let encoded = self.durable().map(|snapshot| encode(&snapshot)).unwrap_or_default();
+        self.0.borrow_mut().exports[usize::from(peer)] = encoded.into();
+        self.checkpointed()
+    }
+
+    fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
+        let inner = self.0.borrow();
+        let whole = &inner.exports[usize::from(peer)];
+        let start = number as usize * inner.chunk_bytes;
+        let end = whole.len().min(start + inner.chunk_bytes);
+        let chunk = || Chunk { data: whole.slice(start..end), is_last: end == whole.len() };
+        Ok((start < end).then(chunk))
+    }
+
+    fn end_export(&mut self, peer: u8) {
+        self.0.borrow_mut().exports[usize::from(peer)].clear();
+    }
+
+    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
+        let imported = &mut self.0.borrow_mut().imported;
+        if number == 0 {
+            imported.clear();
+        }
+        assert_eq!(number, imported.len() as u64, "chunks out of order");
+        imported.push(chunk.clone());
+        Ok(())
+    }
+
+    fn finish_import(&mut self) -> StoreResult<Checkpoint> {
+        let inner = &mut *self.0.borrow_mut();
+        let whole: Vec<u8> = inner.imported.drain(..).flat_map(|chunk| chunk.data).collect();
+        let snapshot: Rc<Snapshot> = decode(&whole).expect("the chunks of one transfer");
+        inner.contents = Contents::of(&snapshot.additions);
+        (inner.durable, inner.saving) = (Some(snapshot.clone()), None);
+        Ok(snapshot.checkpoint.clone())
+    }
+}

@@ -1,0 +1,258 @@
+//! The storm: which harm is done, to whom, and for how long.
+//!
+//! It keeps to the one limit under which the promises hold: in each group, at most one replica at
+//! a time has a disk that lost what it had synced, until that replica is ready again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hopwire_clock::DRIFT_LIMIT_PPM;
+use hopwire_controller::Request;
+use hopwire_directory::{Address, Command};
+use hopwire_model::{ControllerId, NodeId, REPLICAS};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::chance::{Chance, ms};
+use crate::disk::Disk;
+use crate::plan::{Plan, Stream};
+use crate::world::{Cut, Death, Sign, Weather, World};
+
+const HOUR_NS: i64 = 3_600_000_000_000;
+/// Around each timeout: resends, elections, inquiries, and the closing of old attempts.
+const OUTAGES_MS: [u64; 8] = [5, 100, 400, 400, 1_000, 1_000, 2_500, 8_000];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    /// Of a region, a whole group, or everyone.
+    MassCrash,
+    BadDisk,
+    Pause,
+    DiskStall,
+    Isolation,
+    /// Of a region, a whole group, or any set of nodes; perhaps one way only.
+    Partition,
+    /// A node or its whole group is away for longer than the others keep an attempt open.
+    LongOutage,
+    ConnectionReset,
+    Weather,
+    Drift,
+    WallStep,
+    /// No fault, but work for the directory's log.
+    Relocation,
+    Ambush(Sign),
+}
+
+impl Fault {
+    pub const ALL: [Self; 21] = [
+        Self::Crash,
+        Self::MassCrash,
+        Self::BadDisk,
+        Self::Pause,
+        Self::DiskStall,
+        Self::Isolation,
+        Self::Partition,
+        Self::LongOutage,
+        Self::ConnectionReset,
+        Self::Weather,
+        Self::Drift,
+        Self::WallStep,
+        Self::Relocation,
+        Self::Ambush(Sign::Hop),
+        Self::Ambush(Sign::Prepare),
+        Self::Ambush(Sign::Report),
+        Self::Ambush(Sign::Outcome),
+        Self::Ambush(Sign::Withdrawal),
+        Self::Ambush(Sign::Inquiry),
+        Self::Ambush(Sign::Write),
+        Self::Ambush(Sign::Acknowledgement),
+    ];
+}
+
+pub struct Storm {
+    faults: Vec<Fault>,
+    random: ChaCha8Rng,
+    backups: BTreeMap<NodeId, Vec<Disk>>,
+    /// In each group, the replica whose disk has lied and that may not have caught up.
+    liars: BTreeMap<Option<ControllerId>, NodeId>,
+}
+
+impl Storm {
+    /// Clocks are wrong from the start.
+    pub fn new(plan: &Plan, world: &mut World) -> Self {
+        let mut storm = Self {
+            faults: plan.faults.clone(),
+            random: plan.random(Stream::Faults),
+            backups: plan.topology.nodes().map(|node| (node, vec![Disk::founding()])).collect(),
+            liars: BTreeMap::new(),
+        };
+        for node in plan.topology.nodes() {
+            storm.change_drift(node, world);
+            world.machine_mut(node).clocks.wall_error_ns = storm.random.random_range(0..60_000_000);
+        }
+        storm
+    }
+
+    pub fn strike(&mut self, world: &mut World) {
+        let backed_up = self.any_node(world);
+        self.backups.entry(backed_up).or_default().push(world.machine(backed_up).backup());
+        if !self.faults.is_empty() {
+            let (fault, victim) = (self.random.pick(&self.faults), self.victim(world));
+            self.inflict(fault, victim, world);
+        }
+    }
+
+    /// Strikes the node that showed the sign, its peer, or the leader of either, or two of them.
+    pub fn spring(&mut self, node: NodeId, peer: NodeId, world: &mut World) {
+        for _ in 0..self.random.pick(&[1, 1, 2]) {
+            let victims = [node, node, node, peer, leader_of(node, world), leader_of(peer, world)];
+            let blows =
+                [Fault::Crash, Fault::BadDisk, Fault::Pause, Fault::Isolation, Fault::LongOutage];
+            let (fault, victim) = (self.random.pick(&blows), self.random.pick(&victims));
+            self.inflict(fault, victim, world);
+        }
+    }
+
+    fn inflict(&mut self, fault: Fault, victim: NodeId, world: &mut World) {
+        let span = self.random.span(&OUTAGES_MS);
+        match fault {
+            Fault::Crash => self.crash(&[victim], span, world),
+            Fault::MassCrash => {
+                let crowd = self.crowd(victim, world);
+                self.crash(&crowd, span, world);
+            }
+            Fault::BadDisk => self.spoil_disk(victim, span, world),
+            Fault::Pause => world.pause(victim, span),
+            Fault::DiskStall => world.stall_disk(victim, span),
+            Fault::Isolation => self.partition(&[victim], span, world),
+            Fault::Partition => {
+                let crowd = self.crowd(victim, world);
+                self.partition(&crowd, span, world);
+            }
+            Fault::LongOutage => self.remove_for_long(victim, world),
+            Fault::ConnectionReset => {
+                world.others(&[victim]).into_iter().for_each(|peer| world.reset(victim, peer));
+            }
+            Fault::Weather => self.change_weather(world),
+            Fault::Drift => world.topology().nodes().for_each(|n| self.change_drift(n, world)),
+            Fault::WallStep => self.step_wall_clocks(victim, world),
+            Fault::Relocation => self.relocate(victim, world),
+            Fault::Ambush(sign) => world.ambush = Some((sign, self.random.random_range(0..6))),
+        }
+    }
+
+    fn any_node(&mut self, world: &World) -> NodeId {
+        NodeId(self.random.random_range(0..world.topology().nodes().len() as u16))
+    }
+
+    /// Leaders have more than their share of bad luck.
+    fn victim(&mut self, world: &World) -> NodeId {
+        let node = self.any_node(world);
+        self.random.pick(&[node, leader_of(node, world)])
+    }
+
+    fn crowd(&mut self, around: NodeId, world: &World) -> Vec<NodeId> {
+        let (topology, kind) = (world.topology(), self.random.random_range(0..7));
+        let belongs = |node: &NodeId| match kind {
+            0..3 => topology.region(*node) == topology.region(around),
+            3..5 => node.controller() == around.controller(),
+            5 => self.random.random_bool(0.4),
+            _ => true,
+        };
+        topology.nodes().filter(belongs).collect()
+    }
+
+    fn crash(&mut self, nodes: &[NodeId], span: Duration, world: &mut World) {
+        let death = self.random.pick(&[Death::Killed, Death::PowerCut]);
+        for &node in nodes {
+            world.crash(node, death, span + self.random.up_to(span / 4));
+        }
+    }
+
+    fn partition(&mut self, side: &[NodeId], span: Duration, world: &mut World) {
+        let cut = Cut { until: world.now() + span, holds_messages: self.random.random_bool(0.4) };
+        let mut others = world.others(side);
+        if self.random.random_bool(0.25) {
+            others.retain(|_| self.random.random_bool(0.5));
+        }
+        let (outward, inward) =
+            self.random.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        if outward {
+            world.cut(side, &others, cut);
+        }
+        if inward {
+            world.cut(&others, side, cut);
+        }
+    }
+
+    fn remove_for_long(&mut self, member: NodeId, world: &mut World) {
+        let group: Vec<NodeId> = (0..REPLICAS).map(|replica| member.sibling(replica)).collect();
+        let group = self.random.pick(&[group, vec![member]]);
+        let span = ms(6_000) + self.random.up_to(ms(3_000));
+        match self.random.random_range(0..3) {
+            0 => self.crash(&group, span, world),
+            1 => self.partition(&group, span, world),
+            _ => group.into_iter().for_each(|node| world.pause(node, span)),
+        }
+    }
+
+    fn spoil_disk(&mut self, victim: NodeId, span: Duration, world: &mut World) {
+        self.liars.retain(|_, liar| !world.status(*liar).is_some_and(|s| s.consensus.ready));
+        let liar = *self.liars.entry(victim.controller()).or_insert(victim);
+        let span = self.random.pick(&[span, ms(1)]);
+        self.crash(&[liar], span, world);
+        let backup = self.random.pick(&self.backups[&liar]);
+        let disk = &mut world.machine_mut(liar).disk;
+        let length = disk.log.entries.len();
+        let place = length.saturating_sub(self.random.pick(&[1, 2, 5, 50]));
+        let kind = self.random.random_range(0..8);
+        match kind {
+            0..2 => *disk = Disk::default(),
+            2..4 => *disk = backup,
+            4 => disk.log = backup.log,
+            5 => disk.snapshot = backup.snapshot,
+            _ => disk.log.entries.truncate(place),
+        }
+        world.trace(format_args!("FAULT {liar} has a bad disk of kind {kind}"));
+    }
+
+    fn change_weather(&mut self, world: &mut World) {
+        let random = &mut self.random;
+        let grudge = (random.pick(&Sign::MESSAGES), random.pick(&[0.2, 0.8]));
+        let weather = Weather {
+            jitter: ms(random.pick(&[0, 1, 10, 60])),
+            loss: random.pick(&[0.0, 0.0, 0.01, 0.1]),
+            duplication: random.pick(&[0.0, 0.02, 0.2]),
+            straggling: random.pick(&[0.0, 0.01, 0.1]),
+            grudge: random.pick(&[None, Some(grudge)]),
+        };
+        world.trace(format_args!("FAULT {weather:?}"));
+        world.network.weather = weather;
+    }
+
+    fn change_drift(&mut self, node: NodeId, world: &mut World) {
+        let (limit, now) = (DRIFT_LIMIT_PPM as i32, world.now());
+        let between = self.random.random_range(-limit..=limit);
+        world.machine_mut(node).clocks.set_drift(self.random.pick(&[-limit, between, limit]), now);
+    }
+
+    fn step_wall_clocks(&mut self, around: NodeId, world: &mut World) {
+        let error_ns = self.random.random_range(-9 * HOUR_NS..9 * HOUR_NS);
+        for node in self.crowd(around, world) {
+            world.trace(format_args!("FAULT {node}'s wall clock is {error_ns} ns off"));
+            world.machine_mut(node).clocks.wall_error_ns = error_ns;
+        }
+    }
+
+    fn relocate(&mut self, node: NodeId, world: &mut World) {
+        let peer = format!("{node}:{}", self.random.random_range(1_024..u16::MAX));
+        let address = Address { url: format!("http://{peer}"), peer };
+        world.request(self.any_node(world), Request::Command(Command::Relocate { node, address }));
+        world.request(node, Request::Survey);
+    }
+}
+
+fn leader_of(node: NodeId, world: &World) -> NodeId {
+    world.status(node).and_then(|status| status.leader).unwrap_or(node)
+}

@@ -1,0 +1,77 @@
+//! What a cluster must do by itself once the faults have ended.
+
+use std::time::Duration;
+
+use hopwire_controller::Status;
+use hopwire_model::NodeId;
+
+use crate::chance::ms;
+use crate::world::{Notice, World};
+
+/// Covers a witness's silence after a restart, or the most patient client.
+const SERVICE_WITHIN: Duration = ms(25_000);
+/// Covers the closing of the last attempt, and the word of it going round.
+const DRAINED_WITHIN: Duration = ms(10_000);
+const LOOK_EVERY: Duration = ms(250);
+
+/// Runs until every node is ready, has a leader, owes no answer and holds nothing.
+pub fn await_service(world: &mut World, on_notice: impl FnMut(Notice, &mut World)) {
+    await_no_complaint(world, SERVICE_WITHIN, on_notice, |world| complain(world, out_of_service));
+}
+
+/// Runs until nothing is left of past transactions but their histories, alike on all replicas.
+pub fn await_drained(world: &mut World) {
+    let complaint = |world: &mut World| {
+        complain(world, out_of_service)
+            .or_else(|| complain(world, undrained))
+            .or_else(|| world.laggard().map(|node| format!("{node} lacks what was once applied")))
+    };
+    await_no_complaint(world, DRAINED_WITHIN, |_, _| {}, complaint);
+}
+
+fn out_of_service(world: &World, status: &Status) -> Option<&'static str> {
+    first([
+        (!status.ready, "is not ready"),
+        (status.leader.is_none(), "has no leader"),
+        (world.unanswered(status.node) > 0, "has not answered every request"),
+        (status.pending > 0, "still has holds"),
+    ])
+}
+
+fn undrained(world: &World, status: &Status) -> Option<&'static str> {
+    let preferred = world.topology().preferred_leader(status.node);
+    first([
+        (status.leader != Some(preferred), "has not got its preferred leader back"),
+        (!status.is_idle, "still has work"),
+        (status.remembered > 0, "still remembers outcomes"),
+        (world.is_exporting(status.node), "still keeps a checkpoint for a peer"),
+    ])
+}
+
+fn first<const N: usize>(faults: [(bool, &'static str); N]) -> Option<&'static str> {
+    faults.into_iter().find_map(|(applies, fault)| applies.then_some(fault))
+}
+
+fn complain(world: &World, fault: fn(&World, &Status) -> Option<&'static str>) -> Option<String> {
+    world.topology().nodes().find_map(|node: NodeId| match world.status(node) {
+        Some(status) => fault(world, &status).map(|fault| format!("{node} {fault}: {status:?}")),
+        None => Some(format!("{node} is down")),
+    })
+}
+
+fn await_no_complaint(
+    world: &mut World,
+    within: Duration,
+    mut on_notice: impl FnMut(Notice, &mut World),
+    complaint: impl Fn(&mut World) -> Option<String>,
+) {
+    let deadline = world.now() + within;
+    loop {
+        let look_at = world.now() + LOOK_EVERY;
+        while let Some(notice) = world.run_until(look_at) {
+            on_notice(notice, world);
+        }
+        let Some(complaint) = complaint(world) else { return };
+        assert!(world.now() < deadline, "after {within:?} of calm, {complaint}");
+    }
+}

@@ -1,0 +1,111 @@
+//! Stands in for the HTTP API: turns a client's call into a request, and the answer into the
+//! status and those parts of the body that the checker reads.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use hopwire_check::{Call, Reply, probe};
+use hopwire_controller::{Answer, Failure, Found, Query, Receipt, Request};
+use hopwire_model::schema::Kind;
+use hopwire_model::{Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Seq, Verdict};
+use serde_json::{Value, json};
+
+pub const KIND: &str = "cell";
+
+static SCHEMA: LazyLock<Schema> =
+    LazyLock::new(|| hopwire_vm::inspect(probe::MODULE).expect("the probe is a valid module"));
+
+fn cell() -> &'static Kind {
+    SCHEMA.kind(KIND).expect("the probe has cells")
+}
+
+pub fn request(call: &Call, timeout: Duration) -> Request {
+    let caller = Caller { role: Role::Operator, name: "operator".into() };
+    let id = |object: &str| object.parse::<ObjectId>().expect("a well-formed id");
+    let cut = |at: &Option<String>| at.as_ref().map(|at| at.parse().expect("one that we gave"));
+    match call {
+        Call::Send { object, message, arguments, key } => {
+            let signature = cell().message(message).expect("a message of the probe");
+            let arguments = signature.encode_arguments(arguments).expect("its arguments");
+            let (object, message, key) = (id(object), message.into(), key.into());
+            let call = hopwire_model::Call { object, message, arguments, caller, key };
+            Request::Send { call, timeout }
+        }
+        Call::Get { object, at } => Request::Read { query: Query::Object(id(object)), at: cut(at) },
+        Call::History { object, after, limit, at } => {
+            let (object, after, limit) = (id(object), Seq(*after), *limit as u32);
+            Request::Read { query: Query::History { object, after, limit }, at: cut(at) }
+        }
+        Call::Receipt { object, key } => {
+            let key = ReceiptKey::new(&id(object), &caller, key);
+            Request::Read { query: Query::Receipt { object: id(object), key }, at: None }
+        }
+        Call::Now => Request::Now,
+    }
+}
+
+pub fn reply(call: &Call, answer: &Answer) -> Reply {
+    let (status, body) = match (answer, call) {
+        (Answer::Settled { receipt, .. }, _)
+        | (Answer::Found { found: Found::Receipt(Some(receipt)), .. }, _) => settled(receipt),
+        (Answer::Found { at, found: Found::Object(Some(entry)) }, Call::Get { object, .. })
+            if entry.version.state.is_some() =>
+        {
+            (200, object_view(object, entry, *at))
+        }
+        (Answer::Found { at, found: Found::History(entries) }, _) => {
+            let entries: Vec<Value> = entries.iter().map(entry_view).collect();
+            (200, json!({ "entries": entries, "at": at.to_string() }))
+        }
+        (Answer::Found { .. }, _) => problem(404, "rejected", "not_found"),
+        (Answer::Now(cut), _) => (200, json!({ "history_id": cut.to_string() })),
+        (Answer::Failed(failure), _) => failed(failure),
+        (Answer::Directory(Err(_)), _) => failed(&Failure::Unknown),
+        (other, _) => panic!("{other:?} is no answer to {call:?}"),
+    };
+    Reply::Http { status, body }
+}
+
+fn settled(Receipt { history_id, record }: &Receipt) -> (u16, Value) {
+    let (status, mut body) = match &record.verdict {
+        Verdict::Returned(result) => {
+            (200, json!({ "outcome": "committed", "result": hopwire_model::value::render(result) }))
+        }
+        Verdict::Refused { code, message } => {
+            (422, json!({ "outcome": "refused", "code": code, "message": message }))
+        }
+    };
+    body["history_id"] = history_id.to_string().into();
+    (status, body)
+}
+
+fn object_view(object: &str, entry: &Entry, at: HistoryId) -> Value {
+    let mut view = entry_view(entry);
+    (view["id"], view["at"]) = (object.into(), at.to_string().into());
+    view
+}
+
+fn entry_view(entry: &Entry) -> Value {
+    json!({
+        "seq": entry.seq.0,
+        "history_id": entry.history_id.to_string(),
+        "request": entry.request,
+        "fields": entry.version.state.as_ref().map(|state| cell().render_fields(state)),
+    })
+}
+
+fn failed(failure: &Failure) -> (u16, Value) {
+    match failure {
+        Failure::Contended(_) => problem(429, "aborted", "contended"),
+        Failure::Overloaded => problem(429, "aborted", "overloaded"),
+        Failure::Unreachable(_) | Failure::NoClock => problem(503, "aborted", "unreachable"),
+        Failure::Unknown => problem(504, "unknown", "undecided"),
+        Failure::KeyReused => problem(409, "rejected", "key_reused"),
+        // Clients name only deployed kinds and identifiers they were given, so the checker objects.
+        other => problem(400, "rejected", &format!("{other:?}")),
+    }
+}
+
+fn problem(status: u16, outcome: &str, code: &str) -> (u16, Value) {
+    (status, json!({ "outcome": outcome, "code": code }))
+}

@@ -1,0 +1,27 @@
+//! A whole cluster in one thread, under faults drawn from a seed.
+//!
+//! Every node is a real [`hopwire_controller::Replica`]. Only what lies around it is simulated:
+//! the [`world`] of machines, clocks, disks and links. A seed draws a [`Plan`], and [`simulate`]
+//! carries it out: clients call the probe program while a storm of faults rages, the faults end,
+//! the cluster must heal unaided, and the clients' record goes to the checker.
+//!
+//! A seed replays exactly. Whatever goes wrong is a panic, be it a replica's own assertion or one
+//! of the simulator's demands.
+
+mod batch;
+mod chance;
+mod clients;
+mod coverage;
+mod disk;
+mod faults;
+mod healing;
+pub mod interface;
+mod plan;
+mod simulation;
+pub mod world;
+
+pub use batch::{Batch, fresh_seeds};
+pub use coverage::Coverage;
+pub use healing::{await_drained, await_service};
+pub use plan::Plan;
+pub use simulation::{Summary, simulate};

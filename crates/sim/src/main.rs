@@ -1,0 +1,50 @@
+//! Runs seeds. Built with `--profile sim` it checks more, and carries on past a seed that fails.
+
+use std::num::NonZero;
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::{ArgGroup, Parser};
+use hopwire_sim::{Batch, Plan, fresh_seeds, simulate};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs a whole Hopwire cluster in one thread, under faults drawn from a seed.
+#[derive(Parser)]
+#[command(group(ArgGroup::new("which").required(true)))]
+struct Args {
+    /// Run the seeds from A up to, but without, B.
+    #[arg(long, group = "which", value_name = "A..B", value_parser = parse_range)]
+    seeds: Option<Range<u64>>,
+    /// Run this many seeds that have probably never been run.
+    #[arg(long, group = "which", value_name = "COUNT")]
+    fresh: Option<u64>,
+    /// Run one seed.
+    #[arg(long, group = "which")]
+    seed: Option<u64>,
+    /// Print every message, write, answer and fault.
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// Use this many threads, instead of one for each core.
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
+    let range = text.split_once("..").and_then(|(a, b)| Some(a.parse().ok()?..b.parse().ok()?));
+    range.ok_or("write it like 0..20000")
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    if let Some(seed) = args.seed {
+        println!("{:#?}", simulate(Plan { is_traced: args.trace, ..Plan::draw(seed) }));
+        return ExitCode::SUCCESS;
+    }
+    let seeds = args.seeds.or(args.fresh.map(fresh_seeds)).expect("clap demands one");
+    println!("seeds {seeds:?}");
+    let batch = Batch::run(&Vec::from_iter(seeds), args.threads);
+    println!("{batch}");
+    if batch.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,113 @@
+//! What a seed decides before it starts.
+//!
+//! Each seed enables only some kinds of fault (swarm testing, after Groce and others). With all of
+//! them always on, the drastic ones would keep the cluster from the states that subtle ones need.
+
+use std::time::Duration;
+
+use hopwire_check::Shape;
+use hopwire_consensus::Tuning;
+use hopwire_model::{Placement, Topology};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::chance::{Chance, ms, us};
+use crate::faults::Fault;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub topology: Topology,
+    pub tuning: Tuning,
+    /// One way, between regions.
+    pub link_delay: Duration,
+    pub sync_delay: Duration,
+    /// The longest that input waits for a node's next turn. The longer, the larger the batches.
+    pub turn_delay: Duration,
+    pub chunk_bytes: usize,
+    pub cells: Shape,
+    /// The most calls that clients make at about the same time.
+    pub burst: u32,
+    /// Roughly how many calls the storm lasts.
+    pub calls: u32,
+    pub timeouts_ms: &'static [u64],
+    pub faults: Vec<Fault>,
+    /// The scales of the lull between two faults.
+    pub lulls_ms: &'static [u64],
+    pub is_traced: bool,
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let share_of_faults = random.pick(&[0.15, 0.3, 0.6]);
+        Self {
+            seed,
+            topology: Topology {
+                controllers: random.pick(&[1, 2, 2, 3, 3, 3, 4, 5]),
+                placement: random.pick(&[Placement::Spread, Placement::Spread, Placement::Homed]),
+            },
+            tuning: draw_tuning(&mut random),
+            link_delay: ms(random.pick(&[0, 1, 5, 15, 30, 30])),
+            sync_delay: us(random.pick(&[50, 1_000, 5_000, 20_000])),
+            turn_delay: us(random.pick(&[0, 100, 2_000])),
+            chunk_bytes: random.pick(&[1 << 10, 1 << 13, 1 << 20]),
+            cells: Shape {
+                hot: random.pick(&[1, 2, 4, 10]),
+                escrows: random.pick(&[1, 2, 4]),
+                cold: random.pick(&[4, 12, 30]),
+                list_length: random.pick(&[4, 16]),
+                ..Shape::default()
+            },
+            burst: random.pick(&[3, 10, 10, 30]),
+            calls: random.pick(&[300, 500]),
+            timeouts_ms: random.pick(&[&[5_000][..], &[20_000], &[50, 150, 1_000, 5_000, 20_000]]),
+            faults: Fault::ALL
+                .into_iter()
+                .filter(|_| random.random_bool(share_of_faults))
+                .collect(),
+            lulls_ms: random.pick(&[&[30, 200, 1_000][..], &[200, 1_000, 2_000], &[5, 50, 2_500]]),
+            is_traced: false,
+        }
+    }
+
+    /// A cluster as it is deployed, for a scripted scenario.
+    pub fn ordinary(seed: u64, controllers: u16) -> Self {
+        Self {
+            topology: Topology { controllers, placement: Placement::Spread },
+            tuning: Tuning::default(),
+            link_delay: ms(30),
+            sync_delay: ms(1),
+            turn_delay: us(100),
+            chunk_bytes: 1 << 20,
+            faults: Vec::new(),
+            ..Self::draw(seed)
+        }
+    }
+
+    /// Each user of chance has its own stream, so that a change to one disturbs the others less.
+    pub(crate) fn random(&self, stream: Stream) -> ChaCha8Rng {
+        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+        random.set_stream(stream as u64);
+        random
+    }
+}
+
+pub(crate) enum Stream {
+    World = 1,
+    Clients,
+    Faults,
+    Pace,
+}
+
+/// Tiny limits force the paths that a real cluster takes once an hour.
+fn draw_tuning(random: &mut impl Rng) -> Tuning {
+    Tuning {
+        checkpoint_every_bytes: random.pick(&[500, 5_000, 1 << 24]),
+        retain_bytes: random.pick(&[0, 5_000, 1 << 26]),
+        append_bytes: random.pick(&[1, 2_000, 1 << 18, 1 << 18]),
+        handover_after: ms(random.pick(&[300, 3_000])),
+        snapshot_patience: ms(random.pick(&[700, 2_000])),
+        ..Tuning::default()
+    }
+}

@@ -1,0 +1,178 @@
+//! One seed from end to end: found, storm, heal, audit, drain, check.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hopwire_check::{Counts, Reply, probe};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::chance::{Chance, ms, us};
+use crate::clients::Clients;
+use crate::coverage::Coverage;
+use crate::faults::Storm;
+use crate::healing::{await_drained, await_service};
+use crate::plan::{Plan, Stream};
+use crate::world::{Notice, World};
+
+const STORM_LONGEST: Duration = ms(30_000);
+/// How often an answer is followed at once by another call.
+const FOLLOW_UP_SHARE: f64 = 0.35;
+const CALLS_AFTER_HEALING: usize = 12;
+const AUDITORS: usize = 200;
+
+/// What a seed that passed did.
+#[derive(Debug)]
+pub struct Summary {
+    pub counts: Counts,
+    pub coverage: Coverage,
+    pub simulated: Duration,
+    pub fingerprint: u64,
+}
+
+struct Simulation {
+    plan: Plan,
+    world: World,
+    clients: Clients,
+    storm: Storm,
+    random: ChaCha8Rng,
+    /// When clients will make their next calls.
+    arrivals: BTreeSet<Duration>,
+}
+
+/// # Panics
+/// If the cluster breaks a promise or an invariant, or does not heal.
+pub fn simulate(plan: Plan) -> Summary {
+    let mut simulation = Simulation::new(plan);
+    simulation.found();
+    simulation.weather_the_storm();
+    simulation.heal();
+    simulation.demand_new_work();
+    simulation.audit();
+    let Simulation { mut world, clients, .. } = simulation;
+    let report = hopwire_check::check(clients.record());
+    assert!(report.is_clean(), "{report}");
+    await_drained(&mut world);
+    Summary {
+        counts: report.counts,
+        coverage: world.coverage(),
+        simulated: world.now(),
+        fingerprint: world.fingerprint(),
+    }
+}
+
+impl Simulation {
+    fn new(plan: Plan) -> Self {
+        let mut world = World::new(plan.clone());
+        world.trace(format_args!("{plan:?}"));
+        Self {
+            storm: Storm::new(&plan, &mut world),
+            clients: Clients::new(&plan),
+            random: plan.random(Stream::Pace),
+            arrivals: BTreeSet::new(),
+            world,
+            plan,
+        }
+    }
+
+    fn found(&mut self) {
+        await_service(&mut self.world, |_, _| {});
+        self.world.deploy(probe::MODULE);
+        let cells = &self.plan.cells;
+        (0..cells.hot + cells.escrows + cells.cold).for_each(|_| self.call());
+        self.run_for(ms(400));
+    }
+
+    /// Faults fall in the midst of bursts, since one that meets no transaction shows little.
+    fn weather_the_storm(&mut self) {
+        let end = self.world.now() + STORM_LONGEST;
+        let calls = self.plan.calls as usize;
+        while self.clients.record().exchanges.len() < calls && self.world.now() < end {
+            let spread = self.random.span(&[1, 30, 300]);
+            for _ in 0..self.random.random_range(1..=self.plan.burst) {
+                self.arrivals.insert(self.world.now() + self.random.up_to(spread));
+            }
+            let lead =
+                self.random.up_to(spread + 4 * (self.plan.link_delay + self.plan.sync_delay));
+            self.run_for(lead);
+            self.storm.strike(&mut self.world);
+            let lull = self.random.span(self.plan.lulls_ms);
+            self.run_for(lull);
+        }
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let end = self.world.now() + span;
+        while self.world.now() < end {
+            let arrival = self.arrivals.first().copied().filter(|arrival| *arrival <= end);
+            match self.world.run_until(arrival.unwrap_or(end)) {
+                Some(Notice::Sprung { node, peer }) => {
+                    self.storm.spring(node, peer, &mut self.world);
+                }
+                Some(notice) => {
+                    hand_to(&mut self.clients, notice, &mut self.world);
+                    if self.random.random_bool(FOLLOW_UP_SHARE) {
+                        self.arrivals.insert(self.world.now() + us(2));
+                    }
+                }
+                None if arrival.is_some() => {
+                    self.arrivals.pop_first();
+                    self.call();
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn call(&mut self) {
+        self.clients.call(&mut self.world);
+    }
+
+    fn heal(&mut self) {
+        let Self { world, clients, .. } = self;
+        let calm_at = world.heal();
+        while let Some(notice) = world.run_until(calm_at) {
+            hand_to(clients, notice, world);
+        }
+        await_service(world, |notice, world| hand_to(clients, notice, world));
+        clients.become_patient();
+    }
+
+    /// With nothing in its way, a call has no excuse.
+    fn demand_new_work(&mut self) {
+        for _ in 0..CALLS_AFTER_HEALING {
+            self.call();
+            self.await_answers(0);
+            let exchange = self.clients.record().exchanges.last().expect("a call was made");
+            let is_conclusive = matches!(exchange.reply, Reply::Http { status: ..429, .. });
+            assert!(is_conclusive, "a healed cluster turned work away: {exchange}");
+        }
+    }
+
+    fn audit(&mut self) {
+        let deadline = self.world.now() + ms(30_000);
+        self.clients.workload.begin_audit();
+        while !self.clients.workload.is_finished() {
+            while self.clients.open_calls() < AUDITORS && self.clients.call(&mut self.world) {}
+            self.await_answers(self.clients.open_calls() - 1);
+            assert!(self.world.now() < deadline, "the audit does not end");
+        }
+    }
+
+    /// Runs until no more than `open` calls are open.
+    fn await_answers(&mut self, open: usize) {
+        let deadline = self.world.now() + ms(10_000);
+        while self.clients.open_calls() > open {
+            let notice = self.world.run_until(deadline).expect("every request is answered");
+            hand_to(&mut self.clients, notice, &mut self.world);
+        }
+    }
+}
+
+fn hand_to(clients: &mut Clients, notice: Notice, world: &mut World) {
+    match notice {
+        Notice::Answered(ticket, answer) => clients.handle_answer(ticket, Some(answer), world),
+        Notice::Unanswered(ticket) => clients.handle_answer(ticket, None, world),
+        Notice::Sprung { .. } => {}
+    }
+}

@@ -1,0 +1,82 @@
+//! What can be done to the world. Every harm ends by itself, after the span it was given.
+
+use std::time::Duration;
+
+use hopwire_model::NodeId;
+
+use super::{Cut, Event, Notice, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Death {
+    /// Its peers see their connections reset.
+    Killed,
+    /// Its peers hear nothing more.
+    PowerCut,
+}
+
+impl World {
+    pub fn crash(&mut self, node: NodeId, death: Death, span: Duration) {
+        self.trace(format_args!("FAULT {node} is down for {span:?}: {death:?}"));
+        if let Some(status) = self.status(node) {
+            self.coverage.count(&status);
+        }
+        let machine = &mut self.machines[usize::from(node.0)];
+        (machine.down_until, machine.refuses) = (self.now + span, death == Death::Killed);
+        machine.paused_until = self.now;
+        if let Some(process) = machine.stop(&mut self.random) {
+            self.chronicles.entry(node.controller()).or_default().absorb(node, &process.store);
+            self.notices.extend(process.unanswered.into_iter().map(Notice::Unanswered));
+        }
+        if death == Death::Killed {
+            self.others(&[node]).into_iter().for_each(|peer| self.reset(node, peer));
+        }
+        self.schedule(self.now + span, node, Event::Start);
+    }
+
+    pub fn pause(&mut self, node: NodeId, span: Duration) {
+        self.trace(format_args!("FAULT {node} is paused for {span:?}"));
+        let until = self.now + span;
+        let paused_until = &mut self.machine_mut(node).paused_until;
+        *paused_until = until.max(*paused_until);
+    }
+
+    pub fn stall_disk(&mut self, node: NodeId, span: Duration) {
+        self.trace(format_args!("FAULT {node}'s disk stalls for {span:?}"));
+        let until = self.now + span;
+        let stalled_until = &mut self.machine_mut(node).disk_stalled_until;
+        *stalled_until = until.max(*stalled_until);
+    }
+
+    /// Cuts what `senders` send to `receivers`, and not the other way.
+    pub fn cut(&mut self, senders: &[NodeId], receivers: &[NodeId], cut: Cut) {
+        self.trace(format_args!("FAULT {senders:?} cannot reach {receivers:?}: {cut:?}"));
+        for &from in senders {
+            receivers.iter().for_each(|&to| self.network.cut(from, to, cut));
+        }
+    }
+
+    pub fn isolate(&mut self, side: &[NodeId], cut: Cut) {
+        let others = self.others(side);
+        self.cut(side, &others, cut);
+        self.cut(&others, side, cut);
+    }
+
+    pub fn others(&self, side: &[NodeId]) -> Vec<NodeId> {
+        self.topology().nodes().filter(|node| !side.contains(node)).collect()
+    }
+
+    /// Mends the network and starts what is down. Returns when the last harm will have ended.
+    pub fn heal(&mut self) -> Duration {
+        self.trace(format_args!("FAULT no more"));
+        self.network.heal();
+        self.ambush = None;
+        let mut end = self.last_arrival;
+        for node in self.topology().nodes() {
+            let machine = self.machine_mut(node);
+            machine.down_until = Duration::ZERO;
+            end = end.max(machine.paused_until).max(machine.disk_stalled_until);
+            self.schedule(self.now, node, Event::Start);
+        }
+        end
+    }
+}

@@ -1,0 +1,124 @@
+//! One machine, and the process that may be running on it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use hopwire_controller::{Replica, Request, Ticket};
+use hopwire_model::encoding::decode;
+use hopwire_model::{LogWrite, Moment, NodeId, StoreResult, Time, WriteNumber};
+use rand::Rng;
+
+use super::clocks::Clocks;
+use crate::disk::{Disk, MemoryStore};
+
+/// Turns in a row after which a replica may still say that it has more to do at once.
+const RESTLESS_TURNS_MAX: u32 = 100;
+
+#[derive(Default)]
+pub struct Machine {
+    /// Its snapshot is as of the last stop. [`Self::backup`] is current.
+    pub(crate) disk: Disk,
+    pub(crate) clocks: Clocks,
+    pub(super) process: Option<Process>,
+    pub(super) down_until: Duration,
+    /// Whether, while its process is down, the machine is up to refuse connections.
+    pub(super) refuses: bool,
+    pub(super) paused_until: Duration,
+    pub(super) disk_stalled_until: Duration,
+}
+
+pub struct Process {
+    pub replica: Replica<MemoryStore>,
+    pub store: MemoryStore,
+    pub inbox: Vec<Input>,
+    pub unanswered: BTreeSet<Ticket>,
+    pub unsynced: VecDeque<LogWrite>,
+    /// When the disk finishes its work, and how many of the unsynced writes that covers.
+    pub syncing: Option<(Duration, usize)>,
+    pub saving_until: Option<Duration>,
+    pub next_turn: Duration,
+    restless_turns: u32,
+}
+
+pub enum Input {
+    Message { from: NodeId, bytes: Rc<[u8]> },
+    LinkDown(NodeId),
+    Request(Ticket, Box<Request>),
+    Synced(WriteNumber),
+}
+
+impl Machine {
+    /// What a copy of the disk taken now would hold.
+    pub(crate) fn backup(&self) -> Disk {
+        let running = self.process.as_ref().map(|process| process.store.durable());
+        Disk { snapshot: running.unwrap_or(self.disk.snapshot.clone()), ..self.disk.clone() }
+    }
+
+    /// Ends the process. Of what it had not synced, the first few writes survive, or none. The
+    /// write that was torn is among the lost, since the real log drops it by its checksum.
+    pub(super) fn stop(&mut self, random: &mut impl Rng) -> Option<Process> {
+        let process = self.process.take()?;
+        if random.random_bool(0.5) {
+            let survivors = random.random_range(0..=process.unsynced.len());
+            process.unsynced.iter().take(survivors).for_each(|write| self.disk.log.apply(write));
+        }
+        if random.random_bool(0.5) {
+            process.store.finish_saving();
+        }
+        self.disk.snapshot = process.store.durable();
+        Some(process)
+    }
+
+    /// Completes whatever the disk has finished by `now`. Returns whether there is news.
+    pub(super) fn finish_disk_work(&mut self, now: Duration) -> bool {
+        let Some(process) = &mut self.process else { return false };
+        if process.saving_until.take_if(|until| *until <= now).is_some() {
+            process.store.finish_saving();
+        }
+        let Some((_, writes)) = process.syncing.take_if(|(until, _)| *until <= now) else {
+            return false;
+        };
+        process.inbox.push(Input::Synced(process.unsynced[writes - 1].number));
+        process.unsynced.drain(..writes).for_each(|write| self.disk.log.apply(&write));
+        true
+    }
+}
+
+impl Process {
+    pub fn new(replica: Replica<MemoryStore>, store: MemoryStore) -> Self {
+        Self {
+            replica,
+            store,
+            inbox: Vec::new(),
+            unanswered: BTreeSet::new(),
+            unsynced: VecDeque::new(),
+            syncing: None,
+            saving_until: None,
+            next_turn: Duration::MAX,
+            restless_turns: 0,
+        }
+    }
+
+    /// Hands over all that has arrived and advances once, as a real node's event loop does.
+    pub fn turn(&mut self, me: NodeId, now: Moment, wall: Time) -> StoreResult<()> {
+        for input in self.inbox.drain(..) {
+            match input {
+                Input::Message { from, bytes } => {
+                    let message = decode(&bytes).expect("what one node encodes, another decodes");
+                    self.replica.handle_message(from, message, now)?;
+                }
+                Input::LinkDown(peer) => self.replica.handle_link_down(peer, now),
+                Input::Request(ticket, request) => {
+                    self.replica.handle_request(ticket, *request, now)?;
+                }
+                Input::Synced(number) => self.replica.handle_synced(number),
+            }
+        }
+        self.replica.advance(now, wall)?;
+        let is_restless = self.replica.next_wakeup() <= now;
+        self.restless_turns = if is_restless { self.restless_turns + 1 } else { 0 };
+        assert!(self.restless_turns < RESTLESS_TURNS_MAX, "{me} spins");
+        Ok(())
+    }
+}

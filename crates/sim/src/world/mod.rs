@@ -1,0 +1,234 @@
+//! Machines, links and one queue of events, in true time, which no node can see.
+//!
+//! The world does nothing of its own accord. Its driver makes requests, does harm, and lets it
+//! run until there is something to [`Notice`].
+
+mod clocks;
+mod harm;
+mod machine;
+mod network;
+mod sign;
+mod turn;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::rc::Rc;
+use std::time::Duration;
+
+use hopwire_controller::{Answer, Request, Status, Ticket};
+use hopwire_directory::{Catalog, Command};
+use hopwire_model::{ControllerId, NodeId, Topology};
+use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::Xxh3;
+
+pub use self::harm::Death;
+use self::machine::{Input, Machine, Process};
+use self::network::Network;
+pub use self::network::{Cut, Weather};
+pub use self::sign::Sign;
+use crate::chance::ms;
+use crate::coverage::Coverage;
+use crate::disk::{Chronicle, Disk};
+use crate::plan::{Plan, Stream};
+
+const TRACE_LINE_MAX: usize = 1_500;
+
+pub struct World {
+    plan: Plan,
+    now: Duration,
+    random: ChaCha8Rng,
+    /// Events at the same time happen in the order in which they were scheduled.
+    events: BTreeMap<(Duration, u64), (NodeId, Event)>,
+    events_scheduled: u64,
+    machines: Vec<Machine>,
+    pub network: Network,
+    last_arrival: Duration,
+    /// Stops a node in the middle of its turn, just after it shows this sign so many more times.
+    pub ambush: Option<(Sign, u32)>,
+    notices: VecDeque<Notice>,
+    tickets_issued: u64,
+    chronicles: BTreeMap<Option<ControllerId>, Chronicle>,
+    /// Of the lives that have ended.
+    coverage: Coverage,
+    fingerprint: Xxh3,
+}
+
+enum Event {
+    Start,
+    Turn,
+    DiskDone,
+    Arrival { from: NodeId, bytes: Rc<[u8]> },
+    LinkDown(NodeId),
+}
+
+#[derive(Debug)]
+pub enum Notice {
+    Answered(Ticket, Answer),
+    /// Its node died first.
+    Unanswered(Ticket),
+    /// The ambush has sprung on `node`, which was speaking to `peer`, or else is its own peer.
+    Sprung {
+        node: NodeId,
+        peer: NodeId,
+    },
+}
+
+impl World {
+    /// A cluster that has just been founded and started.
+    pub fn new(plan: Plan) -> Self {
+        let founding = |_| Machine { disk: Disk::founding(), ..Machine::default() };
+        let mut world = Self {
+            now: Duration::ZERO,
+            random: plan.random(Stream::World),
+            events: BTreeMap::new(),
+            events_scheduled: 0,
+            machines: plan.topology.nodes().map(founding).collect(),
+            network: Network::new(plan.topology, plan.link_delay),
+            last_arrival: Duration::ZERO,
+            ambush: None,
+            notices: VecDeque::new(),
+            tickets_issued: 0,
+            chronicles: BTreeMap::new(),
+            coverage: Coverage::default(),
+            fingerprint: Xxh3::new(),
+            plan,
+        };
+        world.topology().nodes().for_each(|node| world.schedule(world.now, node, Event::Start));
+        world
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn topology(&self) -> Topology {
+        self.plan.topology
+    }
+
+    /// Runs until there is something to notice, or else until `deadline`.
+    pub fn run_until(&mut self, deadline: Duration) -> Option<Notice> {
+        while self.notices.is_empty() {
+            let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= deadline)
+            else {
+                self.now = self.now.max(deadline);
+                break;
+            };
+            let ((time, _), (node, event)) = next.remove_entry();
+            self.now = time;
+            self.happen(node, event);
+        }
+        self.notices.pop_front()
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Vec<Notice> {
+        let deadline = self.now + span;
+        std::iter::from_fn(|| self.run_until(deadline)).collect()
+    }
+
+    /// `None` if the node is down.
+    pub fn request(&mut self, node: NodeId, request: Request) -> Option<Ticket> {
+        self.tickets_issued += 1;
+        let ticket = Ticket(self.tickets_issued);
+        self.process_mut(node)?.unanswered.insert(ticket);
+        self.trace(format_args!("{node} is asked {ticket:?} {request:?}"));
+        self.deliver(node, Input::Request(ticket, Box::new(request)));
+        Some(ticket)
+    }
+
+    /// Makes a request and waits for its answer, ignoring all other notices.
+    pub fn ask(&mut self, node: NodeId, request: Request) -> Answer {
+        let ticket = self.request(node, request).expect("the node is up");
+        let deadline = self.now + ms(60_000);
+        loop {
+            match self.run_until(deadline) {
+                Some(Notice::Answered(answered, answer)) if answered == ticket => return answer,
+                Some(_) => {}
+                None => panic!("{node} never answered {ticket:?}"),
+            }
+        }
+    }
+
+    pub fn deploy(&mut self, module: &'static [u8]) {
+        let command = Command::Deploy { module: module.into() };
+        let answer = self.ask(NodeId::DIRECTORY[0], Request::Command(command));
+        assert!(matches!(answer, Answer::Directory(Ok(()))), "could not deploy: {answer:?}");
+    }
+
+    pub fn status(&self, node: NodeId) -> Option<Status> {
+        let now = self.machine(node).clocks.monotonic(self.now);
+        Some(self.process(node)?.replica.status(now))
+    }
+
+    pub fn catalog(&self, node: NodeId) -> Option<&Catalog> {
+        Some(self.process(node)?.replica.catalog())
+    }
+
+    pub fn unanswered(&self, node: NodeId) -> usize {
+        self.process(node).map_or(0, |process| process.unanswered.len())
+    }
+
+    pub fn is_exporting(&self, node: NodeId) -> bool {
+        self.process(node).is_some_and(|process| process.store.is_exporting())
+    }
+
+    /// When every message sent so far will have arrived.
+    pub fn last_arrival(&self) -> Duration {
+        self.last_arrival
+    }
+
+    /// A running replica that lacks something which any replica of its group has ever applied.
+    /// Panics if two of them contradict each other.
+    pub fn laggard(&mut self) -> Option<NodeId> {
+        let running = || {
+            let machines = self.plan.topology.nodes().zip(&self.machines);
+            machines.filter_map(|(node, machine)| Some((node, &machine.process.as_ref()?.store)))
+        };
+        for (node, store) in running() {
+            self.chronicles.entry(node.controller()).or_default().absorb(node, store);
+        }
+        let mut laggards =
+            running().filter(|(n, s)| !self.chronicles[&n.controller()].is_all_in(s));
+        laggards.next().map(|(node, _)| node)
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        let mut coverage = self.coverage.clone();
+        let statuses = self.topology().nodes().filter_map(|node| self.status(node));
+        statuses.for_each(|status| coverage.count(&status));
+        coverage
+    }
+
+    /// A hash of every message and its time. Two runs that agree on it did the same.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.digest()
+    }
+
+    pub fn trace(&self, what: fmt::Arguments) {
+        if self.plan.is_traced {
+            let line = what.to_string();
+            let line = &line[..line.floor_char_boundary(TRACE_LINE_MAX)];
+            println!("{:10.6} {line}", self.now.as_secs_f64());
+        }
+    }
+
+    fn schedule(&mut self, time: Duration, node: NodeId, event: Event) {
+        self.events_scheduled += 1;
+        self.events.insert((time, self.events_scheduled), (node, event));
+    }
+
+    pub(crate) fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[usize::from(node.0)]
+    }
+
+    pub(crate) fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[usize::from(node.0)]
+    }
+
+    fn process(&self, node: NodeId) -> Option<&Process> {
+        self.machine(node).process.as_ref()
+    }
+
+    fn process_mut(&mut self, node: NodeId) -> Option<&mut Process> {
+        self.machine_mut(node).process.as_mut()
+    }
+}

@@ -1,0 +1,85 @@
+//! The links between machines: when a message arrives, and how often.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hopwire_model::{NodeId, Topology};
+use rand::Rng;
+
+use super::Sign;
+use crate::chance::{Chance, us};
+
+const DELAY_IN_A_REGION: Duration = us(100);
+
+/// What befalls messages on every link. The default is calm: all arrive, once, in order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub jitter: Duration,
+    pub loss: f64,
+    pub duplication: f64,
+    /// The share of messages that take up to seconds longer.
+    pub straggling: f64,
+    /// One sort of message that fares worse: this share is lost, or straggles.
+    pub grudge: Option<(Sign, f64)>,
+}
+
+/// One direction of a link, out of service.
+#[derive(Clone, Copy, Debug)]
+pub struct Cut {
+    pub until: Duration,
+    /// Whether its messages arrive when it ends, as over a connection that outlived it.
+    pub holds_messages: bool,
+}
+
+pub struct Network {
+    topology: Topology,
+    link_delay: Duration,
+    pub weather: Weather,
+    cuts: BTreeMap<(NodeId, NodeId), Cut>,
+}
+
+impl Network {
+    pub fn new(topology: Topology, link_delay: Duration) -> Self {
+        Self { topology, link_delay, weather: Weather::default(), cuts: BTreeMap::new() }
+    }
+
+    pub fn cut(&mut self, from: NodeId, to: NodeId, cut: Cut) {
+        self.cuts.insert((from, to), cut);
+    }
+
+    pub fn heal(&mut self) {
+        self.weather = Weather::default();
+        self.cuts.clear();
+    }
+
+    pub fn delay(&self, from: NodeId, to: NodeId) -> Duration {
+        let is_far = self.topology.region(from) != self.topology.region(to);
+        DELAY_IN_A_REGION + if is_far { self.link_delay } else { Duration::ZERO }
+    }
+
+    /// When a message sent now arrives, and when a copy of it does.
+    pub fn arrivals(
+        &self,
+        (from, to): (NodeId, NodeId),
+        sign: Option<Sign>,
+        now: Duration,
+        random: &mut impl Rng,
+    ) -> [Option<Duration>; 2] {
+        let departure = match self.cuts.get(&(from, to)).filter(|cut| now < cut.until) {
+            Some(Cut { holds_messages: false, .. }) => return [None, None],
+            Some(Cut { until, .. }) => *until,
+            None => now,
+        };
+        let Weather { jitter, mut loss, duplication, mut straggling, grudge } = self.weather;
+        if let Some((_, share)) = grudge.filter(|(begrudged, _)| Some(*begrudged) == sign) {
+            (loss, straggling) = (share / 2.0, share);
+        }
+        [1.0 - loss, duplication].map(|chance| {
+            let mut arrival = departure + self.delay(from, to) + random.up_to(jitter);
+            if random.random_bool(straggling) {
+                arrival += random.span(&[50, 300, 1_000, 3_000, 9_000]);
+            }
+            random.random_bool(chance).then_some(arrival)
+        })
+    }
+}

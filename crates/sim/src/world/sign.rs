@@ -1,0 +1,43 @@
+//! The steps of the protocol that can be seen from outside a node, so that faults can be aimed.
+
+use hopwire_controller::{Answer, Errand, Message, Output};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sign {
+    Hop,
+    Prepare,
+    Report,
+    Outcome,
+    Withdrawal,
+    Inquiry,
+    /// Log entries handed to the disk, and not yet synced.
+    Write,
+    /// A client is told that its transaction is settled.
+    Acknowledgement,
+}
+
+impl Sign {
+    pub const MESSAGES: [Self; 6] =
+        [Self::Hop, Self::Prepare, Self::Report, Self::Outcome, Self::Withdrawal, Self::Inquiry];
+
+    pub fn of(output: &Output) -> Option<Self> {
+        match output {
+            Output::Send { message, .. } => Self::of_message(message),
+            Output::Write(write) if !write.entries.is_empty() => Some(Self::Write),
+            Output::Answer { answer: Answer::Settled { .. }, .. } => Some(Self::Acknowledgement),
+            _ => None,
+        }
+    }
+
+    fn of_message(message: &Message) -> Option<Self> {
+        Some(match message {
+            Message::Run(_) | Message::Home(_) => Self::Hop,
+            Message::Report { .. } => Self::Report,
+            Message::ForLeader { errand: Errand::Prepare(_), .. } => Self::Prepare,
+            Message::ForLeader { errand: Errand::Outcome(..), .. } => Self::Outcome,
+            Message::ForLeader { errand: Errand::Withdraw(_), .. } => Self::Withdrawal,
+            Message::ForLeader { errand: Errand::Inquire(_), .. } => Self::Inquiry,
+            _ => return None,
+        })
+    }
+}

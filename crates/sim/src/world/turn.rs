@@ -1,0 +1,169 @@
+//! What each event does: the part that a real node's sockets, threads and disk play.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use hopwire_controller::{Message, Output, Replica, Settings};
+use hopwire_model::encoding::encode;
+use hopwire_model::{Moment, NodeId};
+use rand::Rng;
+
+use super::machine::{Input, Process};
+use super::{Event, Notice, Sign, World};
+use crate::chance::{Chance, us};
+
+/// Time passes even for a replica that wants to be woken at once.
+const TURN_GAP: Duration = us(10);
+
+impl World {
+    pub(super) fn happen(&mut self, node: NodeId, event: Event) {
+        match event {
+            Event::Start => self.start(node),
+            Event::Turn => self.take_turn(node),
+            Event::DiskDone => self.finish_disk_work(node),
+            Event::LinkDown(peer) => self.deliver(node, Input::LinkDown(peer)),
+            Event::Arrival { from, bytes } if self.process(node).is_some() => {
+                self.deliver(node, Input::Message { from, bytes });
+            }
+            Event::Arrival { from, .. } if self.machine(node).refuses => self.reset(node, from),
+            Event::Arrival { .. } => {}
+        }
+    }
+
+    fn start(&mut self, node: NodeId) {
+        let machine = &mut self.machines[usize::from(node.0)];
+        if machine.process.is_some() || self.now < machine.down_until {
+            return;
+        }
+        let settings = Settings {
+            me: node,
+            topology: self.plan.topology,
+            seed: self.random.random(),
+            trust_disk: false,
+            tuning: self.plan.tuning.clone(),
+        };
+        let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));
+        machine.clocks.reboot(now, self.now);
+        let (saved, store) = machine.disk.open(self.plan.chunk_bytes);
+        let replica = Replica::start(settings, saved, store.clone(), now).expect("a sound disk");
+        machine.process = Some(Process::new(replica, store));
+        self.trace(format_args!("{node} starts"));
+        self.wake(node, self.now);
+    }
+
+    pub(super) fn deliver(&mut self, node: NodeId, input: Input) {
+        let Some(process) = self.process_mut(node) else { return };
+        process.inbox.push(input);
+        self.wake_soon(node);
+    }
+
+    fn wake_soon(&mut self, node: NodeId) {
+        let delay = self.random.up_to(self.plan.turn_delay);
+        self.wake(node, self.now + delay);
+    }
+
+    pub(super) fn wake(&mut self, node: NodeId, time: Duration) {
+        let time = time.max(self.machine(node).paused_until);
+        if let Some(process) = self.process_mut(node).filter(|process| time < process.next_turn) {
+            process.next_turn = time;
+            self.schedule(time, node, Event::Turn);
+        }
+    }
+
+    fn take_turn(&mut self, node: NodeId) {
+        let (now, machine) = (self.now, &mut self.machines[usize::from(node.0)]);
+        let Some(process) = machine.process.as_mut().filter(|p| p.next_turn == now) else { return };
+        process.next_turn = Duration::MAX;
+        if now < machine.paused_until {
+            return self.wake(node, now);
+        }
+        let (moment, wall) = (machine.clocks.monotonic(now), machine.clocks.wall(now));
+        process.turn(node, moment, wall).expect("a sound disk");
+        let wakeup = machine.clocks.reaches(process.replica.next_wakeup());
+        let was_interrupted = self.obey(node);
+        self.begin_disk_work(node);
+        self.wake(node, if was_interrupted { now } else { wakeup.max(now + TURN_GAP) });
+    }
+
+    /// Returns whether the ambush sprang, which leaves the other outputs for a next turn, if any.
+    fn obey(&mut self, node: NodeId) -> bool {
+        while let Some(output) = self.process_mut(node).and_then(|p| p.replica.poll_output()) {
+            let sign = Sign::of(&output);
+            let peer = if let Output::Send { to, .. } = output { to } else { node };
+            self.carry_out(node, output, sign);
+            match &mut self.ambush {
+                Some((awaited, 0)) if Some(*awaited) == sign => {
+                    self.ambush = None;
+                    self.notices.push_back(Notice::Sprung { node, peer });
+                    return true;
+                }
+                Some((awaited, more)) if Some(*awaited) == sign => *more -= 1,
+                _ => {}
+            }
+        }
+        false
+    }
+
+    fn carry_out(&mut self, node: NodeId, output: Output, sign: Option<Sign>) {
+        self.trace(format_args!("{node} {output:?}"));
+        let machine = &mut self.machines[usize::from(node.0)];
+        let process = machine.process.as_mut().expect("it has just spoken");
+        match output {
+            Output::Send { to, message } => self.send(node, to, &message, sign),
+            Output::Write(write) => process.unsynced.push_back(write),
+            Output::Answer { ticket, answer } => {
+                assert!(process.unanswered.remove(&ticket), "{node} answered {ticket:?} twice");
+                self.notices.push_back(Notice::Answered(ticket, answer));
+            }
+            Output::CatalogChanged => {
+                machine.disk.catalog = Some(process.replica.catalog().as_ref().clone());
+            }
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, message: &Message, sign: Option<Sign>) {
+        let bytes: Rc<[u8]> = encode(message).into();
+        self.fingerprint.update(&self.now.as_nanos().to_le_bytes());
+        self.fingerprint.update(&bytes);
+        let arrivals = self.network.arrivals((from, to), sign, self.now, &mut self.random);
+        for arrival in arrivals.into_iter().flatten() {
+            self.last_arrival = self.last_arrival.max(arrival);
+            self.schedule(arrival, to, Event::Arrival { from, bytes: bytes.clone() });
+        }
+    }
+
+    /// Tells `peer` that its connection to `node` is gone, if the news can get there.
+    pub fn reset(&mut self, node: NodeId, peer: NodeId) {
+        let [arrival, _] = self.network.arrivals((node, peer), None, self.now, &mut self.random);
+        if let Some(arrival) = arrival {
+            self.last_arrival = self.last_arrival.max(arrival);
+            self.schedule(arrival, peer, Event::LinkDown(node));
+        }
+    }
+
+    fn begin_disk_work(&mut self, node: NodeId) {
+        let (now, delay) = (self.now, self.plan.sync_delay);
+        let Some(process) = &mut self.machines[usize::from(node.0)].process else { return };
+        let mut done = [None; 2];
+        if process.syncing.is_none() && !process.unsynced.is_empty() {
+            let until = now + delay / 2 + self.random.up_to(delay);
+            (process.syncing, done[0]) = (Some((until, process.unsynced.len())), Some(until));
+        }
+        if process.saving_until.is_none() && process.store.is_saving() {
+            process.saving_until = Some(now + self.random.span(&[1, 50, 500]));
+            done[1] = process.saving_until;
+        }
+        done.into_iter().flatten().for_each(|time| self.schedule(time, node, Event::DiskDone));
+    }
+
+    fn finish_disk_work(&mut self, node: NodeId) {
+        let (now, stalled_until) = (self.now, self.machine(node).disk_stalled_until);
+        if now < stalled_until {
+            self.schedule(stalled_until, node, Event::DiskDone);
+        } else if self.machine_mut(node).finish_disk_work(now) {
+            self.trace(format_args!("{node} has synced"));
+            self.begin_disk_work(node);
+            self.wake_soon(node);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Random storms.
+
+use hopwire_sim::{Batch, Plan, fresh_seeds, simulate};
+
+/// A change to the code changes what a seed does, so each bug also has a scenario of its own.
+const SEEDS_THAT_ONCE_FAILED: &[u64] = &[5, 54];
+
+#[test]
+fn fresh_seeds_keep_every_promise_and_reach_every_rare_path() {
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+    let seeds = fresh_seeds((100 * cores).clamp(300, 500));
+    println!("seeds {seeds:?}");
+    let batch = Batch::run(&Vec::from_iter(seeds), None);
+    assert!(batch.is_clean(), "{batch}");
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let batch = Batch::run(SEEDS_THAT_ONCE_FAILED, None);
+    assert!(batch.failed.is_empty(), "{batch}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let fingerprint = |seed| simulate(Plan::draw(seed)).fingerprint;
+    let seeds = fresh_seeds(8);
+    assert_ne!(fingerprint(seeds.start), fingerprint(seeds.end));
+    for seed in seeds {
+        assert_eq!(fingerprint(seed), fingerprint(seed), "seed {seed}");
+    }
+}
