@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 
 use hopwire_directory::{Catalog, Subscriber};
-use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, REPLICAS, Time, Topology};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::api::{Answer, Counter, Counters, Ticket};
 use crate::links::Links;
-use crate::message::{Errand, Message};
+use crate::message::{Errand, Message, Run};
 use crate::replica::Output;
 
 pub struct Context {
@@ -76,7 +76,14 @@ impl Context {
 
     /// The replica of `controller` in our region; or, if all three share a region, one of them.
     pub fn nearest(&self, controller: ControllerId) -> NodeId {
-        NodeId::new(Some(controller), self.me.replica() % REPLICAS)
+        NodeId::new(Some(controller), self.me.replica())
+    }
+
+    /// The living replica that a program should go to next.
+    pub fn next_stop(&self, run: &Run) -> Option<NodeId> {
+        let owner = self.topology.owner(run.next_object());
+        let best = if run.needs_leader() { self.links.leader(owner) } else { self.nearest(owner) };
+        self.links.alive_from(best)
     }
 
     pub fn count(&mut self, counter: Counter) {

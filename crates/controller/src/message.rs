@@ -69,12 +69,20 @@ pub struct Run {
     pub suspended: Option<(Need, Continuation)>,
     /// How often it was passed between replicas in search of one that could run it.
     pub detours: u8,
+    /// The object whose pending write it is waiting for here.
+    #[serde(skip)]
+    pub waited_for: Option<ObjectId>,
 }
 
 impl Run {
     /// The object whose owner it is bound for.
     pub fn next_object(&self) -> &ObjectId {
         self.suspended.as_ref().map_or(&self.invocation.call.object, |(need, _)| &need.object)
+    }
+
+    /// Whether only a leader's word on that object will do.
+    pub fn needs_leader(&self) -> bool {
+        self.contested.iter().any(|contest| contest.object == *self.next_object())
     }
 }
 

@@ -175,10 +175,6 @@ impl Transaction {
             return self.fail(Failure::NoProgram, cx);
         };
         let invocation = Invocation { call: self.call.clone(), program: program.hash, time };
-        let owner = cx.topology.owner(&self.call.object);
-        let Some(first_stop) = cx.links.alive_from(cx.links.leader(owner)) else {
-            return self.rest(Failure::Unreachable(owner), cx);
-        };
         self.launches += 1;
         let first_launch = match self.phase {
             Phase::Running { first_launch, .. } => first_launch,
@@ -194,8 +190,12 @@ impl Transaction {
             contested: self.contested.clone(),
             suspended: None,
             detours: 0,
+            waited_for: None,
         };
-        cx.send_watched(first_stop, Message::Run(Box::new(run)));
+        match cx.next_stop(&run) {
+            Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),
+            None => self.rest(Failure::Unreachable(cx.topology.owner(&self.call.object)), cx),
+        }
     }
 
     /// Puts what the program brought home to the vote.

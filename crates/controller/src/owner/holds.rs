@@ -85,6 +85,10 @@ impl Holds {
         self.reservations.iter().map(|reservation| reservation.age)
     }
 
+    pub fn has_writer(&self) -> bool {
+        self.exclusive.is_some()
+    }
+
     pub fn is_reserved(&self) -> bool {
         !self.reservations.is_empty()
     }

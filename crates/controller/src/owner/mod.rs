@@ -9,6 +9,7 @@ mod holds;
 mod hop;
 mod ledger;
 mod lobby;
+mod objects;
 mod pin;
 mod recover;
 mod table;

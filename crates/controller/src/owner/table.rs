@@ -24,6 +24,8 @@ struct Row {
     holds: Holds,
     /// The version after commits that are in the log but not yet in the ledger, and how many.
     ahead: Option<(Version, u32)>,
+    /// A program is waiting for the writer to finish.
+    is_awaited: bool,
 }
 
 impl Table {
@@ -81,6 +83,12 @@ impl Table {
         });
     }
 
+    /// Whether the object has a writer. If so, the object is stirred when it has finished.
+    pub fn await_writer(&mut self, object: &ObjectId) -> bool {
+        let row = self.rows.get_mut(object).filter(|row| row.holds.has_writer());
+        row.map(|row| row.is_awaited = true).is_some()
+    }
+
     pub fn reserve(&mut self, object: &ObjectId, age: Age, mode: Mode, expires: Moment) {
         self.rows.entry(object.clone()).or_default().holds.reserve(age, mode, expires);
         self.reserved.insert(object.clone());
@@ -136,9 +144,12 @@ impl Table {
     fn change(&mut self, object: &ObjectId, change: impl FnOnce(&mut Row)) {
         let row = self.rows.entry(object.clone()).or_default();
         change(row);
-        if row.holds.is_reserved() {
+        let has_writer_left = row.is_awaited && !row.holds.has_writer();
+        row.is_awaited &= !has_writer_left;
+        if has_writer_left || row.holds.is_reserved() {
             self.stirred.insert(object.clone());
-        } else if row.holds.is_empty() && row.ahead.is_none() {
+        }
+        if row.holds.is_empty() && row.ahead.is_none() {
             self.rows.remove(object);
         }
     }

@@ -1,0 +1,96 @@
+//! This controller's objects, as one travelling program sees them.
+
+use hopwire_model::{Archive, HistoryId, ObjectId, StoreError, Time, Version};
+use hopwire_vm::{Need, World};
+
+use super::desk::Desk;
+use super::holds::Access;
+use super::ledger::{Ledger, Subject};
+use super::lobby::Obstacle;
+use super::pin;
+use crate::context::Context;
+use crate::message::{Age, Contest};
+
+pub struct Objects<'a, A> {
+    pub age: Age,
+    pub contested: &'a [Contest],
+    pub waited_for: &'a mut Option<ObjectId>,
+    /// On a leader.
+    pub desk: Option<&'a mut Desk>,
+    pub ledger: &'a Ledger,
+    pub archive: &'a mut A,
+    pub cx: &'a Context,
+    /// Why the program was last refused an object.
+    pub halt: Halt,
+}
+
+pub enum Halt {
+    /// Another node must supply it.
+    Elsewhere,
+    Wait(Obstacle),
+    Failed(StoreError),
+}
+
+impl From<StoreError> for Halt {
+    fn from(error: StoreError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl<A: Archive> World for Objects<'_, A> {
+    fn read(&mut self, Need { object, at }: &Need) -> Option<Version> {
+        let found = match at {
+            _ if !self.cx.owns(object) => Err(Halt::Elsewhere),
+            Some(cut) => self.read_at(object, *cut),
+            None => self.read_latest(object),
+        };
+        found.map_err(|halt| self.halt = halt).ok()
+    }
+}
+
+impl<A: Archive> Objects<'_, A> {
+    fn read_at(&mut self, object: &ObjectId, cut: HistoryId) -> Result<Version, Halt> {
+        match pin::obstacle(self.ledger, Subject::Object(object.clone()), cut) {
+            Some(obstacle) => Err(Halt::Wait(obstacle)),
+            None => Ok(self.archive.entry_at(object, cut)?.map(|e| e.version).unwrap_or_default()),
+        }
+    }
+
+    fn read_latest(&mut self, object: &ObjectId) -> Result<Version, Halt> {
+        let must_wait = match self.contested.iter().find(|contest| contest.object == *object) {
+            Some(contest) => !self.reserve(contest)?,
+            None => self.meets_write(object),
+        };
+        if must_wait {
+            return Err(Halt::Wait(Obstacle::Subject(Subject::Object(object.clone()))));
+        }
+        Ok(match &self.desk {
+            Some(desk) => desk.table.latest(object, self.archive)?,
+            None => self.archive.head(object)?.map(|head| head.version).unwrap_or_default(),
+        })
+    }
+
+    /// Returns whether the holders have drained.
+    fn reserve(&mut self, contest: &Contest) -> Result<bool, Halt> {
+        let desk = self.desk.as_mut().ok_or(Halt::Elsewhere)?;
+        if desk.table.has_ended(self.age) {
+            return Ok(true);
+        }
+        desk.reserve(self.age, std::slice::from_ref(contest), self.cx.now);
+        Ok(desk.table.access(&contest.object, self.age, contest.mode) == Access::Granted)
+    }
+
+    /// A value with a write pending is doomed, so it is better to wait for the next. But only
+    /// once: behind a stream of writers, it is by losing a vote that a program earns its turn.
+    fn meets_write(&mut self, object: &ObjectId) -> bool {
+        let meets_write = self.waited_for.as_ref() != Some(object)
+            && match &mut self.desk {
+                Some(desk) => desk.table.await_writer(object),
+                None => self.ledger.may_change(&Subject::Object(object.clone()), Time::MAX),
+            };
+        if meets_write {
+            *self.waited_for = Some(object.clone());
+        }
+        meets_write
+    }
+}
