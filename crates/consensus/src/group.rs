@@ -110,6 +110,7 @@ impl Group {
     pub fn handle_synced(&mut self, number: WriteNumber) {
         if let Some(last) = self.disk.handle_synced(number) {
             self.raft.on_persist_entries(last.index, last.term);
+            self.commit_with_leader(last);
             self.collect_messages();
         }
         self.needs_advance = true;

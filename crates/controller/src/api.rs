@@ -140,6 +140,7 @@ pub enum Counter {
     AnsweredFromReceipt,
     VotedYes,
     VotedNo,
+    FollowerReported,
     PrepareWaited,
     LatePrepareFenced,
     Withdrawn,

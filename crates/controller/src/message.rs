@@ -140,12 +140,27 @@ pub enum Errand {
 
 pub type Participants = SmallVec<[ControllerId; 8]>;
 
+/// Who wants to hear of a ruling, and from whom.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Asker {
+    pub node: NodeId,
+    /// The replica that is to report, or `None` for the leader. A follower beside the asker can
+    /// report one round trip after the question, wherever the leader is.
+    pub reporter: Option<NodeId>,
+}
+
+impl Asker {
+    pub fn via_leader(node: NodeId) -> Self {
+        Self { node, reporter: None }
+    }
+}
+
 /// One participant's share of an attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepare {
     pub attempt: AttemptId,
     pub age: Age,
-    pub coordinator: NodeId,
+    pub coordinator: Asker,
     pub participants: Participants,
     pub request: RequestKey,
     pub claims: Vec<Claim>,

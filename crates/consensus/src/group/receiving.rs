@@ -112,6 +112,19 @@ impl Group {
         is_leader
     }
 
+    /// A leader syncs an entry before it sends it, so with this follower it is a majority, and the
+    /// follower knows of the commit half a round trip before the leader does. That holds only
+    /// while the follower is still in the entry's own term: had it voted since, it might have
+    /// helped to elect a leader without the entry.
+    pub(super) fn commit_with_leader(&mut self, synced: LogPosition) {
+        if self.raft.state == StateRole::Follower
+            && self.raft.term == synced.term
+            && self.raft.leader_id != raft::INVALID_ID
+        {
+            self.learn_commit(synced);
+        }
+    }
+
     /// Has no effect unless this log holds that very entry.
     pub(super) fn learn_commit(&mut self, committed: LogPosition) {
         self.raft.raft_log.maybe_commit(committed.index, committed.term);

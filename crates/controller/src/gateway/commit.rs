@@ -3,11 +3,11 @@
 //! The attempt is committed the moment every vote is a durable Yes, whether or not anyone has
 //! counted them. The coordinator only finds out, so it needs no log.
 
-use hopwire_model::{AttemptId, Claim, ControllerId, HistoryId, Moment, Record, Time};
+use hopwire_model::{AttemptId, Claim, ControllerId, HistoryId, Moment, NodeId, Record, Time};
 
 use crate::api::{Counter, Failure};
 use crate::context::Context;
-use crate::message::{Age, Contest, Errand, Outcome, Participants, Prepare, Standing};
+use crate::message::{Age, Asker, Contest, Errand, Outcome, Participants, Prepare, Standing, Stop};
 use crate::timing::{RESEND_AFTER, WITHDRAW_AFTER};
 
 pub struct Commit {
@@ -40,14 +40,19 @@ pub struct Plan {
     pub age: Age,
     pub record: Record,
     pub claims: Vec<Claim>,
-    /// Every controller it read from, even if only at a past identifier.
-    pub participants: Participants,
+    pub stops: Vec<Stop>,
     pub insist: bool,
 }
 
 impl Commit {
     pub fn begin(plan: Plan, cx: &mut Context) -> Self {
-        let Plan { age, record, claims, participants, insist } = plan;
+        let Plan { age, record, claims, stops, insist } = plan;
+        // Every controller it read from votes, even if it read only at a past identifier.
+        let mut participants = Participants::new();
+        for stop in &stops {
+            cx.links.learn_leader(stop.leader);
+            participants.extend(stop.node.controller().filter(|c| !participants.contains(c)));
+        }
         let home = cx.topology.owner(&record.call.object);
         let share = |&controller| Share {
             controller,
@@ -55,7 +60,7 @@ impl Commit {
             prepare: Prepare {
                 attempt: record.attempt,
                 age,
-                coordinator: cx.me,
+                coordinator: Asker { node: cx.me, reporter: reporter(controller, &stops, cx) },
                 participants: participants.clone(),
                 request: record.call.key.clone(),
                 claims: Vec::new(),
@@ -152,4 +157,12 @@ impl Commit {
             cx.tell_leader(share.controller, Errand::Outcome(self.attempt(), outcome));
         }
     }
+}
+
+/// A replica in our region that has just run the program, and so is alive and in touch with its
+/// leader. Should it fail to report, the prepare is sent again and the leader answers.
+fn reporter(controller: ControllerId, stops: &[Stop], cx: &Context) -> Option<NodeId> {
+    let region = |node| cx.topology.region(node);
+    let mut nodes = stops.iter().map(|stop| stop.node);
+    nodes.find(|&node| node.controller() == Some(controller) && region(node) == region(cx.me))
 }

@@ -13,9 +13,7 @@ use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::Context;
-use crate::message::{
-    Age, Contest, Ending, Errand, Homecoming, Journey, Message, Participants, Run, Standing,
-};
+use crate::message::{Age, Contest, Ending, Errand, Homecoming, Journey, Message, Run, Standing};
 use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, TICK};
 
 const TRANSACTIONS_MAX: usize = 4_096;
@@ -213,11 +211,6 @@ impl Transaction {
         // Above the time the program was told, and so above any cut it read at.
         let attempt = AttemptId { time: fresh.max(invocation.time.next()), serial: cx.serial() };
         self.attempts += 1;
-        let mut participants = Participants::new();
-        for stop in &journey.stops {
-            cx.links.learn_leader(stop.leader);
-            participants.extend(stop.node.controller().filter(|c| !participants.contains(c)));
-        }
         let Finished { verdict, claims, .. } = finished;
         let record = Record {
             call: invocation.call,
@@ -233,8 +226,8 @@ impl Transaction {
         if insist {
             self.insisted_at.extend(journey.stops.iter().filter_map(|stop| stop.node.controller()));
         }
-        let plan = Plan { age: journey.age, record, claims, participants, insist };
         let route = journey.stops.iter().map(|stop| stop.node).collect();
+        let plan = Plan { age: journey.age, record, claims, stops: journey.stops, insist };
         self.phase = Phase::Voting { commit: Box::new(Commit::begin(plan, cx)), route };
         Some(attempt)
     }

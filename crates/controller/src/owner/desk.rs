@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use hopwire_model::{Archive, AttemptId, Moment, NodeId, ObjectId, ReceiptKey, StoreResult, Time};
+use hopwire_model::{Archive, AttemptId, Moment, ObjectId, ReceiptKey, StoreResult, Time};
 
 use super::holds::Access;
 use super::ledger::{Ledger, Pending, Ruling, Vote};
 use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
-use crate::message::{Age, Contest, Mode, Outcome, Prepare};
+use crate::message::{Age, Asker, Contest, Mode, Outcome, Prepare};
 use crate::timing::{CLOSE_AFTER, FLOOR_EVERY, FUTURE_SLACK, PREPARE_PATIENCE, RESERVATION_LIFE};
 
 #[derive(Default)]
@@ -151,7 +151,7 @@ impl Desk {
         self.abort(prepare.attempt, Some(prepare.coordinator), contested);
     }
 
-    fn abort(&mut self, attempt: AttemptId, asker: Option<NodeId>, contested: Vec<Contest>) {
+    fn abort(&mut self, attempt: AttemptId, asker: Option<Asker>, contested: Vec<Contest>) {
         if let Some(Pending { vote, .. }) = self.pending.remove(&attempt) {
             let prepare = &vote.prepare;
             prepare.claims.iter().for_each(|claim| self.table.release(claim, prepare.age));
@@ -164,7 +164,7 @@ impl Desk {
     }
 
     /// Makes sure that an attempt with no vote here never gets a Yes.
-    fn fence(&mut self, attempt: AttemptId, asker: Option<NodeId>) {
+    fn fence(&mut self, attempt: AttemptId, asker: Option<Asker>) {
         if !self.has_ruled(attempt) {
             let waiter = self.waiting.iter().find(|(_, (waiter, _))| waiter.attempt == attempt);
             if let Some((&age, _)) = waiter {
@@ -202,7 +202,7 @@ impl Desk {
     }
 
     /// For an attempt that the ledger has neither decided nor sealed.
-    pub fn handle_withdraw(&mut self, attempt: AttemptId, asker: NodeId) {
+    pub fn handle_withdraw(&mut self, attempt: AttemptId, asker: Asker) {
         match self.pending.get(&attempt) {
             Some(Pending { sealed: true, .. }) => {}
             Some(_) => self.abort(attempt, Some(asker), Vec::new()),
@@ -211,7 +211,7 @@ impl Desk {
     }
 
     /// For an attempt that the ledger has neither decided nor sealed.
-    pub fn handle_inquiry(&mut self, attempt: AttemptId, asker: NodeId, cx: &mut Context) {
+    pub fn handle_inquiry(&mut self, attempt: AttemptId, asker: Asker, cx: &mut Context) {
         match self.pending.get_mut(&attempt) {
             Some(pending) => {
                 cx.count(Counter::Sealed);

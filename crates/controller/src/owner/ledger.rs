@@ -9,12 +9,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, AttemptId, ControllerId, Entry, HistoryId, Moment, NodeId, ObjectId, ReceiptKey,
-    StoreError, StoreResult, Time,
+    Archive, AttemptId, ControllerId, Entry, HistoryId, Moment, ObjectId, ReceiptKey, StoreError,
+    StoreResult, Time,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::message::{Contest, Participants, Prepare, Standing};
+use crate::message::{Asker, Contest, Participants, Prepare, Standing};
 
 /// What a leader writes in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,12 +22,12 @@ pub enum Ruling {
     Yes(Arc<Vote>),
     Seal {
         attempt: AttemptId,
-        asker: NodeId,
+        asker: Asker,
     },
     /// A No, a withdrawn Yes, an abort, or a fence against a prepare that has not come yet.
     Abort {
         attempt: AttemptId,
-        asker: Option<NodeId>,
+        asker: Option<Asker>,
         contested: Vec<Contest>,
     },
     Commit {

@@ -29,7 +29,7 @@ use self::lobby::{Lobby, Obstacle, Visit, Visitor};
 use self::recover::Recovery;
 use crate::api::{Counter, InDoubt};
 use crate::context::Context;
-use crate::message::{Errand, Message, Standing};
+use crate::message::{Asker, Errand, Message, Standing};
 use crate::replica::Output;
 use crate::timing::{FORGET_EVERY, RESEND_AFTER, RUN_PATIENCE};
 
@@ -171,8 +171,8 @@ impl<S: Store> Owner<S> {
             Errand::Outcome(attempt, outcome) => {
                 desk.handle_outcome(attempt, outcome, &mut self.store)?;
             }
-            Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, sender),
-            Errand::Inquire(attempt) => desk.handle_inquiry(attempt, sender, cx),
+            Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
+            Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),
             Errand::Release(age) => desk.table.end(age, cx.now + 2 * RUN_PATIENCE),
             Errand::RaiseFloor(time) => desk.want_floor(time),
         }
@@ -303,8 +303,9 @@ impl<S: Store> Owner<S> {
         if let Some(vote) = resolved.as_ref().filter(|_| !self.lobby.is_empty()) {
             vote.changes().for_each(|subject| self.lobby.rouse(&Obstacle::Subject(subject)));
         }
-        let Some(leading) = &mut self.leading else { return Ok(()) };
-        leading.desk.handle_applied(&ruling, resolved.as_deref());
+        if let Some(leading) = &mut self.leading {
+            leading.desk.handle_applied(&ruling, resolved.as_deref());
+        }
         let (asker, attempt, standing) = match ruling {
             Ruling::Yes(vote) => {
                 (vote.prepare.coordinator, vote.prepare.attempt, Standing::Yes(vote.proposal))
@@ -317,7 +318,14 @@ impl<S: Store> Owner<S> {
             }
             _ => return Ok(()),
         };
-        cx.send(asker, Message::Report { attempt, standing });
+        let is_reporter = asker.reporter.map_or(self.leading.is_some(), |node| node == cx.me);
+        // A replica that is replaying its log has no news for anyone.
+        if is_reporter && self.group.is_ready() {
+            if self.leading.is_none() {
+                cx.count(Counter::FollowerReported);
+            }
+            cx.send(asker.node, Message::Report { attempt, standing });
+        }
         Ok(())
     }
 
