@@ -2,7 +2,7 @@
 
 use hopwire_model::{
     AttemptId, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, RequestKey,
-    Time,
+    TallyClaim, Time, Version,
 };
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ pub struct Run {
     pub gateway: NodeId,
     pub invocation: Invocation,
     pub journey: Journey,
-    /// Objects that this transaction has lost before. It reserves them as it reads them.
+    /// Objects that have gone stale on this transaction before. It reserves them as it reads them.
     pub contested: Vec<Contest>,
     /// What the program is waiting to read, and the program itself. `None` before it starts.
     pub suspended: Option<(Need, Continuation)>,
@@ -192,19 +192,31 @@ pub enum Standing {
 }
 
 /// How a transaction uses an object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Mode {
-    Shared,
-    Exclusive,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mode {
+    /// It creates, rewrites or destroys it. Otherwise it shares the object, as far as the ranges
+    /// of its tallies allow.
+    pub exclusive: bool,
+    pub tallies: SmallVec<[TallyClaim; 1]>,
 }
 
 impl Mode {
     pub fn of(claim: &Claim) -> Self {
-        if claim.appends() { Self::Exclusive } else { Self::Shared }
+        Self { exclusive: claim.write.is_some(), tallies: claim.tallies.clone() }
     }
 
-    pub fn conflicts_with(self, other: Self) -> bool {
-        self == Self::Exclusive || other == Self::Exclusive
+    /// A guess at the same program's use of the object, were it to find it as `latest`.
+    pub fn moved_to(&self, latest: &Version) -> Self {
+        let moved = |tally: &TallyClaim| {
+            let value = latest.tally(tally.index);
+            match tally.min == tally.max {
+                true => TallyClaim { min: value, max: value, ..*tally },
+                false => {
+                    TallyClaim { min: tally.min.min(value), max: tally.max.max(value), ..*tally }
+                }
+            }
+        };
+        Self { exclusive: self.exclusive, tallies: self.tallies.iter().map(moved).collect() }
     }
 }
 
@@ -213,6 +225,8 @@ impl Mode {
 pub struct Contest {
     pub object: ObjectId,
     pub mode: Mode,
+    /// It changed after it was read, so next time it is read at the leader, under reservation.
+    pub is_stale: bool,
 }
 
 /// A read at a cut. It takes no holds, and any replica may answer it.

@@ -10,7 +10,7 @@ use crate::{HistoryId, ObjectId, Revision, State, Version};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub object: ObjectId,
-    /// The revision that the program read. Absence is a read too.
+    /// The revision of the plain fields that the program read. Absence is a read too.
     pub revision: Revision,
     /// At most one for each tally.
     pub tallies: SmallVec<[TallyClaim; 1]>,
@@ -43,7 +43,8 @@ impl Claim {
 
     /// The object after `transaction` has done this to `before`.
     pub fn applied_to(&self, before: &Version, transaction: HistoryId) -> Version {
-        let revision = Revision::written_by(transaction);
+        let revision =
+            if self.write.is_some() { Revision::written_by(transaction) } else { before.revision };
         let mut state = match (&self.write, before.state.clone()) {
             (Some(Write::Destroy), _) => return Version { revision, state: None },
             (Some(Write::Put(plain)), state) => {

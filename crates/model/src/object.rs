@@ -81,8 +81,8 @@ impl State {
     }
 }
 
-/// Names the write that an object's state came from. It is the writing attempt's serial and not
-/// a count, so two different writes can never be mistaken for each other.
+/// Names the write that an object's plain fields came from; adds leave it alone. It is the writing
+/// attempt's serial and not a count, so two different writes are never mistaken for each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision(#[serde(with = "postcard::fixint::le")] u64);
 

@@ -185,7 +185,7 @@ impl Transaction {
             gateway: cx.me,
             invocation,
             journey: Journey { age, launch: self.launches, stops: Vec::new() },
-            contested: self.contested.clone(),
+            contested: self.contested.iter().filter(|contest| contest.is_stale).cloned().collect(),
             suspended: None,
             detours: 0,
             waited_for: None,
@@ -245,8 +245,7 @@ impl Transaction {
             Decision::Aborted { failure, contested } => {
                 cx.count(Counter::Retried);
                 if self.attempts >= ATTEMPTS_BEFORE_RESERVING {
-                    self.contested.retain(|old| contested.iter().all(|c| c.object != old.object));
-                    self.contested.extend(contested);
+                    contested.into_iter().for_each(|contest| self.note_contest(contest));
                 }
                 self.rest(failure, cx);
             }
@@ -255,6 +254,15 @@ impl Transaction {
                 self.may_have_committed = true;
                 self.launch(cx);
             }
+        }
+    }
+
+    fn note_contest(&mut self, contest: Contest) {
+        match self.contested.iter_mut().find(|known| known.object == contest.object) {
+            Some(known) => {
+                *known = Contest { is_stale: known.is_stale | contest.is_stale, ..contest }
+            }
+            None => self.contested.push(contest),
         }
     }
 

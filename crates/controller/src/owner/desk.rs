@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use hopwire_model::{Archive, AttemptId, Moment, ObjectId, ReceiptKey, StoreResult, Time};
 
 use super::holds::Access;
-use super::ledger::{Ledger, Pending, Ruling, Vote};
+use super::ledger::{Books, Ledger, Pending, Ruling, Vote};
 use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
@@ -65,7 +65,7 @@ impl Desk {
     pub fn handle_prepare(
         &mut self,
         prepare: Prepare,
-        archive: &mut impl Archive,
+        books: &mut Books<impl Archive>,
         cx: &mut Context,
     ) -> StoreResult<()> {
         if let Some((waiter, _)) = self.waiting.get(&prepare.age)
@@ -75,26 +75,27 @@ impl Desk {
         }
         // A transaction has one live attempt, so an earlier one that still waits was aborted.
         self.stop_waiting(prepare.age);
-        self.judge(prepare, cx.now + PREPARE_PATIENCE, archive, cx)
+        self.judge(prepare, cx.now + PREPARE_PATIENCE, books, cx)
     }
 
     fn judge(
         &mut self,
         prepare: Prepare,
         patience: Moment,
-        archive: &mut impl Archive,
+        books: &mut Books<impl Archive>,
         cx: &mut Context,
     ) -> StoreResult<()> {
         if self.has_ruled(prepare.attempt) {
             self.cancel_reservations(&prepare);
             return Ok(());
         }
-        let mut access = self.judge_request(&prepare, archive, cx)?;
+        let mut access = self.judge_request(&prepare, books, cx)?;
         let mut contested = Vec::new();
         for claim in &prepare.claims {
-            let claim_access = self.table.judge(claim, prepare.age, archive)?;
+            let claim_access = self.table.judge(claim, prepare.age, books)?;
             if claim_access != Access::Granted {
-                contested.push(Contest { object: claim.object.clone(), mode: Mode::of(claim) });
+                let (object, is_stale) = (claim.object.clone(), claim_access == Access::Stale);
+                contested.push(Contest { object, mode: Mode::of(claim), is_stale });
             }
             access = access.max(claim_access);
         }
@@ -105,7 +106,7 @@ impl Desk {
                 self.reserve(prepare.age, &contested, cx.now);
                 self.waiting.insert(prepare.age, (prepare, patience));
             }
-            Access::Wait | Access::Denied => self.vote_no(&prepare, contested, cx),
+            _ => self.vote_no(&prepare, contested, cx),
         }
         Ok(())
     }
@@ -114,13 +115,13 @@ impl Desk {
     fn judge_request(
         &self,
         prepare: &Prepare,
-        archive: &mut impl Archive,
+        books: &mut Books<impl Archive>,
         cx: &Context,
     ) -> StoreResult<Access> {
         let is_from_future =
             cx.fresh_time().is_some_and(|fresh| prepare.attempt.time > fresh + FUTURE_SLACK);
         let is_repeat = match prepare.receipt {
-            Some((key, _)) => self.receipts.contains(&key) || archive.receipt(key)?.is_some(),
+            Some((key, _)) => self.receipts.contains(&key) || books.archive.receipt(key)?.is_some(),
             None => false,
         };
         Ok(if is_from_future || is_repeat { Access::Denied } else { Access::Granted })
@@ -179,7 +180,7 @@ impl Desk {
         &mut self,
         attempt: AttemptId,
         outcome: Outcome,
-        archive: &mut impl Archive,
+        books: &mut Books<impl Archive>,
     ) -> StoreResult<()> {
         match (outcome, self.pending.contains_key(&attempt)) {
             (Outcome::Aborted, true) => self.abort(attempt, None, Vec::new()),
@@ -189,7 +190,7 @@ impl Desk {
                 let Pending { vote, .. } = self.pending.remove(&attempt).expect("just seen");
                 for claim in &vote.prepare.claims {
                     if claim.appends() {
-                        self.table.commit(claim, id, archive)?;
+                        self.table.commit(claim, id, books)?;
                     }
                     self.table.release(claim, vote.prepare.age);
                 }
@@ -243,8 +244,8 @@ impl Desk {
         if self.table.has_ended(age) {
             return;
         }
-        for Contest { object, mode } in contested {
-            self.table.reserve(object, age, *mode, now + RESERVATION_LIFE);
+        for contest in contested {
+            self.table.reserve(contest, age, now + RESERVATION_LIFE);
         }
     }
 
@@ -266,24 +267,24 @@ impl Desk {
     pub fn judge_waiters(
         &mut self,
         object: &ObjectId,
-        archive: &mut impl Archive,
+        books: &mut Books<impl Archive>,
         cx: &mut Context,
     ) -> StoreResult<()> {
         let mut ages: Vec<Age> = self.table.reserved_by(object).collect();
         ages.sort_unstable();
         for age in ages {
             if let Some((prepare, patience)) = self.waiting.remove(&age) {
-                self.judge(prepare, patience, archive, cx)?;
+                self.judge(prepare, patience, books, cx)?;
             }
         }
         Ok(())
     }
 
-    pub fn tick(&mut self, archive: &mut impl Archive, cx: &mut Context) -> StoreResult<()> {
+    pub fn tick(&mut self, books: &mut Books<impl Archive>, cx: &mut Context) -> StoreResult<()> {
         let now = cx.now;
         self.table.expire_reservations(now);
         let overdue: Vec<_> = self.waiting.extract_if(.., |_, (_, until)| now >= *until).collect();
-        overdue.into_iter().try_for_each(|(_, (prepare, _))| self.judge(prepare, now, archive, cx))
+        overdue.into_iter().try_for_each(|(_, (prepare, _))| self.judge(prepare, now, books, cx))
     }
 
     pub fn is_idle(&self) -> bool {

@@ -5,20 +5,23 @@
 
 use std::collections::VecDeque;
 
-use hopwire_model::Moment;
+use hopwire_model::{Moment, TallyClaim, Version};
 
+use super::escrow::Spread;
 use crate::message::{Age, Mode};
 
+/// Holders are kept in order of arrival, so the one that leaves is near the front.
 #[derive(Default)]
 pub struct Holds {
-    /// Roughly in order of arrival, so the one that leaves is near the front.
-    shared: VecDeque<Age>,
     exclusive: Option<Age>,
+    shared: VecDeque<Age>,
+    /// The shared holders' claims on tallies.
+    adds: VecDeque<(Age, TallyClaim)>,
     reservations: Vec<Reservation>,
 }
 
-/// Bars younger conflicting work. A waiting prepare has one, and so does a transaction that has
-/// lost this object before and is on its way back.
+/// Bars younger work that would conflict with it if it were a hold. A waiting prepare has one,
+/// and so does a transaction that has lost this object before and is on its way back.
 struct Reservation {
     age: Age,
     mode: Mode,
@@ -29,41 +32,74 @@ struct Reservation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
     Granted,
+    /// Only younger holders are in the way.
     Wait,
+    /// An older transaction is in the way.
     Denied,
+    /// What it read is no longer true.
+    Stale,
+}
+
+impl Access {
+    fn against(age: Age, oldest_rival: Option<Age>) -> Self {
+        match oldest_rival {
+            None => Self::Granted,
+            // An equal age is an earlier attempt of the same transaction, on its way out.
+            Some(rival) if age <= rival => Self::Wait,
+            Some(_) => Self::Denied,
+        }
+    }
 }
 
 impl Holds {
-    pub fn access(&self, age: Age, mode: Mode) -> Access {
-        if self.reservations.iter().any(|r| r.age < age && r.mode.conflicts_with(mode)) {
-            return Access::Denied;
-        }
-        let oldest_reader = self.shared.iter().filter(|_| mode == Mode::Exclusive).min();
-        match self.exclusive.iter().chain(oldest_reader).min() {
-            None => Access::Granted,
-            // An equal age is an earlier attempt of the same transaction, on its way out.
-            Some(&rival) if age <= rival => Access::Wait,
-            Some(_) => Access::Denied,
-        }
+    pub fn access(&self, age: Age, mode: &Mode, latest: &Version) -> Access {
+        let writers = self.exclusive.into_iter();
+        let reserved = self.reserved_before(age).filter(|r| r.mode.exclusive || mode.exclusive);
+        let readers = mode.exclusive.then(|| self.shared.iter().copied()).into_iter().flatten();
+        let plain =
+            Access::against(age, writers.chain(reserved.map(|r| r.age)).chain(readers).min());
+        let tallies =
+            mode.tallies.iter().map(|&c| self.tally_access(age, c, latest.tally(c.index)));
+        tallies.fold(plain, Access::max)
     }
 
-    pub fn take(&mut self, age: Age, mode: Mode) {
+    fn tally_access(&self, age: Age, claim: TallyClaim, committed: i64) -> Access {
+        let reserved = self.reserved_before(age);
+        let reserved = reserved.flat_map(|r| r.mode.tallies.iter().map(|&claim| (r.age, claim)));
+        let others = self.adds.iter().copied().chain(reserved);
+        let others = others.filter(|(_, other)| other.index == claim.index);
+        let spread = Spread::new(committed, others.clone().map(|(_, other)| other));
+        if spread.rules_out(claim) {
+            return Access::Stale;
+        }
+        let is_unsure = !spread.satisfies(claim);
+        let rivals = others.filter(|&(_, other)| {
+            (is_unsure && other.delta != 0) || spread.endangers(claim, other)
+        });
+        Access::against(age, rivals.map(|(age, _)| age).min())
+    }
+
+    fn reserved_before(&self, age: Age) -> impl Iterator<Item = &Reservation> + Clone {
+        self.reservations.iter().filter(move |reservation| reservation.age < age)
+    }
+
+    pub fn take(&mut self, age: Age, mode: &Mode) {
         self.cancel_reservation(age);
-        match mode {
-            Mode::Shared => self.shared.push_back(age),
-            Mode::Exclusive => assert!(self.exclusive.replace(age).is_none(), "one writer"),
+        if mode.exclusive {
+            assert!(self.exclusive.replace(age).is_none(), "one writer at a time");
+        } else {
+            self.shared.push_back(age);
+            self.adds.extend(mode.tallies.iter().map(|&claim| (age, claim)));
         }
     }
 
-    pub fn release(&mut self, age: Age, mode: Mode) {
-        let released = match mode {
-            Mode::Shared => {
-                let place = self.shared.iter().position(|&holder| holder == age);
-                place.and_then(|place| self.shared.remove(place))
-            }
-            Mode::Exclusive => self.exclusive.take(),
-        };
-        assert_eq!(released, Some(age), "only a holder releases");
+    pub fn release(&mut self, age: Age, mode: &Mode) {
+        if mode.exclusive {
+            assert_eq!(self.exclusive.take(), Some(age), "only a holder releases");
+        } else {
+            remove(&mut self.shared, age);
+            mode.tallies.iter().for_each(|&claim| remove(&mut self.adds, (age, claim)));
+        }
     }
 
     pub fn reserve(&mut self, age: Age, mode: Mode, expires: Moment) {
@@ -96,4 +132,9 @@ impl Holds {
     pub fn is_empty(&self) -> bool {
         self.shared.is_empty() && self.exclusive.is_none() && !self.is_reserved()
     }
+}
+
+fn remove<T: PartialEq>(holders: &mut VecDeque<T>, holder: T) {
+    let place = holders.iter().position(|other| *other == holder);
+    holders.remove(place.expect("only a holder releases"));
 }

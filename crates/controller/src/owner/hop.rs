@@ -8,7 +8,7 @@ use hopwire_model::{Moment, NodeId, REPLICAS, Store, StoreResult, Time};
 use hopwire_vm::Step;
 
 use super::Owner;
-use super::ledger::Subject;
+use super::ledger::{Books, Subject};
 use super::lobby::{Obstacle, Visit, Visitor};
 use super::objects::{Halt, Objects};
 use crate::api::{Counter, Failure, Receipt};
@@ -93,8 +93,7 @@ impl<S: Store> Owner<S> {
             contested: &run.contested,
             waited_for: &mut run.waited_for,
             desk: self.leading.as_mut().map(|leading| &mut leading.desk),
-            ledger: &self.ledger,
-            archive: &mut self.store,
+            books: Books { ledger: &self.ledger, archive: &mut self.store },
             cx,
             halt: Halt::Elsewhere,
         };

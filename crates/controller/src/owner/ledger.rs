@@ -9,11 +9,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, AttemptId, ControllerId, Entry, HistoryId, Moment, ObjectId, ReceiptKey, StoreError,
-    StoreResult, Time,
+    Archive, AttemptId, Claim, ControllerId, HistoryId, Moment, ObjectId, ReceiptKey, StoreError,
+    StoreResult, Time, Version,
 };
 use serde::{Deserialize, Serialize};
 
+use super::appends::Appends;
 use crate::message::{Asker, Contest, Participants, Prepare, Standing};
 
 /// What a leader writes in the log.
@@ -57,9 +58,16 @@ pub enum Subject {
 impl Vote {
     /// What committing it would change.
     pub fn changes(&self) -> impl Iterator<Item = Subject> {
-        let appends = self.prepare.claims.iter().filter(|claim| claim.appends());
-        let receipt = self.prepare.receipt.as_ref().map(|(key, _)| Subject::Receipt(*key));
-        appends.map(|claim| Subject::Object(claim.object.clone())).chain(receipt)
+        let objects = self.appends().map(|claim| Subject::Object(claim.object.clone()));
+        objects.chain(self.receipt_key().map(Subject::Receipt))
+    }
+
+    pub fn appends(&self) -> impl Iterator<Item = &Claim> {
+        self.prepare.claims.iter().filter(|claim| claim.appends())
+    }
+
+    pub fn receipt_key(&self) -> Option<ReceiptKey> {
+        self.prepare.receipt.as_ref().map(|(key, _)| *key)
     }
 }
 
@@ -85,9 +93,22 @@ pub struct Ledger {
     closed: Time,
     pending: BTreeMap<AttemptId, Pending>,
     decided: BTreeMap<AttemptId, Decided>,
-    /// The proposal of the pending vote that would change each subject.
+    appends: Appends,
+    /// The proposal of the pending vote that would create each receipt.
     #[serde(skip)]
-    changing: HashMap<Subject, Time>,
+    receipts: HashMap<ReceiptKey, Time>,
+}
+
+/// All that a controller has committed.
+pub struct Books<'a, A> {
+    pub ledger: &'a Ledger,
+    pub archive: &'a mut A,
+}
+
+impl<A: Archive> Books<'_, A> {
+    pub fn latest(&mut self, object: &ObjectId) -> StoreResult<Version> {
+        self.ledger.appends.latest(object, self.archive)
+    }
 }
 
 impl Ledger {
@@ -120,7 +141,11 @@ impl Ledger {
             }
             Ruling::Abort { attempt, .. } => {
                 self.decided.insert(*attempt, Decided::Aborted);
-                return Ok(self.remove_pending(*attempt));
+                let vote = self.remove_pending(*attempt);
+                for claim in vote.iter().flat_map(|vote| vote.appends()) {
+                    self.appends.sequence(&claim.object, archive)?;
+                }
+                return Ok(vote);
             }
             Ruling::Commit { attempt, id } => {
                 let vote = self.remove_pending(*attempt).expect("only a Yes is committed");
@@ -142,10 +167,7 @@ impl Ledger {
         self.floor = self.floor.max(id.time);
         self.decided.insert(prepare.attempt, Decided::Committed(id, prepare.participants.clone()));
         for claim in prepare.claims.iter().filter(|claim| claim.appends()) {
-            let head = archive.head(&claim.object)?;
-            assert!(head.as_ref().is_none_or(|head| head.history_id < id), "histories only rise");
-            let entry = Entry::after(head.as_ref(), claim, id, prepare.request.clone());
-            archive.append(&claim.object, entry)?;
+            self.appends.commit(claim, id, &prepare.request, archive)?;
         }
         match &prepare.receipt {
             Some((key, record)) => archive.record(*key, id, record),
@@ -155,15 +177,17 @@ impl Ledger {
 
     fn add_pending(&mut self, pending: Pending) {
         let vote = pending.vote.clone();
-        self.changing.extend(vote.changes().map(|subject| (subject, vote.proposal)));
+        vote.appends().for_each(|claim| self.appends.propose(claim, vote.proposal));
+        self.receipts.extend(vote.receipt_key().map(|key| (key, vote.proposal)));
         let earlier = self.pending.insert(vote.prepare.attempt, pending);
         assert!(earlier.is_none(), "an attempt gets one vote");
     }
 
     fn remove_pending(&mut self, attempt: AttemptId) -> Option<Arc<Vote>> {
         let Pending { vote, .. } = self.pending.remove(&attempt)?;
-        for subject in vote.changes() {
-            self.changing.remove(&subject);
+        vote.appends().for_each(|claim| self.appends.resolve(&claim.object, vote.proposal));
+        if let Some(key) = vote.receipt_key() {
+            self.receipts.remove(&key);
         }
         Some(vote)
     }
@@ -198,7 +222,14 @@ impl Ledger {
 
     /// Whether a pending vote could change `subject` at or below `time`.
     pub fn may_change(&self, subject: &Subject, time: Time) -> bool {
-        self.changing.get(subject).is_some_and(|&proposal| proposal <= time)
+        match subject {
+            Subject::Object(object) => self.appends.may_change(object, time),
+            Subject::Receipt(key) => self.receipts.get(key).is_some_and(|&at| at <= time),
+        }
+    }
+
+    pub fn appends(&self) -> &Appends {
+        &self.appends
     }
 
     /// Whether it remembers an attempt that closing would let it, or others, forget.

@@ -4,7 +4,9 @@
 //! [`desk`], where it judges attempts and rules on them. A ruling goes through the log into the
 //! ledger, and only then is it reported.
 
+mod appends;
 mod desk;
+mod escrow;
 mod holds;
 mod hop;
 mod ledger;
@@ -24,7 +26,7 @@ use hopwire_model::{
 use hopwire_vm::Machine;
 
 use self::desk::Desk;
-use self::ledger::{Ledger, Ruling, Subject};
+use self::ledger::{Books, Ledger, Ruling, Subject};
 use self::lobby::{Lobby, Obstacle, Visit, Visitor};
 use self::recover::Recovery;
 use crate::api::{Counter, InDoubt};
@@ -166,11 +168,10 @@ impl<S: Store> Owner<S> {
 
     fn rule(&mut self, sender: NodeId, errand: Errand, cx: &mut Context) -> StoreResult<()> {
         let desk = &mut self.leading.as_mut().expect("only a leader rules").desk;
+        let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
         match errand {
-            Errand::Prepare(prepare) => desk.handle_prepare(*prepare, &mut self.store, cx)?,
-            Errand::Outcome(attempt, outcome) => {
-                desk.handle_outcome(attempt, outcome, &mut self.store)?;
-            }
+            Errand::Prepare(prepare) => desk.handle_prepare(*prepare, books, cx)?,
+            Errand::Outcome(attempt, outcome) => desk.handle_outcome(attempt, outcome, books)?,
             Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
             Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),
             Errand::Release(age) => desk.table.end(age, cx.now + 2 * RUN_PATIENCE),
@@ -230,8 +231,9 @@ impl<S: Store> Owner<S> {
     /// Proposes everything ruled since the last call, as one entry.
     fn advance_desk(&mut self, cx: &mut Context) -> StoreResult<()> {
         let Some(Leading { desk, .. }) = &mut self.leading else { return Ok(()) };
+        let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
         while let Some(object) = desk.table.pop_stirred() {
-            desk.judge_waiters(&object, &mut self.store, cx)?;
+            desk.judge_waiters(&object, books, cx)?;
             self.lobby.rouse(&Obstacle::Subject(Subject::Object(object)));
         }
         if let Some(passed) = cx.passed_time() {
@@ -335,7 +337,7 @@ impl<S: Store> Owner<S> {
         // Their senders have sent them again by now, or no longer care.
         self.stranded.retain(|(since, ..)| cx.now < *since + 2 * RESEND_AFTER);
         if let Some(Leading { desk, recovery }) = &mut self.leading {
-            desk.tick(&mut self.store, cx)?;
+            desk.tick(&mut Books { ledger: &self.ledger, archive: &mut self.store }, cx)?;
             recovery.tick(&self.ledger, cx);
         }
         if cx.now >= self.forget_at {

@@ -1,11 +1,11 @@
 //! This controller's objects, as one travelling program sees them.
 
-use hopwire_model::{Archive, HistoryId, ObjectId, StoreError, Time, Version};
+use hopwire_model::{Archive, HistoryId, ObjectId, StoreError, Version};
 use hopwire_vm::{Need, World};
 
 use super::desk::Desk;
 use super::holds::Access;
-use super::ledger::{Ledger, Subject};
+use super::ledger::{Books, Subject};
 use super::lobby::Obstacle;
 use super::pin;
 use crate::context::Context;
@@ -17,8 +17,7 @@ pub struct Objects<'a, A> {
     pub waited_for: &'a mut Option<ObjectId>,
     /// On a leader.
     pub desk: Option<&'a mut Desk>,
-    pub ledger: &'a Ledger,
-    pub archive: &'a mut A,
+    pub books: Books<'a, A>,
     pub cx: &'a Context,
     /// Why the program was last refused an object.
     pub halt: Halt,
@@ -50,9 +49,11 @@ impl<A: Archive> World for Objects<'_, A> {
 
 impl<A: Archive> Objects<'_, A> {
     fn read_at(&mut self, object: &ObjectId, cut: HistoryId) -> Result<Version, Halt> {
-        match pin::obstacle(self.ledger, Subject::Object(object.clone()), cut) {
+        match pin::obstacle(self.books.ledger, Subject::Object(object.clone()), cut) {
             Some(obstacle) => Err(Halt::Wait(obstacle)),
-            None => Ok(self.archive.entry_at(object, cut)?.map(|e| e.version).unwrap_or_default()),
+            None => {
+                Ok(self.books.archive.entry_at(object, cut)?.map(|e| e.version).unwrap_or_default())
+            }
         }
     }
 
@@ -65,8 +66,8 @@ impl<A: Archive> Objects<'_, A> {
             return Err(Halt::Wait(Obstacle::Subject(Subject::Object(object.clone()))));
         }
         Ok(match &self.desk {
-            Some(desk) => desk.table.latest(object, self.archive)?,
-            None => self.archive.head(object)?.map(|head| head.version).unwrap_or_default(),
+            Some(desk) => desk.table.latest(object, &mut self.books)?,
+            None => self.books.latest(object)?,
         })
     }
 
@@ -76,8 +77,10 @@ impl<A: Archive> Objects<'_, A> {
         if desk.table.has_ended(self.age) {
             return Ok(true);
         }
-        desk.reserve(self.age, std::slice::from_ref(contest), self.cx.now);
-        Ok(desk.table.access(&contest.object, self.age, contest.mode) == Access::Granted)
+        let latest = desk.table.latest(&contest.object, &mut self.books)?;
+        let contest = Contest { mode: contest.mode.moved_to(&latest), ..contest.clone() };
+        desk.reserve(self.age, std::slice::from_ref(&contest), self.cx.now);
+        Ok(desk.table.access(&contest.object, self.age, &contest.mode, &latest) == Access::Granted)
     }
 
     /// A value with a write pending is doomed, so it is better to wait for the next. But only
@@ -86,7 +89,7 @@ impl<A: Archive> Objects<'_, A> {
         let meets_write = self.waited_for.as_ref() != Some(object)
             && match &mut self.desk {
                 Some(desk) => desk.table.await_writer(object),
-                None => self.ledger.may_change(&Subject::Object(object.clone()), Time::MAX),
+                None => self.books.ledger.appends().has_writer(object),
             };
         if meets_write {
             *self.waited_for = Some(object.clone());

@@ -6,7 +6,11 @@ use foldhash::HashMap;
 use hopwire_model::{Archive, Claim, HistoryId, Moment, ObjectId, StoreResult, Version};
 
 use super::holds::{Access, Holds};
-use crate::message::{Age, Mode};
+use super::ledger::Books;
+use crate::message::{Age, Contest, Mode};
+
+/// Adds that may pile up behind one that is in doubt, before the object takes no more.
+const BACKLOG_MAX: usize = 100_000;
 
 #[derive(Default)]
 pub struct Table {
@@ -30,35 +34,44 @@ struct Row {
 
 impl Table {
     /// The object as the whole log has it, committed or not.
-    pub fn latest(&self, object: &ObjectId, archive: &mut impl Archive) -> StoreResult<Version> {
+    pub fn latest(
+        &self,
+        object: &ObjectId,
+        books: &mut Books<impl Archive>,
+    ) -> StoreResult<Version> {
         match self.rows.get(object).and_then(|row| row.ahead.as_ref()) {
             Some((version, _)) => Ok(version.clone()),
-            None => Ok(archive.head(object)?.map(|head| head.version).unwrap_or_default()),
+            None => books.latest(object),
         }
     }
 
-    pub fn access(&self, object: &ObjectId, age: Age, mode: Mode) -> Access {
-        self.rows.get(object).map_or(Access::Granted, |row| row.holds.access(age, mode))
+    pub fn access(&self, object: &ObjectId, age: Age, mode: &Mode, latest: &Version) -> Access {
+        let nobody = Holds::default();
+        self.rows.get(object).map_or(&nobody, |row| &row.holds).access(age, mode, latest)
     }
 
     pub fn judge(
         &self,
         claim: &Claim,
         age: Age,
-        archive: &mut impl Archive,
+        books: &mut Books<impl Archive>,
     ) -> StoreResult<Access> {
-        if self.latest(&claim.object, archive)?.revision != claim.revision {
-            return Ok(Access::Denied);
-        }
-        Ok(self.access(&claim.object, age, Mode::of(claim)))
+        let latest = self.latest(&claim.object, books)?;
+        Ok(if latest.revision != claim.revision {
+            Access::Stale
+        } else if claim.appends() && books.ledger.appends().backlog(&claim.object) >= BACKLOG_MAX {
+            Access::Denied
+        } else {
+            self.access(&claim.object, age, &Mode::of(claim), &latest)
+        })
     }
 
     pub fn take(&mut self, claim: &Claim, age: Age) {
-        self.change(&claim.object, |row| row.holds.take(age, Mode::of(claim)));
+        self.change(&claim.object, |row| row.holds.take(age, &Mode::of(claim)));
     }
 
     pub fn release(&mut self, claim: &Claim, age: Age) {
-        self.change(&claim.object, |row| row.holds.release(age, Mode::of(claim)));
+        self.change(&claim.object, |row| row.holds.release(age, &Mode::of(claim)));
     }
 
     /// Notes a commit that has entered the log.
@@ -66,9 +79,9 @@ impl Table {
         &mut self,
         claim: &Claim,
         id: HistoryId,
-        archive: &mut impl Archive,
+        books: &mut Books<impl Archive>,
     ) -> StoreResult<()> {
-        let version = claim.applied_to(&self.latest(&claim.object, archive)?, id);
+        let version = claim.applied_to(&self.latest(&claim.object, books)?, id);
         self.change(&claim.object, |row| {
             row.ahead = Some((version, row.ahead.take().map_or(0, |(_, commits)| commits) + 1));
         });
@@ -89,13 +102,15 @@ impl Table {
         row.map(|row| row.is_awaited = true).is_some()
     }
 
-    pub fn reserve(&mut self, object: &ObjectId, age: Age, mode: Mode, expires: Moment) {
-        self.rows.entry(object.clone()).or_default().holds.reserve(age, mode, expires);
+    pub fn reserve(&mut self, Contest { object, mode, .. }: &Contest, age: Age, expires: Moment) {
+        self.rows.entry(object.clone()).or_default().holds.reserve(age, mode.clone(), expires);
         self.reserved.insert(object.clone());
     }
 
     pub fn cancel_reservation(&mut self, object: &ObjectId, age: Age) {
-        self.change(object, |row| row.holds.cancel_reservation(age));
+        if self.reserved_by(object).any(|other| other == age) {
+            self.change(object, |row| row.holds.cancel_reservation(age));
+        }
     }
 
     /// A reservation that nobody will come back for would stall its object until it expired.

@@ -1,0 +1,125 @@
+//! Appends on their way into a history.
+//!
+//! Adds share an object, so their outcomes can arrive in any order, while a history must follow
+//! the order of identifiers. A committed add therefore gets its sequence number only when no
+//! pending one could still come before it. Its client does not wait for that, and its amount
+//! counts at once.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use foldhash::HashMap;
+use hopwire_model::{
+    Archive, Claim, Entry, HistoryId, ObjectId, RequestKey, StoreResult, Time, Version,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Appends {
+    /// Rebuilt from the pending votes.
+    #[serde(skip)]
+    pending: HashMap<ObjectId, Proposals>,
+    backlogs: BTreeMap<ObjectId, Backlog>,
+}
+
+/// The pending votes that would append to one object.
+#[derive(Default)]
+struct Proposals {
+    ascending: VecDeque<Time>,
+    /// A write is pending, and so nothing else is.
+    is_write: bool,
+}
+
+/// Committed adds that are waiting for their sequence numbers.
+#[derive(Serialize, Deserialize)]
+struct Backlog {
+    adds: BTreeMap<HistoryId, (Claim, RequestKey)>,
+    /// The object after all of them.
+    latest: Version,
+}
+
+impl Appends {
+    pub fn propose(&mut self, claim: &Claim, proposal: Time) {
+        let proposals = self.pending.entry(claim.object.clone()).or_default();
+        let place = proposals.ascending.partition_point(|&other| other <= proposal);
+        proposals.ascending.insert(place, proposal);
+        proposals.is_write = claim.write.is_some();
+    }
+
+    /// Forgets a proposal, whatever its outcome. Follow with [`Self::sequence`].
+    pub fn resolve(&mut self, object: &ObjectId, proposal: Time) {
+        let proposals = self.pending.get_mut(object).expect("it was proposed");
+        let place = proposals.ascending.binary_search(&proposal).expect("it was proposed");
+        proposals.ascending.remove(place);
+        if proposals.ascending.is_empty() {
+            self.pending.remove(object);
+        }
+    }
+
+    pub fn commit(
+        &mut self,
+        claim: &Claim,
+        id: HistoryId,
+        request: &RequestKey,
+        archive: &mut impl Archive,
+    ) -> StoreResult<()> {
+        let object = &claim.object;
+        if !self.may_change(object, id.time) && !self.backlogs.contains_key(object) {
+            return append(claim, id, request.clone(), archive);
+        }
+        let latest = claim.applied_to(&self.latest(object, archive)?, id);
+        let mut adds = self.backlogs.remove(object).map(|backlog| backlog.adds).unwrap_or_default();
+        adds.insert(id, (claim.clone(), request.clone()));
+        self.backlogs.insert(object.clone(), Backlog { adds, latest });
+        self.sequence(object, archive)
+    }
+
+    /// Appends the backlog's adds that nothing can come before any more. A vote yet to be cast
+    /// cannot: their commits raised the floor.
+    pub fn sequence(&mut self, object: &ObjectId, archive: &mut impl Archive) -> StoreResult<()> {
+        let Some(backlog) = self.backlogs.get_mut(object) else { return Ok(()) };
+        let lowest_pending = self.pending.get(object).map_or(Time::MAX, |p| p.ascending[0]);
+        while let Some(first) = backlog.adds.first_entry()
+            && first.key().time < lowest_pending
+        {
+            let (id, (claim, request)) = first.remove_entry();
+            append(&claim, id, request, archive)?;
+        }
+        if backlog.adds.is_empty() {
+            self.backlogs.remove(object);
+        }
+        Ok(())
+    }
+
+    /// The object after everything that has committed.
+    pub fn latest(&self, object: &ObjectId, archive: &mut impl Archive) -> StoreResult<Version> {
+        match self.backlogs.get(object) {
+            Some(backlog) => Ok(backlog.latest.clone()),
+            None => Ok(archive.head(object)?.map(|head| head.version).unwrap_or_default()),
+        }
+    }
+
+    /// Whether a pending vote could append to `object` at or below `time`. If none could, its
+    /// history is complete up to there.
+    pub fn may_change(&self, object: &ObjectId, time: Time) -> bool {
+        self.pending.get(object).is_some_and(|proposals| proposals.ascending[0] <= time)
+    }
+
+    pub fn has_writer(&self, object: &ObjectId) -> bool {
+        self.pending.get(object).is_some_and(|proposals| proposals.is_write)
+    }
+
+    pub fn backlog(&self, object: &ObjectId) -> usize {
+        self.backlogs.get(object).map_or(0, |backlog| backlog.adds.len())
+    }
+}
+
+fn append(
+    claim: &Claim,
+    id: HistoryId,
+    request: RequestKey,
+    archive: &mut impl Archive,
+) -> StoreResult<()> {
+    let head = archive.head(&claim.object)?;
+    assert!(head.as_ref().is_none_or(|head| head.history_id < id), "identifiers rise in a history");
+    archive.append(&claim.object, Entry::after(head.as_ref(), claim, id, request))
+}
