@@ -135,6 +135,8 @@ pub enum Counter {
     Hopped,
     RunRelaunched,
     RunWaited,
+    Queued,
+    TurnedAway,
     Committed,
     Retried,
     AnsweredFromReceipt,

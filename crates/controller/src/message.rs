@@ -93,6 +93,8 @@ pub struct Journey {
     /// Counts the transaction's launches.
     pub launch: u16,
     pub stops: Vec<Stop>,
+    /// The often rewritten objects that it read without a reservation, and how hot each was.
+    pub hot: Vec<(ObjectId, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -120,6 +122,8 @@ pub enum Ending {
     /// The request was settled before.
     Receipt(Receipt),
     Stopped(Failure),
+    /// The queue for this object will not drain in time.
+    TurnedAway(ObjectId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

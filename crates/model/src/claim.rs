@@ -41,6 +41,11 @@ impl Claim {
         self.write.is_some() || self.tallies.iter().any(|tally| tally.delta != 0)
     }
 
+    /// Whether it changes the plain fields of an object that already exists.
+    pub fn rewrites(&self) -> bool {
+        matches!(self.write, Some(Write::Put(_))) && self.revision != Revision::UNBORN
+    }
+
     /// The object after `transaction` has done this to `before`.
     pub fn applied_to(&self, before: &Version, transaction: HistoryId) -> Version {
         let revision =

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hopwire_model::{AttemptId, Call, ControllerId, Moment, NodeId, Record, Time};
+use hopwire_model::{AttemptId, Call, Claim, ControllerId, Moment, NodeId, ObjectId, Record, Time};
 use hopwire_vm::{Finished, Invocation};
 use rand::Rng;
 
@@ -13,8 +13,10 @@ use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::Context;
-use crate::message::{Age, Contest, Ending, Errand, Homecoming, Journey, Message, Run, Standing};
-use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, TICK};
+use crate::message::{
+    Age, Contest, Ending, Errand, Homecoming, Journey, Message, Mode, Run, Standing,
+};
+use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, RUN_PATIENCE, TICK};
 
 const TRANSACTIONS_MAX: usize = 4_096;
 /// Failed attempts after which a transaction reserves what it could not have.
@@ -109,6 +111,7 @@ impl Transactions {
             // A later launch may yet find a way.
             Ending::Stopped(_) if journey.launch < transaction.launches => {}
             Ending::Stopped(failure) => transaction.rest(failure, cx),
+            Ending::TurnedAway(object) => transaction.fail(Failure::Contended(object), cx),
         }
         if transaction.is_answered() {
             self.open.remove(&serial);
@@ -178,14 +181,17 @@ impl Transaction {
             Phase::Running { first_launch, .. } => first_launch,
             _ => self.launches,
         };
-        let patience = RELAUNCH_AFTER * (1 << (self.launches - first_launch).min(4));
+        let contested: Vec<_> = self.contested.iter().filter(|c| c.is_stale).cloned().collect();
+        self.insisted_at.extend(contested.iter().map(|contest| cx.topology.owner(&contest.object)));
+        let in_queues = if contested.is_empty() { Duration::ZERO } else { RUN_PATIENCE };
+        let patience = in_queues + RELAUNCH_AFTER * (1 << (self.launches - first_launch).min(4));
         self.phase = Phase::Running { first_launch, relaunch_at: cx.now + patience };
         let age = Age { began: *self.began.get_or_insert(time), serial: self.serial };
         let run = Run {
             gateway: cx.me,
             invocation,
-            journey: Journey { age, launch: self.launches, stops: Vec::new() },
-            contested: self.contested.iter().filter(|contest| contest.is_stale).cloned().collect(),
+            journey: Journey { age, launch: self.launches, stops: Vec::new(), hot: Vec::new() },
+            contested,
             suspended: None,
             detours: 0,
             waited_for: None,
@@ -204,6 +210,10 @@ impl Transaction {
         finished: Finished,
         cx: &mut Context,
     ) -> Option<AttemptId> {
+        if !journey.hot.is_empty() {
+            self.queue_for(&journey.hot, &finished.claims, cx);
+            return None;
+        }
         let Some(fresh) = cx.fresh_time() else {
             self.rest(Failure::NoClock, cx);
             return None;
@@ -255,6 +265,17 @@ impl Transaction {
                 self.launch(cx);
             }
         }
+    }
+
+    /// Runs the program again, this time waiting its turn at each of these objects.
+    fn queue_for(&mut self, hot: &[(ObjectId, u32)], claims: &[Claim], cx: &mut Context) {
+        cx.count(Counter::Queued);
+        for claim in claims.iter().filter(|claim| hot.iter().any(|(hot, _)| *hot == claim.object)) {
+            let object = claim.object.clone();
+            self.note_contest(Contest { object, mode: Mode::of(claim), is_stale: true });
+        }
+        self.phase = Phase::Resting { until: cx.now };
+        self.launch(cx);
     }
 
     fn note_contest(&mut self, contest: Contest) {

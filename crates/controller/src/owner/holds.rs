@@ -4,11 +4,13 @@
 //! cycle, and the oldest transaction always gets through.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use hopwire_model::{Moment, TallyClaim, Version};
 
 use super::escrow::Spread;
 use crate::message::{Age, Mode};
+use crate::timing::RESERVATION_LIFE;
 
 /// Holders are kept in order of arrival, so the one that leaves is near the front.
 #[derive(Default)]
@@ -18,6 +20,16 @@ pub struct Holds {
     /// The shared holders' claims on tallies.
     adds: VecDeque<(Age, TallyClaim)>,
     reservations: Vec<Reservation>,
+    /// Who last had a turn to read the object under reservation, and when.
+    last_turn: Option<(Age, Moment)>,
+    /// How long a turn has lately taken.
+    pace: Duration,
+}
+
+pub enum Turn {
+    Now,
+    /// About this long from now, not counting the turn in progress.
+    In(Duration),
 }
 
 /// Bars younger work that would conflict with it if it were a hold. A waiting prepare has one,
@@ -81,6 +93,25 @@ impl Holds {
 
     fn reserved_before(&self, age: Age) -> impl Iterator<Item = &Reservation> + Clone {
         self.reservations.iter().filter(move |reservation| reservation.age < age)
+    }
+
+    /// Whether a transaction with a reservation may read the object now. They go in order of age.
+    pub fn take_turn(&mut self, age: Age, mode: &Mode, latest: &Version, now: Moment) -> Turn {
+        if self.access(age, mode, latest) != Access::Granted {
+            let ahead = self.reserved_before(age).filter(|r| r.mode.exclusive && !self.has_turn(r));
+            return Turn::In(self.pace * ahead.count() as u32);
+        }
+        if mode.exclusive
+            && let Some((_, began)) = self.last_turn.replace((age, now))
+        {
+            let took = now.since(began).min(RESERVATION_LIFE);
+            self.pace = if self.pace.is_zero() { took } else { (self.pace * 3 + took) / 4 };
+        }
+        Turn::Now
+    }
+
+    fn has_turn(&self, reservation: &Reservation) -> bool {
+        self.last_turn.is_some_and(|(age, _)| age == reservation.age)
     }
 
     pub fn take(&mut self, age: Age, mode: &Mode) {

@@ -92,6 +92,8 @@ impl<S: Store> Owner<S> {
             age: run.journey.age,
             contested: &run.contested,
             waited_for: &mut run.waited_for,
+            heat: &self.heat,
+            hot: &mut run.journey.hot,
             desk: self.leading.as_mut().map(|leading| &mut leading.desk),
             books: Books { ledger: &self.ledger, archive: &mut self.store },
             cx,
@@ -108,6 +110,11 @@ impl<S: Store> Owner<S> {
                 match halt {
                     Halt::Elsewhere => hop(run, cx),
                     Halt::Wait(obstacle) => self.delay(run, obstacle, until, cx),
+                    Halt::QueueFull => {
+                        cx.count(Counter::TurnedAway);
+                        let object = run.next_object().clone();
+                        go_home(*run, Ending::TurnedAway(object), cx);
+                    }
                     Halt::Failed(error) => return Err(error),
                 }
             }

@@ -7,6 +7,7 @@
 mod appends;
 mod desk;
 mod escrow;
+mod heat;
 mod holds;
 mod hop;
 mod ledger;
@@ -26,6 +27,7 @@ use hopwire_model::{
 use hopwire_vm::Machine;
 
 use self::desk::Desk;
+use self::heat::Heat;
 use self::ledger::{Books, Ledger, Ruling, Subject};
 use self::lobby::{Lobby, Obstacle, Visit, Visitor};
 use self::recover::Recovery;
@@ -42,6 +44,7 @@ pub struct Owner<S> {
     store: S,
     ledger: Ledger,
     leading: Option<Leading>,
+    heat: Heat,
     machine: Machine,
     lobby: Lobby,
     /// Errands that came while there was no leader to take them, with when and from whom.
@@ -71,6 +74,7 @@ impl<S: Store> Owner<S> {
             store,
             ledger: ledger.transpose()?.unwrap_or_default(),
             leading: None,
+            heat: Heat::default(),
             machine: Machine::new(),
             lobby: Lobby::default(),
             stranded: VecDeque::new(),
@@ -305,6 +309,10 @@ impl<S: Store> Owner<S> {
         if let Some(vote) = resolved.as_ref().filter(|_| !self.lobby.is_empty()) {
             vote.changes().for_each(|subject| self.lobby.rouse(&Obstacle::Subject(subject)));
         }
+        if let (Ruling::Commit { .. }, Some(vote)) = (&ruling, &resolved) {
+            let rewrites = vote.prepare.claims.iter().filter(|claim| claim.rewrites());
+            rewrites.for_each(|claim| self.heat.note_rewrite(&claim.object));
+        }
         if let Some(leading) = &mut self.leading {
             leading.desk.handle_applied(&ruling, resolved.as_deref());
         }
@@ -343,6 +351,7 @@ impl<S: Store> Owner<S> {
         if cx.now >= self.forget_at {
             self.forget_at = cx.now + FORGET_EVERY;
             self.forget(cx);
+            self.heat.cool();
         }
         Ok(())
     }

@@ -1,20 +1,26 @@
 //! This controller's objects, as one travelling program sees them.
 
+use std::time::Duration;
+
 use hopwire_model::{Archive, HistoryId, ObjectId, StoreError, Version};
 use hopwire_vm::{Need, World};
 
 use super::desk::Desk;
-use super::holds::Access;
+use super::heat::Heat;
+use super::holds::Turn;
 use super::ledger::{Books, Subject};
 use super::lobby::Obstacle;
 use super::pin;
 use crate::context::Context;
 use crate::message::{Age, Contest};
+use crate::timing::QUEUE_PATIENCE;
 
 pub struct Objects<'a, A> {
     pub age: Age,
     pub contested: &'a [Contest],
     pub waited_for: &'a mut Option<ObjectId>,
+    pub heat: &'a Heat,
+    pub hot: &'a mut Vec<(ObjectId, u32)>,
     /// On a leader.
     pub desk: Option<&'a mut Desk>,
     pub books: Books<'a, A>,
@@ -27,6 +33,7 @@ pub enum Halt {
     /// Another node must supply it.
     Elsewhere,
     Wait(Obstacle),
+    QueueFull,
     Failed(StoreError),
 }
 
@@ -60,7 +67,7 @@ impl<A: Archive> Objects<'_, A> {
     fn read_latest(&mut self, object: &ObjectId) -> Result<Version, Halt> {
         let must_wait = match self.contested.iter().find(|contest| contest.object == *object) {
             Some(contest) => !self.reserve(contest)?,
-            None => self.meets_write(object),
+            None => !self.note_heat(object) && self.meets_write(object),
         };
         if must_wait {
             return Err(Halt::Wait(Obstacle::Subject(Subject::Object(object.clone()))));
@@ -79,8 +86,23 @@ impl<A: Archive> Objects<'_, A> {
         }
         let latest = desk.table.latest(&contest.object, &mut self.books)?;
         let contest = Contest { mode: contest.mode.moved_to(&latest), ..contest.clone() };
-        desk.reserve(self.age, std::slice::from_ref(&contest), self.cx.now);
-        Ok(desk.table.access(&contest.object, self.age, &contest.mode, &latest) == Access::Granted)
+        let now = self.cx.now;
+        desk.reserve(self.age, std::slice::from_ref(&contest), now);
+        let waited = self.cx.fresh_time().map_or(Duration::ZERO, |time| time.since(self.age.began));
+        match desk.table.take_turn(&contest, self.age, &latest, now) {
+            Turn::Now => Ok(true),
+            Turn::In(wait) if wait.is_zero() || waited + wait < QUEUE_PATIENCE => Ok(false),
+            Turn::In(_) => {
+                desk.table.cancel_reservation(&contest.object, self.age);
+                Err(Halt::QueueFull)
+            }
+        }
+    }
+
+    /// Returns whether the object is hot. If so, this value will be stale before it can be voted
+    /// on, whether or not a write is pending. It only shows where the program goes next.
+    fn note_heat(&mut self, object: &ObjectId) -> bool {
+        self.heat.of(object).map(|heat| self.hot.push((object.clone(), heat))).is_some()
     }
 
     /// A value with a write pending is doomed, so it is better to wait for the next. But only

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashMap;
 use hopwire_model::{Archive, Claim, HistoryId, Moment, ObjectId, StoreResult, Version};
 
-use super::holds::{Access, Holds};
+use super::holds::{Access, Holds, Turn};
 use super::ledger::Books;
 use crate::message::{Age, Contest, Mode};
 
@@ -105,6 +105,17 @@ impl Table {
     pub fn reserve(&mut self, Contest { object, mode, .. }: &Contest, age: Age, expires: Moment) {
         self.rows.entry(object.clone()).or_default().holds.reserve(age, mode.clone(), expires);
         self.reserved.insert(object.clone());
+    }
+
+    pub fn take_turn(
+        &mut self,
+        contest: &Contest,
+        age: Age,
+        latest: &Version,
+        now: Moment,
+    ) -> Turn {
+        let row = self.rows.get_mut(&contest.object).expect("it is reserved");
+        row.holds.take_turn(age, &contest.mode, latest, now)
     }
 
     pub fn cancel_reservation(&mut self, object: &ObjectId, age: Age) {
