@@ -65,6 +65,16 @@ pub enum Answer {
     Failed(Failure),
 }
 
+impl Answer {
+    pub(crate) fn receipt(&self) -> Option<&Receipt> {
+        match self {
+            Self::Settled { receipt, .. }
+            | Self::Found { found: Found::Receipt(Some(receipt)), .. } => Some(receipt),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub history_id: HistoryId,
@@ -143,6 +153,10 @@ pub enum Counter {
     VotedYes,
     VotedNo,
     FollowerReported,
+    FinishedAtOwner,
+    Amended,
+    AmendmentAskedAfter,
+    RerunDiverged,
     PrepareWaited,
     LatePrepareFenced,
     Withdrawn,

@@ -1,5 +1,7 @@
 //! What nodes say to each other. Any message may be lost, delayed, repeated or overtaken.
 
+use std::sync::Arc;
+
 use hopwire_model::{
     AttemptId, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, RequestKey,
     TallyClaim, Time, Version,
@@ -9,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::api::{Failure, Found, Query, Receipt, Status};
+use crate::owner::Warmth;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -94,7 +97,7 @@ pub struct Journey {
     pub launch: u16,
     pub stops: Vec<Stop>,
     /// The often rewritten objects that it read without a reservation, and how hot each was.
-    pub hot: Vec<(ObjectId, u32)>,
+    pub hot: Vec<(ObjectId, Warmth)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -131,7 +134,7 @@ pub enum Errand {
     /// Vote on this.
     Prepare(Box<Prepare>),
     /// From the coordinator, or from a participant that worked it out.
-    Outcome(AttemptId, Outcome),
+    Outcome { attempt: AttemptId, outcome: Outcome, asker: Option<Asker> },
     /// From a coordinator that will never announce a commit: make your vote No unless it is sealed.
     Withdraw(AttemptId),
     /// From a participant in doubt: seal your Yes, or if you have not voted, vote No.
@@ -172,11 +175,53 @@ pub struct Prepare {
     pub receipt: Option<(ReceiptKey, Box<Record>)>,
     /// If the vote is No, reserve the objects that were in the way.
     pub insist: bool,
+    /// Only for the decider, and only once every other participant has voted Yes.
+    pub handover: Option<Box<Handover>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What the owner of a hot object needs to run a program again, and to decide its attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    pub record: Record,
+    pub reads: Vec<(Need, Version)>,
+    /// The claims that the other participants hold.
+    pub voted: Vec<Claim>,
+    pub highest_proposal: Time,
+}
+
+/// How the second run differed from the one that was voted on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Amendment {
+    /// These take the place of the voted claims on the same objects.
+    pub claims: Vec<Claim>,
+    pub record: Record,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commitment {
+    pub id: HistoryId,
+    pub amendment: Option<Arc<Amendment>>,
+}
+
+impl Commitment {
+    pub fn as_voted(id: HistoryId) -> Self {
+        Self { id, amendment: None }
+    }
+
+    /// What commits in place of a voted claim.
+    pub fn claim<'a>(&'a self, voted: &'a Claim) -> &'a Claim {
+        let mut amended = self.amendment.iter().flat_map(|amendment| &amendment.claims);
+        amended.find(|claim| claim.object == voted.object).unwrap_or(voted)
+    }
+
+    pub fn record<'a>(&'a self, voted: &'a Record) -> &'a Record {
+        self.amendment.as_ref().map_or(voted, |amendment| &amendment.record)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outcome {
-    Committed(HistoryId),
+    Committed(Commitment),
     Aborted,
 }
 
@@ -187,7 +232,7 @@ pub enum Standing {
     Yes(Time),
     /// A Yes that can no longer be withdrawn.
     Sealed(Time),
-    Committed(HistoryId),
+    Committed(Commitment),
     /// One No aborts the attempt, so a No and an abort are the same thing. With the objects that
     /// were in the way, if any.
     Aborted(Vec<Contest>),
@@ -231,6 +276,12 @@ pub struct Contest {
     pub mode: Mode,
     /// It changed after it was read, so next time it is read at the leader, under reservation.
     pub is_stale: bool,
+}
+
+impl Contest {
+    pub fn over(claim: &Claim, is_stale: bool) -> Self {
+        Self { object: claim.object.clone(), mode: Mode::of(claim), is_stale }
+    }
 }
 
 /// A read at a cut. It takes no holds, and any replica may answer it.

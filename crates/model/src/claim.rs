@@ -41,6 +41,11 @@ impl Claim {
         self.write.is_some() || self.tallies.iter().any(|tally| tally.delta != 0)
     }
 
+    /// The objects that committing `claims` appends to.
+    pub fn appended(claims: &[Self]) -> Vec<ObjectId> {
+        claims.iter().filter(|claim| claim.appends()).map(|claim| claim.object.clone()).collect()
+    }
+
     /// Whether it changes the plain fields of an object that already exists.
     pub fn rewrites(&self) -> bool {
         matches!(self.write, Some(Write::Put(_))) && self.revision != Revision::UNBORN
@@ -48,8 +53,11 @@ impl Claim {
 
     /// The object after `transaction` has done this to `before`.
     pub fn applied_to(&self, before: &Version, transaction: HistoryId) -> Version {
-        let revision =
-            if self.write.is_some() { Revision::written_by(transaction) } else { before.revision };
+        let revision = match &self.write {
+            Some(Write::Put(plain)) => Revision::written_by(transaction, plain),
+            Some(Write::Destroy) => Revision::written_by(transaction, b"destroyed"),
+            None => before.revision,
+        };
         let mut state = match (&self.write, before.state.clone()) {
             (Some(Write::Destroy), _) => return Version { revision, state: None },
             (Some(Write::Put(plain)), state) => {

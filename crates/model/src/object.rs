@@ -81,8 +81,11 @@ impl State {
     }
 }
 
-/// Names the write that an object's plain fields came from; adds leave it alone. It is the writing
-/// attempt's serial and not a count, so two different writes are never mistaken for each other.
+/// Names the write that an object's plain fields came from; adds leave it alone.
+///
+/// It is not a count, because a program may read a write from a leader's log that is then lost and
+/// replaced. It covers what was written as well as by whom, because the replacement may be the same
+/// attempt, run again by the next leader with another result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision(#[serde(with = "postcard::fixint::le")] u64);
 
@@ -90,8 +93,8 @@ impl Revision {
     /// The revision of an object that was never created.
     pub const UNBORN: Self = Self(0);
 
-    pub fn written_by(transaction: HistoryId) -> Self {
-        Self(transaction.serial)
+    pub fn written_by(transaction: HistoryId, plain: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64_with_seed(plain, transaction.serial).max(1))
     }
 }
 

@@ -2,21 +2,38 @@
 //!
 //! The attempt is committed the moment every vote is a durable Yes, whether or not anyone has
 //! counted them. The coordinator only finds out, so it needs no log.
+//!
+//! If the attempt has a *decider*, the owner of a hot object, that one is asked last. It runs the
+//! program again, and its vote is the outcome.
 
-use hopwire_model::{AttemptId, Claim, ControllerId, HistoryId, Moment, NodeId, Record, Time};
+use hopwire_model::{AttemptId, Claim, ControllerId, Moment, NodeId, Record, Time, Version};
+use hopwire_vm::Need;
 
-use crate::api::{Counter, Failure};
+use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
-use crate::message::{Age, Asker, Contest, Errand, Outcome, Participants, Prepare, Standing, Stop};
+use crate::message::{
+    Age, Asker, Commitment, Contest, Errand, Handover, Outcome, Participants, Prepare, Standing,
+    Stop,
+};
 use crate::timing::{RESEND_AFTER, WITHDRAW_AFTER};
 
 pub struct Commit {
-    pub record: Record,
+    record: Record,
     shares: Vec<Share>,
+    stage: Stage,
     resend_at: Moment,
-    withdraw_at: Moment,
-    /// Once set, an unsealed Yes may turn into a No, and no longer counts.
-    withdrawn_over: Option<ControllerId>,
+}
+
+enum Stage {
+    Voting {
+        withdraw_at: Moment,
+    },
+    /// The decider may commit at any moment, so there is no withdrawing.
+    HandedOver,
+    /// An unsealed Yes may turn into a No, and no longer counts.
+    Withdrawn {
+        over: ControllerId,
+    },
 }
 
 struct Share {
@@ -26,7 +43,7 @@ struct Share {
 }
 
 pub enum Decision {
-    Committed(HistoryId),
+    Committed(Box<Receipt>),
     Aborted {
         failure: Failure,
         contested: Vec<Contest>,
@@ -42,49 +59,21 @@ pub struct Plan {
     pub claims: Vec<Claim>,
     pub stops: Vec<Stop>,
     pub insist: bool,
+    /// With all that the program read, for the second run.
+    pub decider: Option<(ControllerId, Vec<(Need, Version)>)>,
 }
 
 impl Commit {
     pub fn begin(plan: Plan, cx: &mut Context) -> Self {
-        let Plan { age, record, claims, stops, insist } = plan;
-        // Every controller it read from votes, even if it read only at a past identifier.
-        let mut participants = Participants::new();
-        for stop in &stops {
-            cx.links.learn_leader(stop.leader);
-            participants.extend(stop.node.controller().filter(|c| !participants.contains(c)));
+        plan.stops.iter().for_each(|stop| cx.links.learn_leader(stop.leader));
+        let (record, shares) = divide(plan, cx);
+        let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
+        let mut commit = Self { record, shares, stage, resend_at: cx.now + RESEND_AFTER };
+        for share in commit.shares.iter().filter(|share| share.is_awaited()) {
+            cx.tell_leader(share.controller, share.errand());
         }
-        let home = cx.topology.owner(&record.call.object);
-        let share = |&controller| Share {
-            controller,
-            proposal: None,
-            prepare: Prepare {
-                attempt: record.attempt,
-                age,
-                coordinator: Asker { node: cx.me, reporter: reporter(controller, &stops, cx) },
-                participants: participants.clone(),
-                request: record.call.key.clone(),
-                claims: Vec::new(),
-                receipt: (controller == home)
-                    .then(|| (record.call.receipt_key(), Box::new(record.clone()))),
-                insist,
-            },
-        };
-        let mut shares: Vec<Share> = participants.iter().map(share).collect();
-        for claim in claims {
-            let owner = cx.topology.owner(&claim.object);
-            let share = shares.iter_mut().find(|share| share.controller == owner);
-            share.expect("a claim's owner is a participant").prepare.claims.push(claim);
-        }
-        for share in &shares {
-            cx.tell_leader(share.controller, Errand::Prepare(Box::new(share.prepare.clone())));
-        }
-        Self {
-            record,
-            shares,
-            resend_at: cx.now + RESEND_AFTER,
-            withdraw_at: cx.now + WITHDRAW_AFTER,
-            withdrawn_over: None,
-        }
+        commit.hand_over_if_due(cx);
+        commit
     }
 
     pub fn attempt(&self) -> AttemptId {
@@ -99,19 +88,36 @@ impl Commit {
         cx: &mut Context,
     ) -> Option<Decision> {
         let proposal = match standing {
-            Standing::Yes(_) if self.withdrawn_over.is_some() => return None,
+            Standing::Yes(_) if matches!(self.stage, Stage::Withdrawn { .. }) => return None,
             Standing::Yes(proposal) | Standing::Sealed(proposal) => proposal,
-            Standing::Committed(id) => return Some(self.commit(id, cx)),
+            Standing::Committed(commitment) => return Some(self.commit(commitment, cx)),
             Standing::Aborted(contested) => return Some(self.abort(contested, cx)),
             Standing::Forgotten => return Some(Decision::Forgotten),
         };
         self.shares.iter_mut().find(|share| share.controller == from)?.proposal = Some(proposal);
+        self.hand_over_if_due(cx);
         let highest = self.shares.iter().try_fold(Time(0), |t, s| Some(t.max(s.proposal?)))?;
-        Some(self.commit(self.attempt().committed_at(highest), cx))
+        Some(self.commit(Commitment::as_voted(self.attempt().committed_at(highest)), cx))
+    }
+
+    fn hand_over_if_due(&mut self, cx: &mut Context) {
+        if !matches!(self.stage, Stage::Voting { .. }) || self.shares.iter().any(Share::is_awaited)
+        {
+            return;
+        }
+        let highest = self.shares.iter().filter_map(|share| share.proposal).max();
+        for share in &mut self.shares {
+            if let Some(handover) = &mut share.prepare.handover {
+                handover.highest_proposal = highest.unwrap_or_default();
+                cx.tell_leader(share.controller, share.errand());
+                self.stage = Stage::HandedOver;
+                self.resend_at = cx.now + RESEND_AFTER;
+            }
+        }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if self.withdrawn_over.is_none() && cx.now >= self.withdraw_at {
+        if matches!(self.stage, Stage::Voting { withdraw_at } if cx.now >= withdraw_at) {
             self.withdraw(cx);
         }
         if cx.now < self.resend_at {
@@ -119,44 +125,104 @@ impl Commit {
         }
         self.resend_at = cx.now + RESEND_AFTER;
         for share in &self.shares {
-            if self.withdrawn_over.is_some() {
-                cx.press_leader(share.controller, Errand::Withdraw(self.attempt()));
-            } else if share.proposal.is_none() {
-                cx.press_leader(share.controller, Errand::Prepare(Box::new(share.prepare.clone())));
-            }
+            let errand = match self.stage {
+                Stage::Voting { .. } if share.is_awaited() => share.errand(),
+                Stage::HandedOver if share.prepare.handover.is_some() => share.errand(),
+                Stage::Withdrawn { .. } => Errand::Withdraw(self.attempt()),
+                _ => continue,
+            };
+            cx.press_leader(share.controller, errand);
         }
     }
 
     /// Stops waiting for a silent participant, so that the others can drop their holds.
     fn withdraw(&mut self, cx: &mut Context) {
         cx.count(Counter::Withdrawn);
-        let silent = self.shares.iter().find(|share| share.proposal.is_none());
-        self.withdrawn_over = Some(silent.expect("undecided, so a vote is missing").controller);
+        let silent = self.shares.iter().find(|share| share.is_awaited());
+        self.stage = Stage::Withdrawn { over: silent.expect("a vote is missing").controller };
         self.shares.iter_mut().for_each(|share| share.proposal = None);
         self.resend_at = cx.now;
     }
 
-    fn commit(&self, id: HistoryId, cx: &mut Context) -> Decision {
-        self.announce(Outcome::Committed(id), cx);
-        Decision::Committed(id)
+    fn commit(&self, commitment: Commitment, cx: &mut Context) -> Decision {
+        let record = commitment.record(&self.record).clone();
+        let history_id = commitment.id;
+        self.announce(&Outcome::Committed(commitment), &record.amended, cx);
+        Decision::Committed(Box::new(Receipt { history_id, record }))
     }
 
     fn abort(&self, contested: Vec<Contest>, cx: &mut Context) -> Decision {
-        self.announce(Outcome::Aborted, cx);
-        let failure = match (contested.first(), self.withdrawn_over) {
+        self.announce(&Outcome::Aborted, &[], cx);
+        let failure = match (contested.first(), &self.stage) {
             (Some(contest), _) => Failure::Contended(contest.object.clone()),
-            (None, Some(silent)) => Failure::Unreachable(silent),
-            (None, None) => Failure::Contended(self.record.call.object.clone()),
+            (None, Stage::Withdrawn { over }) => Failure::Unreachable(*over),
+            (None, _) => Failure::Contended(self.record.call.object.clone()),
         };
         Decision::Aborted { failure, contested }
     }
 
     /// Sent once. A participant that misses it asks the others.
-    fn announce(&self, outcome: Outcome, cx: &mut Context) {
-        for share in &self.shares {
-            cx.tell_leader(share.controller, Errand::Outcome(self.attempt(), outcome));
+    fn announce(&self, outcome: &Outcome, to_confirm: &[ControllerId], cx: &mut Context) {
+        for Share { controller, prepare, .. } in &self.shares {
+            let asker = to_confirm.contains(controller).then_some(prepare.coordinator);
+            let outcome = outcome.clone();
+            cx.tell_leader(
+                *controller,
+                Errand::Outcome { attempt: self.attempt(), outcome, asker },
+            );
         }
     }
+}
+
+impl Share {
+    /// Whether its vote is wanted before anything else can happen.
+    fn is_awaited(&self) -> bool {
+        self.proposal.is_none() && self.prepare.handover.is_none()
+    }
+
+    fn errand(&self) -> Errand {
+        Errand::Prepare(Box::new(self.prepare.clone()))
+    }
+}
+
+/// Gives each participant its share of the claims.
+fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
+    let Plan { age, record, claims, stops, insist, decider } = plan;
+    // Every controller it read from votes, even if it read only at a past identifier.
+    let mut participants = Participants::new();
+    for stop in &stops {
+        participants.extend(stop.node.controller().filter(|c| !participants.contains(c)));
+    }
+    let home = cx.topology.owner(&record.call.object);
+    let share = |&controller| Share {
+        controller,
+        proposal: None,
+        prepare: Prepare {
+            attempt: record.attempt,
+            age,
+            coordinator: Asker { node: cx.me, reporter: reporter(controller, &stops, cx) },
+            participants: participants.clone(),
+            request: record.call.key.clone(),
+            claims: Vec::new(),
+            receipt: (controller == home)
+                .then(|| (record.call.receipt_key(), Box::new(record.clone()))),
+            insist,
+            handover: None,
+        },
+    };
+    let mut shares: Vec<Share> = participants.iter().map(share).collect();
+    let place = |controller| participants.iter().position(|&other| other == controller);
+    let place = |controller| place(controller).expect("the program stopped at every owner");
+    if let Some((decider, reads)) = decider {
+        let voted = claims.iter().filter(|claim| cx.topology.owner(&claim.object) != decider);
+        let (record, voted) = (record.clone(), voted.cloned().collect());
+        let handover = Handover { record, reads, voted, highest_proposal: Time::default() };
+        shares[place(decider)].prepare.handover = Some(Box::new(handover));
+    }
+    for claim in claims {
+        shares[place(cx.topology.owner(&claim.object))].prepare.claims.push(claim);
+    }
+    (record, shares)
 }
 
 /// A replica in our region that has just run the program, and so is alive and in touch with its

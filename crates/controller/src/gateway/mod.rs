@@ -53,6 +53,7 @@ impl Gateway {
         standing: Standing,
         cx: &mut Context,
     ) {
+        self.answers.handle_report(from, attempt, &standing);
         self.transactions.handle_report(from, attempt, standing, &mut self.answers, cx);
     }
 

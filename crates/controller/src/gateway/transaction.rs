@@ -13,9 +13,8 @@ use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::Context;
-use crate::message::{
-    Age, Contest, Ending, Errand, Homecoming, Journey, Message, Mode, Run, Standing,
-};
+use crate::message::{Age, Contest, Ending, Errand, Homecoming, Journey, Message, Run, Standing};
+use crate::owner::Warmth;
 use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, RUN_PATIENCE, TICK};
 
 const TRANSACTIONS_MAX: usize = 4_096;
@@ -210,8 +209,9 @@ impl Transaction {
         finished: Finished,
         cx: &mut Context,
     ) -> Option<AttemptId> {
-        if !journey.hot.is_empty() {
-            self.queue_for(&journey.hot, &finished.claims, cx);
+        let (decider, cooler) = arrange(&journey.hot, &finished.claims, cx);
+        if !cooler.is_empty() {
+            self.queue_for(cooler, cx);
             return None;
         }
         let Some(fresh) = cx.fresh_time() else {
@@ -221,13 +221,14 @@ impl Transaction {
         // Above the time the program was told, and so above any cut it read at.
         let attempt = AttemptId { time: fresh.max(invocation.time.next()), serial: cx.serial() };
         self.attempts += 1;
-        let Finished { verdict, claims, .. } = finished;
+        let Finished { verdict, claims, reads } = finished;
         let record = Record {
             call: invocation.call,
             program: invocation.program,
             time: invocation.time,
             verdict,
-            appended: claims.iter().filter(|c| c.appends()).map(|c| c.object.clone()).collect(),
+            appended: Claim::appended(&claims),
+            amended: Vec::new(),
             attempt,
             attempts: self.attempts,
             hops: journey.stops.len().saturating_sub(1) as u16,
@@ -237,20 +238,21 @@ impl Transaction {
             self.insisted_at.extend(journey.stops.iter().filter_map(|stop| stop.node.controller()));
         }
         let route = journey.stops.iter().map(|stop| stop.node).collect();
-        let plan = Plan { age: journey.age, record, claims, stops: journey.stops, insist };
+        let decider = decider.map(|decider| (decider, reads));
+        let plan = Plan { age: journey.age, record, claims, stops: journey.stops, insist, decider };
         self.phase = Phase::Voting { commit: Box::new(Commit::begin(plan, cx)), route };
         Some(attempt)
     }
 
     fn conclude(&mut self, decision: Decision, answers: &mut Answers, cx: &mut Context) {
         let resting = Phase::Resting { until: cx.now };
-        let Phase::Voting { commit, route } = std::mem::replace(&mut self.phase, resting) else {
+        let Phase::Voting { route, .. } = std::mem::replace(&mut self.phase, resting) else {
             unreachable!("only a vote is decided");
         };
         match decision {
-            Decision::Committed(history_id) => {
+            Decision::Committed(receipt) => {
                 cx.count(Counter::Committed);
-                self.settle(Receipt { history_id, record: commit.record }, route, answers, cx);
+                self.settle(*receipt, route, answers, cx);
             }
             Decision::Aborted { failure, contested } => {
                 cx.count(Counter::Retried);
@@ -268,12 +270,9 @@ impl Transaction {
     }
 
     /// Runs the program again, this time waiting its turn at each of these objects.
-    fn queue_for(&mut self, hot: &[(ObjectId, u32)], claims: &[Claim], cx: &mut Context) {
+    fn queue_for(&mut self, objects: Vec<Contest>, cx: &mut Context) {
         cx.count(Counter::Queued);
-        for claim in claims.iter().filter(|claim| hot.iter().any(|(hot, _)| *hot == claim.object)) {
-            let object = claim.object.clone();
-            self.note_contest(Contest { object, mode: Mode::of(claim), is_stale: true });
-        }
+        objects.into_iter().for_each(|contest| self.note_contest(contest));
         self.phase = Phase::Resting { until: cx.now };
         self.launch(cx);
     }
@@ -336,4 +335,20 @@ impl Transaction {
     fn is_answered(&self) -> bool {
         matches!(self.phase, Phase::Answered)
     }
+}
+
+/// What to do about the hot objects that a program touched. It finishes at the owner of the
+/// hottest. Only one controller can vote last, so for those elsewhere it must queue.
+fn arrange(
+    hot: &[(ObjectId, Warmth)],
+    claims: &[Claim],
+    cx: &Context,
+) -> (Option<ControllerId>, Vec<Contest>) {
+    let doomed = hot.iter().filter_map(|(object, warmth)| {
+        let claim = claims.iter().find(|claim| claim.object == *object && warmth.dooms(claim))?;
+        Some((*warmth, cx.topology.owner(object), claim))
+    });
+    let decider = doomed.clone().map(|(warmth, owner, _)| (warmth, owner)).max().map(|(_, c)| c);
+    let cooler = doomed.filter(|(_, owner, _)| Some(*owner) != decider);
+    (decider, cooler.map(|(.., claim)| Contest::over(claim, true)).collect())
 }

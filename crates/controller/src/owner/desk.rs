@@ -9,18 +9,21 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use hopwire_model::{Archive, AttemptId, Moment, ObjectId, ReceiptKey, StoreResult, Time};
+use hopwire_vm::Machine;
 
-use super::holds::Access;
+use super::holds::{Access, Claimant};
 use super::ledger::{Books, Ledger, Pending, Ruling, Vote};
+use super::rerun::{self, Rerun};
 use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
-use crate::message::{Age, Asker, Contest, Mode, Outcome, Prepare};
+use crate::message::{Age, Asker, Commitment, Contest, Outcome, Prepare};
 use crate::timing::{CLOSE_AFTER, FLOOR_EVERY, FUTURE_SLACK, PREPARE_PATIENCE, RESERVATION_LIFE};
 
 #[derive(Default)]
 pub struct Desk {
     pub table: Table,
+    machine: Machine,
     floor: Time,
     closed: Time,
     pending: HashMap<AttemptId, Pending>,
@@ -89,19 +92,27 @@ impl Desk {
             self.cancel_reservations(&prepare);
             return Ok(());
         }
-        let mut access = self.judge_request(&prepare, books, cx)?;
-        let mut contested = Vec::new();
-        for claim in &prepare.claims {
-            let claim_access = self.table.judge(claim, prepare.age, books)?;
+        let rerun = match &prepare.handover {
+            Some(handover) => rerun::run(handover, &mut self.machine, &self.table, books, cx)?,
+            None => None,
+        };
+        let claims = rerun.as_ref().map_or(&prepare.claims, |rerun| &rerun.claims);
+        let (mut access, mut contested) = (self.judge_request(&prepare, books, cx)?, Vec::new());
+        for claim in claims {
+            let claim_access = self.table.judge(claim, Claimant::of(&prepare), books)?;
             if claim_access != Access::Granted {
-                let (object, is_stale) = (claim.object.clone(), claim_access == Access::Stale);
-                contested.push(Contest { object, mode: Mode::of(claim), is_stale });
+                contested.push(Contest::over(claim, claim_access == Access::Stale));
             }
             access = access.max(claim_access);
         }
-        match access {
-            Access::Granted => self.vote_yes(prepare, cx),
-            Access::Wait if cx.now < patience => {
+        match (access, rerun) {
+            (_, None) if prepare.handover.is_some() => {
+                cx.count(Counter::RerunDiverged);
+                self.vote_no(&prepare, contested, cx);
+            }
+            (Access::Granted, None) => self.vote_yes(prepare, cx),
+            (Access::Granted, Some(rerun)) => self.decide(prepare, rerun, books, cx)?,
+            (Access::Wait, _) if cx.now < patience => {
                 cx.count(Counter::PrepareWaited);
                 self.reserve(prepare.age, &contested, cx.now);
                 self.waiting.insert(prepare.age, (prepare, patience));
@@ -133,6 +144,45 @@ impl Desk {
         let vote = Arc::new(Vote { prepare, proposal });
         self.rulings.push(Ruling::Yes(vote.clone()));
         self.hold(Pending { vote, sealed: false, since: cx.now });
+    }
+
+    /// Commits a second run on the spot. The next one builds on it without waiting for the log.
+    fn decide(
+        &mut self,
+        mut prepare: Prepare,
+        Rerun { claims, amendment }: Rerun,
+        books: &mut Books<impl Archive>,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        cx.count(Counter::FinishedAtOwner);
+        let handover = prepare.handover.take().expect("only a handover is run again");
+        self.cancel_reservations(&prepare);
+        prepare.claims = claims;
+        self.cancel_reservations(&prepare);
+        let proposal = handover.highest_proposal.max(prepare.attempt.time).max(self.floor.next());
+        let is_amended = amendment.record != handover.record || !amendment.claims.is_empty();
+        if is_amended {
+            cx.count(Counter::Amended);
+        }
+        let id = prepare.attempt.committed_at(proposal);
+        let commitment = Commitment { id, amendment: is_amended.then(|| Arc::new(amendment)) };
+        let vote = Arc::new(Vote { prepare, proposal });
+        self.receipts.extend(vote.receipt_key());
+        self.commit(&vote, &commitment, books)?;
+        self.rulings.push(Ruling::Decide { vote, commitment });
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        vote: &Vote,
+        commitment: &Commitment,
+        books: &mut Books<impl Archive>,
+    ) -> StoreResult<()> {
+        self.floor = self.floor.max(commitment.id.time);
+        self.deciding.insert(vote.prepare.attempt);
+        let mut appends = vote.appends_under(commitment);
+        appends.try_for_each(|claim| self.table.commit(claim, commitment.id, books))
     }
 
     fn hold(&mut self, pending: Pending) {
@@ -180,23 +230,19 @@ impl Desk {
         &mut self,
         attempt: AttemptId,
         outcome: Outcome,
+        asker: Option<Asker>,
         books: &mut Books<impl Archive>,
     ) -> StoreResult<()> {
         match (outcome, self.pending.contains_key(&attempt)) {
             (Outcome::Aborted, true) => self.abort(attempt, None, Vec::new()),
             (Outcome::Aborted, false) => self.fence(attempt, None),
             (Outcome::Committed(_), false) => {}
-            (Outcome::Committed(id), true) => {
+            (Outcome::Committed(commitment), true) => {
                 let Pending { vote, .. } = self.pending.remove(&attempt).expect("just seen");
-                for claim in &vote.prepare.claims {
-                    if claim.appends() {
-                        self.table.commit(claim, id, books)?;
-                    }
-                    self.table.release(claim, vote.prepare.age);
-                }
-                self.floor = self.floor.max(id.time);
-                self.deciding.insert(attempt);
-                self.rulings.push(Ruling::Commit { attempt, id });
+                self.commit(&vote, &commitment, books)?;
+                let prepare = &vote.prepare;
+                prepare.claims.iter().for_each(|claim| self.table.release(claim, prepare.age));
+                self.rulings.push(Ruling::Commit { attempt, commitment, asker });
             }
         }
         Ok(())
@@ -225,13 +271,14 @@ impl Desk {
 
     /// The ledger has caught up with one of our rulings, which resolved `vote`.
     pub fn handle_applied(&mut self, ruling: &Ruling, vote: Option<&Vote>) {
-        if let Ruling::Abort { attempt, .. } | Ruling::Commit { attempt, .. } = ruling {
+        if let Ruling::Abort { attempt, .. } = ruling {
             self.deciding.remove(attempt);
         }
-        if let (Ruling::Commit { .. }, Some(Vote { prepare, .. })) = (ruling, vote) {
-            prepare.claims.iter().filter(|c| c.appends()).for_each(|c| self.table.applied(c));
-            if let Some((key, _)) = &prepare.receipt {
-                self.receipts.remove(key);
+        if let (Some(commitment), Some(vote)) = (ruling.commitment(), vote) {
+            self.deciding.remove(&vote.prepare.attempt);
+            vote.appends_under(commitment).for_each(|claim| self.table.applied(claim));
+            if let Some(key) = vote.receipt_key() {
+                self.receipts.remove(&key);
             }
         }
     }

@@ -5,11 +5,26 @@
 //! Replicas may disagree, and that costs only time.
 
 use foldhash::HashMap;
-use hopwire_model::ObjectId;
+use hopwire_model::{Claim, ObjectId};
+use serde::{Deserialize, Serialize};
 
 const PER_REWRITE: u32 = 64;
 /// Three rewrites within about two seconds, or one every two seconds for longer.
 const HOT: u32 = 5 * PER_REWRITE / 2;
+/// About four rewrites a second, at which half of all reads are stale before their vote.
+const SCORCHING: u32 = 24 * PER_REWRITE;
+
+/// How hot a hot object is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Warmth(u32);
+
+impl Warmth {
+    /// Whether a transaction should make special arrangements for `claim`. Readers bear more, or
+    /// an object that everyone reads and a few rewrite would draw all the traffic to one leader.
+    pub fn dooms(self, claim: &Claim) -> bool {
+        claim.write.is_some() || self.0 >= SCORCHING
+    }
+}
 
 #[derive(Default)]
 pub struct Heat {
@@ -23,8 +38,8 @@ impl Heat {
     }
 
     /// How hot the object is, if it is hot at all.
-    pub fn of(&self, object: &ObjectId) -> Option<u32> {
-        self.scores.get(object).copied().filter(|&score| score >= HOT)
+    pub fn of(&self, object: &ObjectId) -> Option<Warmth> {
+        self.scores.get(object).copied().filter(|&score| score >= HOT).map(Warmth)
     }
 
     /// Called twice a second.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopwire_model::{Moment, TallyClaim, Version};
 
 use super::escrow::Spread;
-use crate::message::{Age, Mode};
+use crate::message::{Age, Mode, Prepare};
 use crate::timing::RESERVATION_LIFE;
 
 /// Holders are kept in order of arrival, so the one that leaves is near the front.
@@ -20,8 +20,8 @@ pub struct Holds {
     /// The shared holders' claims on tallies.
     adds: VecDeque<(Age, TallyClaim)>,
     reservations: Vec<Reservation>,
-    /// Who last had a turn to read the object under reservation, and when.
-    last_turn: Option<(Age, Moment)>,
+    /// When a writer last got its turn to read the object under reservation.
+    last_turn: Option<Moment>,
     /// How long a turn has lately taken.
     pace: Duration,
 }
@@ -38,6 +38,44 @@ struct Reservation {
     age: Age,
     mode: Mode,
     expires: Moment,
+    /// Its transaction has read the object, and is on its way to a vote.
+    has_turn: bool,
+}
+
+/// Who asks for an object.
+#[derive(Clone, Copy)]
+pub enum Claimant {
+    Voter(Age),
+    /// A decider takes no hold, so it need not queue: it passes anyone who has not yet read the
+    /// object. It waits for the rest whatever their age, since it reads afresh afterwards. That
+    /// can close a cycle of waits, which its limited patience breaks.
+    Decider(Age),
+}
+
+impl Claimant {
+    pub fn of(prepare: &Prepare) -> Self {
+        if prepare.handover.is_some() {
+            Self::Decider(prepare.age)
+        } else {
+            Self::Voter(prepare.age)
+        }
+    }
+
+    fn yields_to(self, reservation: &Reservation) -> bool {
+        match self {
+            Self::Voter(age) => reservation.age < age,
+            Self::Decider(age) => reservation.has_turn && reservation.age != age,
+        }
+    }
+
+    fn against(self, rivals: impl Iterator<Item = Age>) -> Access {
+        match (self, rivals.min()) {
+            (_, None) => Access::Granted,
+            // An equal age is an earlier attempt of the same transaction, on its way out.
+            (Self::Voter(age), Some(oldest)) if oldest < age => Access::Denied,
+            _ => Access::Wait,
+        }
+    }
 }
 
 /// In rising order of badness.
@@ -52,31 +90,18 @@ pub enum Access {
     Stale,
 }
 
-impl Access {
-    fn against(age: Age, oldest_rival: Option<Age>) -> Self {
-        match oldest_rival {
-            None => Self::Granted,
-            // An equal age is an earlier attempt of the same transaction, on its way out.
-            Some(rival) if age <= rival => Self::Wait,
-            Some(_) => Self::Denied,
-        }
-    }
-}
-
 impl Holds {
-    pub fn access(&self, age: Age, mode: &Mode, latest: &Version) -> Access {
-        let writers = self.exclusive.into_iter();
-        let reserved = self.reserved_before(age).filter(|r| r.mode.exclusive || mode.exclusive);
+    pub fn access(&self, claimant: Claimant, mode: &Mode, latest: &Version) -> Access {
+        let reserved = self.barring(claimant).filter(|r| r.mode.exclusive || mode.exclusive);
         let readers = mode.exclusive.then(|| self.shared.iter().copied()).into_iter().flatten();
-        let plain =
-            Access::against(age, writers.chain(reserved.map(|r| r.age)).chain(readers).min());
-        let tallies =
-            mode.tallies.iter().map(|&c| self.tally_access(age, c, latest.tally(c.index)));
+        let plain = claimant.against(reserved.map(|r| r.age).chain(self.exclusive).chain(readers));
+        let tallies = mode.tallies.iter();
+        let tallies = tallies.map(|&c| self.tally_access(claimant, c, latest.tally(c.index)));
         tallies.fold(plain, Access::max)
     }
 
-    fn tally_access(&self, age: Age, claim: TallyClaim, committed: i64) -> Access {
-        let reserved = self.reserved_before(age);
+    fn tally_access(&self, claimant: Claimant, claim: TallyClaim, committed: i64) -> Access {
+        let reserved = self.barring(claimant);
         let reserved = reserved.flat_map(|r| r.mode.tallies.iter().map(|&claim| (r.age, claim)));
         let others = self.adds.iter().copied().chain(reserved);
         let others = others.filter(|(_, other)| other.index == claim.index);
@@ -85,33 +110,30 @@ impl Holds {
             return Access::Stale;
         }
         let is_unsure = !spread.satisfies(claim);
-        let rivals = others.filter(|&(_, other)| {
-            (is_unsure && other.delta != 0) || spread.endangers(claim, other)
-        });
-        Access::against(age, rivals.map(|(age, _)| age).min())
+        let is_rival =
+            |other: TallyClaim| (is_unsure && other.delta != 0) || spread.endangers(claim, other);
+        claimant.against(others.filter(|&(_, other)| is_rival(other)).map(|(age, _)| age))
     }
 
-    fn reserved_before(&self, age: Age) -> impl Iterator<Item = &Reservation> + Clone {
-        self.reservations.iter().filter(move |reservation| reservation.age < age)
+    fn barring(&self, claimant: Claimant) -> impl Iterator<Item = &Reservation> + Clone {
+        self.reservations.iter().filter(move |reservation| claimant.yields_to(reservation))
     }
 
     /// Whether a transaction with a reservation may read the object now. They go in order of age.
     pub fn take_turn(&mut self, age: Age, mode: &Mode, latest: &Version, now: Moment) -> Turn {
-        if self.access(age, mode, latest) != Access::Granted {
-            let ahead = self.reserved_before(age).filter(|r| r.mode.exclusive && !self.has_turn(r));
+        let claimant = Claimant::Voter(age);
+        if self.access(claimant, mode, latest) != Access::Granted {
+            let ahead = self.barring(claimant).filter(|r| r.mode.exclusive && !r.has_turn);
             return Turn::In(self.pace * ahead.count() as u32);
         }
+        self.reservations.iter_mut().filter(|r| r.age == age).for_each(|r| r.has_turn = true);
         if mode.exclusive
-            && let Some((_, began)) = self.last_turn.replace((age, now))
+            && let Some(began) = self.last_turn.replace(now)
         {
             let took = now.since(began).min(RESERVATION_LIFE);
             self.pace = if self.pace.is_zero() { took } else { (self.pace * 3 + took) / 4 };
         }
         Turn::Now
-    }
-
-    fn has_turn(&self, reservation: &Reservation) -> bool {
-        self.last_turn.is_some_and(|(age, _)| age == reservation.age)
     }
 
     pub fn take(&mut self, age: Age, mode: &Mode) {
@@ -135,7 +157,7 @@ impl Holds {
 
     pub fn reserve(&mut self, age: Age, mode: Mode, expires: Moment) {
         self.cancel_reservation(age);
-        self.reservations.push(Reservation { age, mode, expires });
+        self.reservations.push(Reservation { age, mode, expires, has_turn: false });
     }
 
     pub fn cancel_reservation(&mut self, age: Age) {

@@ -4,8 +4,8 @@
 //! its client's region. What it reads is then one replication delay old, however far it travels.
 //! It takes no holds, and may see a stale or torn state. The vote finds that out.
 
-use hopwire_model::{Moment, NodeId, REPLICAS, Store, StoreResult, Time};
-use hopwire_vm::Step;
+use hopwire_model::{Digest, Moment, NodeId, REPLICAS, Store, StoreResult, Time};
+use hopwire_vm::{Machine, Step};
 
 use super::Owner;
 use super::ledger::{Books, Subject};
@@ -66,11 +66,7 @@ impl<S: Store> Owner<S> {
                 return Ok(());
             }
         }
-        let program = run.invocation.program;
-        let is_loaded = self.machine.has(program)
-            || (cx.directory.catalog().program(program))
-                .is_some_and(|known| self.machine.load(program, &known.module).is_ok());
-        if is_loaded {
+        if load_program(&mut self.machine, run.invocation.program, cx) {
             if run.journey.stops.last().is_none_or(|stop| stop.node != cx.me) {
                 run.journey.stops.push(Stop { node: cx.me, leader });
             }
@@ -119,7 +115,10 @@ impl<S: Store> Owner<S> {
                 }
             }
             Ok(Step::Finished(mut finished)) => {
-                finished.reads.clear();
+                if run.journey.hot.is_empty() {
+                    // It will not be run again.
+                    finished.reads = Vec::new();
+                }
                 let Run { gateway, invocation, journey, .. } = *run;
                 let ending = Ending::Finished { invocation, finished };
                 cx.send(gateway, Message::Home(Box::new(Homecoming { journey, ending })));
@@ -142,6 +141,12 @@ impl<S: Store> Owner<S> {
         };
         go_home(*run, Ending::Stopped(failure), cx);
     }
+}
+
+/// Returns whether the machine now has it. This node's catalog may be a moment behind.
+pub fn load_program(machine: &mut Machine, program: Digest, cx: &Context) -> bool {
+    let known = cx.directory.catalog().program(program);
+    machine.has(program) || known.is_some_and(|known| machine.load(program, &known.module).is_ok())
 }
 
 /// Sends a program to the owner of the next object it needs.

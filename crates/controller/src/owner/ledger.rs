@@ -9,13 +9,13 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, AttemptId, Claim, ControllerId, HistoryId, Moment, ObjectId, ReceiptKey, StoreError,
-    StoreResult, Time, Version,
+    Archive, AttemptId, Claim, ControllerId, Moment, ObjectId, ReceiptKey, StoreError, StoreResult,
+    Time, Version,
 };
 use serde::{Deserialize, Serialize};
 
 use super::appends::Appends;
-use crate::message::{Asker, Contest, Participants, Prepare, Standing};
+use crate::message::{Asker, Commitment, Contest, Participants, Prepare, Standing};
 
 /// What a leader writes in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,12 +33,41 @@ pub enum Ruling {
     },
     Commit {
         attempt: AttemptId,
-        id: HistoryId,
+        commitment: Commitment,
+        asker: Option<Asker>,
+    },
+    /// The last vote of an attempt, which is a Yes and a commit at once.
+    Decide {
+        vote: Arc<Vote>,
+        commitment: Commitment,
     },
     /// Every later proposal is above this time.
     Floor(Time),
     /// No attempt from before this time will get a vote.
     Close(Time),
+}
+
+impl Ruling {
+    pub fn commitment(&self) -> Option<&Commitment> {
+        match self {
+            Self::Commit { commitment, .. } | Self::Decide { commitment, .. } => Some(commitment),
+            _ => None,
+        }
+    }
+
+    /// Who is waiting to hear of this ruling, and about which attempt.
+    pub fn asker(&self) -> Option<(Asker, AttemptId)> {
+        match self {
+            Self::Yes(vote) | Self::Decide { vote, .. } => {
+                Some((vote.prepare.coordinator, vote.prepare.attempt))
+            }
+            Self::Seal { attempt, asker } => Some((*asker, *attempt)),
+            Self::Abort { attempt, asker, .. } | Self::Commit { attempt, asker, .. } => {
+                asker.zip(Some(*attempt))
+            }
+            Self::Floor(_) | Self::Close(_) => None,
+        }
+    }
 }
 
 /// A Yes.
@@ -66,6 +95,14 @@ impl Vote {
         self.prepare.claims.iter().filter(|claim| claim.appends())
     }
 
+    /// What it appends in the end.
+    pub fn appends_under<'a>(
+        &'a self,
+        commitment: &'a Commitment,
+    ) -> impl Iterator<Item = &'a Claim> {
+        self.appends().map(|voted| commitment.claim(voted)).filter(|claim| claim.appends())
+    }
+
     pub fn receipt_key(&self) -> Option<ReceiptKey> {
         self.prepare.receipt.as_ref().map(|(key, _)| *key)
     }
@@ -83,7 +120,7 @@ pub struct Pending {
 
 #[derive(Serialize, Deserialize)]
 enum Decided {
-    Committed(HistoryId, Participants),
+    Committed(Commitment, Participants),
     Aborted,
 }
 
@@ -147,10 +184,14 @@ impl Ledger {
                 }
                 return Ok(vote);
             }
-            Ruling::Commit { attempt, id } => {
+            Ruling::Commit { attempt, commitment, .. } => {
                 let vote = self.remove_pending(*attempt).expect("only a Yes is committed");
-                self.commit(&vote.prepare, *id, archive)?;
+                self.commit(&vote, commitment, archive)?;
                 return Ok(Some(vote));
+            }
+            Ruling::Decide { vote, commitment } => {
+                self.commit(vote, commitment, archive)?;
+                return Ok(Some(vote.clone()));
             }
             Ruling::Floor(time) => self.floor = self.floor.max(*time),
             Ruling::Close(time) => self.closed = self.closed.max(*time),
@@ -160,17 +201,22 @@ impl Ledger {
 
     fn commit(
         &mut self,
-        prepare: &Prepare,
-        id: HistoryId,
+        vote: &Vote,
+        commitment: &Commitment,
         archive: &mut impl Archive,
     ) -> StoreResult<()> {
+        let (prepare, id) = (&vote.prepare, commitment.id);
         self.floor = self.floor.max(id.time);
-        self.decided.insert(prepare.attempt, Decided::Committed(id, prepare.participants.clone()));
-        for claim in prepare.claims.iter().filter(|claim| claim.appends()) {
-            self.appends.commit(claim, id, &prepare.request, archive)?;
+        let decided = Decided::Committed(commitment.clone(), prepare.participants.clone());
+        self.decided.insert(prepare.attempt, decided);
+        for claim in vote.appends().map(|voted| commitment.claim(voted)) {
+            match claim.appends() {
+                true => self.appends.commit(claim, id, &prepare.request, archive)?,
+                false => self.appends.sequence(&claim.object, archive)?,
+            }
         }
         match &prepare.receipt {
-            Some((key, record)) => archive.record(*key, id, record),
+            Some((key, record)) => archive.record(*key, id, commitment.record(record)),
             None => Ok(()),
         }
     }
@@ -198,7 +244,9 @@ impl Ledger {
             return Some(if *sealed { Standing::Sealed } else { Standing::Yes }(vote.proposal));
         }
         match self.decided.get(&attempt) {
-            Some(Decided::Committed(id, _)) => Some(Standing::Committed(*id)),
+            Some(Decided::Committed(commitment, _)) => {
+                Some(Standing::Committed(commitment.clone()))
+            }
             Some(Decided::Aborted) => Some(Standing::Aborted(Vec::new())),
             None => (attempt.time < self.closed).then_some(Standing::Forgotten),
         }

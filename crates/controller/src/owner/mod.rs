@@ -15,6 +15,7 @@ mod lobby;
 mod objects;
 mod pin;
 mod recover;
+mod rerun;
 mod table;
 
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ use hopwire_vm::Machine;
 
 use self::desk::Desk;
 use self::heat::Heat;
+pub use self::heat::Warmth;
 use self::ledger::{Books, Ledger, Ruling, Subject};
 use self::lobby::{Lobby, Obstacle, Visit, Visitor};
 use self::recover::Recovery;
@@ -150,16 +152,16 @@ impl<S: Store> Owner<S> {
     fn answer_from_ledger(&self, sender: NodeId, errand: &Errand, cx: &mut Context) -> bool {
         let attempt = match errand {
             Errand::Prepare(prepare) => prepare.attempt,
-            Errand::Outcome(attempt, _) | Errand::Withdraw(attempt) | Errand::Inquire(attempt) => {
-                *attempt
-            }
+            Errand::Outcome { attempt, .. }
+            | Errand::Withdraw(attempt)
+            | Errand::Inquire(attempt) => *attempt,
             Errand::Release(..) | Errand::RaiseFloor(_) => return false,
         };
         match (errand, self.ledger.standing(attempt)) {
             (_, None)
-            | (Errand::Outcome(..), Some(Standing::Yes(_) | Standing::Sealed(_)))
+            | (Errand::Outcome { .. }, Some(Standing::Yes(_) | Standing::Sealed(_)))
             | (Errand::Withdraw(_) | Errand::Inquire(_), Some(Standing::Yes(_))) => return false,
-            (Errand::Outcome(..), Some(_)) => {}
+            (Errand::Outcome { asker: None, .. }, Some(_)) => {}
             (_, Some(standing)) => {
                 if let (Errand::Prepare(_), Standing::Aborted(_)) = (errand, &standing) {
                     cx.count(Counter::LatePrepareFenced);
@@ -175,7 +177,9 @@ impl<S: Store> Owner<S> {
         let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
         match errand {
             Errand::Prepare(prepare) => desk.handle_prepare(*prepare, books, cx)?,
-            Errand::Outcome(attempt, outcome) => desk.handle_outcome(attempt, outcome, books)?,
+            Errand::Outcome { attempt, outcome, asker } => {
+                desk.handle_outcome(attempt, outcome, asker, books)?;
+            }
             Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
             Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),
             Errand::Release(age) => desk.table.end(age, cx.now + 2 * RUN_PATIENCE),
@@ -193,9 +197,12 @@ impl<S: Store> Owner<S> {
     ) -> StoreResult<()> {
         let recovery = self.leading.as_mut().map(|leading| &mut leading.recovery);
         match recovery.and_then(|recovery| recovery.count(from, attempt, standing, cx)) {
-            Some(outcome) => {
-                self.handle_errand(cx.me, Errand::Outcome(attempt, outcome), cx.me, cx)
-            }
+            Some(outcome) => self.handle_errand(
+                cx.me,
+                Errand::Outcome { attempt, outcome, asker: None },
+                cx.me,
+                cx,
+            ),
             None => Ok(()),
         }
     }
@@ -309,31 +316,24 @@ impl<S: Store> Owner<S> {
         if let Some(vote) = resolved.as_ref().filter(|_| !self.lobby.is_empty()) {
             vote.changes().for_each(|subject| self.lobby.rouse(&Obstacle::Subject(subject)));
         }
-        if let (Ruling::Commit { .. }, Some(vote)) = (&ruling, &resolved) {
+        if let (Some(_), Some(vote)) = (ruling.commitment(), &resolved) {
             let rewrites = vote.prepare.claims.iter().filter(|claim| claim.rewrites());
             rewrites.for_each(|claim| self.heat.note_rewrite(&claim.object));
         }
         if let Some(leading) = &mut self.leading {
             leading.desk.handle_applied(&ruling, resolved.as_deref());
         }
-        let (asker, attempt, standing) = match ruling {
-            Ruling::Yes(vote) => {
-                (vote.prepare.coordinator, vote.prepare.attempt, Standing::Yes(vote.proposal))
-            }
-            Ruling::Seal { attempt, asker } => {
-                (asker, attempt, self.ledger.standing(attempt).expect("just sealed"))
-            }
-            Ruling::Abort { attempt, asker: Some(asker), contested } => {
-                (asker, attempt, Standing::Aborted(contested))
-            }
-            _ => return Ok(()),
-        };
+        let Some((asker, attempt)) = ruling.asker() else { return Ok(()) };
         let is_reporter = asker.reporter.map_or(self.leading.is_some(), |node| node == cx.me);
         // A replica that is replaying its log has no news for anyone.
         if is_reporter && self.group.is_ready() {
             if self.leading.is_none() {
                 cx.count(Counter::FollowerReported);
             }
+            let standing = match ruling {
+                Ruling::Abort { contested, .. } => Standing::Aborted(contested),
+                _ => self.ledger.standing(attempt).expect("just ruled on"),
+            };
             cx.send(asker.node, Message::Report { attempt, standing });
         }
         Ok(())

@@ -6,7 +6,7 @@ use hopwire_model::{Archive, HistoryId, ObjectId, StoreError, Version};
 use hopwire_vm::{Need, World};
 
 use super::desk::Desk;
-use super::heat::Heat;
+use super::heat::{Heat, Warmth};
 use super::holds::Turn;
 use super::ledger::{Books, Subject};
 use super::lobby::Obstacle;
@@ -20,7 +20,7 @@ pub struct Objects<'a, A> {
     pub contested: &'a [Contest],
     pub waited_for: &'a mut Option<ObjectId>,
     pub heat: &'a Heat,
-    pub hot: &'a mut Vec<(ObjectId, u32)>,
+    pub hot: &'a mut Vec<(ObjectId, Warmth)>,
     /// On a leader.
     pub desk: Option<&'a mut Desk>,
     pub books: Books<'a, A>,

@@ -2,7 +2,8 @@
 //!
 //! A leader whose Yes has waited too long asks every participant, itself included. One that has
 //! not voted durably votes No. One that has voted Yes durably seals it against withdrawal. Any No
-//! aborts; all sealed commits, at the identifier the coordinator would have found.
+//! aborts; all sealed commits, at the identifier the coordinator would have found. A decider
+//! is never found with a mere Yes: it has committed, or now it never will.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use hopwire_model::{AttemptId, ControllerId, Moment, Time};
 use super::ledger::Ledger;
 use crate::api::{Counter, InDoubt};
 use crate::context::Context;
-use crate::message::{Errand, Outcome, Participants, Standing};
+use crate::message::{Commitment, Errand, Outcome, Participants, Standing};
 use crate::timing::{INQUIRE_AFTER, RESEND_AFTER};
 
 const IN_DOUBT_LISTED_MAX: usize = 100;
@@ -62,17 +63,19 @@ impl Recovery {
         cx: &mut Context,
     ) -> Option<Outcome> {
         let inquiry = self.inquiries.get_mut(&attempt).filter(|i| !i.unsealed.is_empty())?;
-        let outcome = match *standing {
+        let outcome = match standing {
             Standing::Yes(_) => return None,
             Standing::Sealed(proposal) => {
                 inquiry.unsealed.retain(|participant| *participant != from);
-                inquiry.highest_proposal = inquiry.highest_proposal.max(proposal);
+                inquiry.highest_proposal = inquiry.highest_proposal.max(*proposal);
                 if !inquiry.unsealed.is_empty() {
                     return None;
                 }
-                Outcome::Committed(attempt.committed_at(inquiry.highest_proposal))
+                Outcome::Committed(Commitment::as_voted(
+                    attempt.committed_at(inquiry.highest_proposal),
+                ))
             }
-            Standing::Committed(id) => Outcome::Committed(id),
+            Standing::Committed(commitment) => Outcome::Committed(commitment.clone()),
             // A commit is not forgotten while we are in doubt, so this one never had the vote.
             Standing::Aborted(_) | Standing::Forgotten => Outcome::Aborted,
         };

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashMap;
 use hopwire_model::{Archive, Claim, HistoryId, Moment, ObjectId, StoreResult, Version};
 
-use super::holds::{Access, Holds, Turn};
+use super::holds::{Access, Claimant, Holds, Turn};
 use super::ledger::Books;
 use crate::message::{Age, Contest, Mode};
 
@@ -45,15 +45,10 @@ impl Table {
         }
     }
 
-    pub fn access(&self, object: &ObjectId, age: Age, mode: &Mode, latest: &Version) -> Access {
-        let nobody = Holds::default();
-        self.rows.get(object).map_or(&nobody, |row| &row.holds).access(age, mode, latest)
-    }
-
     pub fn judge(
         &self,
         claim: &Claim,
-        age: Age,
+        claimant: Claimant,
         books: &mut Books<impl Archive>,
     ) -> StoreResult<Access> {
         let latest = self.latest(&claim.object, books)?;
@@ -62,7 +57,9 @@ impl Table {
         } else if claim.appends() && books.ledger.appends().backlog(&claim.object) >= BACKLOG_MAX {
             Access::Denied
         } else {
-            self.access(&claim.object, age, &Mode::of(claim), &latest)
+            let nobody = Holds::default();
+            let holds = self.rows.get(&claim.object).map_or(&nobody, |row| &row.holds);
+            holds.access(claimant, &Mode::of(claim), &latest)
         })
     }
 
