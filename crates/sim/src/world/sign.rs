@@ -34,7 +34,7 @@ impl Sign {
             Message::Run(_) | Message::Home(_) => Self::Hop,
             Message::Report { .. } => Self::Report,
             Message::ForLeader { errand: Errand::Prepare(_), .. } => Self::Prepare,
-            Message::ForLeader { errand: Errand::Outcome(..), .. } => Self::Outcome,
+            Message::ForLeader { errand: Errand::Outcome { .. }, .. } => Self::Outcome,
             Message::ForLeader { errand: Errand::Withdraw(_), .. } => Self::Withdrawal,
             Message::ForLeader { errand: Errand::Inquire(_), .. } => Self::Inquiry,
             _ => return None,
