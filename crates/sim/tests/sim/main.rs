@@ -1,1 +1,5 @@
+mod clock;
+mod lost_coordinator;
 mod seeds;
+mod stage;
+mod unreachable;

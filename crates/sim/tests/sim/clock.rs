@@ -1,0 +1,28 @@
+//! Nodes that know the time only roughly.
+
+use hopwire_controller::Answer;
+use hopwire_model::{ControllerId, NodeId};
+use hopwire_sim::world::{Cut, Death, World};
+
+use crate::stage::*;
+
+/// Restarts `node`, and delays its first poll of the witnesses by two seconds. Until the next
+/// poll gets through, shortly after this returns, its upper bound is that much too high.
+fn blur_clock(world: &mut World, node: NodeId) {
+    let began = world.now();
+    world.crash(node, Death::Killed, ms(1));
+    world.cut(&[node], &NodeId::DIRECTORY, Cut { until: began + ms(2_000), holds_messages: true });
+    world.run_for(ms(260));
+    world.cut(&[node], &NodeId::DIRECTORY, Cut { until: began + ms(2_100), holds_messages: false });
+    world.run_for(ms(1_840));
+}
+
+#[test]
+fn a_fresh_read_is_not_called_early_when_the_clock_sharpens_under_it() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let node = ControllerId(1).replicas()[0];
+    blur_clock(&mut world, node);
+    let answer = world.ask(node, get(&cell));
+    assert!(matches!(answer, Answer::Found { .. }), "{answer:?}");
+}
