@@ -148,6 +148,15 @@ impl Group {
         self.raft.adjust_max_inflight_msgs(id_of(peer), window);
     }
 
+    /// The library frees one place in a full window, so that one append can find out whether the
+    /// others were lost. A window that has shrunk may be overfull by thousands.
+    pub(super) fn make_room_for_probe(&mut self, peer: u8) {
+        let in_flight = &mut self.progress_mut(peer).ins;
+        while in_flight.full() {
+            in_flight.free_first_one();
+        }
+    }
+
     pub(super) fn set_serving(&mut self, is_serving: bool) {
         if let Some(leadership) = &mut self.leadership
             && leadership.is_serving != is_serving

@@ -65,6 +65,7 @@ impl Group {
             Rpc::HeartbeatReply
                 if !(self.hear_follower(from, term) && self.is_keeping_up(from)) =>
             {
+                self.make_room_for_probe(from);
                 self.step_rpc(from, term, rpc);
             }
             Rpc::PiecesTaken { transfer, count } if self.hear_follower(from, term) => {

@@ -190,3 +190,13 @@ fn a_damaged_message_never_panics() {
         }
     }
 }
+
+#[test]
+fn a_follower_that_lost_a_long_run_of_appends_catches_up_at_once() {
+    let mut world = busy(0, Tuning { append_bytes: 1000, ..Tuning::default() });
+    world.isolate(2);
+    world.run(10_000);
+    world.open_links();
+    world.weather = CALM;
+    world.run_until(3_000, |world| world.applied(2) == world.applied(0)).unwrap();
+}
