@@ -3,7 +3,7 @@
 use hopwire_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::WITNESSES;
+use crate::{LEASE, WITNESSES};
 
 /// Who sits in each witness's seat, and how high a time may have been shown from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,6 +11,9 @@ pub struct Ledger {
     pub(crate) seats: [Seat; WITNESSES],
     /// Counts the reservations granted to anyone.
     pub(crate) grants: u64,
+    /// The highest time that a witness has started from with nobody to follow. Nodes may have
+    /// built on it, so the others must come up to it even if they never hear that witness.
+    pub(crate) cold_start: Time,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,9 @@ impl Ledger {
                 seat.granted = reservation.number;
                 seat.ceiling = seat.ceiling.max(reservation.ceiling);
                 self.grants += 1;
+                if reservation.if_grants.is_some() {
+                    self.cold_start = self.cold_start.max(reservation.ceiling - LEASE);
+                }
             }
             _ => {}
         }

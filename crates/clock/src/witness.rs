@@ -67,7 +67,7 @@ pub struct Witness {
     seat: u8,
     life: Life,
     phase: Phase,
-    /// Nothing above this was shown from this seat before the present dial was set.
+    /// The least that a dial may be set to. Nothing above it was shown from this seat before.
     floor: Time,
     /// The dial last spoken from. After an outage it is a better guide than a wall clock.
     last_dial: Option<Dial>,
@@ -187,7 +187,9 @@ impl Witness {
                 self.peers.forget();
                 Phase::Silent { free_at: now }
             }
-            Phase::Speaking { dial, ceiling, renewal: None } => {
+            Phase::Speaking { dial, ceiling, renewal: None }
+                if dial.shows(now) >= ledger.cold_start =>
+            {
                 let renewal = self.renew(dial.shows(now), ceiling, now);
                 Phase::Speaking { dial, ceiling, renewal }
             }
@@ -196,6 +198,7 @@ impl Witness {
     }
 
     fn try_to_start(&mut self, ledger: &Ledger, waited: Duration, now: Moment) -> Option<Phase> {
+        self.floor = self.floor.max(ledger.cold_start);
         let peers = Peers::heard_by(&self.peers, now);
         let (time, if_grants) = if peers.are_silent() {
             (self.cold_starting_time(ledger, waited, now)?, Some(ledger.grants))

@@ -176,3 +176,24 @@ fn time_does_not_go_back_with_the_wall_clocks_when_everything_restarts() {
     }
     world.run_until(2 * LEASE, World::tells_time);
 }
+
+/// A node that hears it and one other takes its time for an upper bound, and gives that time to a
+/// transaction. Unless the cluster's time follows, that transaction's controller waits for hours.
+#[test]
+fn time_follows_a_witness_that_started_hours_ahead_and_died_at_once() {
+    let mut world = settled_world(0);
+    for witness in [0, 1] {
+        world.machines[witness].wall_error_nanos = 7 * HOUR_NANOS;
+        world.restart(witness);
+    }
+    world.run_for(seconds(1));
+    world.machines[2].paused_until = world.real + 6_500_000_000;
+    world.run_until(LEASE, |world| world.is_witnessing(0) || world.is_witnessing(1));
+    let ahead = if world.is_witnessing(0) { 0 } else { 1 };
+    [0, 1].into_iter().for_each(|witness| world.restart(witness));
+    world.run_for(seconds(2));
+    world.kill(ahead);
+    world.machines.iter_mut().for_each(|machine| machine.wall_error_nanos = 0);
+    world.run_for(3 * LEASE);
+    assert!(world.tells_time() && world.error() > seconds(6 * 3_600), "{:?}", world.error());
+}
