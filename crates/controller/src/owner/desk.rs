@@ -20,6 +20,9 @@ use crate::context::Context;
 use crate::message::{Age, Asker, Commitment, Contest, Outcome, Prepare};
 use crate::timing::{CLOSE_AFTER, FLOOR_EVERY, FUTURE_SLACK, PREPARE_PATIENCE, RESERVATION_LIFE};
 
+/// Enough to fill a long link. When the log is slow, more would only queue in front of votes.
+const FLOORS_IN_FLIGHT_MAX: u32 = 64;
+
 #[derive(Default)]
 pub struct Desk {
     pub table: Table,
@@ -35,6 +38,8 @@ pub struct Desk {
     waiting: BTreeMap<Age, (Prepare, Moment)>,
     /// The lowest and highest times that readers want the floor to reach.
     floor_wanted: Option<(Time, Time)>,
+    /// Raisings of the floor that are in the log, but not yet in the ledger.
+    floors_in_flight: u32,
     /// Not yet proposed to the log.
     rulings: Vec<Ruling>,
 }
@@ -271,6 +276,9 @@ impl Desk {
 
     /// The ledger has caught up with one of our rulings, which resolved `vote`.
     pub fn handle_applied(&mut self, ruling: &Ruling, vote: Option<&Vote>) {
+        if let Ruling::Floor(_) = ruling {
+            self.floors_in_flight = self.floors_in_flight.saturating_sub(1);
+        }
         if let Ruling::Abort { attempt, .. } = ruling {
             self.deciding.remove(attempt);
         }
@@ -352,13 +360,16 @@ impl Desk {
 
     /// The time that must pass before the floor is next raised.
     pub fn next_floor(&self) -> Option<Time> {
-        self.floor_wanted.map(|(lowest, _)| lowest)
+        let has_room = self.floors_in_flight < FLOORS_IN_FLIGHT_MAX;
+        self.floor_wanted.filter(|_| has_room).map(|(lowest, _)| lowest)
     }
 
     /// The floor rises only to a time that has passed, so that readers never push a writer's
     /// identifier into the future, where it would have to wait.
     pub fn raise_floor(&mut self, passed: Time) {
-        if let Some((_, highest)) = self.floor_wanted.take_if(|(lowest, _)| *lowest <= passed) {
+        let is_due = self.next_floor().is_some_and(|lowest| lowest <= passed);
+        if let Some((_, highest)) = self.floor_wanted.take_if(|_| is_due) {
+            self.floors_in_flight += 1;
             self.floor = self.floor.max(passed);
             self.rulings.push(Ruling::Floor(passed));
             self.floor_wanted =
