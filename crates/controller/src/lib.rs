@@ -25,5 +25,5 @@ mod timing;
 pub use api::{
     Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Status, Ticket,
 };
-pub use message::{Errand, Message};
+pub use message::{Errand, Message, Standing};
 pub use replica::{Output, Replica, Saved, Settings};

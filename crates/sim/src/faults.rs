@@ -45,7 +45,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 23] = [
         Self::Crash,
         Self::MassCrash,
         Self::BadDisk,
@@ -61,7 +61,9 @@ impl Fault {
         Self::Relocation,
         Self::Ambush(Sign::Hop),
         Self::Ambush(Sign::Prepare),
+        Self::Ambush(Sign::Handover),
         Self::Ambush(Sign::Report),
+        Self::Ambush(Sign::Decision),
         Self::Ambush(Sign::Outcome),
         Self::Ambush(Sign::Withdrawal),
         Self::Ambush(Sign::Inquiry),

@@ -1,12 +1,16 @@
 //! The steps of the protocol that can be seen from outside a node, so that faults can be aimed.
 
-use hopwire_controller::{Answer, Errand, Message, Output};
+use hopwire_controller::{Answer, Errand, Message, Output, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sign {
     Hop,
     Prepare,
+    /// The last prepare of an attempt, which asks the owner of a hot object to decide it.
+    Handover,
     Report,
+    /// A report of a commit, as a decider makes.
+    Decision,
     Outcome,
     Withdrawal,
     Inquiry,
@@ -17,8 +21,16 @@ pub enum Sign {
 }
 
 impl Sign {
-    pub const MESSAGES: [Self; 6] =
-        [Self::Hop, Self::Prepare, Self::Report, Self::Outcome, Self::Withdrawal, Self::Inquiry];
+    pub const MESSAGES: [Self; 8] = [
+        Self::Hop,
+        Self::Prepare,
+        Self::Handover,
+        Self::Report,
+        Self::Decision,
+        Self::Outcome,
+        Self::Withdrawal,
+        Self::Inquiry,
+    ];
 
     pub fn of(output: &Output) -> Option<Self> {
         match output {
@@ -32,8 +44,11 @@ impl Sign {
     fn of_message(message: &Message) -> Option<Self> {
         Some(match message {
             Message::Run(_) | Message::Home(_) => Self::Hop,
+            Message::Report { standing: Standing::Committed(_), .. } => Self::Decision,
             Message::Report { .. } => Self::Report,
-            Message::ForLeader { errand: Errand::Prepare(_), .. } => Self::Prepare,
+            Message::ForLeader { errand: Errand::Prepare(prepare), .. } => {
+                if prepare.handover.is_some() { Self::Handover } else { Self::Prepare }
+            }
             Message::ForLeader { errand: Errand::Outcome { .. }, .. } => Self::Outcome,
             Message::ForLeader { errand: Errand::Withdraw(_), .. } => Self::Withdrawal,
             Message::ForLeader { errand: Errand::Inquire(_), .. } => Self::Inquiry,
