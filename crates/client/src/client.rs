@@ -56,15 +56,19 @@ impl Client {
         if endpoints.is_empty() {
             return Err(Error::NoUrls);
         }
-        let authorization = HeaderValue::try_from(format!("Bearer {}", token.as_ref()))
-            .map_err(|_| Error::InvalidText("token"))?;
         Ok(Self {
             endpoints,
-            authorization,
+            authorization: authorization(token.as_ref())?,
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
             patience: Duration::from_secs(30),
         })
+    }
+
+    /// Speaks for another caller, over the same connections.
+    pub fn with_token(mut self, token: &str) -> Result<Self, Error> {
+        self.authorization = authorization(token)?;
+        Ok(self)
     }
 
     /// How long a node may work on one request before it answers `unknown`. 5 s by default.
@@ -145,6 +149,13 @@ impl Client {
             .or_else(|| self.endpoints.iter().min_by_key(|endpoint| endpoint.recent_failure()))
             .unwrap_or(&self.endpoints[0])
     }
+}
+
+fn authorization(token: &str) -> Result<HeaderValue, Error> {
+    let value = HeaderValue::try_from(format!("Bearer {token}"));
+    let mut value = value.map_err(|_| Error::InvalidText("token"))?;
+    value.set_sensitive(true);
+    Ok(value)
 }
 
 /// Random, growing pauses, so that clients that failed together do not return together.

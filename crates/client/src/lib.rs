@@ -29,6 +29,7 @@ mod operate;
 mod outcome;
 mod read;
 mod send;
+mod tokens;
 
 pub use answer::{Cluster, Deployed, Entry, InDoubt, Node, Object};
 pub use client::{Client, Response};
@@ -37,3 +38,4 @@ pub use http::Method;
 pub use outcome::{Committed, Outcome, Problem, Refused};
 pub use read::Page;
 pub use send::fresh_key;
+pub use tokens::{Issued, Token};

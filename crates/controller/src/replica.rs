@@ -168,6 +168,11 @@ impl<S: Store> Replica<S> {
         self.cx.directory.catalog()
     }
 
+    /// Cluster time, unless [`Self::catalog`] is too old to check tokens against.
+    pub fn time_if_current(&self, now: Moment) -> Option<Time> {
+        self.cx.directory.time_if_current(now)
+    }
+
     pub fn status(&self, now: Moment) -> Status {
         let (group, pending, in_doubt) = match &self.seat {
             Seat::Owner(owner) => (owner.group(), owner.pending(), owner.in_doubt(now)),

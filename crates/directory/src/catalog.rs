@@ -1,4 +1,4 @@
-//! What the directory knows and every node caches: programs, and the members that have moved.
+//! What the directory knows and every node caches: programs, tokens and moved nodes.
 //!
 //! Every command names the version of the catalog that it was given against, and may replace only
 //! what has not changed since. So a command can be repeated freely, and a copy that turns up late
@@ -12,8 +12,9 @@ use hopwire_model::schema::Schema;
 use hopwire_model::{Digest, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Rejection;
 use crate::command::Change;
+use crate::credentials::Credentials;
+use crate::{Credential, Rejection};
 
 /// Counts the changes to the catalog.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,9 +40,10 @@ pub struct Catalog {
     pub(crate) listing: Listing,
     /// Every version ever deployed: an audit runs each transaction with the one it ran with.
     pub(crate) programs: BTreeMap<Digest, Arc<Program>>,
+    pub(crate) credentials: Credentials,
 }
 
-/// All of a catalog but its modules. It is small, and always travels whole.
+/// All of a catalog but its modules and credentials. It is small, and always travels whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Listing {
     pub version: CatalogVersion,
@@ -84,10 +86,28 @@ impl Catalog {
         self.listing.addresses.get(&node).map(|address| &address.value)
     }
 
+    pub fn credential(&self, token_hash: &Digest) -> Option<&Credential> {
+        self.credentials.get(token_hash)
+    }
+
+    pub fn credentials(&self) -> impl Iterator<Item = &Credential> {
+        self.credentials.iter()
+    }
+
+    /// What [`crate::Command::Record`] does.
+    pub fn record(&mut self, credentials: Vec<Credential>) -> Result<(), Rejection> {
+        let next = CatalogVersion(self.version().0 + 1);
+        if self.credentials.record(credentials, next)? {
+            self.listing.version = next;
+        }
+        Ok(())
+    }
+
     pub(crate) fn apply(&mut self, change: Change, seen: CatalogVersion) -> Result<(), Rejection> {
         match change {
             Change::Deploy(program) => self.deploy(program, seen),
             Change::Relocate { node, address } => self.relocate(node, address, seen),
+            Change::Record(credentials) => self.record(credentials),
         }
     }
 

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use hopwire_model::{Digest, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Catalog, Program};
+use crate::credentials::CREDENTIALS_MAX;
+use crate::{Address, Catalog, Credential, Program};
 
 const ADDRESS_BYTES_MAX: usize = 512;
 
@@ -14,6 +15,8 @@ pub enum Command {
     Deploy { module: Bytes },
     /// Says where the machine that now fills a seat is to be found.
     Relocate { node: NodeId, address: Address },
+    /// Issues the credentials that are new, and expires or revokes those that are known.
+    Record(Vec<Credential>),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -22,6 +25,7 @@ pub enum Command {
 pub(crate) enum Change {
     Deploy(Program),
     Relocate { node: NodeId, address: Address },
+    Record(Vec<Credential>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,6 +52,8 @@ pub enum Rejection {
     InvalidAddress,
     #[error("someone else changed {0} at the same time, and theirs is in force; look, then retry")]
     Overtaken(String),
+    #[error("a cluster can issue {CREDENTIALS_MAX} tokens in its life; give them longer lifetimes")]
+    TooManyTokens,
 }
 
 impl Command {
@@ -62,6 +68,7 @@ impl Command {
                 };
                 Ok(Change::Deploy(Program { hash, schema, module }))
             }
+            Self::Record(credentials) => Ok(Change::Record(credentials)),
             Self::Relocate { node, address } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
                 if usize::from(node.0) >= topology.nodes().len() {

@@ -1,4 +1,4 @@
-//! The directory: one Raft group that keeps the cluster's programs, addresses and time.
+//! The directory: one Raft group that keeps the cluster's programs, addresses, tokens and time.
 //!
 //! No transaction passes through it. Each of its three replicas runs a [`Directory`], and every
 //! node, those three included, runs a [`Subscriber`]: a clock and a copy of the [`Catalog`], kept
@@ -9,6 +9,7 @@
 
 mod catalog;
 mod command;
+mod credentials;
 mod errands;
 mod message;
 mod mirror;
@@ -18,6 +19,7 @@ mod subscriber;
 
 pub use catalog::{Address, Catalog, CatalogVersion, Program};
 pub use command::{Command, DirectoryError, Rejection};
+pub use credentials::Credential;
 pub use errands::REQUEST_TIMEOUT;
 pub use message::Message;
 pub use replica::{Directory, DirectoryEvent};

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use hopwire_clock::{PollId, Reading, Report};
-use hopwire_model::{Digest, Time};
+use hopwire_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::mirror::Parcel;
+use crate::mirror::{Held, Parcel};
 use crate::{CatalogVersion, Command, Rejection};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
     Poll { poll: PollId, settled: Time },
-    Fetch { held: Vec<Digest> },
+    Fetch(Held),
     Request { id: RequestId, order: Option<Order> },
 }
 

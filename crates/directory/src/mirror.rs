@@ -1,4 +1,5 @@
-//! Keeps a node's copy of the catalog up to date, fetching only the modules that it lacks.
+//! Keeps a node's copy of the catalog up to date, fetching only the modules and credentials that
+//! it lacks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,26 +9,44 @@ use hopwire_model::{Digest, Moment};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Listing;
+use crate::credentials::Dated;
 use crate::{Catalog, CatalogVersion, Program};
 
 /// A parcel is closed once it holds this much, so a long history of versions travels in several.
 const PARCEL_BYTES: usize = 1 << 20;
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// How long a node may know of a newer catalog and still act on its own.
+const LAG_MAX: Duration = Duration::from_secs(2);
+
+/// What a node need not be sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Held {
+    /// In order.
+    programs: Vec<Digest>,
+    version: CatalogVersion,
+}
 
 /// Some of the programs that a node lacks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Parcel {
     programs: Vec<Arc<Program>>,
     /// Comes with the last of them.
-    listing: Option<Listing>,
+    rest: Option<Rest>,
     pub version: CatalogVersion,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Rest {
+    listing: Listing,
+    /// Those that changed after the version `after`.
+    credentials: Vec<Dated>,
+    after: CatalogVersion,
+}
+
 impl Parcel {
-    /// `held` is in order.
-    pub fn pack(catalog: &Catalog, held: &[Digest]) -> Self {
+    pub fn pack(catalog: &Catalog, held: &Held) -> Self {
         let mut lacking =
-            catalog.programs.values().filter(|p| held.binary_search(&p.hash).is_err());
+            catalog.programs.values().filter(|p| held.programs.binary_search(&p.hash).is_err());
         let (mut programs, mut bytes) = (Vec::new(), 0);
         while bytes < PARCEL_BYTES
             && let Some(program) = lacking.next()
@@ -35,8 +54,12 @@ impl Parcel {
             bytes += program.module.len();
             programs.push(Arc::clone(program));
         }
-        let listing = lacking.next().is_none().then(|| catalog.listing.clone());
-        Self { programs, listing, version: catalog.version() }
+        let rest = lacking.next().is_none().then(|| Rest {
+            listing: catalog.listing.clone(),
+            credentials: catalog.credentials.changed_after(held.version),
+            after: held.version,
+        });
+        Self { programs, rest, version: catalog.version() }
     }
 }
 
@@ -46,22 +69,33 @@ pub(crate) struct Mirror {
     /// The catalog's programs, and those that have arrived for its next version.
     held: BTreeMap<Digest, Arc<Program>>,
     next_fetch: Moment,
+    /// Versions that were offered and have not arrived, each with when it was first heard of.
+    awaited: BTreeMap<CatalogVersion, Moment>,
 }
 
 impl Mirror {
     pub fn new(catalog: Catalog, now: Moment) -> Self {
-        Self { held: catalog.programs.clone(), catalog: Arc::new(catalog), next_fetch: now }
+        let (held, awaited) = (catalog.programs.clone(), BTreeMap::new());
+        Self { catalog: Arc::new(catalog), held, next_fetch: now, awaited }
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.catalog
     }
 
-    /// If it is time to fetch from a replica that has `offered`: the programs not to send.
-    pub fn begin_fetch(&mut self, offered: CatalogVersion, now: Moment) -> Option<Vec<Digest>> {
+    pub fn is_lagging(&self, now: Moment) -> bool {
+        self.awaited.first_key_value().is_some_and(|(_, &heard)| now.since(heard) > LAG_MAX)
+    }
+
+    /// If it is time to fetch from a replica that has `offered`: what not to send.
+    pub fn begin_fetch(&mut self, offered: CatalogVersion, now: Moment) -> Option<Held> {
+        let newest = self.awaited.keys().next_back().copied().unwrap_or(self.catalog.version());
+        if offered > newest {
+            self.awaited.insert(offered, now);
+        }
         (offered > self.catalog.version() && now >= self.next_fetch).then(|| {
             self.next_fetch = now + FETCH_AGAIN_AFTER;
-            self.held.keys().copied().collect()
+            Held { programs: self.held.keys().copied().collect(), version: self.catalog.version() }
         })
     }
 
@@ -73,13 +107,20 @@ impl Mirror {
             self.next_fetch = now;
         }
         // The parcel may have been packed for an earlier process in this seat, which held more.
-        let is_whole =
-            |listing: &Listing| listing.deployed.iter().all(|h| self.held.contains_key(h));
-        let newer = parcel.listing.filter(|listing| listing.version > self.catalog.version());
-        let Some(listing) = newer.filter(is_whole) else { return false };
+        let version = self.catalog.version();
+        let is_whole = |rest: &Rest| {
+            rest.after <= version && rest.listing.deployed.iter().all(|h| self.held.contains_key(h))
+        };
+        let newer = parcel.rest.filter(|rest| rest.listing.version > version);
+        let Some(Rest { listing, credentials: changes, .. }) = newer.filter(is_whole) else {
+            return false;
+        };
         self.next_fetch = now;
+        self.awaited.retain(|&awaited, _| awaited > listing.version);
+        let mut credentials = self.catalog.credentials.clone();
+        credentials.adopt(changes);
         let programs = listing.deployed.iter().map(|hash| (*hash, Arc::clone(&self.held[hash])));
-        self.catalog = Arc::new(Catalog { programs: programs.collect(), listing });
+        self.catalog = Arc::new(Catalog { programs: programs.collect(), listing, credentials });
         true
     }
 }
@@ -89,7 +130,9 @@ mod tests {
     use hopwire_model::schema::Schema;
 
     use super::*;
+    use crate::Credential;
     use crate::command::Change;
+    use crate::credentials::tests::credential;
 
     const NOW: Moment = Moment(0);
 
@@ -125,7 +168,32 @@ mod tests {
     fn a_parcel_packed_for_someone_who_held_more_is_not_adopted() {
         let (mut catalog, mut mirror) = (Catalog::default(), Mirror::new(Catalog::default(), NOW));
         deploy(&mut catalog, 0);
-        assert!(!mirror.unpack(Parcel::pack(&catalog, &[Digest::of(&[0])]), NOW));
+        let held = Held { programs: vec![Digest::of(&[0])], version: CatalogVersion(0) };
+        assert!(!mirror.unpack(Parcel::pack(&catalog, &held), NOW));
         assert_eq!(catch_up(&mut mirror, &catalog), [1]);
+    }
+
+    #[test]
+    fn a_revocation_travels_alone_and_only_to_a_node_that_has_the_rest() {
+        let (mut catalog, mut mirror) = (Catalog::default(), Mirror::new(Catalog::default(), NOW));
+        catalog.record((0..4_000).map(|firm| credential(&firm.to_string())).collect()).unwrap();
+        catch_up(&mut mirror, &catalog);
+        catalog.record(vec![Credential { revoked: true, ..credential("7") }]).unwrap();
+        let parcel = Parcel::pack(&catalog, &mirror.begin_fetch(catalog.version(), NOW).unwrap());
+        assert!(hopwire_model::encoding::encode(&parcel).len() < 200);
+        assert!(!Mirror::new(Catalog::default(), NOW).unpack(parcel.clone(), NOW));
+        assert!(mirror.unpack(parcel, NOW) && **mirror.catalog() == catalog);
+    }
+
+    #[test]
+    fn a_node_that_cannot_fetch_what_it_was_offered_knows_that_it_lags() {
+        let (mut catalog, mut mirror) = (Catalog::default(), Mirror::new(Catalog::default(), NOW));
+        deploy(&mut catalog, 0);
+        let held = mirror.begin_fetch(catalog.version(), NOW).unwrap();
+        let later = NOW + 2 * LAG_MAX;
+        mirror.begin_fetch(catalog.version(), later);
+        assert!(!mirror.is_lagging(NOW + LAG_MAX) && mirror.is_lagging(later));
+        mirror.unpack(Parcel::pack(&catalog, &held), later);
+        assert!(!mirror.is_lagging(later));
     }
 }

@@ -129,7 +129,7 @@ impl Directory {
     fn handle_query(&mut self, from: NodeId, query: Query, now: Moment) {
         match query {
             Query::Poll { poll, settled } => self.handle_poll(from, poll, settled, now),
-            Query::Fetch { held } => {
+            Query::Fetch(held) => {
                 self.send(from, Reply::Parcel(Parcel::pack(&self.state.catalog, &held)));
             }
             Query::Request { id, order } => self.handle_request(from, id, order, now),

@@ -76,6 +76,15 @@ impl Subscriber {
         self.mirror.catalog()
     }
 
+    /// Cluster time, if this node's catalog lacks no change that was acknowledged more than
+    /// [`hopwire_clock::LEASE`] and two seconds ago.
+    ///
+    /// A reading ends at a ceiling in the directory's log, at most a lease ahead. So a node that
+    /// can tell the time has had a bulletin from a replica that had applied all older changes.
+    pub fn time_if_current(&self, now: Moment) -> Option<Time> {
+        self.clock.upper(now).filter(|_| !self.mirror.is_lagging(now))
+    }
+
     /// Answered exactly once, within [`crate::REQUEST_TIMEOUT`]; with success only after this
     /// node's catalog shows the change.
     pub fn submit(&mut self, ticket: u64, command: Command, now: Moment) {
@@ -119,7 +128,7 @@ impl Subscriber {
             }
         };
         if let Some(held) = self.mirror.begin_fetch(offered, now) {
-            self.send(from, Query::Fetch { held });
+            self.send(from, Query::Fetch(held));
         }
         self.run_errands(now);
     }

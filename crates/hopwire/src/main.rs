@@ -19,6 +19,7 @@ mod replace;
 mod sdk;
 mod send;
 mod status;
+mod token;
 mod tour;
 
 use std::process::ExitCode;
@@ -59,6 +60,8 @@ enum Command {
     Build(build::Args),
     /// Deploy the built program in this folder
     Deploy(deploy::Args),
+    /// Issue, list, expire and revoke the tokens of members, auditors and operators
+    Token(token::Args),
     /// Write a new cluster's configuration, keys and founding disks
     Init(init::Args),
     /// Run one replica
@@ -81,6 +84,7 @@ fn main() -> ExitCode {
         Command::New(args) => new::run(args),
         Command::Build(args) => build::run(args),
         Command::Deploy(args) => block_on(deploy::run(args)),
+        Command::Token(args) => block_on(token::run(args)),
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(args),
         Command::Replace(args) => replace::run(args),

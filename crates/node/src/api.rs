@@ -1,5 +1,6 @@
 //! The HTTP API. Handlers check what a client asks, put it to the replica, and render the answer.
 
+mod access;
 mod admission;
 mod catalog;
 mod cluster;
@@ -7,25 +8,24 @@ mod input;
 mod openapi;
 mod problem;
 mod read;
+mod routes;
 mod send;
 mod server;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::sync::Arc;
 
-use axum::Router;
-use axum::extract::{Request, State};
-use axum::handler::Handler;
-use axum::response::{Html, IntoResponse, Response};
-use axum::routing::{MethodRouter, get, post, put};
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use hopwire_model::NodeId;
 use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 
+use self::access::Enquiries;
 use self::admission::Admission;
-use self::input::{Authorized, InPath};
-use self::problem::{Code, Problem};
+use self::problem::Problem;
 pub use self::server::{CONNECTIONS_MAX, serve};
 use crate::config::ClusterConfig;
 use crate::inbox::ReplicaHandle;
@@ -38,6 +38,7 @@ pub struct Api {
     metrics: Arc<Metrics>,
     /// For transactions and reads only: an overloaded node must still obey its operator.
     admission: Admission,
+    enquiries: Enquiries,
 }
 
 type Shared = State<Arc<Api>>;
@@ -50,46 +51,9 @@ impl Api {
         replica: ReplicaHandle,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
-        Arc::new(Self { me, config, replica, metrics, admission: Admission::default() })
+        let (admission, enquiries) = Default::default();
+        Arc::new(Self { me, config, replica, metrics, admission, enquiries })
     }
-}
-
-fn router(api: Arc<Api>) -> Router {
-    let rehearsal = api.config.rehearsal.then(|| put(cluster::cut));
-    Router::new()
-        .route("/v1/objects/{id}", get(read::object))
-        .route("/v1/objects/{id}/{message}", post(send::send))
-        .route("/v1/objects/{id}/history", get_or_send("history", read::history))
-        .route("/v1/objects/{id}/owner", get_or_send("owner", read::owner))
-        .route("/v1/objects/{id}/requests/{key}", get(read::receipt))
-        .route("/v1/now", get(read::now))
-        .route("/v1/programs", get(catalog::programs).post(catalog::deploy))
-        .route("/v1/members/{name}", put(catalog::relocate))
-        .route("/v1/node", get(cluster::node))
-        .route("/v1/cluster", get(cluster::cluster))
-        .route("/v1/rehearsal/cuts", rehearsal.unwrap_or_default())
-        .route("/metrics", get(cluster::metrics))
-        .route("/healthz", get(cluster::health))
-        .route("/readyz", get(cluster::readiness))
-        .route("/openapi.json", get(openapi::document))
-        .route("/", get(Html(include_str!("api/index.html"))))
-        .fallback(unknown_route)
-        .method_not_allowed_fallback(unknown_route)
-        .with_state(api)
-}
-
-/// A program may have a message named like one of the paths that are read.
-fn get_or_send<T: 'static>(
-    message: &'static str,
-    read: impl Handler<T, Arc<Api>>,
-) -> MethodRouter<Arc<Api>> {
-    get(read).post(move |api: Shared, caller: Authorized, InPath(id), request: Request| {
-        send::send(api, caller, InPath((id, message.to_owned())), request)
-    })
-}
-
-async fn unknown_route() -> Problem {
-    Code::UnknownRoute.because("no such method and path here; /openapi.json lists them")
 }
 
 fn json(status: StatusCode, body: &impl Serialize) -> Response {

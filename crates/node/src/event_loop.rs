@@ -16,7 +16,7 @@ use hopwire_store::FileStore;
 use tokio::sync::oneshot;
 
 use crate::clock::{self, Alarm};
-use crate::inbox::{Inbox, Input};
+use crate::inbox::{Inbox, Input, Touch};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::peer::{PeerEvent, Peers};
@@ -67,6 +67,8 @@ impl<'a> EventLoop<'a> {
 
     /// Runs until the disk fails or turns out to be damaged.
     pub async fn run(mut self) -> StoreError {
+        // A replica that starts again may have an older catalog than the last one had.
+        self.surroundings.inbox.touch.send_replace(None);
         self.publish_catalog();
         loop {
             if let Err(error) = self.turn() {
@@ -109,6 +111,9 @@ impl<'a> EventLoop<'a> {
         self.replica.advance(clock::now(), clock::wall())?;
         self.obey();
         let now = clock::now();
+        if let Some(time) = self.replica.time_if_current(now) {
+            self.surroundings.inbox.touch.send_replace(Some(Touch { at: now, time }));
+        }
         self.progress.report(now, || self.replica.status(now));
         Ok(())
     }

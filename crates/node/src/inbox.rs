@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hopwire_controller::{Answer, Failure, Request, Status};
 use hopwire_directory::Catalog;
-use hopwire_model::NodeId;
+use hopwire_model::{Moment, NodeId, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub enum Input {
@@ -15,22 +15,33 @@ pub enum Input {
     Cut(Vec<NodeId>),
 }
 
+/// The last moment at which the node was in touch with the directory, and cluster time then.
+#[derive(Clone, Copy)]
+pub struct Touch {
+    pub at: Moment,
+    pub time: Time,
+}
+
 /// The event loop's end. It is emptied on every turn, and the API limits what is in flight.
 pub struct Inbox {
     pub inputs: mpsc::UnboundedReceiver<Input>,
     pub catalog: watch::Sender<Arc<Catalog>>,
+    pub touch: watch::Sender<Option<Touch>>,
 }
 
 /// The handlers' end.
 pub struct ReplicaHandle {
     inputs: mpsc::UnboundedSender<Input>,
     catalog: watch::Receiver<Arc<Catalog>>,
+    touch: watch::Receiver<Option<Touch>>,
 }
 
 pub fn channel() -> (ReplicaHandle, Inbox) {
     let (inputs, received) = mpsc::unbounded_channel();
     let (published, catalog) = watch::channel(Arc::default());
-    (ReplicaHandle { inputs, catalog }, Inbox { inputs: received, catalog: published })
+    let (touched, touch) = watch::channel(None);
+    let inbox = Inbox { inputs: received, catalog: published, touch: touched };
+    (ReplicaHandle { inputs, catalog, touch }, inbox)
 }
 
 impl ReplicaHandle {
@@ -54,5 +65,9 @@ impl ReplicaHandle {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.catalog.borrow().clone()
+    }
+
+    pub fn touch(&self) -> Option<Touch> {
+        *self.touch.borrow()
     }
 }

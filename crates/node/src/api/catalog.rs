@@ -11,7 +11,7 @@ use hopwire_model::{Digest, ObjectId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::input::{self, Authorized, InPath};
+use super::input::{self, InPath};
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, ok};
 use crate::config::NodeAddress;
@@ -45,7 +45,7 @@ impl<'a> ProgramView<'a> {
     get, path = "/v1/programs", tag = "programs",
     responses((status = 200, body = Programs, description = "Each with its kinds and messages")),
 )]
-pub async fn programs(State(api): Shared, _: Authorized) -> Reply {
+pub async fn programs(State(api): Shared) -> Reply {
     let catalog = refreshed(&api).await?;
     ok(&Programs { programs: catalog.programs().map(ProgramView::of).collect() })
 }
@@ -56,7 +56,7 @@ pub async fn programs(State(api): Shared, _: Authorized) -> Reply {
     request_body(content_type = "application/wasm", description = "From `hopwire build`"),
     responses((status = 200, body = ProgramView, description = "It is in force")),
 )]
-pub async fn deploy(State(api): Shared, _: Authorized, body: Body) -> Reply {
+pub async fn deploy(State(api): Shared, body: Body) -> Reply {
     let module = input::body(body, MODULE_BYTES_MAX, None).await?;
     let hash = Digest::of(&module);
     command(&api, Command::Deploy { module: module.into() }).await?;
@@ -71,12 +71,7 @@ pub async fn deploy(State(api): Shared, _: Authorized, body: Body) -> Reply {
     params(("name" = String, Path, example = "c7-b")), request_body = NodeAddress,
     responses((status = 200, body = NodeAddress, description = "The directory has saved it")),
 )]
-pub async fn relocate(
-    State(api): Shared,
-    _: Authorized,
-    InPath(name): InPath<String>,
-    body: Body,
-) -> Reply {
+pub async fn relocate(State(api): Shared, InPath(name): InPath<String>, body: Body) -> Reply {
     let moved: NodeAddress =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let node = api.config.node_named(&name).map_err(|error| Code::UnknownNode.because(error))?;
@@ -92,7 +87,7 @@ pub async fn refreshed(api: &Api) -> Result<Arc<Catalog>, Problem> {
     match api.replica.ask(Request::Refresh).await {
         Answer::Directory(Ok(())) => Ok(api.replica.catalog()),
         _ => Err(Code::Unreachable.because(
-            "this node cannot ask the directory which programs are deployed; try another",
+            "this node cannot ask the directory for the latest programs and tokens; try another",
         )),
     }
 }
@@ -104,7 +99,7 @@ pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, 
     })
 }
 
-async fn command(api: &Api, command: Command) -> Result<(), Problem> {
+pub async fn command(api: &Api, command: Command) -> Result<(), Problem> {
     match api.replica.ask(Request::Command(command)).await {
         Answer::Directory(Ok(())) => Ok(()),
         other => Err(Problem::instead_of(other)),

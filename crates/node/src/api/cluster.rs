@@ -7,7 +7,7 @@ use hopwire_model::{NodeId, ObjectId, Placement};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::input::{self, Authorized};
+use super::input;
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, ok, text};
 
@@ -106,7 +106,7 @@ impl<'a> InDoubtView<'a> {
     get, path = "/v1/cluster", tag = "cluster",
     responses((status = 200, body = ClusterView, description = "Every node, up or not")),
 )]
-pub async fn cluster(State(api): Shared, _: Authorized) -> Reply {
+pub async fn cluster(State(api): Shared) -> Reply {
     let statuses = match api.replica.ask(Request::Survey).await {
         Answer::Survey(statuses) => statuses,
         other => return Err(Problem::instead_of(other)),
@@ -126,7 +126,7 @@ pub async fn cluster(State(api): Shared, _: Authorized) -> Reply {
     get, path = "/v1/node", tag = "cluster",
     responses((status = 200, body = NodeView, description = "The node that answers")),
 )]
-pub async fn node(State(api): Shared, _: Authorized) -> Reply {
+pub async fn node(State(api): Shared) -> Reply {
     ok(&NodeView::new(&api, api.me, Some(&status(&api).await?)))
 }
 
@@ -135,7 +135,7 @@ pub async fn node(State(api): Shared, _: Authorized) -> Reply {
     get, path = "/metrics", tag = "cluster",
     responses((status = 200, body = String, description = "OpenMetrics text")),
 )]
-pub async fn metrics(State(api): Shared, _: Authorized) -> Reply {
+pub async fn metrics(State(api): Shared) -> Reply {
     text(OPEN_METRICS, api.metrics.render(&status(&api).await?))
 }
 
@@ -165,7 +165,7 @@ pub async fn readiness(State(api): Shared) -> Result<&'static str, Problem> {
     put, path = "/v1/rehearsal/cuts", tag = "cluster", request_body = Cuts,
     responses((status = 200, body = Cuts, description = "The cuts now in force")),
 )]
-pub async fn cut(State(api): Shared, _: Authorized, body: Body) -> Reply {
+pub async fn cut(State(api): Shared, body: Body) -> Reply {
     let cuts: Cuts = input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let nodes: Result<_, _> = cuts.nodes.iter().map(|name| api.config.node_named(name)).collect();
     api.replica.cut(nodes.map_err(|error| Code::UnknownNode.because(error))?);

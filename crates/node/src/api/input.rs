@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
-use hopwire_model::{Caller, HistoryId, ObjectId, RequestKey, Role};
+use hopwire_model::{HistoryId, ObjectId, RequestKey};
+use http::HeaderMap;
 use http::request::Parts;
-use http::{HeaderMap, header};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 
@@ -24,27 +24,9 @@ const DISCARD_BYTES_MAX: usize = 64 << 20;
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(5);
 const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 
-/// Whom the request's bearer token stands for.
-pub struct Authorized(pub Caller);
-
 pub struct InPath<T>(pub T);
 
 pub struct InQuery<T>(pub T);
-
-impl FromRequestParts<Arc<Api>> for Authorized {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        let token = bearer_token(&parts.headers).ok_or_else(|| {
-            Code::Unauthorized.because("send the header `Authorization: Bearer TOKEN`")
-        })?;
-        // A `blake3::Hash` compares in constant time.
-        if blake3::hash(token.as_bytes()) != api.config.operator_token_hash.0 {
-            return Err(Code::Unauthorized.because("this cluster does not know that token"));
-        }
-        Ok(Self(Caller { role: Role::Operator, name: "operator".into() }))
-    }
-}
 
 impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
     type Rejection = Problem;
@@ -62,11 +44,6 @@ impl<T: DeserializeOwned> FromRequestParts<Arc<Api>> for InQuery<T> {
         let query = Query::try_from_uri(&parts.uri);
         query.map(|Query(query)| Self(query)).map_err(|error| Code::InvalidParameter.because(error))
     }
-}
-
-fn bearer_token(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
 pub fn object_id(text: &str) -> Result<ObjectId, Problem> {

@@ -1,10 +1,14 @@
 //! The API's description, gathered from its handlers.
 
+use std::sync::LazyLock;
+
+use axum::response::IntoResponse;
+use http::header;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::{Reply, catalog, cluster, ok, read, send};
+use super::{catalog, cluster, read, send, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -12,6 +16,7 @@ use super::{Reply, catalog, cluster, ok, read, send};
     paths(
         send::send, read::object, read::history, read::receipt, read::owner, read::now,
         catalog::programs, catalog::deploy, catalog::relocate,
+        tokens::issue, tokens::list, tokens::expire, tokens::revoke,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
         cluster::cut,
     ),
@@ -31,13 +36,17 @@ impl Modify for TrueOfEveryRoute {
             .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
             .build();
         for path in description.paths.paths.values_mut() {
-            for operation in [&mut path.get, &mut path.post, &mut path.put].into_iter().flatten() {
+            let operations = [&mut path.get, &mut path.post, &mut path.put, &mut path.delete];
+            for operation in operations.into_iter().flatten() {
                 operation.responses.responses.insert("default".into(), problem.clone().into());
             }
         }
     }
 }
 
-pub async fn document() -> Reply {
-    ok(&Description::openapi())
+/// Anyone may ask for it, so it is rendered once.
+pub async fn document() -> impl IntoResponse {
+    static TEXT: LazyLock<String> =
+        LazyLock::new(|| Description::openapi().to_json().expect("it is plain data"));
+    ([(header::CONTENT_TYPE, "application/json")], TEXT.as_str())
 }

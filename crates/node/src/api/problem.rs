@@ -26,6 +26,7 @@ pub enum Code {
     IncompatibleProgram,
     InvalidAddress,
     Unauthorized,
+    Forbidden,
     NotFound,
     UnknownRoute,
     UnknownKind,
@@ -90,6 +91,7 @@ impl Code {
             | IncompleteBody | MalformedJson | InvalidArguments | InvalidModule
             | IncompatibleProgram | InvalidAddress => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
+            Forbidden => StatusCode::FORBIDDEN,
             NotFound | UnknownRoute | UnknownKind | UnknownMessage | UnknownNode => {
                 StatusCode::NOT_FOUND
             }
@@ -147,6 +149,7 @@ impl From<DirectoryError> for Problem {
                 Rejection::NoSuchNode(_) => Code::UnknownNode,
                 Rejection::InvalidAddress => Code::InvalidAddress,
                 Rejection::Overtaken(_) => Code::Overtaken,
+                Rejection::TooManyTokens => Code::TooLarge,
             },
         };
         code.because(error)

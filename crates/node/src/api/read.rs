@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::input::{self, Authorized, InPath, InQuery};
+use super::access::Authorized;
+use super::input::{self, InPath, InQuery};
 use super::problem::{Code, Problem};
 use super::send::{self, Committed, Refused};
 use super::{Api, Reply, Shared, catalog, ok};
@@ -95,7 +96,6 @@ struct Now {
 )]
 pub async fn object(
     State(api): Shared,
-    _: Authorized,
     InPath(id): InPath<String>,
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
@@ -124,7 +124,6 @@ pub async fn object(
 )]
 pub async fn history(
     State(api): Shared,
-    _: Authorized,
     InPath(id): InPath<String>,
     InQuery(page): InQuery<Page>,
 ) -> Reply {
@@ -174,7 +173,7 @@ pub async fn receipt(
     get, path = "/v1/objects/{id}/owner", tag = "objects", params(("id" = String, Path)),
     responses((status = 200, body = Owner, description = "Its controller's number")),
 )]
-pub async fn owner(State(api): Shared, _: Authorized, InPath(id): InPath<String>) -> Reply {
+pub async fn owner(State(api): Shared, InPath(id): InPath<String>) -> Reply {
     ok(&Owner { controller: api.config.topology().owner(&input::object_id(&id)?).0 })
 }
 
@@ -183,7 +182,7 @@ pub async fn owner(State(api): Shared, _: Authorized, InPath(id): InPath<String>
     get, path = "/v1/now", tag = "objects",
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
-pub async fn now(State(api): Shared, _: Authorized) -> Reply {
+pub async fn now(State(api): Shared) -> Reply {
     let _place = api.admission.admit()?;
     match api.replica.ask(Request::Now).await {
         Answer::Now(cut) => ok(&Now { history_id: cut.to_string() }),

@@ -12,7 +12,8 @@ use serde::{Serialize, Serializer};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::input::{self, Authorized, InPath};
+use super::access::Authorized;
+use super::input::{self, InPath};
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, catalog, json};
 use crate::clock;

@@ -25,7 +25,7 @@ const PING_AFTER: Duration = Duration::from_secs(30);
 const HTTP2_PREFACE: &[u8; 24] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 pub async fn serve(listener: Listener, api: Arc<Api>) {
-    let router = super::router(api);
+    let router = super::routes::router(api);
     loop {
         let (stream, place) = listener.accept().await;
         let router = router.clone();

@@ -1,17 +1,22 @@
 //! The routes, with the test standing where the event loop would.
 
+mod access;
+
+use std::time::Duration;
+
 use axum::body::Body;
-use hopwire_controller::{Answer, Failure};
-use hopwire_directory::DirectoryError;
-use hopwire_model::{ControllerId, Digest};
-use http::HeaderMap;
+use hopwire_controller::{Answer, Failure, Request as Asked};
+use hopwire_directory::{Catalog, Credential, DirectoryError};
+use hopwire_model::{Caller, ControllerId, Digest, Role, Time};
+use http::{HeaderMap, Request};
 use http_body_util::BodyExt;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::inbox::{self, Input};
+use crate::clock;
+use crate::inbox::{self, Inbox, Input, Touch};
 
 const TOKEN: (&str, &str) = ("authorization", "Bearer sesame");
 const KEY: (&str, &str) = ("idempotency-key", "k1");
@@ -22,25 +27,66 @@ struct Told {
     body: Value,
 }
 
-/// Makes the request `line` of a node whose replica always gives `answer`.
-async fn ask(line: &str, headers: &[(&str, &str)], body: &str, answer: Answer) -> Told {
-    let operator_token_hash = Digest::of(b"sesame");
-    let config = ClusterConfig { operator_token_hash, ..crate::config::tests::example() };
-    let (replica, mut inbox) = inbox::channel();
-    tokio::spawn(async move {
-        while let Some(Input::Request(_, reply)) = inbox.inputs.recv().await {
-            let _ = reply.send(answer.clone());
+/// A node whose replica always gives `answer`, and whose founding token is `sesame`.
+struct TestNode {
+    answer: Answer,
+    credentials: Vec<Credential>,
+    /// How long ago it was last in touch with the directory, if ever.
+    touch_age: Option<Duration>,
+    rehearsal: bool,
+}
+
+impl TestNode {
+    fn new(answer: Answer) -> Self {
+        Self { answer, credentials: Vec::new(), touch_age: Some(Duration::ZERO), rehearsal: false }
+    }
+
+    /// The directory answers, and all else ends in `failure`.
+    fn answering(failure: Failure) -> Self {
+        Self::new(Answer::Failed(failure))
+    }
+
+    fn start(&self) -> Arc<Api> {
+        let (operator_token_hash, rehearsal) = (Digest::of(b"sesame"), self.rehearsal);
+        let config =
+            ClusterConfig { operator_token_hash, rehearsal, ..crate::config::tests::example() };
+        let (replica, Inbox { mut inputs, catalog, touch }) = inbox::channel();
+        let mut known = Catalog::default();
+        known.record(self.credentials.clone()).unwrap();
+        catalog.send_replace(Arc::new(known));
+        let (answer, touch_age) = (self.answer.clone(), self.touch_age);
+        let touched = move || touch_age.map(|age| Touch { at: clock::now() - age, time: Time(9) });
+        touch.send_replace(touched());
+        tokio::spawn(async move {
+            while let Some(input) = inputs.recv().await {
+                let Input::Request(request, reply) = input else { continue };
+                touch.send_replace(touched());
+                let _ = reply.send(match (request, &answer) {
+                    (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
+                    _ => answer.clone(),
+                });
+            }
+        });
+        Api::new(NodeId(3), Arc::new(config), replica, Arc::default())
+    }
+
+    async fn ask(&self, line: &str, headers: &[(&str, &str)], body: &str) -> Told {
+        let (method, uri) = line.split_once(' ').unwrap();
+        let mut request = Request::builder().method(method).uri(uri);
+        for &(name, text) in headers {
+            request = request.header(name, text);
         }
-    });
-    let api = Api::new(NodeId(3), Arc::new(config), replica, Arc::default());
-    let (method, uri) = line.split_once(' ').unwrap();
-    let request = Request::builder().method(method).uri(uri);
-    let request = headers.iter().fold(request, |request, &(name, text)| request.header(name, text));
-    let request = request.body(Body::from(body.to_owned())).unwrap();
-    let response = TowerToHyperService::new(router(api)).call(request).await.unwrap();
-    let (parts, body) = response.into_parts();
-    let body = serde_json::from_slice(&body.collect().await.unwrap().to_bytes());
-    Told { status: parts.status.as_u16(), headers: parts.headers, body: body.unwrap_or_default() }
+        let request = request.body(Body::from(body.to_owned())).unwrap();
+        let service = TowerToHyperService::new(routes::router(self.start()));
+        let (parts, body) = service.call(request).await.unwrap().into_parts();
+        let body = serde_json::from_slice(&body.collect().await.unwrap().to_bytes());
+        let (status, body) = (parts.status.as_u16(), body.unwrap_or_default());
+        Told { status, headers: parts.headers, body }
+    }
+}
+
+async fn ask(line: &str, headers: &[(&str, &str)], body: &str, answer: Answer) -> Told {
+    TestNode::new(answer).ask(line, headers, body).await
 }
 
 async fn assert_rejected(line: &str, headers: &[(&str, &str)], body: &str, expected: (u16, &str)) {
@@ -90,23 +136,6 @@ async fn a_move_needs_a_known_node_and_whole_addresses() {
     assert_rejected(unknown, &[TOKEN], &moved("spare:1"), (404, "unknown_node")).await;
     assert_rejected(known, &[TOKEN], &moved("spare"), (400, "invalid_address")).await;
     assert_rejected(known, &[TOKEN], "{}", (400, "invalid_arguments")).await;
-}
-
-#[tokio::test]
-async fn every_described_route_but_the_health_checks_needs_the_token() {
-    let description = ask("GET /openapi.json", &[], "", Answer::Directory(Ok(()))).await.body;
-    let mut paths = description["paths"].as_object().unwrap().clone();
-    for open in ["/healthz", "/readyz", "/v1/rehearsal/cuts"] {
-        paths.remove(open).unwrap();
-    }
-    for (path, methods) in paths {
-        for method in methods.as_object().unwrap().keys() {
-            let line = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
-            assert_rejected(&line, &[], "", (401, "unauthorized")).await;
-            assert_rejected(&line, &[("authorization", "Bearer x")], "", (401, "unauthorized"))
-                .await;
-        }
-    }
 }
 
 #[tokio::test]

@@ -1,0 +1,171 @@
+//! Who is calling, and whether a route is for them.
+//!
+//! A token is hashed and looked up in this node's copy of the catalog. The copy is believed only
+//! while the node is in touch with the directory, which bounds how long a revocation can be missed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use hopwire_directory::{Catalog, Credential};
+use hopwire_model::{Caller, Digest, Moment, Role, Time};
+use http::request::Parts;
+use http::{HeaderMap, header};
+use tokio::sync::{Mutex, Semaphore};
+
+use super::problem::{Code, Problem};
+use super::{Api, catalog};
+use crate::clock;
+use crate::inbox::Touch;
+
+/// The event loop turns several times in this, so older news means that the process was paused.
+const TOUCH_LASTS: Duration = Duration::from_secs(1);
+/// An outage of the directory is when operators most need to see how nodes are.
+const DIAGNOSIS_LASTS: Duration = Duration::from_secs(60 * 60);
+const ENQUIRY_INTERVAL: Duration = Duration::from_millis(100);
+const ENQUIRERS_MAX: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// It needs no token.
+    Public,
+    /// Anyone with a token. The handler must show a member only what is its own.
+    Callers,
+    /// Operators and members.
+    Senders,
+    /// Auditors and operators: the route shows every firm's affairs.
+    #[allow(dead_code)]
+    Auditors,
+    Operators,
+    /// Operators, also on a node that is out of touch with the directory.
+    Diagnosis,
+}
+
+/// The caller that the route's rule admitted.
+#[derive(Clone)]
+pub struct Authorized(pub Caller);
+
+/// An unknown token may have just been issued through another node, so the directory is asked.
+/// Anyone can send one, so the asking is rationed.
+pub struct Enquiries {
+    places: Semaphore,
+    last_begun: Mutex<Moment>,
+}
+
+impl Rule {
+    pub async fn enforce(self, api: &Api, request: &mut Parts) -> Result<(), Problem> {
+        if self == Self::Public {
+            return Ok(());
+        }
+        let hash = token_hash(&request.headers)?;
+        let credential = match credential(api, &api.replica.catalog(), hash) {
+            Some(credential) => credential,
+            // Boxed, so that the future of every request does not carry room for it.
+            None => Box::pin(api.enquiries.ask_after(api, hash)).await?,
+        };
+        self.check_validity(&credential, api)?;
+        self.check_role(credential.caller.role)?;
+        request.extensions.insert(Authorized(credential.caller));
+        Ok(())
+    }
+
+    fn check_validity(self, credential: &Credential, api: &Api) -> Result<(), Problem> {
+        let touch = api.replica.touch().map(|Touch { time, at }| (time, clock::now().since(at)));
+        if credential.revoked {
+            return Err(Code::Unauthorized.because("this token was revoked; ask the operator"));
+        }
+        if touch.is_some_and(|(time, age)| time + age >= credential.expires) {
+            return Err(Code::Unauthorized.because("this token has expired; ask the operator"));
+        }
+        let lasts = if self == Self::Diagnosis { DIAGNOSIS_LASTS } else { TOUCH_LASTS };
+        // A node that has never reached the directory can still be looked at, and only so.
+        let is_configured = credential.hash == api.config.operator_token_hash;
+        if touch.is_some_and(|(_, age)| age < lasts) || (is_configured && self == Self::Diagnosis) {
+            return Ok(());
+        }
+        Err(out_of_touch())
+    }
+
+    fn check_role(self, role: Role) -> Result<(), Problem> {
+        let admitted = match (self, role) {
+            (_, Role::Operator)
+            | (Self::Public | Self::Callers, _)
+            | (Self::Senders, Role::Member)
+            | (Self::Auditors, Role::Auditor) => return Ok(()),
+            (Self::Senders, _) => "members and operators",
+            (Self::Auditors, _) => "auditors and operators",
+            (Self::Operators | Self::Diagnosis, _) => "operators",
+        };
+        Err(Code::Forbidden.because(format_args!("only {admitted} may do this")))
+    }
+}
+
+impl Default for Enquiries {
+    fn default() -> Self {
+        Self { places: Semaphore::new(ENQUIRERS_MAX), last_begun: Mutex::default() }
+    }
+}
+
+impl Enquiries {
+    async fn ask_after(&self, api: &Api, hash: Digest) -> Result<Credential, Problem> {
+        let unknown = || Code::Unauthorized.because("this cluster does not know that token");
+        let arrived = clock::now();
+        if api.replica.touch().is_none_or(|touch| arrived.since(touch.at) >= TOUCH_LASTS) {
+            return Err(out_of_touch());
+        }
+        let _place = self.places.try_acquire().map_err(|_| unknown())?;
+        let mut last_begun = self.last_begun.lock().await;
+        if *last_begun <= arrived {
+            tokio::time::sleep((*last_begun + ENQUIRY_INTERVAL).since(clock::now())).await;
+            *last_begun = clock::now();
+            catalog::refreshed(api).await?;
+        }
+        credential(api, &api.replica.catalog(), hash).ok_or_else(unknown)
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Authorized {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
+        parts.extensions.remove().ok_or_else(no_token)
+    }
+}
+
+/// The token in `cluster.toml`. The directory hears of it only if it is expired or revoked.
+pub fn founding_credential(api: &Api) -> Credential {
+    Credential {
+        hash: api.config.operator_token_hash,
+        caller: Caller { role: Role::Operator, name: "operator".into() },
+        issued: Time(0),
+        expires: Time::MAX,
+        revoked: false,
+    }
+}
+
+/// Only hashes are ever compared, so the time that a comparison takes says nothing of a token.
+pub fn token_hash(headers: &HeaderMap) -> Result<Digest, Problem> {
+    let header = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match header.and_then(|text| text.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
+            Ok(Digest::of(token.trim().as_bytes()))
+        }
+        _ => Err(no_token()),
+    }
+}
+
+fn credential(api: &Api, catalog: &Catalog, hash: Digest) -> Option<Credential> {
+    let founding = || (hash == api.config.operator_token_hash).then(|| founding_credential(api));
+    catalog.credential(&hash).cloned().or_else(founding)
+}
+
+fn no_token() -> Problem {
+    Code::Unauthorized.because("send the header `Authorization: Bearer TOKEN`")
+}
+
+pub fn out_of_touch() -> Problem {
+    Code::Unreachable.because(
+        "without a majority of the directory this node can neither check tokens nor tell the \
+         time; try another",
+    )
+}

@@ -1,0 +1,97 @@
+//! Every route, and who may use it. The router is built from this table and nothing else, and a
+//! route cannot be written down without its rule.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::handler::Handler;
+use axum::response::{Html, IntoResponse};
+use axum::routing::{MethodFilter, MethodRouter, on};
+use http::Method;
+
+use super::access::{Authorized, Rule};
+use super::input::InPath;
+use super::problem::{Code, Problem};
+use super::{Api, Reply, Shared, catalog, cluster, openapi, read, send, tokens};
+
+pub struct Route {
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub method: Method,
+    pub path: &'static str,
+    guarded: MethodRouter<Arc<Api>>,
+}
+
+/// `api/tests/access.rs` says again who may use each of these, and fails on one that it lacks.
+pub fn table(rehearsal: bool) -> Vec<Route> {
+    use Rule::*;
+    let mut routes = vec![
+        route(Method::POST, "/v1/objects/{id}/{message}", Senders, send::send),
+        route(Method::POST, "/v1/objects/{id}/history", Senders, send_to_reserved_name),
+        route(Method::POST, "/v1/objects/{id}/owner", Senders, send_to_reserved_name),
+        route(Method::GET, "/v1/objects/{id}", Callers, read::object),
+        route(Method::GET, "/v1/objects/{id}/history", Callers, read::history),
+        route(Method::GET, "/v1/objects/{id}/owner", Callers, read::owner),
+        route(Method::GET, "/v1/objects/{id}/requests/{key}", Callers, read::receipt),
+        route(Method::GET, "/v1/now", Callers, read::now),
+        route(Method::GET, "/v1/programs", Callers, catalog::programs),
+        route(Method::POST, "/v1/programs", Operators, catalog::deploy),
+        route(Method::PUT, "/v1/members/{name}", Operators, catalog::relocate),
+        route(Method::GET, "/v1/tokens", Operators, tokens::list),
+        route(Method::POST, "/v1/tokens", Operators, tokens::issue),
+        route(Method::PUT, "/v1/tokens/{id}/expiry", Operators, tokens::expire),
+        route(Method::DELETE, "/v1/tokens/{id}", Operators, tokens::revoke),
+        route(Method::GET, "/v1/node", Diagnosis, cluster::node),
+        route(Method::GET, "/v1/cluster", Diagnosis, cluster::cluster),
+        route(Method::GET, "/metrics", Diagnosis, cluster::metrics),
+        route(Method::GET, "/healthz", Public, cluster::health),
+        route(Method::GET, "/readyz", Public, cluster::readiness),
+        route(Method::GET, "/openapi.json", Public, openapi::document),
+        route(Method::GET, "/", Public, Html(include_str!("index.html"))),
+    ];
+    if rehearsal {
+        routes.push(route(Method::PUT, "/v1/rehearsal/cuts", Diagnosis, cluster::cut));
+    }
+    routes
+}
+
+pub fn router(api: Arc<Api>) -> Router {
+    let mut router = Router::new();
+    for Route { path, guarded, .. } in table(api.config.rehearsal) {
+        router = router.route(path, guarded);
+    }
+    router.fallback(unknown_route).method_not_allowed_fallback(unknown_route).with_state(api)
+}
+
+/// The handler runs only for those whom `rule` admits, and can extract them as [`Authorized`].
+fn route<T: 'static>(
+    method: Method,
+    path: &'static str,
+    rule: Rule,
+    handler: impl Handler<T, Arc<Api>>,
+) -> Route {
+    let guard = move |State(api): Shared, request: Request| async move {
+        let (mut parts, body) = request.into_parts();
+        match rule.enforce(&api, &mut parts).await {
+            Ok(()) => handler.call(Request::from_parts(parts, body), api).await,
+            Err(problem) => problem.into_response(),
+        }
+    };
+    let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");
+    Route { method, path, guarded: on(filter, guard) }
+}
+
+/// These paths are also read, so the route of messages does not match them.
+async fn send_to_reserved_name(
+    api: Shared,
+    caller: Authorized,
+    InPath(id): InPath<String>,
+    request: Request,
+) -> Reply {
+    let message = request.uri().path().rsplit('/').next().unwrap_or_default().to_owned();
+    send::send(api, caller, InPath((id, message)), request).await
+}
+
+async fn unknown_route() -> Problem {
+    Code::UnknownRoute.because("no such method and path here; /openapi.json lists them")
+}
