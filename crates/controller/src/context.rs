@@ -97,7 +97,8 @@ impl Context {
     pub fn send(&mut self, to: NodeId, message: Message) {
         if to == self.me {
             self.loopback.push_back(message);
-        } else {
+        } else if self.links.knows(to) {
+            // Whom to answer is often a peer's word.
             self.outputs.push_back(Output::Send { to, message });
         }
     }

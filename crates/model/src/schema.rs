@@ -1,12 +1,14 @@
 //! What a program declares: its kinds of object, their fields, and the messages they take.
 //! It is how JSON from a client becomes a program's arguments, and an object becomes JSON.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use compact_str::CompactString;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::Value as Json;
 
-use crate::value::{Reader, Token};
+use crate::value::{DEPTH_MAX, Reader, Token};
 use crate::{ObjectId, State};
 
 pub const ARGUMENT_BYTES_MAX: usize = 64 * 1024;
@@ -52,9 +54,23 @@ pub enum Type {
     String,
     /// The id of an object of this kind, or null.
     Ref(CompactString),
-    Array(Box<Type>),
+    Array(#[serde(deserialize_with = "element")] Box<Type>),
     /// Only for a field of an object.
     Tally,
+}
+
+/// Decoding recurses once for each byte that says "array", and the binary encoding has no limit
+/// of its own. This one is lax, so that deployment is left to explain the real one.
+fn element<'de, D: Deserializer<'de>>(input: D) -> Result<Box<Type>, D::Error> {
+    thread_local!(static DEPTH: Cell<usize> = const { Cell::new(0) });
+    let depth = DEPTH.get();
+    if depth > 4 * DEPTH_MAX {
+        return Err(de::Error::custom("arrays nest too deep"));
+    }
+    DEPTH.set(depth + 1);
+    let element = Box::deserialize(input);
+    DEPTH.set(depth);
+    element
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
