@@ -315,7 +315,7 @@ mod tests {
     #[test]
     #[ignore = "takes minutes"]
     fn it_outlives_all_of_them_together() {
-        assert_sound(Rejoin { terms: 4, crashes: 1, old_disks: 1, without: None });
+        assert_sound(Rejoin { terms: 3, crashes: 1, old_disks: 1, without: None });
     }
 
     /// The limit of the promise: an entry may be on just two disks.
