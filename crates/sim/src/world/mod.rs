@@ -154,6 +154,19 @@ impl World {
         assert!(matches!(answer, Answer::Directory(Ok(()))), "could not deploy: {answer:?}");
     }
 
+    /// Each message on its way, with its sender and its receiver.
+    pub fn in_flight(&self) -> impl Iterator<Item = (NodeId, NodeId, &[u8])> {
+        self.events.values().filter_map(|(to, event)| match event {
+            Event::Arrival { from, bytes } => Some((*from, *to, &**bytes)),
+            _ => None,
+        })
+    }
+
+    /// Hands `to` an encoded message that `from` never sent.
+    pub fn forge(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) {
+        self.schedule(self.now, to, Event::Arrival { from, bytes: bytes.into() });
+    }
+
     pub fn status(&self, node: NodeId) -> Option<Status> {
         let now = self.machine(node).clocks.monotonic(self.now);
         Some(self.process(node)?.replica.status(now))

@@ -1,0 +1,66 @@
+//! A small cluster of real nodes, each on a thread of this process, where a fuzzer can see them.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use hopwire_model::{NodeId, Placement, Topology};
+use hopwire_node::NodeOptions;
+use hopwire_node::config::{ClusterConfig, ClusterId, NodeAddress};
+use tempfile::TempDir;
+
+/// Below the ports that Linux gives to outgoing connections.
+static NEXT_PORT: AtomicU16 = AtomicU16::new(1_900);
+
+/// With the operator's token.
+pub fn configuration(host: &str) -> (ClusterConfig, String) {
+    let port = || NEXT_PORT.fetch_add(1, Ordering::Relaxed);
+    let topology = Topology { controllers: 1, placement: Placement::Spread };
+    let (config, token) =
+        ClusterConfig::generate(topology, |_| NodeAddress::new(host, port(), port())).unwrap();
+    // A seed made in one process must name the cluster of the next.
+    (ClusterConfig { cluster_id: ClusterId([7; 16]), ..config }, token)
+}
+
+/// Its nodes run until the process ends.
+pub struct Cluster {
+    pub config: ClusterConfig,
+    pub token: String,
+    nodes: Vec<JoinHandle<()>>,
+    _folder: TempDir,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        // A loopback address that no other process will pick.
+        let [_, high, middle, low] = std::process::id().to_be_bytes();
+        let (config, token) = configuration(&format!("127.{}.{middle}.{low}", high | 128));
+        let folder = tempfile::tempdir().unwrap();
+        let start = |node: NodeId| {
+            let (config, data_dir) = (config.clone(), folder.path().join(node.to_string()));
+            hopwire_node::found(&data_dir, &config, node).unwrap();
+            let options = NodeOptions { config, node, data_dir, listen: None, trust_disk: false };
+            thread::spawn(|| drop(hopwire_node::run(options).inspect_err(|e| eprintln!("{e}"))))
+        };
+        let nodes = config.topology().nodes().map(start).collect();
+        Self { config, token, nodes, _folder: folder }
+    }
+
+    /// Says `bytes`, and returns all that the node says. If it is silent for `patience`, it is
+    /// taken to be waiting for more, and is told that there is none.
+    pub fn exchange(&self, socket: (String, u16), bytes: &[u8], patience: Duration) -> Vec<u8> {
+        let mut reply = Vec::new();
+        // A node may hang up at any point, and may not be listening yet.
+        let _ = TcpStream::connect(socket).and_then(|mut stream| {
+            stream.write_all(bytes)?;
+            stream.set_read_timeout(Some(patience))?;
+            let _ = stream.peek(&mut [0]);
+            stream.shutdown(Shutdown::Write)?;
+            stream.read_to_end(&mut reply)
+        });
+        assert!(!self.nodes.iter().any(JoinHandle::is_finished), "a node has stopped");
+        reply
+    }
+}

@@ -1,0 +1,126 @@
+//! What one node tells another, and the catalog that a node caches from the directory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hopwire_check::probe;
+use hopwire_controller::{Message, Query, Request};
+use hopwire_directory::Catalog;
+use hopwire_model::encoding::{decode, encode};
+use hopwire_model::{NodeId, Seq, State};
+use hopwire_sim::world::{Cut, World};
+use hopwire_sim::{Plan, await_service};
+
+use crate::Target;
+use crate::programs::probe_call;
+
+const CONTROLLERS: u16 = 2;
+/// Founding a cluster costs as much as hundreds of inputs. They must all come before the leaders
+/// notice that they are alone.
+const INPUTS_PER_WORLD: u32 = 300;
+const TURN: Duration = Duration::from_millis(1);
+/// Long enough for every timeout of a transaction.
+const AFTERMATH: Duration = Duration::from_secs(2);
+
+/// A simulated cluster in the thick of its work. `observe` sees it after every turn on the way.
+fn busy_world(mut observe: impl FnMut(&World)) -> World {
+    let mut world = World::new(Plan::ordinary(1, CONTROLLERS));
+    let mut run = |world: &mut World, turns| {
+        for _ in 0..turns {
+            world.run_for(10 * TURN);
+            observe(world);
+        }
+    };
+    await_service(&mut world, |_, _| {});
+    world.deploy(probe::MODULE);
+    run(&mut world, 40);
+    let cells = ["cell:a", "cell:b", "cell:c", "cell:d"];
+    let steps = ["append cell:a", "offer cell:b cell:c 5", "balance cell:d"];
+    for (message, steps, turns) in [("open", &[][..], 12), ("run", &steps[..], 4)] {
+        for (node, cell) in (2..).map(NodeId).zip(cells) {
+            let call = probe_call(cell, message, steps);
+            let (object, key) = (call.object.clone(), call.receipt_key());
+            let call = hopwire_model::Call { key: message.into(), ..call };
+            world.request(node, Request::Send { call, timeout: AFTERMATH });
+            let receipt = Query::Receipt { object: object.clone(), key };
+            for query in [receipt, Query::History { object, after: Seq(0), limit: 9 }] {
+                world.request(node, Request::Read { query, at: None });
+            }
+            world.request(node, Request::Survey);
+            run(&mut world, turns);
+        }
+    }
+    world
+}
+
+/// The first two bytes pick a sender and a receiver, and the rest is a message.
+///
+/// Peers are authenticated, and trusted not to lie: a replica that is told to commit nonsense is
+/// right to stop. So every link is cut, and nothing that is forged gets a majority.
+pub struct Messages {
+    world: World,
+    inputs: u32,
+}
+
+impl Messages {
+    pub fn new() -> Self {
+        let mut world = busy_world(|_| {});
+        let nodes: Vec<NodeId> = world.topology().nodes().collect();
+        world.cut(
+            &nodes,
+            &nodes,
+            Cut { until: world.now() + 10 * AFTERMATH, holds_messages: false },
+        );
+        // What had already left still arrives.
+        world.run_until(world.last_arrival());
+        Self { world, inputs: 0 }
+    }
+}
+
+impl Target for Messages {
+    fn seeds(&mut self) -> Vec<Vec<u8>> {
+        let mut by_shape = BTreeMap::new();
+        busy_world(|world| {
+            for (from, to, bytes) in world.in_flight() {
+                let seed = || [&[from.0 as u8, to.0 as u8], bytes].concat();
+                by_shape.entry((bytes[0], bytes.len())).or_insert_with(seed);
+            }
+        });
+        by_shape.into_values().collect()
+    }
+
+    fn feed(&mut self, input: &[u8]) {
+        let [from, to, bytes @ ..] = input else { return };
+        let Ok(_) = decode::<Message>(bytes) else { return };
+        let nodes = self.world.topology().nodes().len() as u16;
+        let [from, to] = [from, to].map(|&node| NodeId(u16::from(node) % nodes));
+        if from != to {
+            self.world.forge(from, to, bytes);
+        }
+        self.world.run_for(TURN);
+        self.inputs += 1;
+        if self.inputs == INPUTS_PER_WORLD {
+            self.world.run_for(AFTERMATH);
+            *self = Self::new();
+        }
+    }
+}
+
+/// The file's contents, inside its checksum.
+pub struct CatalogCache;
+
+impl Target for CatalogCache {
+    fn seeds(&mut self) -> Vec<Vec<u8>> {
+        vec![encode(busy_world(|_| {}).catalog(NodeId(0)).unwrap())]
+    }
+
+    fn feed(&mut self, input: &[u8]) {
+        let Ok(catalog) = decode::<Catalog>(input) else { return };
+        catalog.address(NodeId(0));
+        for kind in catalog.programs().flat_map(|program| &program.schema.kinds) {
+            catalog.program_for(&kind.name);
+            kind.render_fields(&State::default());
+            kind.messages.iter().for_each(|message| drop(message.encode_arguments(&().into())));
+        }
+    }
+}
