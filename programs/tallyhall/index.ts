@@ -6,6 +6,9 @@
 //
 // A firm's objects are named `something@firm`, so they share a controller. Handlers read all they
 // need of one firm before they turn to the next, and so visit each controller once.
+//
+// A member may send only what is marked "owner", and only to its own objects. It can give to
+// another firm, and take nothing that the other has not offered.
 
 /** Bounds a trade's value, so that fees on it cannot overflow. */
 const TRADE_VALUE_MAX: i64 = 1_000_000_000_000_000;
@@ -16,8 +19,8 @@ const BULK_MAX = 500;
 
 /** Cash, and a position in one instrument. */
 @object class Account {
-  /** Who may move its money, besides the operator. */
-  firm: string = "";
+  /** Who may see it and move its money, besides the operator. */
+  @owner firm: string = "";
   instrument: string = "";
   frozen: bool = false;
   /** How far below zero the balance may go. */
@@ -34,7 +37,6 @@ const BULK_MAX = 500;
     instrument: string = "",
     position: i64 = 0,
   ): void {
-    requireOperator();
     requireNotNegative(balance, "balance");
     requireNotNegative(creditLimit, "creditLimit");
     requireNotNegative(position, "position");
@@ -45,8 +47,8 @@ const BULK_MAX = 500;
     this.position.add(position);
   }
 
-  @message pay(to: Ref<Account>, amount: i64): void {
-    this.requireUsable();
+  @message("owner") pay(to: Ref<Account>, amount: i64): void {
+    this.requireUnfrozen();
     requirePositive(amount, "amount");
     const payee = to.get(); // the running program hops to the payee's controller
     if (payee.frozen) refuse("payee_frozen", "the payee's account is frozen");
@@ -55,24 +57,21 @@ const BULK_MAX = 500;
   }
 
   /** The exact balance. Unlike a payment, this conflicts with everything that moves it. */
-  @message statement(): i64 {
-    requireOwner(this.firm);
+  @message("owner") statement(): i64 {
     return this.balance.value;
   }
 
   @message freeze(frozen: bool = true): void {
-    requireOperator();
     this.frozen = frozen;
   }
 
   @message setCreditLimit(creditLimit: i64): void {
-    requireOperator();
     requireNotNegative(creditLimit, "creditLimit");
     this.creditLimit = creditLimit;
   }
 
-  @message deposit(escrow: Ref<Escrow>, amount: i64): void {
-    this.requireUsable();
+  @message("owner") deposit(escrow: Ref<Escrow>, amount: i64): void {
+    this.requireUnfrozen();
     requirePositive(amount, "amount");
     this.debit(amount);
     escrow.get().receive(amount);
@@ -82,14 +81,14 @@ const BULK_MAX = 500;
    * Nets accounts against this one: each is brought to `keep`, by taking its surplus or making up
    * its shortfall. Returns what this account gained.
    */
-  @message sweep(accounts: Ref<Account>[], keep: i64 = 0): i64 {
-    this.requireUsable();
+  @message("owner") sweep(accounts: Ref<Account>[], keep: i64 = 0): i64 {
+    this.requireUnfrozen();
     requireNotNegative(keep, "keep");
     let net: i64 = 0;
     for (let i = 0; i < accounts.length; i++) {
-      const account = accounts[i].get();
+      const account = ownAccount(accounts[i]);
       if (account == this) refuse("same_account", "an account cannot be swept into itself");
-      account.requireUsable();
+      account.requireUnfrozen();
       const surplus = checkedSum(account.balance.value, -keep);
       account.balance.add(-surplus);
       net = checkedSum(net, surplus);
@@ -102,8 +101,11 @@ const BULK_MAX = 500;
   /**
    * Offers securities for sale. The new order holds them until it is bought or cancelled. The
    * broker earns a commission, and each escrow that guarantees the offer earns a levy.
+   *
+   * The buyer chooses the guarantors of the purchase, and could choose its own. So the seller pays
+   * its levy to no more of them than `sharedLevies`.
    */
-  @message offer(
+  @message("owner") offer(
     order: Ref<Order>,
     quantity: i64,
     price: i64,
@@ -111,37 +113,42 @@ const BULK_MAX = 500;
     custodians: Ref<Custodian>[] = [],
     escrows: Ref<Escrow>[] = [],
     books: Ref<Book>[] = [],
+    sharedLevies: i32 = 0,
   ): void {
-    this.requireUsable();
+    this.requireUnfrozen();
+    requireNotNegative(sharedLevies, "sharedLevies");
     const value = tradeValue(quantity, price);
     const levy = this.rules().levyOn(value);
-    order.create().hold(Ref.to<Account>(this), quantity, price);
+    if (order.home != this.firm) refuse("forbidden", "name the order something@" + this.firm);
+    order.create().hold(Ref.to<Account>(this), this.firm, quantity, price, sharedLevies);
 
     const agent = broker.get();
     if (agent.frozen) refuse("broker_frozen", "the broker's account is frozen");
     const commission = agent.rules().commissionOn(value);
 
     requireCustody(custodians);
-    const levies = levy * guarantee(escrows, levy);
+    const guarantors = findGuarantors(escrows);
     this.register(books, price);
-    this.debit(commission + levies);
-    agent.balance.add(commission);
+    this.debit(commission + levy * guarantors.length);
     if (!this.position.tryAdd(-quantity, 0)) {
       refuse("insufficient_position", "the account holds fewer securities than it offers");
     }
+    agent.balance.add(commission);
+    payGuarantors(guarantors, levy);
   }
 
   /**
    * Delivery versus payment: the order's securities come here as its price goes to the seller.
-   * Both sides pay a levy to each escrow that guarantees the trade.
+   * Each escrow that guarantees the trade earns both sides' levies. The buyer pays those of the
+   * seller's that the order does not share.
    */
-  @message buy(
+  @message("owner") buy(
     order: Ref<Order>,
     custodians: Ref<Custodian>[] = [],
     escrows: Ref<Escrow>[] = [],
     books: Ref<Book>[] = [],
   ): void {
-    this.requireUsable();
+    this.requireUnfrozen();
     const ownRules = this.rules();
 
     const offered = order.get();
@@ -155,17 +162,19 @@ const BULK_MAX = 500;
     const sellerLevy = seller.rules().levyOn(value);
 
     requireCustody(custodians);
-    const guarantors = guarantee(escrows, buyerLevy + sellerLevy);
+    const guarantors = findGuarantors(escrows);
     this.register(books, offered.price);
-    this.debit(value + buyerLevy * guarantors);
-    seller.balance.add(value - sellerLevy * guarantors);
+    const proceeds = value - sellerLevy * min(guarantors.length, offered.sharedLevies);
+    this.debit(proceeds + (buyerLevy + sellerLevy) * guarantors.length);
+    seller.balance.add(proceeds);
+    payGuarantors(guarantors, buyerLevy + sellerLevy);
     this.position.add(offered.quantity);
     order.destroy();
   }
 
   /** Takes back the securities of an order that nobody has bought. */
-  @message cancel(order: Ref<Order>): void {
-    this.requireUsable();
+  @message("owner") cancel(order: Ref<Order>): void {
+    this.requireUnfrozen();
     const offered = order.get();
     if (offered.seller != Ref.to<Account>(this)) {
       refuse("not_seller", "another account placed this order");
@@ -174,8 +183,7 @@ const BULK_MAX = 500;
     order.destroy();
   }
 
-  requireUsable(): void {
-    requireOwner(this.firm);
+  requireUnfrozen(): void {
     if (this.frozen) refuse("frozen", "the account is frozen");
   }
 
@@ -204,9 +212,14 @@ const BULK_MAX = 500;
   quantity: i64 = 0;
   /** For one unit. */
   price: i64 = 0;
+  @owner firm: string = "";
+  /** How many of the buyer's guarantors the seller will pay a levy to. */
+  sharedLevies: i32 = 0;
 
-  hold(seller: Ref<Account>, quantity: i64, price: i64): void {
+  hold(seller: Ref<Account>, firm: string, quantity: i64, price: i64, sharedLevies: i32): void {
     this.seller = seller;
+    this.firm = firm;
+    this.sharedLevies = sharedLevies;
     this.quantity = quantity;
     this.price = price;
   }
@@ -214,19 +227,18 @@ const BULK_MAX = 500;
 
 /** Money that a firm holds for others, up to a cap. */
 @object class Escrow {
-  firm: string = "";
+  @owner firm: string = "";
   cap: i64 = 0;
   balance: Tally = new Tally();
 
-  @create open(cap: i64, firm: string = ""): void {
-    requireOwner(firm);
+  @create("owner") open(cap: i64, firm: string = ""): void {
+    if (!actsFor(firm)) refuse("forbidden", "give your own name as the firm");
     requirePositive(cap, "cap");
     this.firm = firm;
     this.cap = cap;
   }
 
-  @message release(to: Ref<Account>, amount: i64): void {
-    requireOwner(this.firm);
+  @message("owner") release(to: Ref<Account>, amount: i64): void {
     requirePositive(amount, "amount");
     if (!this.balance.tryAdd(-amount, 0)) refuse("insufficient_funds", "the escrow holds less");
     const payee = to.get();
@@ -235,8 +247,7 @@ const BULK_MAX = 500;
   }
 
   /** The exact balance. */
-  @message statement(): i64 {
-    requireOwner(this.firm);
+  @message("owner") statement(): i64 {
     return this.balance.value;
   }
 
@@ -250,9 +261,7 @@ const BULK_MAX = 500;
   tickets: i64 = 0;
   lastPrice: i64 = 0;
 
-  @create open(): void {
-    requireOperator();
-  }
+  @create open(): void {}
 
   record(price: i64): i64 {
     this.lastPrice = price;
@@ -268,12 +277,10 @@ const BULK_MAX = 500;
 
   /** `parent` is the name of the custodian that this one keeps them with, if any. */
   @create open(parent: string = ""): void {
-    requireOperator();
     if (parent != "") this.parent = Ref.named<Custodian>(parent);
   }
 
   @message suspend(suspended: bool = true): void {
-    requireOperator();
     this.suspended = suspended;
   }
 }
@@ -289,13 +296,11 @@ const BULK_MAX = 500;
   }
 
   @message amend(commissionBasisPoints: i64, levyBasisPoints: i64): void {
-    requireOperator();
     this.commissionBasisPoints = validRate(commissionBasisPoints);
     this.levyBasisPoints = validRate(levyBasisPoints);
   }
 
   @message halt(halted: bool = true): void {
-    requireOperator();
     this.halted = halted;
   }
 
@@ -313,12 +318,11 @@ const BULK_MAX = 500;
  * each creates `count` objects named `NUMBER@NAME`, numbered from `first`.
  */
 @object class Firm {
-  name: string = "";
+  @owner name: string = "";
   rulebook: Ref<Rulebook>;
   suspended: bool = false;
 
   @create open(name: string, rulebook: Ref<Rulebook>): void {
-    requireOperator();
     if (Ref.to<Firm>(this) != firmNamed(name)) {
       refuse("bad_name", "this firm's id must be " + firmNamed(name).id);
     }
@@ -327,13 +331,11 @@ const BULK_MAX = 500;
   }
 
   @message adopt(rulebook: Ref<Rulebook>): void {
-    requireOperator();
     if (!rulebook.exists()) refuse("not_found", "there is no " + rulebook.id);
     this.rulebook = rulebook;
   }
 
   @message suspend(suspended: bool = true): void {
-    requireOperator();
     this.suspended = suspended;
   }
 
@@ -364,7 +366,7 @@ const BULK_MAX = 500;
     tradeValue(quantity, price);
     for (let number = first; number < first + count; number++) {
       const name = this.nameOf(number);
-      Ref.named<Order>(name).create().hold(Ref.named<Account>(name), quantity, price);
+      Ref.named<Order>(name).create().hold(Ref.named<Account>(name), this.name, quantity, price, 0);
     }
   }
 
@@ -383,6 +385,13 @@ function memberInGoodStanding(name: string): Firm {
   return firm;
 }
 
+/** Another firm's account is refused like one that does not exist. */
+function ownAccount(id: Ref<Account>): Account {
+  const account = id.find();
+  if (!account || !actsFor(account.firm)) refuse("not_found", "you have no " + id.id);
+  return account!;
+}
+
 /** Follows each custodian to the top of its chain. None on the way may be suspended. */
 function requireCustody(custodians: Ref<Custodian>[]): void {
   for (let i = 0; i < custodians.length; i++) {
@@ -396,17 +405,25 @@ function requireCustody(custodians: Ref<Custodian>[]): void {
   }
 }
 
-/** Credits `levy` to each escrow and returns how many there are. The caller must collect it. */
-function guarantee(escrows: Ref<Escrow>[], levy: i64): i64 {
+function findGuarantors(escrows: Ref<Escrow>[]): Escrow[] {
   if (escrows.length > ESCROWS_PER_TRADE_MAX) {
     refuse("too_many_escrows", "the most is " + ESCROWS_PER_TRADE_MAX.toString());
   }
+  const guarantors = new Array<Escrow>(escrows.length);
   for (let i = 0; i < escrows.length; i++) {
     const escrow = escrows[i].get();
     if (escrow.firm != "") memberInGoodStanding(escrow.firm);
-    escrow.receive(levy);
+    guarantors[i] = escrow;
   }
-  return escrows.length;
+  return guarantors;
+}
+
+/**
+ * It must come after every check of the sender's own. Otherwise a sender with no money could find
+ * another's escrow balance by halving, from which of two refusals it gets.
+ */
+function payGuarantors(guarantors: Escrow[], levy: i64): void {
+  for (let i = 0; i < guarantors.length; i++) guarantors[i].receive(levy);
 }
 
 function tradeValue(quantity: i64, price: i64): i64 {
@@ -431,7 +448,6 @@ function checkedSum(a: i64, b: i64): i64 {
 }
 
 function requireBulk(first: i32, count: i32): void {
-  requireOperator();
   if (count < 1 || count > BULK_MAX || first < 0 || first > i32.MAX_VALUE - count) {
     refuse("bad_range", "open 1 to " + BULK_MAX.toString() + " at a time, numbered from 0 up");
   }
@@ -445,13 +461,6 @@ function requireNotNegative(amount: i64, name: string): void {
   if (amount < 0) refuse("bad_amount", name + " must not be below zero");
 }
 
-function requireOperator(): void {
-  if (!caller().isOperator) refuse("forbidden", "only the operator may do this");
-}
-
-function requireOwner(firm: string): void {
-  const who = caller();
-  if (!who.isOperator && (firm == "" || who.name != firm)) {
-    refuse("forbidden", "only its own firm or the operator may do this");
-  }
+function actsFor(firm: string): bool {
+  return caller().isOperator || caller().name == firm;
 }

@@ -177,7 +177,7 @@ mod tests {
     fn program(name: &str, kind: &str, fields: &[&str]) -> Program {
         let field = |&name: &&str| Field { name: name.into(), r#type: Type::I64, default: None };
         let fields = fields.iter().map(field).collect();
-        let kinds = vec![Kind { name: kind.into(), fields, messages: Vec::new() }];
+        let kinds = vec![Kind { name: kind.into(), fields, ..Kind::default() }];
         let schema = Schema { name: name.into(), kinds };
         Program { hash: Digest::of_encoded(&schema), schema, module: Bytes::new() }
     }

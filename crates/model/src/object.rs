@@ -33,8 +33,13 @@ impl ObjectId {
         self.0.split_once(':').map_or("", |(kind, _)| kind)
     }
 
+    /// What follows the first `@`.
+    pub fn home(&self) -> Option<&str> {
+        self.0.split_once('@').map(|(_, home)| home)
+    }
+
     pub fn slot(&self) -> u16 {
-        let placed_by = self.0.split_once('@').map_or(self.as_str(), |(_, home)| home);
+        let placed_by = self.home().unwrap_or(self.as_str());
         (xxhash_rust::xxh3::xxh3_64(placed_by.as_bytes()) % u64::from(SLOTS)) as u16
     }
 }

@@ -25,6 +25,8 @@ pub struct Kind {
     /// Plain fields and tallies. Each is stored by its position among those of its own sort.
     pub fields: Vec<Field>,
     pub messages: Vec<Message>,
+    /// The string field that names the member to whom an object belongs.
+    pub owner: Option<CompactString>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +36,20 @@ pub struct Message {
     pub creates: bool,
     pub parameters: Vec<Field>,
     pub result: Option<Type>,
+    #[serde(default)]
+    pub senders: Senders,
+}
+
+/// Who may send a message. Operators always may, and auditors never.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Senders {
+    #[default]
+    Operators,
+    /// The member that owns the object. One that is to be created must be named `...@MEMBER`.
+    Owner,
+    /// Any member, to any object.
+    Members,
 }
 
 /// A field of an object, or a parameter of a message.
@@ -134,6 +150,19 @@ impl Kind {
 
     pub fn tally_count(&self) -> usize {
         self.fields.len() - self.plain_fields().count()
+    }
+
+    /// Whether an object with these plain fields belongs to `member`. One that was written before
+    /// its kind had an owner belongs to nobody.
+    pub fn is_owned_by(&self, plain: &[u8], member: &str) -> bool {
+        let mut values = Reader::new(plain);
+        for field in self.plain_fields() {
+            if Some(&field.name) == self.owner.as_ref() {
+                return values.token() == Some(Token::String(member));
+            }
+            field.r#type.admits(&mut values);
+        }
+        false
     }
 
     /// False if a newer version, with more fields, wrote `state`.
@@ -331,6 +360,24 @@ mod tests {
         };
         assert!(is_named(1, 0) && is_named(2, 1));
         assert!(!is_named(3, 1) && !is_named(2, 2));
+    }
+
+    #[test]
+    fn only_the_owner_field_says_whose_an_object_is() {
+        let field = |name: &str, r#type| Field { name: name.into(), r#type, default: None };
+        let fields = vec![
+            field("friends", Type::Array(Box::new(Type::String))),
+            field("balance", Type::Tally),
+            field("firm", Type::String),
+        ];
+        let kind = Kind { fields, owner: Some("firm".into()), ..Kind::default() };
+        let mut plain = Vec::new();
+        Token::Array { length: 1 }.write(&mut plain);
+        Token::String("bolt").write(&mut plain);
+        assert!(!kind.is_owned_by(&plain, "acme"));
+        Token::String("acme").write(&mut plain);
+        assert!(kind.is_owned_by(&plain, "acme") && !kind.is_owned_by(&plain, "bolt"));
+        assert!(!Kind { owner: None, ..kind }.is_owned_by(&plain, "acme"));
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod catalog;
 mod cluster;
 mod input;
 mod openapi;
+mod privacy;
 mod problem;
 mod read;
 mod routes;

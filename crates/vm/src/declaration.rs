@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hopwire_model::schema::{Field, Kind, Message, Type};
+use hopwire_model::schema::{Field, Kind, Message, Senders, Type};
 use hopwire_model::value::DEPTH_MAX;
 use hopwire_model::{ObjectId, Schema};
 
@@ -43,9 +43,19 @@ fn check_kind(kind: &Kind, schema: &Schema) -> Checked {
     check_names(kind.fields.iter().map(|field| field.name.as_str()))?;
     check_names(kind.messages.iter().map(|message| message.name.as_str()))?;
     kind.plain_fields().try_for_each(|field| check_field(field, schema))?;
+    check_owner(kind)?;
     kind.messages.iter().try_for_each(|message| {
         check_message(message, schema).map_err(|fault| format!("in {}: {fault}", message.name))
     })
+}
+
+fn check_owner(kind: &Kind) -> Checked {
+    let Some(owner) = &kind.owner else {
+        let is_for_owner = kind.messages.iter().any(|message| message.senders == Senders::Owner);
+        return require(!is_for_owner, || "a message is for the owner, but no field is".into());
+    };
+    let is_string = |field: &Field| field.name == *owner && field.r#type == Type::String;
+    require(kind.fields.iter().any(is_string), || "the owner must be a string field".into())
 }
 
 fn check_message(message: &Message, schema: &Schema) -> Checked {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hopwire_model::schema::{Message, Type};
+use hopwire_model::schema::{Kind, Message, Senders, Type};
 use hopwire_model::value::Reader;
-use hopwire_model::{Call, Digest, Schema, Verdict, Version};
+use hopwire_model::{Call, Digest, Role, Schema, Verdict, Version};
 
 use crate::continuation::{Frozen, program_prefix};
 use crate::footprint::{ADDRESSED, Footprint};
@@ -183,7 +183,7 @@ fn message_at((kind, message): Entry, schema: &Schema) -> &Message {
 }
 
 /// What every message has in common, so that no program can get it wrong: its arguments are of
-/// the declared types, and its object exists or has just been created.
+/// the declared types, its caller may send it, and its object exists or has just been created.
 fn admit(call: &Call, footprint: &mut Footprint, schema: &Schema) -> Result<Entry, Refusal> {
     let entry = find_entry(call, schema).ok_or_else(|| Refusal::UnknownMessage {
         object: call.object.clone(),
@@ -194,10 +194,31 @@ fn admit(call: &Call, footprint: &mut Footprint, schema: &Schema) -> Result<Entr
         return Err(Refusal::BadArguments);
     }
     let addressed = footprint.get(ADDRESSED)?;
+    check_sender(call, &schema.kinds[entry.0], message, addressed.plain())?;
     if message.creates {
         addressed.create()?;
     }
     addressed.check_exists().map(|()| entry)
+}
+
+/// A message for the owner tells nobody else whether its object exists.
+fn check_sender(
+    Call { caller, object, .. }: &Call,
+    kind: &Kind,
+    message: &Message,
+    plain: Option<&[u8]>,
+) -> Result<(), Refusal> {
+    match (caller.role, message.senders) {
+        (Role::Operator, _) | (Role::Member, Senders::Members) => Ok(()),
+        (Role::Member, Senders::Owner) if message.creates => {
+            (object.home() == Some(&caller.name)).then_some(()).ok_or(Refusal::ForeignHome)
+        }
+        (Role::Member, Senders::Owner) => {
+            let is_own = plain.is_some_and(|plain| kind.is_owned_by(plain, &caller.name));
+            is_own.then_some(()).ok_or_else(|| Refusal::NotFound(object.clone()))
+        }
+        (Role::Member, Senders::Operators) | (Role::Auditor, _) => Err(Refusal::NotExposed),
+    }
 }
 
 fn check_result(message: &Message, result: &[u8]) -> Result<(), Refusal> {

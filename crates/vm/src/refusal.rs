@@ -19,6 +19,10 @@ pub(crate) enum Refusal {
     UnknownMessage { object: ObjectId, message: CompactString },
     #[error("the arguments are not those that this version of the program takes")]
     BadArguments,
+    #[error("only an operator may send this message")]
+    NotExposed,
+    #[error("a member creates only objects whose names end in @ and its own name")]
+    ForeignHome,
     #[error("{0} does not exist")]
     NotFound(ObjectId),
     #[error("{0} already exists")]
@@ -76,6 +80,7 @@ impl Refusal {
             Self::Trapped(_) => "trapped",
             Self::UnknownMessage { .. } => "unknown_message",
             Self::BadArguments => "bad_arguments",
+            Self::NotExposed | Self::ForeignHome => "forbidden",
             Self::NotFound(_) => "not_found",
             Self::AlreadyExists(_) => "already_exists",
             Self::Destroyed(_) => "destroyed",

@@ -4,6 +4,7 @@ import { CommonFlags, LiteralKind, NodeKind, Token } from "assemblyscript";
 
 const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string: "string" };
 const ZEROS = { bool: "false", i32: "0", i64: "0", string: '""' };
+const SENDERS = ["owner", "members"];
 const RESERVED_MESSAGES = ["history", "owner", "requests"];
 
 /** A mistake in the program, with the place where it is. */
@@ -31,7 +32,11 @@ export function readKinds(sources) {
 }
 
 function hasDecorator(node, name) {
-  return (node.decorators ?? []).some((decorator) => decorator.name.text === name);
+  return findDecorator(node, name) !== undefined;
+}
+
+function findDecorator(node, name) {
+  return node.decorators?.find((decorator) => decorator.name.text === name);
 }
 
 function snakeCase(name) {
@@ -48,12 +53,33 @@ function readKind(node, scope) {
   }
   const isField = (m) => m.kind === NodeKind.FieldDeclaration && !m.is(CommonFlags.Static);
   const isMessage = (m) => hasDecorator(m, "message") || hasDecorator(m, "create");
-  return {
-    node,
-    name: scope.kinds.get(node.name.text),
-    fields: node.members.filter(isField).map((member) => readField(member, scope)),
-    messages: node.members.filter(isMessage).map((member) => readMessage(member, scope)),
-  };
+  const fields = node.members.filter(isField).map((member) => readField(member, scope));
+  const messages = node.members.filter(isMessage).map((member) => readMessage(member, scope));
+  const owner = readOwner(node, fields, messages);
+  return { node, name: scope.kinds.get(node.name.text), fields, messages, owner };
+}
+
+function readOwner(node, fields, messages) {
+  const [marked, second] = node.members.filter((member) => hasDecorator(member, "owner"));
+  const owner = fields.find((field) => field.node === marked);
+  if (second) throw new SourceError(second, "an object has only one @owner");
+  if (marked && owner?.type !== "string") {
+    throw new SourceError(marked, "@owner marks a string field, which holds a member's name");
+  }
+  const forOwner = messages.find((message) => message.senders === "owner");
+  if (forOwner && !owner) {
+    throw new SourceError(forOwner.node, "mark the field that names the owner with @owner");
+  }
+  return owner?.name;
+}
+
+/** What `@message("owner")` or `@create("members")` says. Nothing means operators only. */
+function readSenders(node) {
+  const [senders, extra] = (findDecorator(node, "create") ?? findDecorator(node, "message")).args ?? [];
+  if (senders && (extra || !SENDERS.includes(senders.value))) {
+    throw new SourceError(senders, 'say who may send it besides operators: "owner" or "members"');
+  }
+  return senders?.value;
 }
 
 function readField(node, scope) {
@@ -90,6 +116,7 @@ function readMessage(node, scope) {
       default: parameter.initializer ? literal(parameter.initializer, scope) : undefined,
     })),
     result: returnType.range.toString() === "void" ? undefined : readType(returnType, scope),
+    senders: readSenders(node),
   };
 }
 

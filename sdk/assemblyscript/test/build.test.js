@@ -54,6 +54,18 @@ test("the schema declares kinds, fields, messages and defaults", async () => {
   ]);
 });
 
+test("a mistake in who owns or may send is an error, never an open or shut door", async () => {
+  for (const [members, complaint] of [
+    ['@message("owner") m(): void {}', /mark the field/],
+    ['@message("member") m(): void {}', /"owner" or "members"/],
+    ["@owner firm: i64;", /a string field/],
+    ["@owner m(): void {}", /a string field/],
+    ["@owner a: string; @owner b: string;", /only one @owner/],
+  ]) {
+    await assert.rejects(buildSource(`@object class A { ${members} }`), complaint);
+  }
+});
+
 test("a program builds to the same bytes in any folder", async () => {
   const source = "@object class A { @message check(ok: bool): void { assert(ok); } }";
   assert.deepEqual(await buildSource(source), await buildSource(source));

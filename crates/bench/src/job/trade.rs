@@ -122,6 +122,8 @@ struct Terms {
     quantity: u8,
     price: i64,
     broker: String,
+    #[serde(rename = "sharedLevies")]
+    shared_levies: u8,
 }
 
 impl Trade {
@@ -138,6 +140,8 @@ impl Trade {
             quantity: self.quantity,
             price,
             broker: population.id("account", self.counterparty),
+            // A purchase has at most two guarantors.
+            shared_levies: 2,
         };
         let venues = self.venues().map(|venue| venue.id(population, run)).collect();
         let (escrows, books) =

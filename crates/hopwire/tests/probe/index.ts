@@ -59,6 +59,23 @@
   }
 }
 
+/** Changes hands. */
+@object class Deed {
+  @owner holder: string = "";
+
+  @create("owner") claim(): void {
+    this.holder = caller().name;
+  }
+
+  @message("owner") give(to: string): void {
+    this.holder = to;
+  }
+
+  @message("owner") burn(): void {
+    Ref.to<Deed>(this).destroy();
+  }
+}
+
 function visit(cells: Ref<Cell>[], index: i32, carried: i64, trail: string[]): i64 {
   if (index == cells.length) return carried;
   const cell = cells[index].get();

@@ -13,6 +13,7 @@ mod crashes;
 mod dev;
 mod disks;
 mod hops;
+mod members;
 mod objects;
 mod payments;
 mod seats;

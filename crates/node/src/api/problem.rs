@@ -5,6 +5,7 @@ use std::fmt::Display;
 use axum::response::{IntoResponse, Response};
 use hopwire_controller::{Answer, Failure};
 use hopwire_directory::{DirectoryError, Rejection};
+use hopwire_model::ControllerId;
 use hopwire_model::schema::ArgumentError;
 use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
@@ -117,15 +118,17 @@ impl Problem {
     pub fn about(self, object: impl Display) -> Self {
         Self { object: Some(object.to_string()), ..self }
     }
+
+    pub fn at(self, controller: ControllerId) -> Self {
+        Self { controller: Some(controller.0), ..self }
+    }
 }
 
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         match &failure {
             Failure::Contended(object) => Code::Contended.because(&failure).about(object),
-            Failure::Unreachable(controller) => {
-                Self { controller: Some(controller.0), ..Code::Unreachable.because(&failure) }
-            }
+            Failure::Unreachable(controller) => Code::Unreachable.because(&failure).at(*controller),
             Failure::NoClock => Code::Unreachable.because(failure),
             Failure::Overloaded => Code::Overloaded.because(failure),
             Failure::Unknown => Code::Undecided.because(failure),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use hopwire_controller::{Answer, Found, Query, Request};
 use hopwire_directory::Catalog;
-use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Seq};
+use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Role, Seq};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
@@ -15,10 +15,10 @@ use super::access::Authorized;
 use super::input::{self, InPath, InQuery};
 use super::problem::{Code, Problem};
 use super::send::{self, Committed, Refused};
-use super::{Api, Reply, Shared, catalog, ok};
+use super::{Api, Reply, Shared, catalog, ok, privacy};
 
 const ENTRIES_DEFAULT: u32 = 100;
-const ENTRIES_MAX: u32 = 1000;
+pub const ENTRIES_MAX: u32 = 1000;
 
 /// A misspelt `at` must not pass for a read of the present.
 #[derive(Deserialize, IntoParams)]
@@ -91,23 +91,27 @@ struct Now {
     get, path = "/v1/objects/{id}", tag = "objects", params(("id" = String, Path), At),
     responses(
         (status = 200, body = ObjectView, description = "The object at the cut"),
-        (status = 404, body = Problem, description = "It does not exist at the cut"),
+        (status = 404, body = Problem, description = "It does not exist at the cut, or is another member's"),
     ),
 )]
 pub async fn object(
     State(api): Shared,
+    Authorized(caller): Authorized,
     InPath(id): InPath<String>,
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let (at, found) = read(&api, Query::Object(object.clone()), at.as_deref()).await?;
-    let Found::Object(entry) = found else { unreachable!("an object was asked for") };
+    let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?).await?;
     let entry = match entry {
         Some(entry) if entry.version.state.is_some() => entry,
+        _ if caller.role == Role::Member => return Err(privacy::not_found(&object)),
         Some(_) => return Err(Code::NotFound.because("it has been destroyed").about(object)),
         None => return Err(Code::NotFound.because("it has not been created").about(object)),
     };
     let catalog = catalog_for(&api, &object, std::slice::from_ref(&entry)).await?;
+    if !privacy::may_see(&caller, &catalog, &object, &entry) {
+        return Err(privacy::not_found(&object));
+    }
     ok(&ObjectView {
         id: object.as_str(),
         seq: entry.seq.0,
@@ -124,15 +128,18 @@ pub async fn object(
 )]
 pub async fn history(
     State(api): Shared,
+    Authorized(caller): Authorized,
     InPath(id): InPath<String>,
     InQuery(page): InQuery<Page>,
 ) -> Reply {
     let object = input::object_id(&id)?;
     let after = Seq(page.after.unwrap_or(0));
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
-    let query = Query::History { object: object.clone(), after, limit };
-    let (at, found) = read(&api, query, page.at.as_deref()).await?;
-    let Found::History(entries) = found else { unreachable!("a history was asked for") };
+    let at = input::cut(page.at.as_deref())?;
+    let (at, entries) = match caller.role {
+        Role::Member => privacy::own_history(&api, &caller, &object, (after, limit), at).await?,
+        Role::Operator | Role::Auditor => entries(&api, &object, (after, limit), at).await?,
+    };
     let catalog = catalog_for(&api, &object, &entries).await?;
     let views = entries.iter().map(|entry| EntryView {
         seq: entry.seq.0,
@@ -190,9 +197,35 @@ pub async fn now(State(api): Shared) -> Reply {
     }
 }
 
-async fn read(api: &Api, query: Query, at: Option<&str>) -> Result<(HistoryId, Found), Problem> {
+pub async fn last_entry(
+    api: &Api,
+    object: &ObjectId,
+    at: Option<HistoryId>,
+) -> Result<(HistoryId, Option<Entry>), Problem> {
+    let (at, found) = read(api, Query::Object(object.clone()), at).await?;
+    let Found::Object(entry) = found else { unreachable!("an object was asked for") };
+    Ok((at, entry))
+}
+
+pub async fn entries(
+    api: &Api,
+    object: &ObjectId,
+    (after, limit): (Seq, u32),
+    at: Option<HistoryId>,
+) -> Result<(HistoryId, Vec<Entry>), Problem> {
+    let (at, found) =
+        read(api, Query::History { object: object.clone(), after, limit }, at).await?;
+    let Found::History(entries) = found else { unreachable!("a history was asked for") };
+    Ok((at, entries))
+}
+
+async fn read(
+    api: &Api,
+    query: Query,
+    at: Option<HistoryId>,
+) -> Result<(HistoryId, Found), Problem> {
     let _place = api.admission.admit()?;
-    match api.replica.ask(Request::Read { query, at: input::cut(at)? }).await {
+    match api.replica.ask(Request::Read { query, at }).await {
         Answer::Found { at, found } => Ok((at, found)),
         other => Err(Problem::instead_of(other)),
     }
@@ -200,7 +233,7 @@ async fn read(api: &Api, query: Query, at: Option<&str>) -> Result<(HistoryId, F
 
 /// A catalog that names every field in `entries`. They may have been written by a newer program
 /// than this node has heard of.
-async fn catalog_for(
+pub async fn catalog_for(
     api: &Api,
     object: &ObjectId,
     entries: &[Entry],

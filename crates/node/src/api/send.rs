@@ -5,8 +5,8 @@ use axum::response::Response;
 use bytes::Bytes;
 use hopwire_controller::{Answer, Receipt, Request};
 use hopwire_directory::Catalog;
-use hopwire_model::schema::Kind;
-use hopwire_model::{Call, HistoryId, NodeId, ObjectId, Verdict, value};
+use hopwire_model::schema::{Kind, Senders};
+use hopwire_model::{Call, HistoryId, NodeId, ObjectId, Role, Verdict, value};
 use http::StatusCode;
 use serde::{Serialize, Serializer};
 use serde_json::Value;
@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use super::access::Authorized;
 use super::input::{self, InPath};
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, catalog, json};
+use super::{Api, Reply, Shared, catalog, json, privacy};
 use crate::clock;
 use crate::config::as_text;
 
@@ -50,7 +50,7 @@ struct Run<'a> {
     history_id: HistoryId,
     hops: u16,
     attempts: u16,
-    /// The nodes that the program ran on. Empty if the answer came from a receipt.
+    /// The nodes that the program ran on. Empty for members, and if the answer came from a receipt.
     #[serde(serialize_with = "as_names")]
     #[schema(value_type = Vec<String>)]
     route: &'a [NodeId],
@@ -88,11 +88,14 @@ pub async fn send(
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
-    let arguments = encode_arguments(&api, &object, &message, input::parse_json(&body)?).await?;
+    let (role, arguments) = (caller.role, input::parse_json(&body)?);
+    let arguments = encode_arguments(&api, role, &object, &message, arguments).await?;
     let call = Call { object, message: message.into(), arguments, caller, key };
     let answer = api.replica.ask(Request::Send { call, timeout }).await;
     api.metrics.send_seconds.observe(clock::now().since(began).as_secs_f64());
     match answer {
+        Answer::Settled { receipt, .. } if role == Role::Member => Ok(settled(&receipt, &[])),
+        Answer::Failed(failure) if role == Role::Member => Err(privacy::discreet(&api, failure)),
         Answer::Settled { receipt, route } => Ok(settled(&receipt, &route)),
         other => Err(Problem::instead_of(other)),
     }
@@ -116,6 +119,7 @@ pub fn settled(Receipt { history_id, record }: &Receipt, route: &[NodeId]) -> Re
 /// node, so it is rejected only by a fresh catalog.
 async fn encode_arguments(
     api: &Api,
+    role: Role,
     object: &ObjectId,
     message: &str,
     arguments: Value,
@@ -123,6 +127,10 @@ async fn encode_arguments(
     let encode = |catalog: &Catalog| {
         let kind = catalog::kind_of(catalog, object)?;
         let message = kind.message(message).ok_or_else(|| unknown_message(kind))?;
+        // The VM would refuse it too, but only at the price of a transaction.
+        if role != Role::Operator && message.senders == Senders::Operators {
+            return Err(Code::Forbidden.because("only an operator may send this message"));
+        }
         Ok(message.encode_arguments(&arguments)?)
     };
     match encode(&api.replica.catalog()) {

@@ -3,6 +3,8 @@ import { Heap } from "./heap";
 import * as host from "./host";
 import { refuse } from "./refuse";
 
+const AT_SIGN: u8 = 0x40;
+
 /**
  * The id of an object of kind `T`, which may live anywhere or nowhere. Following it moves the
  * running program to the object's controller.
@@ -34,6 +36,14 @@ import { refuse } from "./refuse";
   /** `kind:name`, or "" for the null reference. */
   get id(): string {
     return spell(this.blob);
+  }
+
+  /** What follows the first `@`, or "". */
+  get home(): string {
+    const end = this.blob.bytes + this.blob.length;
+    let start = this.blob.bytes;
+    while (start < end && load<u8>(start++) != AT_SIGN) {}
+    return String.UTF8.decodeUnsafe(start, end - start);
   }
 
   @inline get isNull(): bool {

@@ -86,8 +86,12 @@ fn a_member_moves_only_its_own_money_and_creates_none() {
         (ACME, "buy", json!({"order": ORDER})),
         (ACME, "statement", json!({})),
         (BOLT, "sweep", json!({"accounts": [ACME]})),
-        (BOLT, "setCreditLimit", json!({"creditLimit": 1})),
         ("escrow:e@acme", "release", json!({"to": BOLT, "amount": 1})),
+    ] {
+        assert_eq!(hall.send(object, message, arguments).unwrap_err(), "not_found", "{message}");
+    }
+    for (object, message, arguments) in [
+        (BOLT, "setCreditLimit", json!({"creditLimit": 1})),
         ("account:new@bolt", "open", json!({"balance": 1, "firm": "bolt"})),
         ("firm:bolt@bolt", "openAccounts", json!({"first": 0, "count": 1, "balance": 1})),
         ("rulebook:all", "halt", json!({})),
@@ -98,10 +102,56 @@ fn a_member_moves_only_its_own_money_and_creates_none() {
 }
 
 #[test]
+fn a_member_takes_no_id_and_no_name_of_another() {
+    let mut hall = two_firms();
+    offer(&mut hall, 1, 1).unwrap();
+    hall.member = Some("bolt");
+    for (id, firm) in
+        [("e@acme", "bolt"), ("e@acme@bolt", "bolt"), ("e", "bolt"), ("e@bolt", "acme")]
+    {
+        let opened = hall.send(&format!("escrow:{id}"), "open", json!({"cap": 1, "firm": firm}));
+        assert_eq!(opened.unwrap_err(), "forbidden", "{id} for {firm}");
+    }
+    hall.send("escrow:e@bolt", "open", json!({"cap": 1, "firm": "bolt"})).unwrap();
+    for order in [ORDER, "order:2@acme", "order:2"] {
+        let terms = json!({"order": order, "quantity": 1, "price": 1, "broker": ACME});
+        assert_eq!(hall.send(BOLT, "offer", terms).unwrap_err(), "forbidden", "{order}");
+    }
+}
+
+#[test]
+fn a_buyer_cannot_divert_the_sellers_proceeds_to_its_own_escrows() {
+    let mut hall = two_firms();
+    offer(&mut hall, 5, 100).unwrap();
+    let (before, _) = holdings(&hall, ACME);
+    hall.member = Some("bolt");
+    hall.send("escrow:e@bolt", "open", json!({"cap": 1_000, "firm": "bolt"})).unwrap();
+    hall.send(BOLT, "buy", json!({"order": ORDER, "escrows": vec!["escrow:e@bolt"; 4]})).unwrap();
+    assert_eq!(holdings(&hall, ACME).0, before + 500);
+}
+
+#[test]
+fn a_trade_that_cannot_be_paid_for_says_nothing_of_the_room_in_an_escrow() {
+    let mut hall = two_firms();
+    hall.send("escrow:e@acme", "open", json!({"cap": 1_000_000, "firm": "acme"})).unwrap();
+    hall.member = Some("bolt");
+    // The first levy would fit, and the second would not.
+    for price in [1_000_000, 1_000_000_000] {
+        let terms = json!({
+            "order": "order:1@bolt", "quantity": 1, "price": price, "broker": BOLT,
+            "escrows": ["escrow:e@acme"],
+        });
+        assert_eq!(hall.send(BOLT, "offer", terms).unwrap_err(), "insufficient_funds");
+    }
+}
+
+#[test]
 fn a_purchase_delivers_against_payment_and_only_once() {
     let mut hall = two_firms();
     hall.send("escrow:fund", "open", json!({"cap": 100})).unwrap();
-    offer(&mut hall, 5, 100).unwrap();
+    let terms =
+        json!({"order": ORDER, "quantity": 5, "price": 100, "broker": BOLT, "sharedLevies": 1});
+    hall.send(ACME, "offer", terms).unwrap();
     let purchase = json!({"order": ORDER, "escrows": ["escrow:fund"]});
     hall.send(BOLT, "buy", purchase.clone()).unwrap();
     // A commission of 5 to the broker, a price of 500, and a levy of 10 from each side.
