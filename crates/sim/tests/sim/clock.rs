@@ -1,5 +1,6 @@
 //! Nodes that know the time only roughly.
 
+use hopwire_consensus::Tuning;
 use hopwire_controller::Answer;
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::world::{Cut, Death, World};
@@ -25,4 +26,22 @@ fn a_fresh_read_is_not_called_early_when_the_clock_sharpens_under_it() {
     blur_clock(&mut world, node);
     let answer = world.ask(node, get(&cell));
     assert!(matches!(answer, Answer::Found { .. }), "{answer:?}");
+}
+
+/// From an ordinary read until the time of such a one, the floor is raised every two milliseconds.
+#[test]
+fn a_read_far_ahead_does_not_flood_a_slow_log() {
+    let mut world = stage_tuned(Tuning { append_bytes: 1, ..Tuning::default() });
+    let [cell, ..] = open_cells(&mut world);
+    let node = ControllerId(1).replicas()[0];
+    blur_clock(&mut world, node);
+    world.request(node, get(&cell));
+    world.request(GATEWAY, get(&cell));
+    let longest_queue = (0..20).map(|_| {
+        world.run_for(ms(100));
+        let leader = world.status(ControllerId(0).replicas()[0]).unwrap().consensus;
+        leader.last.index - leader.committed
+    });
+    let longest_queue = longest_queue.max().unwrap();
+    assert!((32..100).contains(&longest_queue), "{longest_queue} entries");
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hopwire_check::{Call, probe};
+use hopwire_consensus::Tuning;
 use hopwire_controller::{Answer, Found, Receipt, Request};
 use hopwire_model::{ControllerId, NodeId, Verdict};
 use hopwire_sim::world::{Cut, Notice, Sign, World};
@@ -19,7 +20,11 @@ pub fn ms(milliseconds: u64) -> Duration {
 }
 
 pub fn stage() -> World {
-    let mut world = World::new(Plan::ordinary(1, 3));
+    stage_tuned(Tuning::default())
+}
+
+pub fn stage_tuned(tuning: Tuning) -> World {
+    let mut world = World::new(Plan { tuning, ..Plan::ordinary(1, 3) });
     await_drained(&mut world);
     world.deploy(probe::MODULE);
     world.run_for(ms(1_000));
