@@ -96,6 +96,13 @@ impl Storm {
         storm
     }
 
+    /// Bad weather shows most when it lasts, so a storm that has any begins with it.
+    pub fn begin(&mut self, world: &mut World) {
+        if self.faults.contains(&Fault::Weather) {
+            self.change_weather(world);
+        }
+    }
+
     pub fn strike(&mut self, world: &mut World) {
         let backed_up = self.any_node(world);
         self.backups.entry(backed_up).or_default().push(world.machine(backed_up).backup());
@@ -221,13 +228,14 @@ impl Storm {
 
     fn change_weather(&mut self, world: &mut World) {
         let random = &mut self.random;
-        let grudge = (random.pick(&Sign::MESSAGES), random.pick(&[0.2, 0.8]));
+        let mut grudges = Vec::from(Sign::MESSAGES.map(|sign| (sign, random.pick(&[0.2, 0.8]))));
+        grudges.retain(|_| random.random_bool(0.25));
         let weather = Weather {
             jitter: ms(random.pick(&[0, 1, 10, 60])),
             loss: random.pick(&[0.0, 0.0, 0.01, 0.1]),
             duplication: random.pick(&[0.0, 0.02, 0.2]),
             straggling: random.pick(&[0.0, 0.01, 0.1]),
-            grudge: random.pick(&[None, Some(grudge)]),
+            grudges,
         };
         world.trace(format_args!("FAULT {weather:?}"));
         world.network.weather = weather;

@@ -51,7 +51,7 @@ impl Plan {
             link_delay: ms(random.pick(&[0, 1, 5, 15, 30, 30])),
             sync_delay: us(random.pick(&[50, 1_000, 5_000, 20_000])),
             turn_delay: us(random.pick(&[0, 100, 2_000])),
-            chunk_bytes: random.pick(&[1 << 10, 1 << 13, 1 << 20]),
+            chunk_bytes: random.pick(&[1 << 9, 1 << 12, 1 << 20]),
             cells: Shape {
                 hot: random.pick(&[1, 2, 4, 10]),
                 escrows: random.pick(&[1, 2, 4]),
@@ -107,7 +107,7 @@ fn draw_tuning(random: &mut impl Rng) -> Tuning {
         retain_bytes: random.pick(&[0, 5_000, 1 << 26]),
         append_bytes: random.pick(&[1, 2_000, 1 << 18, 1 << 18]),
         handover_after: ms(random.pick(&[300, 3_000])),
-        snapshot_patience: ms(random.pick(&[700, 2_000])),
+        snapshot_patience: ms(random.pick(&[150, 700, 2_000])),
         ..Tuning::default()
     }
 }

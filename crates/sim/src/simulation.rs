@@ -85,6 +85,7 @@ impl Simulation {
 
     /// Faults fall in the midst of bursts, since one that meets no transaction shows little.
     fn weather_the_storm(&mut self) {
+        self.storm.begin(&mut self.world);
         let end = self.world.now() + STORM_LONGEST;
         let calls = self.plan.calls as usize;
         while self.clients.record().exchanges.len() < calls && self.world.now() < end {

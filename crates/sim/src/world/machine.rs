@@ -20,6 +20,8 @@ pub struct Machine {
     /// Its snapshot is as of the last stop. [`Self::backup`] is current.
     pub(crate) disk: Disk,
     pub(crate) clocks: Clocks,
+    /// The highest log index that has ever reached this disk, whatever became of it.
+    pub(super) highest_synced: u64,
     pub(super) process: Option<Process>,
     pub(super) down_until: Duration,
     /// Whether, while its process is down, the machine is up to refuse connections.
@@ -61,7 +63,7 @@ impl Machine {
         let process = self.process.take()?;
         if random.random_bool(0.5) {
             let survivors = random.random_range(0..=process.unsynced.len());
-            process.unsynced.iter().take(survivors).for_each(|write| self.disk.log.apply(write));
+            process.unsynced.iter().take(survivors).for_each(|write| self.persist(write));
         }
         if random.random_bool(0.5) {
             process.store.finish_saving();
@@ -80,8 +82,15 @@ impl Machine {
             return false;
         };
         process.inbox.push(Input::Synced(process.unsynced[writes - 1].number));
-        process.unsynced.drain(..writes).for_each(|write| self.disk.log.apply(&write));
+        let synced: Vec<LogWrite> = process.unsynced.drain(..writes).collect();
+        synced.iter().for_each(|write| self.persist(write));
         true
+    }
+
+    fn persist(&mut self, write: &LogWrite) {
+        self.disk.log.apply(write);
+        let last = write.entries.last().map_or(0, |entry| entry.position.index);
+        self.highest_synced = self.highest_synced.max(last);
     }
 }
 

@@ -12,15 +12,15 @@ use crate::chance::{Chance, us};
 const DELAY_IN_A_REGION: Duration = us(100);
 
 /// What befalls messages on every link. The default is calm: all arrive, once, in order.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Weather {
     pub jitter: Duration,
     pub loss: f64,
     pub duplication: f64,
     /// The share of messages that take up to seconds longer.
     pub straggling: f64,
-    /// One sort of message that fares worse: this share is lost, or straggles.
-    pub grudge: Option<(Sign, f64)>,
+    /// Sorts of message that fare worse: this share straggles, and half as many are lost.
+    pub grudges: Vec<(Sign, f64)>,
 }
 
 /// One direction of a link, out of service.
@@ -70,8 +70,8 @@ impl Network {
             Some(Cut { until, .. }) => *until,
             None => now,
         };
-        let Weather { jitter, mut loss, duplication, mut straggling, grudge } = self.weather;
-        if let Some((_, share)) = grudge.filter(|(begrudged, _)| Some(*begrudged) == sign) {
+        let Weather { jitter, mut loss, duplication, mut straggling, ref grudges } = self.weather;
+        if let Some(&(_, share)) = grudges.iter().find(|(begrudged, _)| Some(*begrudged) == sign) {
             (loss, straggling) = (share / 2.0, share);
         }
         [1.0 - loss, duplication].map(|chance| {
