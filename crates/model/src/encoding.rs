@@ -21,3 +21,8 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     Ok(postcard::from_bytes(bytes)?)
 }
+
+/// The value at the start of `bytes`, and what follows it.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    Ok(postcard::take_from_bytes(bytes)?)
+}

@@ -1,5 +1,6 @@
 //! Objects: their ids and their state.
 
+use std::borrow::Borrow;
 use std::fmt;
 use std::str::FromStr;
 
@@ -54,6 +55,12 @@ impl FromStr for ObjectId {
             && kind.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'_')
             && name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
         valid.then(|| Self(text.into())).ok_or(InvalidObjectId)
+    }
+}
+
+impl Borrow<str> for ObjectId {
+    fn borrow(&self) -> &str {
+        &self.0
     }
 }
 

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq};
+use crate::{Entry, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq, Stretch};
 
 /// A store that has returned an error is not used again: the replica stops.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +39,12 @@ pub trait Archive {
 
     /// Adds a transaction's record. Records arrive only roughly in identifier order.
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()>;
+
+    /// Every entry and record above `after`, as far towards `cut` as about `bytes` will go.
+    fn stretch(&mut self, after: HistoryId, cut: HistoryId, bytes: usize) -> StoreResult<Stretch>;
+
+    /// The first `limit` ids above `after` that have a history, in order.
+    fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>>;
 }
 
 /// A replica's state after applying its log up to `position`: the archive as it then was, and

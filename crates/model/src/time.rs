@@ -88,6 +88,15 @@ impl HistoryId {
     pub fn cut_at(time: Time) -> Self {
         Self { time, serial: u64::MAX }
     }
+
+    /// The cut that holds every transaction before this one.
+    pub fn previous(self) -> Self {
+        match self.serial.checked_sub(1) {
+            Some(serial) => Self { serial, ..self },
+            None if self.time == Time(0) => self,
+            None => Self::cut_at(Time(self.time.0 - 1)),
+        }
+    }
 }
 
 /// Fixed-width hexadecimal, so that comparing two as strings gives their order.

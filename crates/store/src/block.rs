@@ -4,6 +4,7 @@
 //! its summary lets a scan for a range of identifiers pass over it unread.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -105,10 +106,17 @@ impl BlockFiles {
     }
 
     pub fn summary(&self, number: u64) -> StoreResult<Summary> {
-        let mut row = [0; SUMMARY_BYTES as usize];
-        self.summaries.read_exact_at(&mut row, number * SUMMARY_BYTES).at(&self.summaries_path)?;
-        frame::get(&row, number)
-            .ok_or_else(|| damaged(&self.summaries_path, format_args!("bad summary {number}")))
+        Ok(self.summaries(number..number + 1)?[0])
+    }
+
+    pub fn summaries(&self, numbers: Range<u64>) -> StoreResult<Vec<Summary>> {
+        let path = &self.summaries_path;
+        let mut rows = vec![0; ((numbers.end - numbers.start) * SUMMARY_BYTES) as usize];
+        self.summaries.read_exact_at(&mut rows, numbers.start * SUMMARY_BYTES).at(path)?;
+        let decode = |(number, row)| {
+            frame::get(row, number).ok_or_else(|| damaged(path, format!("bad summary {number}")))
+        };
+        numbers.zip(rows.chunks(SUMMARY_BYTES as usize)).map(decode).collect()
     }
 
     pub fn block(&self, summary: Summary) -> StoreResult<Block> {

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use crate::history::{History, Kind};
 
 /// How many bytes back each linked entry is, nearest first.
-type Links = SmallVec<[u64; 16]>;
+pub(crate) type Links = SmallVec<[u64; 16]>;
 
 /// An entry's frame, still encoded.
 #[derive(Clone, Copy)]

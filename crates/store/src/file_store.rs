@@ -1,15 +1,16 @@
 //! The archive as the replica's thread uses it. Calls here only read files and fill memory; the
 //! saver does the writing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::mem;
+use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hopwire_model::{
-    Archive, Change, Checkpoint, Checkpoints, Chunk, Entry, HistoryId, LogPosition, ObjectId,
-    ReceiptKey, Record, Seq, StoreError, StoreResult, Time,
+    Archive, Change, Checkpoint, Checkpoints, Chunk, Entry, Gathering, HistoryId, LogPosition,
+    ObjectId, ReceiptKey, Record, Seq, StoreError, StoreResult, Stretch, Time,
 };
 use lsm_tree::Cache;
 
@@ -25,6 +26,7 @@ use crate::index::Shelf;
 use crate::manifest::Manifest;
 use crate::saver::{Changes, Job, Receipts, Report, Saver};
 use crate::saver_link::SaverLink;
+use crate::scan::Groups;
 use crate::snapshot::Snapshot;
 
 /// The indexes get one part in this many of the cache, and heads the rest.
@@ -43,8 +45,13 @@ pub struct FileStore {
 struct Live {
     durable: Arc<Snapshot>,
     history: History,
+    groups: Groups,
     heads: Heads,
     appended: Vec<(ObjectId, u64)>,
+    /// Objects that the index on disk does not know: those created since the last checkpoint was
+    /// begun, and those in it while it is being saved.
+    created: BTreeSet<ObjectId>,
+    created_saving: BTreeSet<ObjectId>,
     receipts: Receipts,
     /// The receipts of the checkpoint that is being saved.
     saving: Option<Arc<Receipts>>,
@@ -55,9 +62,16 @@ impl Live {
     fn new(durable: Arc<Snapshot>, options: &Options) -> Self {
         let end = durable.manifest.history.bytes;
         Self {
-            history: History::new(durable.files.clone(), end, options.block_bytes),
+            history: History::new(
+                durable.files.clone(),
+                durable.manifest.history,
+                options.block_bytes,
+            ),
+            groups: Groups::default(),
             heads: Heads::new(options.cache_bytes - options.cache_bytes / INDEX_CACHE_SHARE, end),
             appended: Vec::new(),
+            created: BTreeSet::new(),
+            created_saving: BTreeSet::new(),
             receipts: Receipts::default(),
             saving: None,
             newest_record: durable.manifest.newest_record,
@@ -144,6 +158,7 @@ impl FileStore {
             Report::Checkpointed(snapshot) => {
                 live.heads.note_indexed(snapshot.manifest.history.bytes);
                 self.saver.discard((mem::replace(&mut live.durable, snapshot), live.saving.take()));
+                self.saver.discard(mem::take(&mut live.created_saving));
             }
             Report::Imported(snapshot) => {
                 self.saver.discard(mem::replace(live, Live::new(snapshot, &self.options)));
@@ -176,6 +191,9 @@ impl Archive for FileStore {
         }
         let stored = chain::append(&mut live.history, object, live.heads.get(object), &entry)?;
         live.appended.push((object.clone(), stored.offset));
+        if entry.seq == Seq(1) {
+            live.created.insert(object.clone());
+        }
         live.heads.insert(object, stored, entry.change == Change::Destroyed);
         self.write_full_block()
     }
@@ -197,6 +215,24 @@ impl Archive for FileStore {
         live.newest_record = live.newest_record.max(id.time);
         self.write_full_block()
     }
+
+    fn stretch(&mut self, after: HistoryId, cut: HistoryId, bytes: usize) -> StoreResult<Stretch> {
+        let mut gathering = Gathering::new(after, cut, bytes);
+        self.live.groups.scan(&self.live.history, &mut gathering)?;
+        Ok(gathering.finish())
+    }
+
+    fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {
+        let (live, mut ids) = (&self.live, BTreeSet::new());
+        for created in [&live.created, &live.created_saving] {
+            let above = created.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
+            ids.extend(above.take(limit).cloned());
+        }
+        for run in &live.durable.heads.0 {
+            ids.extend(run.objects(after, limit)?);
+        }
+        Ok(ids.into_iter().take(limit).collect())
+    }
 }
 
 impl Checkpoints for FileStore {
@@ -211,6 +247,7 @@ impl Checkpoints for FileStore {
         let room = Vec::with_capacity(live.appended.len() + live.appended.len() / 8);
         let appended = mem::replace(&mut live.appended, room);
         live.saving = Some(receipts.clone());
+        live.created_saving = mem::take(&mut live.created);
         let changes = Changes { appended, receipts, newest_record: live.newest_record };
         self.saver.send(Job::Checkpoint(checkpoint, changes))
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hopwire_model::{HistoryId, StoreError, StoreResult, encoding};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{Block, BlockFiles, Summary};
+use crate::block::{Block, BlockFiles, Extent, Summary};
 use crate::fault::damaged;
 use crate::frame;
 
@@ -17,7 +17,8 @@ const FIRST_READ_BYTES: u64 = 512;
 /// No frame is larger, so a damaged length cannot exhaust memory.
 const FRAME_BYTES_MAX: usize = 256 << 20;
 
-/// What each frame starts with, so that the file can be scanned without an index.
+/// What each frame starts with, so that the file can be scanned without an index. It is encoded
+/// as the variants of [`hopwire_model::Item`] are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
     Entry,
@@ -27,6 +28,7 @@ pub(crate) enum Kind {
 pub(crate) struct History {
     files: Arc<BlockFiles>,
     block_bytes: usize,
+    written_blocks: u64,
     /// Sealed blocks that are not yet known to be in the file, oldest first.
     unwritten: VecDeque<Block>,
     /// The block being filled, where it starts, and the identifiers in it.
@@ -36,9 +38,32 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn new(files: Arc<BlockFiles>, end: u64, block_bytes: usize) -> Self {
-        let unwritten = VecDeque::new();
-        Self { files, block_bytes, unwritten, open: Vec::new(), open_start: end, open_ids: None }
+    pub fn new(files: Arc<BlockFiles>, written: Extent, block_bytes: usize) -> Self {
+        Self {
+            files,
+            block_bytes,
+            written_blocks: written.blocks,
+            unwritten: VecDeque::new(),
+            open: Vec::new(),
+            open_start: written.bytes,
+            open_ids: None,
+        }
+    }
+
+    pub fn files(&self) -> &BlockFiles {
+        &self.files
+    }
+
+    pub fn written_blocks(&self) -> u64 {
+        self.written_blocks
+    }
+
+    /// The blocks that follow the written ones: each one's offset, span of identifiers, and frames.
+    pub fn blocks_in_memory(&self) -> impl Iterator<Item = (u64, (HistoryId, HistoryId), &[u8])> {
+        let sealed = self.unwritten.iter().map(|Block { summary, data }| {
+            (summary.start, (summary.lowest, summary.highest), &data[..])
+        });
+        sealed.chain(self.open_ids.map(|ids| (self.open_start, ids, &self.open[..])))
     }
 
     /// The offset that the next frame will have.
@@ -74,7 +99,9 @@ impl History {
     }
 
     pub fn note_written(&mut self, end: u64) {
-        while self.unwritten.pop_front_if(|block| block.end() <= end).is_some() {}
+        while self.unwritten.pop_front_if(|block| block.end() <= end).is_some() {
+            self.written_blocks += 1;
+        }
     }
 
     /// The body of the frame at `offset`.
@@ -137,13 +164,13 @@ mod tests {
     use hopwire_model::Time;
 
     use super::*;
-    use crate::block::Extent;
 
     #[test]
     fn a_summary_spans_the_identifiers_of_its_own_block_in_whatever_order_they_came() {
         let dir = tempfile::tempdir().unwrap();
         let files = Arc::new(BlockFiles::create(dir.path()).unwrap());
-        let (mut history, mut extent) = (History::new(files.clone(), 0, 100), Extent::default());
+        let mut extent = Extent::default();
+        let mut history = History::new(files.clone(), extent, 100);
         for times in [[5, 9, 2, 4], [7, 6, 8, 7]] {
             for time in times {
                 history.append(Kind::Record, HistoryId::cut_at(Time(time)), &time);

@@ -30,6 +30,7 @@ mod log;
 mod manifest;
 mod saver;
 mod saver_link;
+mod scan;
 mod snapshot;
 
 pub use directory::{OpenError, Opened, Options, open, quarantine};

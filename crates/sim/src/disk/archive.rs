@@ -3,13 +3,22 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use hopwire_model::{Entry, HistoryId, ObjectId, ReceiptKey, Record};
+use hopwire_model::{Entry, HistoryId, Item, ObjectId, ReceiptKey, Record};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Addition {
     Entry(ObjectId, Rc<Entry>),
     Record(ReceiptKey, HistoryId, Rc<Record>),
+}
+
+impl Addition {
+    pub fn item(&self) -> Item {
+        match self {
+            Self::Entry(object, entry) => Item::Entry(object.clone(), Entry::clone(entry)),
+            Self::Record(_, id, record) => Item::Record(*id, Record::clone(record)),
+        }
+    }
 }
 
 #[derive(Default)]

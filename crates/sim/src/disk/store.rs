@@ -7,8 +7,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, Checkpoint, Checkpoints, Chunk, Entry, HistoryId, LogPosition, ObjectId, REPLICAS,
-    ReceiptKey, Record, Seq, StoreResult,
+    Archive, Checkpoint, Checkpoints, Chunk, Entry, Gathering, HistoryId, LogPosition, ObjectId,
+    REPLICAS, ReceiptKey, Record, Seq, StoreResult, Stretch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,20 @@ impl Archive for MemoryStore {
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
         self.0.borrow_mut().contents.add(Addition::Record(key, id, Rc::new(record.clone())));
         Ok(())
+    }
+
+    fn stretch(&mut self, after: HistoryId, cut: HistoryId, bytes: usize) -> StoreResult<Stretch> {
+        let mut gathering = Gathering::new(after, cut, bytes);
+        for item in self.contents().additions.iter().map(Addition::item) {
+            gathering.offer(item.history_id(), &[&encode(&item)]);
+        }
+        Ok(gathering.finish())
+    }
+
+    fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {
+        let contents = self.contents();
+        let above = contents.histories.keys().filter(|object| object.as_str() > after);
+        Ok(above.take(limit).cloned().collect())
     }
 }
 

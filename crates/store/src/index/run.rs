@@ -1,15 +1,16 @@
 //! One immutable, sorted file of keys and offsets, in `lsm-tree`'s table format.
 
 use std::fs::{self, File};
+use std::ops::Bound;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hopwire_model::{StoreResult, Time, encoding};
+use hopwire_model::{ObjectId, StoreResult, Time, encoding};
 use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::table::{Scanner, Table, Writer};
-use lsm_tree::{Cache, Checksum, InternalValue, SeqNo, ValueType};
+use lsm_tree::{Cache, Checksum, InternalValue, SeqNo, UserKey, ValueType};
 use serde::{Deserialize, Serialize};
 
 use crate::fault::{At, damaged};
@@ -129,6 +130,16 @@ impl Run {
         let found = self.table.get(probe.key, SeqNo::MAX, probe.hash).at(&self.path)?;
         let offset = found.map(|item| encoding::decode(&item.value));
         offset.transpose().map_err(|error| damaged(&self.path, error))
+    }
+
+    /// The first `limit` keys above `after`, which are objects' ids.
+    pub fn objects(&self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {
+        let items = self.table.range((Bound::Excluded(UserKey::from(after)), Bound::Unbounded));
+        let parse = |item: lsm_tree::Result<InternalValue>| {
+            let key = item.at(&self.path)?.key.user_key;
+            String::from_utf8_lossy(&key).parse().map_err(|error| damaged(&self.path, error))
+        };
+        items.take(limit).map(parse).collect()
     }
 
     pub(super) fn scan(&self) -> StoreResult<Scanner> {

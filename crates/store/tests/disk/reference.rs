@@ -14,6 +14,8 @@ const OBJECTS: u32 = 300;
 pub struct Reference {
     histories: BTreeMap<ObjectId, Vec<Entry>>,
     records: BTreeMap<ReceiptKey, (HistoryId, Record)>,
+    /// In the order added.
+    items: Vec<Item>,
     newest_record: Time,
     clock: u64,
 }
@@ -103,6 +105,7 @@ impl Reference {
         };
         history.push(entry_after(history.last(), &object, write, self.clock));
         store.append(&object, history.last().unwrap().clone()).unwrap();
+        self.items.push(Item::Entry(object, history.last().unwrap().clone()));
     }
 
     /// Out of order, and sometimes with the key of a receipt that has been forgotten.
@@ -111,6 +114,7 @@ impl Reference {
         if self.receipt(key).is_none() {
             store.record(key, id_at(time), &record(time)).unwrap();
             self.records.insert(key, (id_at(time), record(time)));
+            self.items.push(Item::Record(id_at(time), record(time)));
             self.newest_record = self.newest_record.max(Time(time));
         }
     }
@@ -139,6 +143,37 @@ impl Reference {
         }
         for key in (0..500).map(key) {
             assert_eq!(store.receipt(key)?, self.receipt(key));
+        }
+        self.check_stretches(store, rng)?;
+        self.check_objects(store, rng)
+    }
+
+    fn check_stretches(&self, store: &mut FileStore, rng: &mut impl Rng) -> StoreResult<()> {
+        let mut after = id_at(rng.random_range(0..=self.clock / 2));
+        let cut = id_at(rng.random_range(self.clock / 2..self.clock + 200));
+        let mut expected = self.items.clone();
+        expected.retain(|item| after < item.history_id() && item.history_id() <= cut);
+        expected.sort_by_key(Item::history_id);
+        let mut found = Vec::<Item>::new();
+        while after < cut {
+            let bytes = rng.random_range(0..20_000);
+            let stretch = store.stretch(after, cut, bytes)?;
+            let rows = stretch.rows().unwrap();
+            let before_last = rows.iter().filter(|(id, _)| *id < stretch.through);
+            assert!(before_last.map(|(_, item)| item.len()).sum::<usize>() <= bytes);
+            found.extend(rows.iter().map(|(_, item)| encoding::decode::<Item>(item).unwrap()));
+            after = stretch.through;
+        }
+        assert_eq!(found, expected);
+        Ok(())
+    }
+
+    fn check_objects(&self, store: &mut FileStore, rng: &mut impl Rng) -> StoreResult<()> {
+        for _ in 0..10 {
+            let (after, limit) = (object(rng.random_range(0..OBJECTS)), rng.random_range(0..80));
+            let above = self.histories.keys().filter(|&id| *id > after);
+            let expected: Vec<_> = above.take(limit).cloned().collect();
+            assert_eq!(store.objects(after.as_str(), limit)?, expected);
         }
         Ok(())
     }
