@@ -51,13 +51,8 @@ impl Client {
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         token: impl AsRef<str>,
     ) -> Result<Self, Error> {
-        let endpoints: Arc<[Endpoint]> =
-            urls.into_iter().map(|url| Endpoint::new(url.as_ref())).collect::<Result<_, _>>()?;
-        if endpoints.is_empty() {
-            return Err(Error::NoUrls);
-        }
         Ok(Self {
-            endpoints,
+            endpoints: endpoints(urls)?,
             authorization: authorization(token.as_ref())?,
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
@@ -69,6 +64,14 @@ impl Client {
     pub fn with_token(mut self, token: &str) -> Result<Self, Error> {
         self.authorization = authorization(token)?;
         Ok(self)
+    }
+
+    /// The same caller, talking to other nodes of the cluster.
+    pub fn with_nodes(
+        &self,
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Result<Self, Error> {
+        Ok(Self { endpoints: endpoints(urls)?, ..self.clone() })
     }
 
     /// How long a node may work on one request before it answers `unknown`. 5 s by default.
@@ -156,6 +159,12 @@ fn authorization(token: &str) -> Result<HeaderValue, Error> {
     let mut value = value.map_err(|_| Error::InvalidText("token"))?;
     value.set_sensitive(true);
     Ok(value)
+}
+
+fn endpoints(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<[Endpoint]>, Error> {
+    let endpoints: Arc<[Endpoint]> =
+        urls.into_iter().map(|url| Endpoint::new(url.as_ref())).collect::<Result<_, _>>()?;
+    if endpoints.is_empty() { Err(Error::NoUrls) } else { Ok(endpoints) }
 }
 
 /// Random, growing pauses, so that clients that failed together do not return together.

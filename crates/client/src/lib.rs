@@ -28,6 +28,7 @@ mod error;
 mod operate;
 mod outcome;
 mod read;
+mod scan;
 mod send;
 mod tokens;
 
@@ -37,5 +38,6 @@ pub use error::Error;
 pub use http::Method;
 pub use outcome::{Committed, Outcome, Problem, Refused};
 pub use read::Page;
+pub use scan::{Append, Cursor, FeedPage, ListPage, Listed, Replica, Transaction};
 pub use send::fresh_key;
 pub use tokens::{Issued, Token};

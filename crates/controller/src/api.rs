@@ -5,6 +5,7 @@ use std::time::Duration;
 use hopwire_directory::DirectoryError;
 use hopwire_model::{
     AttemptId, Call, ControllerId, Entry, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Seq,
+    Stretch, Topology,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,13 +34,26 @@ pub enum Query {
     Object(ObjectId),
     History { object: ObjectId, after: Seq, limit: u32 },
     Receipt { object: ObjectId, key: ReceiptKey },
+    Scan(ControllerId, Scan),
+}
+
+/// A page of all that one controller has. It may cut the page shorter than asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Scan {
+    /// Entries and records, in identifier order.
+    Stretch { after: HistoryId, bytes: u32 },
+    /// Looks at `limit` objects of a kind, in order of id.
+    Kind { kind: String, after: Option<ObjectId>, limit: u32 },
 }
 
 impl Query {
-    pub fn object(&self) -> &ObjectId {
-        let (Self::Object(object) | Self::History { object, .. } | Self::Receipt { object, .. }) =
-            self;
-        object
+    pub fn owner(&self, topology: Topology) -> ControllerId {
+        match self {
+            Self::Object(object) | Self::History { object, .. } | Self::Receipt { object, .. } => {
+                topology.owner(object)
+            }
+            Self::Scan(controller, _) => *controller,
+        }
     }
 }
 
@@ -87,6 +101,16 @@ pub enum Found {
     Object(Option<Entry>),
     History(Vec<Entry>),
     Receipt(Option<Box<Receipt>>),
+    /// `replica` is the one whose disk it came from.
+    Stretch {
+        replica: u8,
+        stretch: Stretch,
+    },
+    /// `stopped_at` is the last id looked at, if there may be more.
+    Kind {
+        living: Vec<(ObjectId, Entry)>,
+        stopped_at: Option<ObjectId>,
+    },
 }
 
 /// Why a request was not settled. Only after `Unknown` can it have changed anything.

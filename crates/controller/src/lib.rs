@@ -23,7 +23,8 @@ mod replica;
 mod timing;
 
 pub use api::{
-    Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Status, Ticket,
+    Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Scan, Status,
+    Ticket,
 };
 pub use message::{Errand, Message, Standing};
 pub use replica::{Output, Replica, Saved, Settings};

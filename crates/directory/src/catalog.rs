@@ -76,6 +76,11 @@ impl Catalog {
         self.programs.get(&hash).map(Arc::as_ref)
     }
 
+    /// The hash of every version that was ever deployed.
+    pub fn versions(&self) -> impl Iterator<Item = Digest> {
+        self.programs.keys().copied()
+    }
+
     /// The current version of each program, in order of name.
     pub fn programs(&self) -> impl Iterator<Item = &Program> {
         self.listing.current.values().filter_map(|current| self.program(current.value))

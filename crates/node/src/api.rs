@@ -4,12 +4,14 @@ mod access;
 mod admission;
 mod catalog;
 mod cluster;
+mod feed;
 mod input;
 mod openapi;
 mod privacy;
 mod problem;
 mod read;
 mod routes;
+mod scan;
 mod send;
 mod server;
 #[cfg(test)]

@@ -82,7 +82,7 @@ impl OpenRead {
             answers.hold(self.ticket, Answer::Now(at), at, self.deadline);
             return false;
         };
-        let owner = cx.topology.owner(query.object());
+        let owner = query.owner(cx.topology);
         if is_overdue {
             return self.fail(Failure::Unreachable(owner), cx);
         }

@@ -16,6 +16,7 @@ mod objects;
 mod pin;
 mod recover;
 mod rerun;
+mod scan;
 mod table;
 
 use std::collections::VecDeque;

@@ -3,9 +3,9 @@
 
 use hopwire_model::{HistoryId, Moment, Store, StoreResult};
 
-use super::Owner;
 use super::ledger::{Ledger, Subject};
 use super::lobby::{Obstacle, Visit, Visitor};
+use super::{Owner, scan};
 use crate::api::{Counter, Found, Query, Receipt};
 use crate::context::Context;
 use crate::message::{Message, Read};
@@ -34,18 +34,17 @@ impl<S: Store> Owner<S> {
         until: Moment,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        let subject = match &read.query {
-            Query::Receipt { key, .. } => Subject::Receipt(*key),
-            query => Subject::Object(query.object().clone()),
-        };
-        let obstacle = if self.group.is_ready() {
-            obstacle(&self.ledger, subject, read.at)
-        } else {
-            Some(Obstacle::NotReady)
+        let obstacle = match &read.query {
+            _ if !self.group.is_ready() => Some(Obstacle::NotReady),
+            Query::Object(object) | Query::History { object, .. } => {
+                obstacle(&self.ledger, Subject::Object(object.clone()), read.at)
+            }
+            Query::Receipt { key, .. } => obstacle(&self.ledger, Subject::Receipt(*key), read.at),
+            Query::Scan(..) => scan::obstacle(&self.ledger, read.at),
         };
         match obstacle {
             None => {
-                let found = Box::new(self.find(&read.query, read.at)?);
+                let found = Box::new(self.find(&read.query, read.at, cx.me.replica())?);
                 cx.send(read.gateway, Message::Found { read: read.serial, found });
             }
             Some(obstacle) if cx.now < until => {
@@ -58,7 +57,7 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    fn find(&mut self, query: &Query, cut: HistoryId) -> StoreResult<Found> {
+    fn find(&mut self, query: &Query, cut: HistoryId, replica: u8) -> StoreResult<Found> {
         Ok(match query {
             Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
             Query::History { object, after, limit } => {
@@ -76,6 +75,7 @@ impl<S: Store> Owner<S> {
                     receipt.map(|(history_id, record)| Box::new(Receipt { history_id, record })),
                 )
             }
+            Query::Scan(_, wanted) => scan::find(wanted, cut, replica, &mut self.store)?,
         })
     }
 }

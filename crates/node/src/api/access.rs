@@ -34,7 +34,6 @@ pub enum Rule {
     /// Operators and members.
     Senders,
     /// Auditors and operators: the route shows every firm's affairs.
-    #[allow(dead_code)]
     Auditors,
     Operators,
     /// Operators, also on a node that is out of touch with the directory.

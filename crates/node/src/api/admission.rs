@@ -8,8 +8,13 @@ use super::problem::{Code, Problem};
 const PLACES: usize = 32_768;
 /// A request takes one place, and one more for each this much of its body.
 const BYTES_PER_PLACE: usize = 4 << 10;
+/// A scan holds megabytes, and takes its turns on the replica's thread from payments.
+const SCANS: usize = 8;
 
-pub struct Admission(Semaphore);
+pub struct Admission {
+    places: Semaphore,
+    scans: Semaphore,
+}
 
 /// Given back when it is dropped.
 pub struct Place<'a> {
@@ -19,13 +24,17 @@ pub struct Place<'a> {
 
 impl Default for Admission {
     fn default() -> Self {
-        Self(Semaphore::new(PLACES))
+        Self { places: Semaphore::new(PLACES), scans: Semaphore::new(SCANS) }
     }
 }
 
 impl Admission {
     pub fn admit(&self) -> Result<Place<'_>, Problem> {
-        Ok(Place { places: &self.0, taken: take(&self.0, 1)? })
+        Ok(Place { places: &self.places, taken: take(&self.places, 1)? })
+    }
+
+    pub fn admit_scan(&self) -> Result<SemaphorePermit<'_>, Problem> {
+        take(&self.scans, 1)
     }
 }
 

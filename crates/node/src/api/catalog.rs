@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::response::IntoResponse;
 use hopwire_controller::{Answer, Request};
 use hopwire_directory::{Address, Catalog, Command, Program};
 use hopwire_model::schema::Kind;
 use hopwire_model::{Digest, ObjectId};
+use http::header;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -32,6 +34,12 @@ struct ProgramView<'a> {
 #[derive(Serialize, ToSchema)]
 struct Programs<'a> {
     programs: Vec<ProgramView<'a>>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Modules {
+    /// Their hashes.
+    modules: Vec<String>,
 }
 
 impl<'a> ProgramView<'a> {
@@ -63,6 +71,28 @@ pub async fn deploy(State(api): Shared, body: Body) -> Reply {
     let catalog = api.replica.catalog();
     let lost = || Code::Undecided.because("this node restarted meanwhile; deploy again");
     ok(&ProgramView::of(catalog.program(hash).ok_or_else(lost)?))
+}
+
+/// Every version of every program that was ever deployed.
+#[utoipa::path(
+    get, path = "/v1/modules", tag = "audit",
+    responses((status = 200, body = Modules, description = "Those no longer in force too")),
+)]
+pub async fn modules(State(api): Shared) -> Reply {
+    let catalog = refreshed(&api).await?;
+    ok(&Modules { modules: catalog.versions().map(|hash| hash.to_string()).collect() })
+}
+
+/// One version's WebAssembly.
+#[utoipa::path(
+    get, path = "/v1/modules/{hash}", tag = "audit", params(("hash" = String, Path)),
+    responses((status = 200, content_type = "application/wasm", description = "As deployed")),
+)]
+pub async fn module(State(api): Shared, InPath(hash): InPath<String>) -> Reply {
+    let catalog = refreshed(&api).await?;
+    let program = hash.parse().ok().and_then(|hash| catalog.program(hash));
+    let program = program.ok_or_else(|| Code::NotFound.because("/v1/modules lists the hashes"))?;
+    Ok(([(header::CONTENT_TYPE, "application/wasm")], program.module.clone()).into_response())
 }
 
 /// Tells every node that another machine has taken a node's place.

@@ -50,6 +50,20 @@ struct NodeView<'a> {
     counters: Option<&'a Counters>,
 }
 
+#[derive(Serialize, ToSchema)]
+struct Controllers {
+    /// Each controller's replicas, in order.
+    controllers: Vec<Vec<ReplicaView>>,
+}
+
+/// As much of a node as an auditor needs, to choose one to read from.
+#[derive(Serialize, ToSchema)]
+struct ReplicaView {
+    url: String,
+    ready: bool,
+    leader: bool,
+}
+
 /// An attempt whose holds must stay until other controllers answer.
 #[derive(Serialize, ToSchema)]
 struct InDoubtView<'a> {
@@ -107,10 +121,7 @@ impl<'a> InDoubtView<'a> {
     responses((status = 200, body = ClusterView, description = "Every node, up or not")),
 )]
 pub async fn cluster(State(api): Shared) -> Reply {
-    let statuses = match api.replica.ask(Request::Survey).await {
-        Answer::Survey(statuses) => statuses,
-        other => return Err(Problem::instead_of(other)),
-    };
+    let statuses = survey(&api).await?;
     let view = |node| NodeView::new(&api, node, statuses.iter().find(|up| up.node == node));
     ok(&ClusterView {
         cluster_id: api.config.cluster_id.to_string(),
@@ -119,6 +130,30 @@ pub async fn cluster(State(api): Shared) -> Reply {
         link_delay_ms: api.config.link_delay.as_micros() as f64 / 1000.0,
         nodes: api.config.topology().nodes().map(view).collect(),
     })
+}
+
+/// Where each controller's replicas are, and which of them follow.
+#[utoipa::path(
+    get, path = "/v1/controllers", tag = "audit",
+    responses((status = 200, body = Controllers, description = "Every replica, up or not")),
+)]
+pub async fn controllers(State(api): Shared) -> Reply {
+    let _place = api.admission.admit_scan()?;
+    let statuses = survey(&api).await?;
+    let view = |node| {
+        let status = statuses.iter().find(|up| up.node == node);
+        let NodeView { url, ready, leader, .. } = NodeView::new(&api, node, status);
+        ReplicaView { url, ready, leader }
+    };
+    let ids = api.config.topology().controller_ids();
+    ok(&Controllers { controllers: ids.map(|id| id.replicas().map(view).into()).collect() })
+}
+
+async fn survey(api: &Api) -> Result<Vec<Status>, Problem> {
+    match api.replica.ask(Request::Survey).await {
+        Answer::Survey(statuses) => Ok(statuses),
+        other => Err(Problem::instead_of(other)),
+    }
 }
 
 /// This node's role, health and counters.

@@ -8,7 +8,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::{catalog, cluster, read, send, tokens};
+use super::{catalog, cluster, feed, read, scan, send, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -17,6 +17,8 @@ use super::{catalog, cluster, read, send, tokens};
         send::send, read::object, read::history, read::receipt, read::owner, read::now,
         catalog::programs, catalog::deploy, catalog::relocate,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,
+        feed::feed, scan::kind, scan::stretch, cluster::controllers,
+        catalog::modules, catalog::module,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
         cluster::cut,
     ),

@@ -41,6 +41,7 @@ pub enum Code {
     Unreachable,
     NotReady,
     Undecided,
+    UnsoundRecord,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -100,6 +101,7 @@ impl Code {
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Contended | Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Unreachable | NotReady => StatusCode::SERVICE_UNAVAILABLE,
+            UnsoundRecord => StatusCode::INTERNAL_SERVER_ERROR,
             Undecided => StatusCode::GATEWAY_TIMEOUT,
         }
     }

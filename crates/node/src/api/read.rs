@@ -247,7 +247,7 @@ pub async fn catalog_for(
     catalog::refreshed(api).await
 }
 
-fn fields(catalog: &Catalog, object: &ObjectId, entry: &Entry) -> Value {
+pub fn fields(catalog: &Catalog, object: &ObjectId, entry: &Entry) -> Value {
     match (catalog::kind_of(catalog, object), &entry.version.state) {
         (Ok(kind), Some(state)) => kind.render_fields(state),
         _ => Value::Null,

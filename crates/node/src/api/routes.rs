@@ -13,7 +13,7 @@ use http::Method;
 use super::access::{Authorized, Rule};
 use super::input::InPath;
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, catalog, cluster, openapi, read, send, tokens};
+use super::{Api, Reply, Shared, catalog, cluster, feed, openapi, read, scan, send, tokens};
 
 pub struct Route {
     #[cfg_attr(not(test), expect(dead_code))]
@@ -35,6 +35,12 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/objects/{id}/requests/{key}", Callers, read::receipt),
         route(Method::GET, "/v1/now", Callers, read::now),
         route(Method::GET, "/v1/programs", Callers, catalog::programs),
+        route(Method::GET, "/v1/feed", Auditors, feed::feed),
+        route(Method::GET, "/v1/kinds/{kind}/objects", Auditors, scan::kind),
+        route(Method::GET, "/v1/controllers", Auditors, cluster::controllers),
+        route(Method::GET, "/v1/controllers/{controller}/stretch", Auditors, scan::stretch),
+        route(Method::GET, "/v1/modules", Auditors, catalog::modules),
+        route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
         route(Method::PUT, "/v1/members/{name}", Operators, catalog::relocate),
         route(Method::GET, "/v1/tokens", Operators, tokens::list),

@@ -4,6 +4,7 @@ use super::*;
 
 const EVERYONE: &[&str] = &["operator", "auditor", "member"];
 const SENDERS: &[&str] = &["operator", "member"];
+const AUDITORS: &[&str] = &["operator", "auditor"];
 const OPERATORS: &[&str] = &["operator"];
 const NO_TOKEN_NEEDED: &[&str] = &[];
 
@@ -18,6 +19,12 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("GET /v1/objects/{id}/requests/{key}", EVERYONE),
     ("GET /v1/now", EVERYONE),
     ("GET /v1/programs", EVERYONE),
+    ("GET /v1/feed", AUDITORS),
+    ("GET /v1/kinds/{kind}/objects", AUDITORS),
+    ("GET /v1/controllers", AUDITORS),
+    ("GET /v1/controllers/{controller}/stretch", AUDITORS),
+    ("GET /v1/modules", AUDITORS),
+    ("GET /v1/modules/{hash}", AUDITORS),
     ("POST /v1/programs", OPERATORS),
     ("PUT /v1/members/{name}", OPERATORS),
     ("GET /v1/tokens", OPERATORS),

@@ -1,0 +1,161 @@
+//! Reading more than one object: the change feed, a kind's list, and what audits stream.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::client::escaped;
+use crate::{Client, Error};
+
+/// Where to go on from in the feed or a list. The default is the start, as of now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cursor<'a> {
+    /// The last page's `next`.
+    pub after: Option<&'a str>,
+    /// At most this many. The node has a limit of its own.
+    pub limit: Option<u32>,
+    /// The cut to read at.
+    pub at: Option<&'a str>,
+}
+
+/// A page of the change feed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// In identifier order.
+    pub transactions: Vec<Transaction>,
+    /// Where the next page starts.
+    pub next: String,
+    /// Whether the page reaches the cut.
+    pub caught_up: bool,
+}
+
+/// A whole transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transaction {
+    /// Its place in the order of all transactions.
+    pub history_id: String,
+    /// The object it addressed.
+    pub object: String,
+    /// The message it sent.
+    pub message: String,
+    /// The message's arguments, by name.
+    pub arguments: Value,
+    /// Its idempotency key.
+    pub request: String,
+    /// `committed` or `refused`.
+    pub outcome: String,
+    /// Everything it appended, on every controller.
+    pub entries: Vec<Append>,
+    /// Everything else.
+    #[serde(flatten)]
+    pub rest: Map<String, Value>,
+}
+
+/// An entry that a transaction appended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Append {
+    /// Whose history it is in.
+    pub object: String,
+    /// Its place there, from 1.
+    pub seq: u64,
+    /// The state after it; null after a destroy.
+    pub fields: Value,
+    /// Everything else.
+    #[serde(flatten)]
+    pub rest: Map<String, Value>,
+}
+
+/// A page of a kind's objects.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListPage {
+    /// In order of id. There may be none, and yet more to come.
+    pub objects: Vec<Listed>,
+    /// Where the next page starts; `None` at the end.
+    pub next: Option<String>,
+    /// The cut that was read. Give it with the next page.
+    pub at: String,
+}
+
+/// An object in a list.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    /// `kind:name`.
+    pub id: String,
+    /// The number of entries in its history.
+    pub seq: u64,
+    /// The transaction that last changed it.
+    pub history_id: String,
+    /// Its fields, by name.
+    pub fields: Value,
+}
+
+/// One of a controller's replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// Where it serves clients.
+    pub url: String,
+    /// It is up, and has caught up.
+    pub ready: bool,
+    /// It leads its controller.
+    pub leader: bool,
+}
+
+impl Cursor<'_> {
+    fn query(self) -> String {
+        let after = self.after.map(|after| format!("after={}", escaped(after)));
+        let limit = self.limit.map(|limit| format!("limit={limit}"));
+        let at = self.at.map(|at| format!("at={}", escaped(at)));
+        [after, limit, at].into_iter().flatten().collect::<Vec<_>>().join("&")
+    }
+}
+
+impl Client {
+    /// The transactions that follow `cursor`. Following `next` from page to page gives every
+    /// transaction once, whichever nodes answer.
+    pub async fn feed(&self, cursor: Cursor<'_>) -> Result<FeedPage, Error> {
+        self.fetch(&format!("/v1/feed?{}", cursor.query())).await?.success()?.json()
+    }
+
+    /// A page of the objects of `kind` that exist at a cut.
+    pub async fn list(&self, kind: &str, cursor: Cursor<'_>) -> Result<ListPage, Error> {
+        let path = format!("/v1/kinds/{}/objects?{}", escaped(kind), cursor.query());
+        self.fetch(&path).await?.success()?.json()
+    }
+
+    /// Each controller's replicas, in order.
+    pub async fn controllers(&self) -> Result<Vec<Vec<Replica>>, Error> {
+        #[derive(Deserialize)]
+        struct Body {
+            controllers: Vec<Vec<Replica>>,
+        }
+        Ok(self.fetch("/v1/controllers").await?.success()?.json::<Body>()?.controllers)
+    }
+
+    /// A stretch of one controller's record, still encoded. With `here`, only from the disk of
+    /// the node that is asked.
+    pub async fn stretch(
+        &self,
+        controller: u16,
+        after: &str,
+        at: &str,
+        here: bool,
+    ) -> Result<Bytes, Error> {
+        let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
+        let path = format!("/v1/controllers/{controller}/stretch?{query}&here={here}");
+        Ok(self.fetch(&path).await?.success()?.body)
+    }
+
+    /// The hash of every program version that was ever deployed.
+    pub async fn modules(&self) -> Result<Vec<String>, Error> {
+        #[derive(Deserialize)]
+        struct Body {
+            modules: Vec<String>,
+        }
+        Ok(self.fetch("/v1/modules").await?.success()?.json::<Body>()?.modules)
+    }
+
+    /// The WebAssembly of one program version.
+    pub async fn module(&self, hash: &str) -> Result<Bytes, Error> {
+        Ok(self.fetch(&format!("/v1/modules/{}", escaped(hash))).await?.success()?.body)
+    }
+}
