@@ -28,6 +28,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hopwire_local::{LocalCluster, Shape};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use crate::progress::Progress;
 pub use args::Args;
 use bench::Bench;
 use report::Report;

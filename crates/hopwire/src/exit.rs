@@ -11,12 +11,14 @@ Exit codes:
   2  bad input: nothing was applied
   3  the program refused, or there is no such object
   4  aborted or unreachable: nothing was applied, and trying again may work
-  5  unknown: send again with the same key";
+  5  unknown: send again with the same key
+  6  the audit found the record unsound";
 
 const REJECTED: u8 = 2;
 pub const NO: u8 = 3;
 const ABORTED: u8 = 4;
 const UNKNOWN: u8 = 5;
+pub const UNSOUND: u8 = 6;
 
 pub fn for_outcome(outcome: &Outcome) -> ExitCode {
     match outcome {
@@ -29,7 +31,11 @@ pub fn for_outcome(outcome: &Outcome) -> ExitCode {
 }
 
 pub fn for_error(error: &anyhow::Error) -> ExitCode {
-    match error.downcast_ref() {
+    let of_client = match error.downcast_ref() {
+        Some(hopwire_audit::Error::Cluster(error)) => Some(error),
+        _ => error.downcast_ref(),
+    };
+    match of_client {
         Some(Error::NoUrls | Error::InvalidUrl(_) | Error::InvalidText(_)) => REJECTED.into(),
         Some(Error::Unreachable { .. }) => ABORTED.into(),
         Some(Error::NoAnswer { .. }) => UNKNOWN.into(),

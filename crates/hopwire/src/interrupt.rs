@@ -1,5 +1,8 @@
 //! Stopping in good order when asked to.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -12,4 +15,19 @@ pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Res
         _ = interrupt.recv() => Ok(None),
         _ = terminate.recv() => Ok(None),
     }
+}
+
+/// For work that blocks: a flag that Ctrl-C or SIGTERM sets. A second one ends the process.
+pub fn flag() -> Result<Arc<AtomicBool>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let flag = Arc::new(AtomicBool::new(false));
+    let theirs = flag.clone();
+    std::thread::spawn(move || {
+        while let Ok(None) = runtime.block_on(unless_interrupted::<()>(std::future::pending())) {
+            if theirs.swap(true, Ordering::Relaxed) {
+                std::process::exit(1);
+            }
+        }
+    });
+    Ok(flag)
 }

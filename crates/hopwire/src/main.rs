@@ -3,11 +3,14 @@
 #[macro_use]
 mod output;
 
+mod audit;
 mod build;
 mod connection;
 mod deploy;
 mod dev;
+mod digest;
 mod exit;
+mod export;
 mod get;
 mod history;
 mod init;
@@ -18,6 +21,7 @@ mod program;
 mod replace;
 mod sdk;
 mod send;
+mod source;
 mod status;
 mod token;
 mod tour;
@@ -52,6 +56,12 @@ enum Command {
     History(history::Args),
     /// Show the cluster's health, and anything that is stuck
     Status(status::Args),
+    /// Prove the record: check every history, and run every transaction again
+    Audit(audit::Args),
+    /// Print a digest of the whole record at a cut, to keep and to audit against later
+    Digest(digest::Args),
+    /// Write the record up to a cut as Parquet, with its programs
+    Export(export::Args),
     /// Run Tallyhall's traffic against a cluster, measure it, and check what it left behind
     Bench(Box<hopwire_bench::Args>),
     /// Start a program in a new folder
@@ -80,6 +90,9 @@ fn main() -> ExitCode {
         Command::Get(args) => block_on(get::run(args)),
         Command::History(args) => block_on(history::run(args)),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Audit(args) => audit::run(args),
+        Command::Digest(args) => digest::run(args),
+        Command::Export(args) => export::run(args),
         Command::Bench(args) => hopwire_bench::run(*args),
         Command::New(args) => new::run(args),
         Command::Build(args) => build::run(args),

@@ -1,9 +1,11 @@
 //! Hopwire's promises, tested on real processes through the public API and the command.
 
 mod damage;
+mod forger;
 mod harness;
 mod ledger;
 
+mod audits;
 mod bad_input;
 mod bad_setup;
 mod bench;
@@ -12,6 +14,9 @@ mod commands;
 mod crashes;
 mod dev;
 mod disks;
+mod exports;
+mod feed;
+mod forgeries;
 mod hops;
 mod members;
 mod objects;

@@ -1,0 +1,204 @@
+//! The audit itself: window by window, every transaction on whichever core is free.
+
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+
+use hopwire_model::{HistoryId, Transaction};
+use rayon::prelude::*;
+
+use crate::digest::Fingerprint;
+use crate::past::Past;
+use crate::replay::Case;
+use crate::source::Pass;
+use crate::workspace::{Standing, Workspace};
+use crate::{
+    Check, ClusterDigest, Error, Finding, KeptDigest, Programs, Result, Source, Sum, Total,
+    Watcher, Window, chain,
+};
+
+/// A record with this much wrong with it needs a person more than it needs a longer list.
+const FINDINGS_MAX: usize = 100;
+
+pub struct Audit {
+    /// Transactions up to here are not run again. They are still read and otherwise checked,
+    /// since they are where the state comes from.
+    pub from: HistoryId,
+    pub sums: Vec<Sum>,
+    pub against: Option<KeptDigest>,
+    /// Where it keeps its place, and goes on from if it has been there before.
+    pub workspace: PathBuf,
+    /// For the latest states of objects. Others are read back from the workspace.
+    pub memory_bytes: usize,
+}
+
+pub struct Report {
+    /// Of all that was audited, which ends short of the cut only if there were too many findings.
+    pub digest: ClusterDigest,
+    pub resumed_at: Option<HistoryId>,
+    pub entries: u64,
+    pub replayed: u64,
+    pub totals: Vec<Total>,
+    /// The first is the earliest. Later ones may only follow from it.
+    pub findings: Vec<Finding>,
+}
+
+/// What came of one transaction.
+struct Examined {
+    fingerprint: Fingerprint,
+    findings: Vec<Finding>,
+    /// Each sum that it changed, by its place, with the message and the amount.
+    changes: Vec<(usize, String, i128)>,
+}
+
+impl Audit {
+    /// Audits `source` up to its end.
+    pub fn run(&self, source: &mut dyn Source, watcher: Watcher) -> Result<Report> {
+        let end = source.end();
+        if self.against.as_ref().is_some_and(|kept| kept.at > end) {
+            return Err(Error::BeyondTheCut { what: "the kept digest", end });
+        }
+        let (mut workspace, saved) = Workspace::open(&self.workspace, self.memory_bytes)?;
+        let resumed_at = saved.as_ref().map(|saved| saved.digest.at);
+        let mut standing = match saved {
+            Some(saved) => self.resume(saved, source)?,
+            None => Standing { from: self.from, totals: self.zeros(), ..Standing::default() },
+        };
+        let mut pass = Pass::new(end, watcher);
+        if let Some(kept) = self.unchecked_digest(&standing) {
+            self.advance(kept.at, source, &mut pass, &mut workspace, &mut standing)?;
+            if standing.digest.at == kept.at {
+                standing.findings.extend(kept.check(&standing.digest, source)?);
+                standing.held_against.push(kept.root());
+            }
+        }
+        self.advance(end, source, &mut pass, &mut workspace, &mut standing)?;
+        workspace.save(&standing)?;
+
+        let Standing { digest, entries, replayed, totals, mut findings, .. } = standing;
+        if digest.at == end {
+            findings.extend(self.sums.iter().zip(&totals).filter_map(|(sum, at)| sum.check(at)));
+        }
+        Ok(Report { digest, resumed_at, entries, replayed, totals, findings })
+    }
+
+    fn zeros(&self) -> Vec<Total> {
+        self.sums.iter().map(Sum::zero).collect()
+    }
+
+    fn unchecked_digest(&self, standing: &Standing) -> Option<&KeptDigest> {
+        self.against.as_ref().filter(|kept| !standing.held_against.contains(&kept.root()))
+    }
+
+    fn resume(&self, saved: Standing, source: &mut dyn Source) -> Result<Standing> {
+        let names = |totals: &[Total]| totals.iter().map(|t| t.sum.clone()).collect::<Vec<_>>();
+        let reason = if saved.from != self.from || names(&saved.totals) != names(&self.zeros()) {
+            "it was begun with another start or other sums"
+        } else if saved.digest.at > source.end() {
+            "it is already beyond the cut"
+        } else if self.unchecked_digest(&saved).is_some_and(|kept| kept.at < saved.digest.at) {
+            "it is already beyond the kept digest"
+        } else if !ends_alike(&saved, source)? {
+            "it was made from another record, or this record has changed since"
+        } else {
+            return Ok(saved);
+        };
+        Err(Error::CannotResume(reason))
+    }
+
+    fn advance(
+        &self,
+        through: HistoryId,
+        source: &mut dyn Source,
+        pass: &mut Pass,
+        workspace: &mut Workspace,
+        standing: &mut Standing,
+    ) -> Result<()> {
+        let programs = source.programs().clone();
+        let streamed = pass.stream(source, (standing.digest.at, through), |window| {
+            if standing.findings.len() >= FINDINGS_MAX {
+                return Ok(ControlFlow::Break(()));
+            }
+            self.take(window, &workspace.past, &programs, standing)?;
+            workspace.save_if_due(standing).map(ControlFlow::Continue)
+        });
+        // These come between windows, when the past and the standing agree.
+        if let Err(Error::Interrupted | Error::Cluster(_)) = streamed {
+            workspace.save(standing)?;
+        }
+        streamed
+    }
+
+    fn take(
+        &self,
+        window: Window,
+        past: &Past,
+        programs: &Programs,
+        standing: &mut Standing,
+    ) -> Result<()> {
+        standing.entries += past.add(&window.transactions)?;
+        let examine = |transaction| self.examine(&transaction, past, programs);
+        let examined: Vec<_> =
+            window.transactions.into_par_iter().map(examine).collect::<Result<_>>()?;
+        window.findings.into_iter().for_each(|finding| note(&mut standing.findings, finding));
+        for Examined { fingerprint, findings, changes } in examined {
+            standing.digest.add(&fingerprint);
+            standing.last = Some((fingerprint.id, fingerprint.hash));
+            standing.replayed += u64::from(fingerprint.id > self.from);
+            findings.into_iter().for_each(|finding| note(&mut standing.findings, finding));
+            for (place, message, amount) in changes {
+                standing.totals[place].add(message, amount);
+            }
+        }
+        standing.digest.at = window.through;
+        Ok(())
+    }
+
+    fn examine(
+        &self,
+        transaction: &Transaction,
+        past: &Past,
+        programs: &Programs,
+    ) -> Result<Examined> {
+        let Transaction { id, entries, .. } = transaction;
+        let before = entries.iter().map(|(object, _)| past.entry_at(object, id.previous()));
+        let before: Vec<_> = before.collect::<Result<_>>()?;
+        let mut findings = Vec::new();
+        for ((object, entry), before) in entries.iter().zip(&before) {
+            findings.extend(chain::check(object, before.as_ref(), entry));
+        }
+        let case = Case { transaction, before: &before, past, programs };
+        case.check_whole(&mut findings);
+        case.check_nothing_is_missing(&mut findings)?;
+        if *id > self.from {
+            case.replay(&mut findings)?;
+        }
+        let changes = (self.sums.iter().map(|sum| sum.change(transaction, &before)).enumerate())
+            .filter(|(_, amount)| *amount != 0)
+            .map(|(place, amount)| (place, message_of(transaction), amount))
+            .collect();
+        Ok(Examined { fingerprint: Fingerprint::of(transaction), findings, changes })
+    }
+}
+
+fn ends_alike(saved: &Standing, source: &mut dyn Source) -> Result<bool> {
+    let Some((id, hash)) = saved.last else { return Ok(true) };
+    let window = source.read(id.previous(), id)?;
+    Ok(window.transactions.first().is_some_and(|last| Fingerprint::of(last).hash == hash))
+}
+
+/// After a gap every later entry of that history is misnumbered, which is worth saying only once.
+fn note(findings: &mut Vec<Finding>, new: Finding) {
+    let is_same_gap = |old: &Finding| {
+        (old.check, new.check) == (Check::Sequence, Check::Sequence) && old.object == new.object
+    };
+    if findings.len() < FINDINGS_MAX && !findings.iter().any(is_same_gap) {
+        findings.push(new);
+    }
+}
+
+fn message_of(transaction: &Transaction) -> String {
+    match transaction.records.first().map(|record| &record.call) {
+        Some(call) => format!("{}.{}", call.object.kind(), call.message),
+        None => "(no record)".into(),
+    }
+}

@@ -1,0 +1,46 @@
+//! Why an audit could not be finished. What it finds wrong with the record is a finding instead.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use hopwire_model::{Digest, HistoryId, StoreError};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Cluster(#[from] hopwire_client::Error),
+    #[error("{}: {reason}", path.display())]
+    File { path: PathBuf, reason: String },
+    #[error("the audit's work folder cannot be used ({0}); make room, or name a new one")]
+    Workspace(String),
+    #[error("this work folder cannot be resumed, because {0}; name a new one")]
+    CannotResume(&'static str),
+    #[error("the module given for program {hash} {reason}; get it from another source")]
+    Program { hash: Digest, reason: String },
+    #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
+    NotATally(String),
+    #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]
+    BeyondTheCut { what: &'static str, end: HistoryId },
+    #[error("interrupted")]
+    Interrupted,
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        let (StoreError::Failed(what) | StoreError::Damaged(what)) = error;
+        Self::Workspace(what)
+    }
+}
+
+/// Names the file that an error came from.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Display> At<T> for std::result::Result<T, E> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|reason| Error::File { path: path.into(), reason: reason.to_string() })
+    }
+}

@@ -1,0 +1,113 @@
+//! The columns of the two tables.
+//!
+//! The last column holds the item exactly as it was stored, and every other is derived from it
+//! for people. An audit derives them again, so what SQL shows is what was proven.
+
+use hopwire_model::{Entry, HistoryId, Item, ObjectId, Record, Verdict, encoding, value};
+use serde::Serialize;
+use serde_json::Value;
+
+use super::table::Sort::{Binary, Integer, Text, Timestamp};
+use super::table::{Cell, Row, Table};
+use crate::Programs;
+
+pub const TRANSACTIONS: Table = Table {
+    name: "transactions",
+    columns: &[
+        ("history_id", Text),
+        ("time", Timestamp),
+        ("object", Text),
+        ("kind", Text),
+        ("message", Text),
+        ("arguments", Text),
+        ("caller_role", Text),
+        ("caller", Text),
+        ("request", Text),
+        ("program", Text),
+        ("outcome", Text),
+        ("result", Text),
+        ("code", Text),
+        ("entries", Integer),
+        ("hops", Integer),
+        ("attempts", Integer),
+        ("encoded", Binary),
+    ],
+};
+
+pub const ENTRIES: Table = Table {
+    name: "entries",
+    columns: &[
+        ("history_id", Text),
+        ("object", Text),
+        ("kind", Text),
+        ("seq", Integer),
+        ("change", Text),
+        ("request", Text),
+        ("fields", Text),
+        ("hash", Text),
+        ("encoded", Binary),
+    ],
+};
+
+pub fn row(item: &Item, programs: &Programs) -> Row {
+    let mut row = match item {
+        Item::Entry(object, entry) => entry_cells(object, entry, programs),
+        Item::Record(id, record) => record_cells(*id, record, programs),
+    };
+    row.push(Cell::Bytes(encoding::encode(item).into()));
+    row
+}
+
+fn record_cells(id: HistoryId, record: &Record, programs: &Programs) -> Row {
+    let call = &record.call;
+    let (outcome, result, code) = match &record.verdict {
+        Verdict::Returned(result) => ("committed", json(value::render(result)), Cell::Null),
+        Verdict::Refused { code, .. } => ("refused", Cell::Null, Cell::text(code)),
+    };
+    vec![
+        Cell::text(id),
+        Cell::Integer(id.time.0.cast_signed()),
+        Cell::text(&call.object),
+        Cell::text(call.object.kind()),
+        Cell::text(&call.message),
+        json(programs.arguments(record)),
+        variant(call.caller.role),
+        Cell::text(&call.caller.name),
+        Cell::text(&call.key),
+        Cell::text(record.program),
+        Cell::text(outcome),
+        result,
+        code,
+        Cell::Integer(record.appended.len() as i64),
+        Cell::Integer(record.hops.into()),
+        Cell::Integer(record.attempts.into()),
+    ]
+}
+
+fn entry_cells(object: &ObjectId, entry: &Entry, programs: &Programs) -> Row {
+    vec![
+        Cell::text(entry.history_id),
+        Cell::text(object),
+        Cell::text(object.kind()),
+        Cell::Integer(entry.seq.0.cast_signed()),
+        variant(entry.change),
+        Cell::text(&entry.request),
+        json(programs.fields(object, &entry.version)),
+        Cell::text(entry.hash),
+    ]
+}
+
+fn json(value: Value) -> Cell {
+    match serde_json::to_vec(&value) {
+        Ok(text) if !value.is_null() => Cell::Bytes(text.into()),
+        _ => Cell::Null,
+    }
+}
+
+/// A variant's name, as the API spells it.
+fn variant(value: impl Serialize) -> Cell {
+    match serde_json::to_value(value) {
+        Ok(Value::String(name)) => Cell::Bytes(name.into()),
+        _ => Cell::Null,
+    }
+}

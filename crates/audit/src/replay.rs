@@ -1,0 +1,173 @@
+//! One transaction: is it whole, and does its program really do that?
+
+use std::cell::RefCell;
+
+use hopwire_model::{
+    Change, Claim, Entry, HistoryId, ObjectId, Record, Transaction, Verdict, Version, Write, value,
+};
+use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
+
+use crate::past::Past;
+use crate::{Check, Error, Finding, Programs, Result};
+
+thread_local! {
+    static MACHINE: RefCell<Machine> = RefCell::default();
+}
+
+/// A transaction in its place in the order.
+pub(crate) struct Case<'a> {
+    pub transaction: &'a Transaction,
+    /// The entry before each of its entries.
+    pub before: &'a [Option<Entry>],
+    pub past: &'a Past,
+    pub programs: &'a Programs,
+}
+
+impl Case<'_> {
+    /// Checks that the record and the entries account for each other.
+    pub fn check_whole(&self, findings: &mut Vec<Finding>) {
+        let Transaction { id, records, entries } = self.transaction;
+        for record in records.iter().skip(1) {
+            findings
+                .push(Check::Whole.failed("it has a second record").on(&record.call.object, *id));
+        }
+        let record = records.first();
+        for (index, (object, entry)) in entries.iter().enumerate() {
+            let fault = match record {
+                None => "its transaction has no record",
+                Some(record) if !record.appended.contains(object) => "the record does not list it",
+                Some(record) if record.call.key != entry.request => "it names another request",
+                _ if index > 0 && entries[index - 1].0 == *object => "it was appended twice",
+                _ => continue,
+            };
+            findings.push(Check::Whole.failed(fault).at_entry(object, entry));
+        }
+    }
+
+    /// Names each entry that the record lists and the histories lack.
+    pub fn check_nothing_is_missing(&self, findings: &mut Vec<Finding>) -> Result<()> {
+        let Transaction { id, records, .. } = self.transaction;
+        let listed = records.iter().flat_map(|record| &record.appended);
+        for object in listed.filter(|object| self.place_of(object).is_none()) {
+            let detail = "the record lists an entry here, and the history has none";
+            findings.push(self.where_due(Check::Whole.failed(detail).on(object, *id), object)?);
+        }
+        Ok(())
+    }
+
+    pub fn replay(&self, findings: &mut Vec<Finding>) -> Result<()> {
+        let Transaction { id, records, entries } = self.transaction;
+        let Some(record) = records.first() else { return Ok(()) };
+        let addressed = |detail| Check::Replay.failed(detail).on(&record.call.object, *id);
+        let Some(finished) = self.run(record)? else {
+            findings.push(addressed(format!("the program {} was not deployed", record.program)));
+            return Ok(());
+        };
+        if finished.verdict != record.verdict {
+            let [recorded, replayed] = [&record.verdict, &finished.verdict].map(describe);
+            findings.push(addressed(format!("it {recorded}, but run again it {replayed}")));
+        }
+        let appends = || finished.claims.iter().filter(|claim| claim.appends());
+        for claim in appends() {
+            findings.extend(self.compare(claim, record)?);
+        }
+        for (object, entry) in entries {
+            if appends().all(|claim| claim.object != *object) {
+                let detail = "run again, the program does not change this object";
+                findings.push(Check::Replay.failed(detail).at_entry(object, entry));
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` without the program.
+    fn run(&self, record: &Record) -> Result<Option<Finished>> {
+        let Some(module) = self.programs.module(record.program) else { return Ok(None) };
+        let Record { call, program, time, .. } = record;
+        let invocation = Invocation { call: call.clone(), program: *program, time: *time };
+        let mut world = JustBefore { case: self, failure: None };
+        let step = MACHINE.with_borrow_mut(|machine| {
+            machine.load(*program, module).expect("it was inspected");
+            machine.start(&invocation, &mut world)
+        });
+        match step {
+            Step::Finished(finished) => Ok(Some(finished)),
+            Step::Suspended { .. } => Err(world.failure.expect("only a failure withholds a read")),
+        }
+    }
+
+    fn compare(&self, claim: &Claim, record: &Record) -> Result<Option<Finding>> {
+        let (id, object) = (self.transaction.id, &claim.object);
+        let Some(place) = self.place_of(object) else {
+            if record.appended.contains(object) {
+                // It has been found missing already.
+                return Ok(None);
+            }
+            let detail = "run again, the program changes this object too";
+            return self.where_due(Check::Replay.failed(detail).on(object, id), object).map(Some);
+        };
+        let (before, entry) = (self.before[place].as_ref(), &self.transaction.entries[place].1);
+        let version = claim.applied_to(before.map_or(&Version::default(), |e| &e.version), id);
+        let change = match (&claim.write, before) {
+            (Some(Write::Put(_)), None) => Change::Created,
+            (Some(Write::Put(_)), Some(_)) => Change::Rewritten,
+            (Some(Write::Destroy), _) => Change::Destroyed,
+            (None, _) => Change::Added,
+        };
+        Ok(((change, &version) != (entry.change, &entry.version)).then(|| {
+            let [recorded, replayed] =
+                [&entry.version, &version].map(|version| self.programs.fields(object, version));
+            let detail = match recorded == replayed {
+                true => "run again, the program leaves the same fields, by another change".into(),
+                false => {
+                    format!("it holds {recorded}, but run again the program leaves {replayed}")
+                }
+            };
+            Check::Replay.failed(detail).at_entry(object, entry)
+        }))
+    }
+
+    /// Adds the number that an entry for `object` would have had.
+    fn where_due(&self, finding: Finding, object: &ObjectId) -> Result<Finding> {
+        let before = self.past.entry_at(object, self.transaction.id.previous())?;
+        Ok(Finding { seq: Some(before.map_or(0, |before| before.seq.0) + 1), ..finding })
+    }
+
+    fn place_of(&self, object: &ObjectId) -> Option<usize> {
+        self.transaction.entries.binary_search_by_key(&object, |(found, _)| found).ok()
+    }
+
+    /// A pinned read is always of a cut below the transaction's own identifier.
+    fn read(&self, Need { object, at }: &Need) -> Result<Version> {
+        let just_before = self.transaction.id.previous();
+        let entry = match (at, self.place_of(object)) {
+            (None, Some(place)) => self.before[place].clone(),
+            _ => self
+                .past
+                .entry_at(object, at.map_or(just_before, |at| HistoryId::min(at, just_before)))?,
+        };
+        Ok(entry.map(|entry| entry.version).unwrap_or_default())
+    }
+}
+
+/// The whole cluster, as it was just before one transaction.
+///
+/// When it first ran, the program may have been given another value for a tally that it only added
+/// to. The vote made sure that the true value, which it is given here, leads to the same answers.
+struct JustBefore<'a> {
+    case: &'a Case<'a>,
+    failure: Option<Error>,
+}
+
+impl World for JustBefore<'_> {
+    fn read(&mut self, need: &Need) -> Option<Version> {
+        self.case.read(need).map_err(|error| self.failure = Some(error)).ok()
+    }
+}
+
+fn describe(verdict: &Verdict) -> String {
+    match verdict {
+        Verdict::Returned(result) => format!("returns {}", value::render(result)),
+        Verdict::Refused { code, message } => format!("is refused with {code} ({message:?})"),
+    }
+}
