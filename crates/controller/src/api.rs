@@ -171,6 +171,7 @@ pub enum Counter {
     RunWaited,
     Queued,
     TurnedAway,
+    Shed,
     Committed,
     Retried,
     AnsweredFromReceipt,

@@ -7,6 +7,7 @@ use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::admission::{Gate, Rank};
 use crate::api::{Answer, Counter, Counters, Ticket};
 use crate::links::Links;
 use crate::message::{Errand, Message, Run};
@@ -18,6 +19,7 @@ pub struct Context {
     pub now: Moment,
     pub directory: Subscriber,
     pub links: Links,
+    pub gate: Gate,
     pub random: ChaCha8Rng,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
@@ -41,6 +43,7 @@ impl Context {
             now,
             directory: Subscriber::new(me, topology, random.random(), catalog, now),
             links: Links::new(topology),
+            gate: Gate::default(),
             counters: Counters::new(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -84,6 +87,14 @@ impl Context {
         let owner = self.topology.owner(run.next_object());
         let best = if run.needs_leader() { self.links.leader(owner) } else { self.nearest(owner) };
         self.links.alive_from(best)
+    }
+
+    pub fn admits(&mut self, rank: Rank) -> bool {
+        let is_admitted = self.gate.admits(rank);
+        if !is_admitted {
+            self.count(Counter::Shed);
+        }
+        is_admitted
     }
 
     pub fn count(&mut self, counter: Counter) {

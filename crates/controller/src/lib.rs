@@ -13,6 +13,7 @@
 //! The simulator replays this crate from a seed, so nothing here may depend on the order of a hash
 //! map. Hash maps are for lookups; whatever is walked is ordered.
 
+mod admission;
 mod api;
 mod context;
 mod gateway;

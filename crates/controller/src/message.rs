@@ -10,6 +10,7 @@ use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::admission::Rank;
 use crate::api::{Failure, Found, Query, Receipt, Status};
 use crate::owner::Warmth;
 
@@ -40,6 +41,15 @@ pub enum Message {
     LeaderIs(NodeId),
     Ping,
     Pong,
+    /// Measures lag. `life` names the sender's process, and `sent` is on its own clock.
+    Probe {
+        life: u64,
+        sent: u64,
+    },
+    Echo {
+        life: u64,
+        sent: u64,
+    },
     AskStatus {
         survey: u64,
     },
@@ -66,6 +76,7 @@ pub struct Run {
     pub gateway: NodeId,
     pub invocation: Invocation,
     pub journey: Journey,
+    pub rank: Rank,
     /// Objects that have gone stale on this transaction before. It reserves them as it reads them.
     pub contested: Vec<Contest>,
     /// What the program is waiting to read, and the program itself. `None` before it starts.
@@ -125,8 +136,9 @@ pub enum Ending {
     /// The request was settled before.
     Receipt(Receipt),
     Stopped(Failure),
-    /// The queue for this object will not drain in time.
-    TurnedAway(ObjectId),
+    /// Trying again would only make matters worse: a node is overloaded, or an object's queue will
+    /// not drain in time.
+    TurnedAway(Failure),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use hopwire_consensus::Group;
 use hopwire_directory::{Catalog, Directory, DirectoryEvent, SubscriberEvent};
 use hopwire_model::{
-    Checkpoint, LogWrite, Moment, NodeId, SavedLog, Store, StoreResult, Time, Topology, WriteNumber,
+    Checkpoint, LogWrite, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult, Time, Topology,
+    WriteNumber,
 };
 use rand::Rng;
 
+use crate::admission::Lag;
 use crate::api::{Answer, Request, Status, Ticket};
 use crate::context::Context;
 use crate::gateway::Gateway;
@@ -54,12 +57,24 @@ pub struct Replica<S> {
     cx: Context,
     gateway: Gateway,
     seat: Seat<S>,
+    lag: Lag,
+    /// Tells this process's probes from an earlier one's.
+    life: u64,
     next_tick: Moment,
 }
 
 enum Seat<S> {
     Owner(Box<Owner<S>>),
     Directory(Box<Directory>, S),
+}
+
+impl<S: Store> Seat<S> {
+    fn group(&self) -> &Group {
+        match self {
+            Self::Owner(owner) => owner.group(),
+            Self::Directory(directory, _) => directory.group(),
+        }
+    }
 }
 
 impl<S: Store> Replica<S> {
@@ -80,7 +95,15 @@ impl<S: Store> Replica<S> {
             let directory = Directory::new(me, topology, group, log, checkpoint, now)?;
             Seat::Directory(Box::new(directory), store)
         };
-        Ok(Self { cx, gateway: Gateway::default(), seat, next_tick: now })
+        let life = cx.serial();
+        Ok(Self {
+            cx,
+            gateway: Gateway::default(),
+            seat,
+            lag: Lag::default(),
+            life,
+            next_tick: now,
+        })
     }
 
     /// Every request is answered exactly once, in bounded time.
@@ -221,6 +244,12 @@ impl<S: Store> Replica<S> {
             (Message::Found { read, found }, _) => self.gateway.handle_found(read, *found),
             (Message::LeaderIs(leader), _) => cx.links.learn_leader(leader),
             (Message::Ping, _) => cx.send(from, Message::Pong),
+            (Message::Probe { life, sent }, _) => cx.send(from, Message::Echo { life, sent }),
+            (Message::Echo { life, sent }, _) => {
+                if life == self.life {
+                    self.lag.handle_echo(from.replica(), cx.now.since(Moment(sent)), cx.now);
+                }
+            }
             (Message::AskStatus { survey }, _) => {
                 let status = Box::new(self.status(self.cx.now));
                 self.cx.send(from, Message::Status { survey, status });
@@ -249,11 +278,31 @@ impl<S: Store> Replica<S> {
         for node in self.cx.links.tick(self.cx.now) {
             self.cx.send(node, Message::Ping);
         }
+        self.watch_lag();
         self.gateway.tick(&mut self.cx);
         match &mut self.seat {
             Seat::Owner(owner) => owner.tick(&mut self.cx),
             Seat::Directory(..) => Ok(()),
         }
+    }
+
+    fn watch_lag(&mut self) {
+        let leader = self.seat.group().leader(self.cx.now);
+        let cx = &mut self.cx;
+        if let Some(leader) = leader
+            && self.lag.probe_is_due(cx.gate.is_busy(), cx.now)
+        {
+            let me = cx.me.replica();
+            for sibling in
+                (0..REPLICAS).filter(|&other| other != me && [me, other].contains(&leader))
+            {
+                cx.send(cx.me.sibling(sibling), Message::Probe { life: self.life, sent: cx.now.0 });
+            }
+        }
+        if cx.gate.is_shut() {
+            self.lag.excuse();
+        }
+        cx.gate.tick(self.lag.current(cx.now), cx.now);
     }
 
     fn advance_subscriber(&mut self) {

@@ -11,6 +11,7 @@ use rand::Rng;
 
 use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
+use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::Context;
 use crate::message::{Age, Contest, Ending, Errand, Homecoming, Journey, Message, Run, Standing};
@@ -30,6 +31,7 @@ pub struct Transactions {
 struct Transaction {
     ticket: Ticket,
     call: Call,
+    rank: Rank,
     serial: u64,
     began: Option<Time>,
     phase: Phase,
@@ -65,12 +67,14 @@ enum Phase {
 
 impl Transactions {
     pub fn begin(&mut self, ticket: Ticket, call: Call, timeout: Duration, cx: &mut Context) {
-        if self.open.len() >= TRANSACTIONS_MAX {
+        let rank = cx.gate.rank(&call.caller.name, &mut cx.random);
+        if !cx.admits(rank) || self.open.len() >= TRANSACTIONS_MAX {
             return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
         }
         let mut transaction = Box::new(Transaction {
             ticket,
             call,
+            rank,
             serial: cx.serial(),
             began: None,
             phase: Phase::Resting { until: cx.now },
@@ -110,7 +114,7 @@ impl Transactions {
             // A later launch may yet find a way.
             Ending::Stopped(_) if journey.launch < transaction.launches => {}
             Ending::Stopped(failure) => transaction.rest(failure, cx),
-            Ending::TurnedAway(object) => transaction.fail(Failure::Contended(object), cx),
+            Ending::TurnedAway(failure) => transaction.fail(failure, cx),
         }
         if transaction.is_answered() {
             self.open.remove(&serial);
@@ -191,6 +195,7 @@ impl Transaction {
             invocation,
             journey: Journey { age, launch: self.launches, stops: Vec::new(), hot: Vec::new() },
             contested,
+            rank: if self.attempts == 0 { self.rank } else { Rank::FIRST },
             suspended: None,
             detours: 0,
             waited_for: None,

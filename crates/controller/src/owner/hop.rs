@@ -21,6 +21,11 @@ impl<S: Store> Owner<S> {
         if let Some(leader) = self.leader(cx).filter(|&l| l != cx.me && run.needs_leader()) {
             cx.send(from, Message::LeaderIs(leader));
         }
+        // Its own gateway has admitted it already.
+        if from != cx.me && !cx.admits(run.rank) {
+            go_home(*run, Ending::TurnedAway(Failure::Overloaded), cx);
+            return Ok(());
+        }
         self.host(run, cx.now + RUN_PATIENCE, cx)
     }
 
@@ -109,7 +114,7 @@ impl<S: Store> Owner<S> {
                     Halt::QueueFull => {
                         cx.count(Counter::TurnedAway);
                         let object = run.next_object().clone();
-                        go_home(*run, Ending::TurnedAway(object), cx);
+                        go_home(*run, Ending::TurnedAway(Failure::Contended(object)), cx);
                     }
                     Halt::Failed(error) => return Err(error),
                 }

@@ -1,0 +1,66 @@
+//! How long messages are queueing, here and at the replica that this one's votes depend on.
+//!
+//! A probe to a sibling waits in the same queues as real work, on both nodes, so its round trip
+//! less the shortest ever seen is their lag. A follower probes its leader, which is how an
+//! overloaded leader slows every region. A dead sibling gives no reading, and so causes no alarm.
+
+use std::time::Duration;
+
+use hopwire_model::{Moment, REPLICAS};
+
+const PROBE_WHEN_BUSY: Duration = Duration::from_millis(25);
+const PROBE_WHEN_QUIET: Duration = Duration::from_millis(1_000);
+const READING_LIFE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Lag {
+    siblings: [Option<Sibling>; REPLICAS as usize],
+    probed_at: Option<Moment>,
+}
+
+#[derive(Clone, Copy)]
+struct Sibling {
+    shortest: Duration,
+    /// Two, so that one hiccup is not taken for a queue.
+    latest: [Duration; 2],
+    heard_at: Moment,
+}
+
+impl Lag {
+    /// Whether to send probes now.
+    pub fn probe_is_due(&mut self, is_busy: bool, now: Moment) -> bool {
+        let interval = if is_busy { PROBE_WHEN_BUSY } else { PROBE_WHEN_QUIET };
+        let is_due = self.probed_at.is_none_or(|last| now >= last + interval);
+        if is_due {
+            self.probed_at = Some(now);
+        }
+        is_due
+    }
+
+    pub fn handle_echo(&mut self, replica: u8, round_trip: Duration, now: Moment) {
+        let first = Sibling { shortest: round_trip, latest: [round_trip; 2], heard_at: now };
+        let sibling = self.siblings[usize::from(replica)].get_or_insert(first);
+        sibling.shortest = sibling.shortest.min(round_trip);
+        sibling.latest = [sibling.latest[1], round_trip];
+        sibling.heard_at = now;
+    }
+
+    /// Lag that outlasts the refusal of nearly all work is not a queue: the link has got longer.
+    pub fn excuse(&mut self) {
+        for sibling in self.siblings.iter_mut().flatten() {
+            sibling.shortest += sibling.lag() / 64;
+        }
+    }
+
+    /// A leader needs only the quicker of its followers.
+    pub fn current(&self, now: Moment) -> Duration {
+        let heard = self.siblings.iter().flatten().filter(|s| now < s.heard_at + READING_LIFE);
+        heard.map(Sibling::lag).min().unwrap_or_default()
+    }
+}
+
+impl Sibling {
+    fn lag(&self) -> Duration {
+        self.latest[0].min(self.latest[1]).saturating_sub(self.shortest)
+    }
+}
