@@ -133,6 +133,10 @@ fn class_json(class: &Class) -> Value {
         "aborted": class.aborted,
         "unknown": class.unknown,
         "unsent": class.unsent,
+        "settled_p99_ms": class.settled_quantile_ms(0.99),
+        "overloaded": class.overloaded.count,
+        "overloaded_p50_ms": class.overloaded.quantile_ms(0.5),
+        "overloaded_p99_ms": class.overloaded.quantile_ms(0.99),
         "contended": class.contended.count,
         "contended_p50_ms": class.contended.quantile_ms(0.5),
         "contended_p99_ms": class.contended.quantile_ms(0.99),
@@ -189,6 +193,13 @@ impl Report {
         contended.add(&cold.contended);
         if let Some(p99) = contended.quantile_ms(0.99) {
             writeln!(f, "  contended  {} were told so, 99% within {p99:.0} ms", contended.count)?;
+        }
+        if let Some(p99) = cold.overloaded.quantile_ms(0.99) {
+            let (count, rest) = (cold.overloaded.count, shown(cold.settled_quantile_ms(0.99), 0));
+            writeln!(
+                f,
+                "  overloaded {count} cold were told so, 99% within {p99:.0} ms; the rest in {rest}"
+            )?;
         }
         let Some(usage) = &self.measurement.usage else { return Ok(()) };
         let [p50, p99] = [0.5, 0.99].map(|fraction| shown(self.round_trip_ms(fraction), 1));

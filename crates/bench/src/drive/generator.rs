@@ -42,6 +42,7 @@ pub struct Plan {
     /// The measured part, counted from `start`. What comes before is the warm-up.
     pub window: Range<Duration>,
     pub patience: Duration,
+    pub accepts_overloaded: bool,
     pub watches_servers: bool,
 }
 
@@ -171,6 +172,7 @@ impl Clients {
             key: name.key(me),
             region,
             scheduled: *start + due,
+            accepts_overloaded: self.plan.accepts_overloaded,
         };
         if window.contains(&due) {
             self.done.borrow_mut().lateness.record(Some(request.scheduled.elapsed()));

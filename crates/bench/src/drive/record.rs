@@ -33,6 +33,8 @@ pub struct Record {
     pub wait_us: u32,
     /// From the scheduled arrival to the first answer of `contended`.
     pub contended_ms: Option<NonZeroU16>,
+    /// It was told `overloaded`, and left it at that.
+    pub overloaded: bool,
     /// Of the history identifier in the answer.
     pub fingerprint: u32,
     /// As the answer counts them, plus one for each earlier send that was `contended`.
@@ -52,6 +54,7 @@ impl Record {
             scheduled_ms: scheduled.as_millis() as u32,
             wait_us: 0,
             contended_ms: None,
+            overloaded: false,
             fingerprint: 0,
             attempts: 0,
             sends: 0,

@@ -24,6 +24,7 @@ pub struct Request<A> {
     /// The client's region.
     pub region: u8,
     pub scheduled: Instant,
+    pub accepts_overloaded: bool,
 }
 
 impl<A: Serialize> Request<A> {
@@ -62,6 +63,10 @@ impl<A: Serialize> Request<A> {
             match (problem.status, problem.code.as_str()) {
                 (None, _) => node.handle_silence(),
                 (_, "contended") => self.note_contended(record),
+                (_, "overloaded") if self.accepts_overloaded => {
+                    record.overloaded = true;
+                    return None;
+                }
                 (_, "overloaded") => pause = pause.max(PAUSE_OVERLOADED),
                 _ => failures += 1,
             }

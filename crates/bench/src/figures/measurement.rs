@@ -19,6 +19,8 @@ pub struct Class {
     pub waits: Waits,
     /// Until the first answer of `contended`, for those that got one.
     pub contended: Waits,
+    /// Until the answer `overloaded`, for those that took it as final.
+    pub overloaded: Waits,
     /// Settled, or told `contended`, within the deadline.
     pub answered_in_time: u64,
     pub sends: u64,
@@ -83,12 +85,20 @@ impl Measurement {
 }
 
 impl Class {
+    /// A quantile of the waits of those that settled.
+    pub fn settled_quantile_ms(&self, fraction: f64) -> Option<f64> {
+        let settled = super::ratio(self.waits.finite() as f64, self.waits.count as f64)?;
+        self.waits.quantile_ms(fraction * settled)
+    }
     fn record(&mut self, record: &Record) {
         let settled = record.settled_after();
         let contended = record.contended_ms.map(|ms| Duration::from_millis(ms.get().into()));
         self.waits.record(settled);
         if contended.is_some() {
             self.contended.record(contended);
+        }
+        if record.overloaded {
+            self.overloaded.record(Some(Duration::from_micros(record.wait_us.into())));
         }
         self.answered_in_time +=
             u64::from(contended.or(settled).is_some_and(|wait| wait <= DEADLINE));
@@ -109,6 +119,7 @@ impl Class {
     fn add(&mut self, other: &Self) {
         self.waits.add(&other.waits);
         self.contended.add(&other.contended);
+        self.overloaded.add(&other.overloaded);
         self.answered_in_time += other.answered_in_time;
         self.sends += other.sends;
         self.attempts += other.attempts;
