@@ -1,6 +1,7 @@
 //! One node: routes each input to the part of it that is concerned.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_consensus::Group;
 use hopwire_directory::{Catalog, Directory, DirectoryEvent, SubscriberEvent};
@@ -61,6 +62,8 @@ pub struct Replica<S> {
     /// Tells this process's probes from an earlier one's.
     life: u64,
     next_tick: Moment,
+    /// No tick was wanted after the last turn, so the next cannot be late.
+    was_idle: bool,
 }
 
 enum Seat<S> {
@@ -103,6 +106,7 @@ impl<S: Store> Replica<S> {
             lag: Lag::default(),
             life,
             next_tick: now,
+            was_idle: true,
         })
     }
 
@@ -157,6 +161,11 @@ impl<S: Store> Replica<S> {
     pub fn advance(&mut self, now: Moment, wall: Time) -> StoreResult<()> {
         self.cx.now = now;
         if now >= self.next_tick {
+            self.lag.note_tick(if self.was_idle {
+                Duration::ZERO
+            } else {
+                now.since(self.next_tick)
+            });
             self.next_tick = now + TICK;
             self.tick()?;
         }
@@ -166,6 +175,7 @@ impl<S: Store> Replica<S> {
             self.advance_seat(wall)?;
             self.gateway.advance(&mut self.cx);
             if self.cx.loopback.is_empty() {
+                self.was_idle = self.is_idle();
                 return Ok(());
             }
         }
@@ -176,15 +186,20 @@ impl<S: Store> Replica<S> {
     }
 
     pub fn next_wakeup(&self) -> Moment {
-        let (seat_wakeup, seat_is_idle) = match &self.seat {
-            Seat::Owner(owner) => (owner.next_wakeup(&self.cx), owner.is_idle()),
-            Seat::Directory(directory, _) => (directory.next_wakeup(), true),
+        let seat_wakeup = match &self.seat {
+            Seat::Owner(owner) => owner.next_wakeup(&self.cx),
+            Seat::Directory(directory, _) => directory.next_wakeup(),
         };
-        let is_idle = seat_is_idle && self.gateway.is_idle() && self.cx.links.is_idle();
-        let tick = if is_idle { Moment::MAX } else { self.next_tick };
+        let tick = if self.is_idle() { Moment::MAX } else { self.next_tick };
         tick.min(seat_wakeup)
             .min(self.gateway.next_wakeup(&self.cx))
             .min(self.cx.directory.next_wakeup())
+    }
+
+    /// Whether nothing is waiting for a tick.
+    fn is_idle(&self) -> bool {
+        let is_owner_busy = matches!(&self.seat, Seat::Owner(owner) if !owner.is_idle());
+        !is_owner_busy && self.gateway.is_idle() && self.cx.links.is_idle()
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {

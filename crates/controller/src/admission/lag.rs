@@ -3,6 +3,8 @@
 //! A probe to a sibling waits in the same queues as real work, on both nodes, so its round trip
 //! less the shortest ever seen is their lag. A follower probes its leader, which is how an
 //! overloaded leader slows every region. A dead sibling gives no reading, and so causes no alarm.
+//!
+//! A node that is far behind gets no readings either, so it also times its own turns.
 
 use std::time::Duration;
 
@@ -16,6 +18,8 @@ const READING_LIFE: Duration = Duration::from_millis(500);
 pub struct Lag {
     siblings: [Option<Sibling>; REPLICAS as usize],
     probed_at: Option<Moment>,
+    /// How late the last two ticks were.
+    lateness: [Duration; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +41,10 @@ impl Lag {
         is_due
     }
 
+    pub fn note_tick(&mut self, lateness: Duration) {
+        self.lateness = [self.lateness[1], lateness];
+    }
+
     pub fn handle_echo(&mut self, replica: u8, round_trip: Duration, now: Moment) {
         let first = Sibling { shortest: round_trip, latest: [round_trip; 2], heard_at: now };
         let sibling = self.siblings[usize::from(replica)].get_or_insert(first);
@@ -55,7 +63,8 @@ impl Lag {
     /// A leader needs only the quicker of its followers.
     pub fn current(&self, now: Moment) -> Duration {
         let heard = self.siblings.iter().flatten().filter(|s| now < s.heard_at + READING_LIFE);
-        heard.map(Sibling::lag).min().unwrap_or_default()
+        let own = self.lateness[0].min(self.lateness[1]);
+        heard.map(Sibling::lag).min().unwrap_or_default().max(own)
     }
 }
 
