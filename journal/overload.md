@@ -1,0 +1,58 @@
+# Overload
+
+## The problem
+
+The first version had one defence: 4,096 open transactions per node. On a saturated machine, offered
+8,000 a second, it settled 216, sent 2,509 messages for each, and left 38,000 requests `unknown`. Once
+queues passed the timeouts, programs were launched again and attempts withdrawn, and that was more
+work. The cluster has to refuse work before that point, and refuse the right work.
+
+## What to measure
+
+| Signal | Why not, or why |
+|---|---|
+| Open transactions | A dead leader multiplies them for a second, and then nothing should be refused |
+| How long transactions take | The same, and one contended object would throttle everything |
+| A node's busy time | Batching makes a node look fully busy long before it is |
+| **Queueing delay, by a probe to a sibling** | Faults give no reading rather than a high one |
+
+Only the last was built. A follower probes its leader, so an overloaded leader slows all three regions
+without any further message.
+
+## Whom to refuse
+
+A transaction visits five nodes. If each refused a third at random, nine in ten would die somewhere,
+most after costing work. So a request draws one rank at its gateway and every node refuses from the
+top, as WeChat's DAGOR does. Drawing the rank between zero and the *caller's recent rate* gives max-min
+fairness for nothing: with the bar at r, every caller gets the lesser of its rate and r.
+
+Rates are counted per gateway. A firm that floods every node at once is held to the bar at each, so it
+can still take more than a large firm that uses three.
+
+## What failed
+
+**The first control law oscillated.** It cut the allowance in proportion to the lag, and went on
+cutting while a long queue was already draining. The unit test of a tenfold flood caught it: a modest
+caller lost 3 requests in 100 in the troughs. On a model with 100 to 200 ms of dead time, a gain of 0.04
+with a derivative weight of 2 kept a node 86 to 98% busy, with troughs at 40% of capacity; 0.02 with a
+weight of 5 to 10 kept it 98 to 99% busy with troughs above 65%. The proportional term is now capped,
+and the first cut is computed from how fast the queue grew.
+
+**Probes alone left a hole.** With the processors taken away by other work, echoes came too late to
+count, the lag read as zero, and the gate opened: 11 a second settled out of 20,000. A node now also
+counts how late its own ticks are.
+
+## Figures
+
+Four controllers on three cores of a busy machine, 30 ms links, `skewed`, one 8 s run each, with
+`hopwire bench --accept-overloaded`:
+
+| Offered | Settled | `overloaded` within, p99 | p99 of those settled |
+|---|---|---|---|
+| 6,000 | 5,263 | 90 ms | 262 ms |
+| 9,000 | 6,082 | 98 ms | 309 ms |
+| 22,000 | 5,049 | 414 ms | 1,212 ms |
+| 40,000 | 1,781 | 1,696 ms | 2,572 ms |
+
+At seven times its capacity the cluster spends its time saying no: a refusal still costs an HTTP/2
+stream and the parsing of its arguments.
