@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
@@ -13,10 +14,31 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// Unlike `Instant`, this counts while the machine is suspended. Bounds on cluster time are
-/// extrapolated from it, and would be wrong after a sleep that it had not seen.
+/// Bounds on cluster time are extrapolated from this, so it must keep its rate and never stand
+/// still. NTP slews every clock but the raw one, by far more than the drift limit, and the raw one
+/// stops while the machine is suspended. So this is the raw clock plus the time suspended.
 pub fn now() -> Moment {
-    Moment::default() + read(ClockId::Boottime)
+    Moment(nanos(ClockId::MonotonicRaw).saturating_add(nanos_suspended()).max(0) as u64)
+}
+
+/// The two clocks are slewed alike, and differ only by this. The time between reading them makes
+/// each difference a little too small, so the largest is the best, and it never goes back.
+fn nanos_suspended() -> i64 {
+    static LARGEST: AtomicI64 = AtomicI64::new(i64::MIN);
+    loop {
+        let difference = nanos(ClockId::Boottime) - nanos(ClockId::Monotonic);
+        let largest = LARGEST.load(Ordering::Acquire);
+        if difference <= largest {
+            return largest;
+        }
+        // It has just woken. Look again, in case this thread was preempted between the two.
+        LARGEST.fetch_max(difference, Ordering::AcqRel);
+    }
+}
+
+fn nanos(clock: ClockId) -> i64 {
+    let Timespec { tv_sec, tv_nsec } = clock_gettime(clock);
+    tv_sec * 1_000_000_000 + tv_nsec
 }
 
 /// Only a hint: it may be stepped either way.
@@ -26,11 +48,7 @@ pub fn wall() -> Time {
 
 /// CPU time of all this process's threads.
 pub fn cpu_used() -> Duration {
-    read(ClockId::ProcessCPUTime)
-}
-
-fn read(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("these clocks are never negative")
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is never negative")
 }
 
 /// Wakes a task at a [`Moment`]. Tokio's timers round up to milliseconds, which would be added to
@@ -71,11 +89,15 @@ impl Alarm {
     }
 
     /// Setting a timer also resets its count of expiries, so it never needs to be read.
+    ///
+    /// No timer runs on the raw clock, so it is given a span. One that is slewed fast rings early,
+    /// and is set again for the rest.
     fn set(&mut self, deadline: Moment) {
         // Zero would disarm it.
-        let at = Duration::from_nanos(deadline.0.max(1)).try_into().expect("a moment fits");
-        let setting = Itimerspec { it_interval: Timespec::default(), it_value: at };
-        timerfd_settime(self.timer.get_ref(), TimerfdTimerFlags::ABSTIME, &setting)
+        let span = deadline.since(now()).max(Duration::from_nanos(1));
+        let it_value = span.try_into().expect("a moment fits");
+        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(self.timer.get_ref(), TimerfdTimerFlags::empty(), &setting)
             .expect("the timer and its setting are valid");
         self.set_for = deadline;
     }
@@ -84,6 +106,19 @@ impl Alarm {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn it_never_goes_back_on_any_thread() {
+        let latest = std::sync::Mutex::new(now());
+        let look = || {
+            let mut latest = latest.lock().unwrap();
+            let earlier = std::mem::replace(&mut *latest, now());
+            assert!(earlier <= *latest);
+        };
+        std::thread::scope(|threads| {
+            (0..4).for_each(|_| drop(threads.spawn(|| (0..100_000).for_each(|_| look()))));
+        });
+    }
 
     #[tokio::test]
     async fn an_alarm_rings_every_time_and_never_early() {
