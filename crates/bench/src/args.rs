@@ -30,6 +30,9 @@ pub struct Args {
     /// Search for the sustained rate, and confirm it over --seconds, or 30 if that is more
     #[arg(long, conflicts_with_all = ["rate", "generator", "start_at"])]
     pub find_rate: bool,
+    /// Issue each firm a token, and send its trades with that and not the operator's
+    #[arg(long)]
+    pub members: bool,
     /// Seeds the arrivals and the traffic [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -46,6 +49,9 @@ pub struct Args {
     #[arg(long, value_parser = value_parser!(u16).range(1..=600))]
     #[arg(conflicts_with = "url", help_heading = OWN)]
     pub controllers: Option<u16>,
+    /// Use TLS between its nodes, and to them
+    #[arg(long, conflicts_with = "url", help_heading = OWN)]
+    pub tls: bool,
     /// Keep the cluster here, or resume the one that is here [default: a temporary folder]
     #[arg(long, conflicts_with = "url", help_heading = OWN)]
     pub dir: Option<PathBuf>,
@@ -57,6 +63,9 @@ pub struct Args {
     /// The operator's token
     #[arg(long, env = "HOPWIRE_TOKEN", hide_env_values = true, help_heading = RUNNING)]
     pub token: Option<String>,
+    /// The certificate to check https nodes against
+    #[arg(long, env = "HOPWIRE_CA", value_name = "FILE", help_heading = RUNNING)]
+    pub ca: Option<PathBuf>,
     /// Be generator I of N, from 0: load that share of the firms, and offer 1/N of the rate
     #[arg(long, value_name = "I/N", requires = "url", help_heading = RUNNING)]
     pub generator: Option<Share>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use hopwire_client::{Client, Cluster};
+use hopwire_client::{Client, Cluster, Trust};
 use hopwire_model::REGIONS;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -22,6 +22,8 @@ const PROBE_SECONDS: u64 = 5;
 const CONFIRM_SECONDS_MIN: u64 = 30;
 /// Time for the generator's threads to start and connect.
 const HEAD_START: Duration = Duration::from_millis(300);
+const TOKENS_AT_ONCE: usize = 4_000;
+const TOKEN_LIFETIME: Duration = Duration::from_secs(2 * 24 * 60 * 60);
 
 pub struct Bench<'a> {
     args: &'a Args,
@@ -36,12 +38,20 @@ pub struct Bench<'a> {
 
 impl<'a> Bench<'a> {
     /// Finds the cluster's nodes, and loads it unless told not to.
-    pub async fn prepare(args: &'a Args, urls: &[String], token: &str) -> Result<Self> {
-        let client = Client::new(urls, token)?;
+    pub async fn prepare(
+        args: &'a Args,
+        urls: &[String],
+        token: &str,
+        trust: Trust,
+    ) -> Result<Self> {
+        let client = Client::new(urls, token)?.with_trust(&trust);
         let cluster = client.cluster().await.context("asking the cluster for its nodes")?;
-        let nodes =
-            Nodes::new(&cluster, token, args.region.map_or((0..REGIONS).collect(), |r| vec![r]))?;
+        let regions = args.region.map_or((0..REGIONS).collect(), |region| vec![region]);
+        let mut nodes = Nodes::new(&cluster, token, trust, regions)?;
         let population = Population::new(&args.population, args.scale, cluster.controllers);
+        if args.members {
+            nodes.member_tokens = issue_tokens(&client, &population).await?;
+        }
         if args.skip_load {
             let firm = FirmNo(population.firm_count() - 1);
             let last =
@@ -159,6 +169,16 @@ impl<'a> Bench<'a> {
             start_at: self.args.start_at,
         }
     }
+}
+
+async fn issue_tokens(client: &Client, population: &Population) -> Result<Arc<[String]>> {
+    let firms = (0..population.firm_count()).map(|firm| population.firm_name(FirmNo(firm)));
+    let mut tokens = Vec::new();
+    for names in firms.collect::<Vec<_>>().chunks(TOKENS_AT_ONCE) {
+        let issued = client.issue_tokens("member", names, Some(TOKEN_LIFETIME)).await?;
+        tokens.extend(issued.into_iter().map(|issued| issued.token));
+    }
+    Ok(tokens.into())
 }
 
 fn announce_trial(Report { setting, measurement, .. }: &Report) -> Trial {

@@ -25,6 +25,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
+use hopwire_client::Trust;
 use hopwire_local::{LocalCluster, Shape};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -65,7 +66,7 @@ async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T
 
 async fn measure(args: &Args) -> Result<Option<Report>> {
     if let (Some(token), false) = (&args.token, args.url.is_empty()) {
-        return measure_at(args, &args.url, token).await;
+        return measure_at(args, &args.url, token, Trust::load(args.ca.as_deref())?).await;
     }
     let scratch;
     let dir = match &args.dir {
@@ -78,15 +79,20 @@ async fn measure(args: &Args) -> Result<Option<Report>> {
     let (controllers, link_delay, placement) =
         (args.controllers(), args.link_delay, args.placement);
     eprintln!("starting {controllers} controllers in {}", dir.display());
-    let shape = Shape { controllers, link_delay, placement };
+    let shape = Shape { controllers, link_delay, placement, tls: args.tls };
     let cluster = LocalCluster::start(&std::env::current_exe()?, dir, shape).await?;
     let manifest = cluster.manifest();
     let urls: Vec<String> = manifest.nodes.iter().map(|node| node.url.clone()).collect();
-    measure_at(args, &urls, &manifest.token).await
+    measure_at(args, &urls, &manifest.token, manifest.trust()?).await
 }
 
-async fn measure_at(args: &Args, urls: &[String], token: &str) -> Result<Option<Report>> {
-    let mut bench = Bench::prepare(args, urls, token).await?;
+async fn measure_at(
+    args: &Args,
+    urls: &[String],
+    token: &str,
+    trust: Trust,
+) -> Result<Option<Report>> {
+    let mut bench = Bench::prepare(args, urls, token, trust).await?;
     if args.load_only {
         return Ok(None);
     }

@@ -62,16 +62,22 @@ pub struct Args {
     #[arg(long, default_value = "spread", value_parser = parse_placement)]
     #[arg(help_heading = "A cluster of its own")]
     placement: Placement,
+    /// Use TLS between its nodes, and to them
+    #[arg(long, help_heading = "A cluster of its own")]
+    tls: bool,
 
     // Not from HOPWIRE_URL: a forgotten variable must not aim this load at a real cluster.
     /// Load and check the cluster at these URLs, and leave the faults to you. This deploys the
     /// probe program there, and its cells stay
     #[arg(long, value_delimiter = ',', requires = "token", help_heading = "A running cluster")]
-    #[arg(conflicts_with_all = ["faults", "controllers", "link_delay", "placement"])]
+    #[arg(conflicts_with_all = ["faults", "controllers", "link_delay", "placement", "tls"])]
     pub(crate) url: Vec<String>,
     /// The operator's token
     #[arg(long, env = "HOPWIRE_TOKEN", hide_env_values = true, help_heading = "A running cluster")]
     pub(crate) token: Option<String>,
+    /// The certificate to check https nodes against
+    #[arg(long, env = "HOPWIRE_CA", value_name = "FILE", help_heading = "A running cluster")]
+    pub(crate) ca: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -102,6 +108,7 @@ impl Args {
             controllers: self.controllers,
             link_delay: self.link_delay,
             placement: self.placement,
+            tls: self.tls,
         }
     }
 }

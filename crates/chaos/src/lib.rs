@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hopwire_check::{Record, check, elle, probe};
-use hopwire_client::Client;
+use hopwire_client::{Client, Trust};
 use hopwire_local::LocalCluster;
 use tokio::time::{Instant, sleep};
 
@@ -72,8 +72,11 @@ async fn drive_own_cluster(args: &Args, dir: &Path, seed: u64, diary: &Diary) ->
     let binary = std::env::current_exe()?;
     let cluster = LocalCluster::start(&binary, &dir.join("cluster"), args.shape()).await?;
     let manifest = cluster.manifest();
-    let targets =
-        manifest.nodes.iter().map(|node| Target::new(&node.name, &node.url, &manifest.token));
+    let trust = manifest.trust()?;
+    let targets = manifest
+        .nodes
+        .iter()
+        .map(|node| Target::new(&node.name, &node.url, &manifest.token, &trust));
     let mut load = Load::new(args, seed, "p".to_owned(), targets.collect::<Result<_>>()?, diary);
     deploy_probe(cluster.client()).await?;
 
@@ -95,8 +98,9 @@ async fn drive_running_cluster(
     seed: u64,
     diary: &Diary,
 ) -> Result<Record> {
-    let client = Client::new(&args.url, token)?;
-    let targets = args.url.iter().map(|url| Target::new(url, url, token));
+    let trust = Trust::load(args.ca.as_deref())?;
+    let client = Client::new(&args.url, token)?.with_trust(&trust);
+    let targets = args.url.iter().map(|url| Target::new(url, url, token, &trust));
     // Not from the seed: a run with the same seed may have left its cells in this cluster.
     let label = format!("p{:x}", rand::random::<u32>());
     let mut load = Load::new(args, seed, label, targets.collect::<Result<_>>()?, diary);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hopwire_check::{Call, Record, Reply, Shape, Ticket, Workload};
-use hopwire_client::{Client, Error, Method};
+use hopwire_client::{Client, Error, Method, Trust};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
@@ -28,8 +28,8 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn new(name: &str, url: &str, token: &str) -> Result<Target> {
-        let client = Client::new([url], token)?.with_timeout(CALL_TIMEOUT);
+    pub fn new(name: &str, url: &str, token: &str, trust: &Trust) -> Result<Target> {
+        let client = Client::new([url], token)?.with_trust(trust).with_timeout(CALL_TIMEOUT);
         Ok(Target { name: name.to_owned(), client })
     }
 }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::endpoint::Endpoint;
-use crate::{Error, Problem};
+use crate::{Error, Problem, Trust};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
@@ -58,6 +58,13 @@ impl Client {
             timeout_header: HeaderValue::from_static("5000"),
             patience: Duration::from_secs(30),
         })
+    }
+
+    /// Checks `https` nodes against `trust`, on connections of its own.
+    #[must_use]
+    pub fn with_trust(mut self, trust: &Trust) -> Self {
+        self.endpoints = self.endpoints.iter().map(|endpoint| endpoint.trusting(trust)).collect();
+        self
     }
 
     /// Speaks for another caller, over the same connections.

@@ -9,10 +9,11 @@ use http::{Request, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
-use crate::{Error, Response};
+use crate::{Error, Response, Trust};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long other nodes are preferred after this one has failed.
@@ -26,7 +27,9 @@ type Sender = SendRequest<Full<Bytes>>;
 
 pub(crate) struct Endpoint {
     url: String,
+    scheme: Scheme,
     authority: Authority,
+    trust: Trust,
     health: Mutex<Health>,
     /// Held while connecting. It keeps the last failure, and when that was.
     dialing: tokio::sync::Mutex<Option<(Instant, Error)>>,
@@ -42,19 +45,24 @@ impl Endpoint {
     pub fn new(url: &str) -> Result<Self, Error> {
         let invalid = || Error::InvalidUrl(url.to_owned());
         let uri: Uri = url.parse().map_err(|_| invalid())?;
-        let plain = uri.scheme() == Some(&Scheme::HTTP) && uri.path() == "/";
-        let authority = uri.authority().filter(|_| plain).ok_or_else(invalid)?.clone();
-        Ok(Self {
-            url: format!("http://{authority}"),
-            authority,
-            health: Mutex::default(),
-            dialing: tokio::sync::Mutex::default(),
-        })
+        let scheme = uri.scheme().filter(|scheme| [Scheme::HTTP, Scheme::HTTPS].contains(scheme));
+        let parts = scheme.zip(uri.authority()).filter(|_| uri.path() == "/");
+        let (scheme, authority) = parts.ok_or_else(invalid)?;
+        Ok(Self::unconnected(scheme.clone(), authority.clone(), Trust::default()))
+    }
+
+    pub fn trusting(&self, trust: &Trust) -> Self {
+        Self::unconnected(self.scheme.clone(), self.authority.clone(), trust.clone())
+    }
+
+    fn unconnected(scheme: Scheme, authority: Authority, trust: Trust) -> Self {
+        let (url, (health, dialing)) = (format!("{scheme}://{authority}"), Default::default());
+        Self { url, scheme, authority, trust, health, dialing }
     }
 
     pub fn uri(&self, path: &str) -> Result<Uri, Error> {
         Uri::builder()
-            .scheme(Scheme::HTTP)
+            .scheme(self.scheme.clone())
             .authority(self.authority.clone())
             .path_and_query(path)
             .build()
@@ -129,10 +137,22 @@ impl Endpoint {
     }
 
     async fn handshake(&self) -> Result<Sender, Error> {
-        let address =
-            format!("{}:{}", self.authority.host(), self.authority.port_u16().unwrap_or(80));
+        let (host, is_secure) = (self.authority.host(), self.scheme == Scheme::HTTPS);
+        let port = self.authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
+        let address = format!("{host}:{port}");
         let stream = TcpStream::connect(address).await.map_err(|error| self.unreachable(error))?;
         stream.set_nodelay(true).map_err(|error| self.unreachable(error))?;
+        if !is_secure {
+            return self.speak_http2(stream).await;
+        }
+        let stream = self.trust.secure(host, stream).await;
+        self.speak_http2(stream.map_err(|reason| self.unreachable(reason))?).await
+    }
+
+    async fn speak_http2(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> Result<Sender, Error> {
         let (sender, connection) = Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_INTERVAL)

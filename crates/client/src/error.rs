@@ -9,8 +9,16 @@ pub enum Error {
     #[error("give the URL of at least one node")]
     NoUrls,
     /// A node's URL cannot be used.
-    #[error("{0:?} is not a node's URL: write it as http://HOST:PORT")]
+    #[error("{0:?} is not a node's URL: write it as https://HOST:PORT, or http:// without TLS")]
     InvalidUrl(String),
+    /// The file of certificates to trust cannot be used.
+    #[error("cannot trust {path} ({reason}); give the cluster's tls/ca.pem")]
+    InvalidAuthority {
+        /// The file.
+        path: std::path::PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
     /// A token, key or path cannot be carried by HTTP.
     #[error("the {0} has characters that HTTP cannot carry: use printable ASCII")]
     InvalidText(&'static str),

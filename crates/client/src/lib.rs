@@ -31,6 +31,7 @@ mod read;
 mod scan;
 mod send;
 mod tokens;
+mod trust;
 
 pub use answer::{Cluster, Deployed, Entry, InDoubt, Node, Object};
 pub use client::{Client, Response};
@@ -41,3 +42,4 @@ pub use read::Page;
 pub use scan::{Append, Cursor, FeedPage, ListPage, Listed, Replica, Transaction};
 pub use send::fresh_key;
 pub use tokens::{Issued, Token};
+pub use trust::Trust;

@@ -125,9 +125,10 @@ impl Outcome {
         };
         match error {
             Error::Unreachable { .. } => Self::Aborted(problem("unreachable")),
-            Error::NoUrls | Error::InvalidUrl(_) | Error::InvalidText(_) => {
-                Self::Rejected(problem("invalid_request"))
-            }
+            Error::NoUrls
+            | Error::InvalidUrl(_)
+            | Error::InvalidText(_)
+            | Error::InvalidAuthority { .. } => Self::Rejected(problem("invalid_request")),
             Error::NoAnswer { .. } | Error::Answered(_) | Error::Malformed(_) => {
                 Self::Unknown(problem("no_answer"))
             }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hopwire_model::{NodeId, Placement, Topology};
 use hopwire_node::NodeOptions;
 use hopwire_node::config::{ClusterConfig, ClusterId, NodeAddress};
+use hopwire_node::tls::KeyFolder;
 use tempfile::TempDir;
 
 /// Below the ports that Linux gives to outgoing connections.
@@ -41,7 +42,9 @@ impl Cluster {
         let start = |node: NodeId| {
             let (config, data_dir) = (config.clone(), folder.path().join(node.to_string()));
             hopwire_node::found(&data_dir, &config, node).unwrap();
-            let options = NodeOptions { config, node, data_dir, listen: None, trust_disk: false };
+            let keys = KeyFolder::beside(&data_dir);
+            let options =
+                NodeOptions { config, node, data_dir, keys, listen: None, trust_disk: false };
             thread::spawn(|| drop(hopwire_node::run(options).inspect_err(|e| eprintln!("{e}"))))
         };
         let nodes = config.topology().nodes().map(start).collect();

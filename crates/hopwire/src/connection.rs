@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hopwire_client::Client;
+use hopwire_client::{Client, Trust};
 use hopwire_local::ClusterFolder;
 use hopwire_node::config::ClusterConfig;
 
@@ -17,7 +17,10 @@ pub struct Connection {
     /// The caller's token. The variable keeps it out of the list of processes
     #[arg(long, env = "HOPWIRE_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// A folder made by `dev` or `init`, whose nodes and token are used in place of those
+    /// The certificate to check https nodes against: the cluster's tls/ca.pem
+    #[arg(long, env = "HOPWIRE_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// A folder made by `dev` or `init`, whose nodes, token and certificate are used in place of those
     #[arg(long, value_name = "DIR")]
     cluster: Option<PathBuf>,
     /// How long to go on trying while nodes are unreachable or busy
@@ -39,6 +42,7 @@ impl Connection {
                     &self.url,
                     token.context("no token given: set HOPWIRE_TOKEN, or pass --token")?,
                 )?
+                .with_trust(&Trust::load(self.ca.as_deref())?)
             }
         };
         Ok(client.with_patience(self.patience))
@@ -48,5 +52,7 @@ impl Connection {
 fn client_of_folder(dir: &Path) -> Result<Client> {
     let folder = ClusterFolder::new(dir)?;
     let config = ClusterConfig::load(&folder.config_path())?;
-    Ok(Client::new(config.nodes.values().map(|node| &node.url), folder.token()?)?)
+    let trust = Trust::load(config.uses_tls().then(|| folder.keys().authority()).as_deref())?;
+    Ok(Client::new(config.nodes.values().map(|node| &node.url), folder.token()?)?
+        .with_trust(&trust))
 }

@@ -26,6 +26,9 @@ pub struct Args {
     /// `spread` puts a controller's replicas in three regions, `homed` in one [default: spread]
     #[arg(long, value_parser = parse_placement)]
     placement: Option<Placement>,
+    /// Use TLS between nodes and for clients, as a cluster off loopback does [default: false]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    tls: Option<bool>,
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
@@ -40,6 +43,7 @@ async fn serve(args: Args) -> Result<()> {
         controllers: args.controllers.unwrap_or(before.controllers),
         link_delay: args.link_delay.unwrap_or(before.link_delay),
         placement: args.placement.unwrap_or(before.placement),
+        tls: args.tls.unwrap_or(before.tls),
     };
     let verb = if saved.is_some() { "Resuming" } else { "Founding" };
     say!("{verb} a cluster of {} controllers in {}", shape.controllers, args.dir.display());
@@ -57,12 +61,13 @@ fn announce(cluster: &LocalCluster) {
     let (manifest, folder) = (cluster.manifest(), cluster.folder());
     let first_controller = manifest.nodes.iter().filter(|node| node.controller == Some(0));
     let urls: Vec<&str> = first_controller.map(|node| node.url.as_str()).collect();
+    let trust = manifest.ca.as_ref().map(|ca| format!("\n  export HOPWIRE_CA='{}'", ca.display()));
     say!(
         "Ready: {} nodes, listed in {}, with Tallyhall deployed. Ctrl-C stops them.
 
 In another terminal:
   export HOPWIRE_URL={}
-  export HOPWIRE_TOKEN=$(cat '{}')
+  export HOPWIRE_TOKEN=$(cat '{}'){}
   hopwire send account:acme open balance=1000
   hopwire send account:bolt open balance=0
   hopwire send account:acme pay to=account:bolt amount=250
@@ -72,5 +77,6 @@ In another terminal:
         folder.manifest_path().display(),
         urls.join(","),
         folder.token_path().display(),
+        trust.unwrap_or_default(),
     );
 }

@@ -37,6 +37,7 @@ pub fn for_error(error: &anyhow::Error) -> ExitCode {
     };
     match of_client {
         Some(Error::NoUrls | Error::InvalidUrl(_) | Error::InvalidText(_)) => REJECTED.into(),
+        Some(Error::InvalidAuthority { .. }) => REJECTED.into(),
         Some(Error::Unreachable { .. }) => ABORTED.into(),
         Some(Error::NoAnswer { .. }) => UNKNOWN.into(),
         Some(Error::Answered(problem)) => match problem.status {

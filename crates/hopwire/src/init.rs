@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use hopwire_local::ClusterFolder;
 use hopwire_model::{NodeId, Placement, REGIONS, REPLICAS, Topology};
 use hopwire_node::config::{CONTROLLERS_MAX, ClusterConfig, NodeAddress};
+use hopwire_node::tls::seat_name;
 use serde_json::json;
 
 use crate::output::{Table, say_json};
@@ -40,6 +41,13 @@ pub struct Args {
     /// A machine's first port. Each node takes two: one for clients, and the next for its peers
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
+    /// Use TLS on loopback too. To sign with your own authority, first put its ca.pem and ca.key in
+    /// DIR/tls
+    #[arg(long)]
+    tls: bool,
+    /// Go without TLS off loopback. Whoever is on the network can then read tokens and move money
+    #[arg(long, conflicts_with = "tls")]
+    no_tls: bool,
     /// How long an idempotency key is remembered [default: 1day]
     #[arg(long, value_parser = humantime::parse_duration)]
     receipt_retention: Option<Duration>,
@@ -63,6 +71,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         addresses.insert(node, address);
     }
     let (mut config, token) = ClusterConfig::generate(topology, |node| addresses[&node].clone())?;
+    if args.tls || args.no_tls {
+        config.set_tls(Some(args.tls));
+    }
     config.link_delay = args.link_delay;
     config.rehearsal = args.rehearsal;
     config.receipt_retention = args.receipt_retention.unwrap_or(config.receipt_retention);
@@ -152,18 +163,23 @@ fn describe(folder: &ClusterFolder, config: &ClusterConfig) {
         let NodeAddress { peer, url } = config.address(node).clone();
         [node.to_string(), config.topology().region(node).0.to_string(), url, peer]
     });
+    let keys = "
+  tls/ca.pem      copy it to every machine, into tls/, and to every client: HOPWIRE_CA
+  tls/NAME.*      move each pair to its machine, into tls/: they prove that it holds that seat
+  tls/ca.key      for you alone: `hopwire certify` needs it when a machine is replaced";
     say!(
         "{}
 
 Wrote {}:
   cluster.toml    copy it to every machine, and keep it private: it holds the key that nodes share
   nodes/NAME/     move each to its machine: it is that node's founding disk
-  operator.token  for you alone: HOPWIRE_TOKEN
+  operator.token  for you alone: HOPWIRE_TOKEN{}
 
 Then, on each machine:
   hopwire node --name NAME --config cluster.toml --data-dir nodes/NAME",
         Table::new(["NODE", "REGION", "URL", "PEER"], rows),
         folder.path().display(),
+        if config.uses_tls() { keys } else { "" },
     );
 }
 
@@ -177,12 +193,14 @@ fn describe_as_json(folder: &ClusterFolder, config: &ClusterConfig) -> Result<()
             "host": address.peer_socket()?.0,
             "url": address.url,
             "peer": address.peer,
+            "certificate_name": seat_name(node, config.cluster_id),
             "data_dir": folder.data_dir(&name).to_string_lossy(),
         }))
     });
     say_json(&json!({
         "config": folder.config_path().to_string_lossy(),
         "token_file": folder.token_path().to_string_lossy(),
+        "ca": config.uses_tls().then(|| folder.keys().authority().display().to_string()),
         "nodes": nodes.collect::<Result<Vec<_>>>()?,
     }))
 }

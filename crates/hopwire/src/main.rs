@@ -5,6 +5,7 @@ mod output;
 
 mod audit;
 mod build;
+mod certify;
 mod connection;
 mod deploy;
 mod dev;
@@ -74,6 +75,8 @@ enum Command {
     Token(token::Args),
     /// Write a new cluster's configuration, keys and founding disks
     Init(init::Args),
+    /// Make the key and certificate that a new machine needs to take a seat
+    Certify(certify::Args),
     /// Run one replica
     Node(node::Args),
     /// Put this machine in the seat of a dead node, and run it
@@ -99,6 +102,7 @@ fn main() -> ExitCode {
         Command::Deploy(args) => block_on(deploy::run(args)),
         Command::Token(args) => block_on(token::run(args)),
         Command::Init(args) => init::run(args),
+        Command::Certify(args) => certify::run(args),
         Command::Node(args) => node::run(args),
         Command::Replace(args) => replace::run(args),
         Command::Chaos(args) => hopwire_chaos::run(args),

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use hopwire_node::NodeOptions;
 use hopwire_node::config::ClusterConfig;
+use hopwire_node::tls::{self, KeyFolder};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -30,9 +31,18 @@ pub struct Seat {
     /// This node's disk. If it is empty or damaged, the node catches up from its peers
     #[arg(long)]
     pub data_dir: PathBuf,
+    /// The folder with ca.pem, NAME.pem and NAME.key [default: tls, beside the configuration]
+    #[arg(long, value_name = "DIR")]
+    keys: Option<PathBuf>,
     /// Listen here, such as 0.0.0.0, and not on the host that the configuration names
     #[arg(long, value_name = "HOST")]
     pub listen: Option<String>,
+}
+
+impl Seat {
+    pub fn keys(&self) -> KeyFolder {
+        self.keys.clone().map_or_else(|| KeyFolder::beside(&self.config), KeyFolder)
+    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -43,8 +53,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
 pub fn serve(seat: Seat, config: ClusterConfig, trust_disk: bool) -> Result<ExitCode> {
     let node = config.node_named(&seat.name)?;
     log_to_stderr();
-    let Seat { data_dir, listen, .. } = seat;
-    hopwire_node::run(NodeOptions { config, node, data_dir, listen, trust_disk })?;
+    if tls::is_exposed(&seat.config) {
+        let path = seat.config.display();
+        eprintln!("warning: others can read the cluster's secret in {path}; run `chmod 600` on it");
+    }
+    let (keys, Seat { data_dir, listen, .. }) = (seat.keys(), seat);
+    hopwire_node::run(NodeOptions { config, node, data_dir, keys, listen, trust_disk })?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -7,8 +7,9 @@ use std::net::TcpListener;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use hopwire_client::Client;
+use hopwire_client::{Client, Trust};
 use hopwire_node::config::{ClusterConfig, NodeAddress};
+use hopwire_node::tls::Tls;
 
 use crate::node::Seat;
 
@@ -27,11 +28,12 @@ pub struct Args {
     url: Vec<String>,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(mut args: Args) -> Result<ExitCode> {
     let mut config = ClusterConfig::load(&args.seat.config)?;
-    config.node_named(&args.seat.name)?;
+    args.address.set_tls(config.uses_tls());
+    let trust = check_keys(&args, &config)?;
     check_that_ports_are_free(&args)?;
-    crate::block_on(take_seat(&args, &mut config))?;
+    crate::block_on(take_seat(&args, &trust, &mut config))?;
     config.save(&args.seat.config)?;
     let Seat { name, config: path, data_dir, .. } = &args.seat;
     say!(
@@ -42,6 +44,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         data_dir.display(),
     );
     crate::node::serve(args.seat, config, false)
+}
+
+/// Keys that would not work are better found before the seat has been taken.
+fn check_keys(args: &Args, config: &ClusterConfig) -> Result<Trust> {
+    let (keys, node) = (args.seat.keys(), config.node_named(&args.seat.name)?);
+    if Tls::load(&keys, config, node)?.is_none() {
+        return Ok(Trust::default());
+    }
+    keys.check_host(node, &args.address.http_socket()?.0)?;
+    Ok(Trust::load(Some(&keys.authority()))?)
 }
 
 /// A mistyped address is better found before the whole cluster has been told it.
@@ -55,10 +67,10 @@ fn check_that_ports_are_free(args: &Args) -> Result<()> {
     Ok(())
 }
 
-async fn take_seat(args: &Args, config: &mut ClusterConfig) -> Result<()> {
+async fn take_seat(args: &Args, trust: &Trust, config: &mut ClusterConfig) -> Result<()> {
     let name = &args.seat.name;
     let others = config.nodes.iter().filter(|(other, _)| *other != name).map(|(_, node)| &node.url);
-    let client = Client::new(args.url.iter().chain(others), &args.token)?;
+    let client = Client::new(args.url.iter().chain(others), &args.token)?.with_trust(trust);
     for node in client.cluster().await?.nodes {
         ensure!(
             !(node.up && node.name == *name),

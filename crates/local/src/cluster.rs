@@ -22,21 +22,28 @@ const LAST_WORDS_LINES: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
     pub controllers: u16,
-    /// One way, between regions. Unlike the rest, it may change when a cluster resumes.
+    /// One way, between regions. It may change when a cluster resumes.
     pub link_delay: Duration,
     pub placement: Placement,
+    /// It too may change when a cluster resumes.
+    pub tls: bool,
 }
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { controllers: 3, link_delay: Duration::ZERO, placement: Placement::Spread }
+        Self {
+            controllers: 3,
+            link_delay: Duration::ZERO,
+            placement: Placement::Spread,
+            tls: false,
+        }
     }
 }
 
 impl Shape {
     pub fn of(config: &ClusterConfig) -> Self {
         let ClusterConfig { controllers, link_delay, placement, .. } = *config;
-        Self { controllers, link_delay, placement }
+        Self { controllers, link_delay, placement, tls: config.uses_tls() }
     }
 
     fn topology(self) -> Topology {
@@ -74,7 +81,8 @@ impl LocalCluster {
             None => found(&folder, shape)?,
         };
         let nodes = shape.topology().nodes().map(|node| describe(&binary, &folder, &config, node));
-        let mut manifest = DevManifest { token: folder.token()?, nodes: nodes.collect() };
+        let ca = shape.tls.then(|| folder.keys().authority());
+        let mut manifest = DevManifest { token: folder.token()?, ca, nodes: nodes.collect() };
         let mut processes = Processes::new().map_err(LocalError::process("sh"))?;
         for DevNode { name, command, pid, .. } in &mut manifest.nodes {
             let spawned = processes.spawn(name, command, &folder.log_path(name));
@@ -211,7 +219,8 @@ fn found(
         topology.nodes().map(|_| PortPair::reserve_any()).collect::<Result<_, _>>()?;
     let address_of = |node: NodeId| ports[usize::from(node.0)].address();
     let (config, token) = ClusterConfig::generate(topology, address_of)?;
-    let config = ClusterConfig { link_delay: shape.link_delay, rehearsal: true, ..config };
+    let mut config = ClusterConfig { link_delay: shape.link_delay, rehearsal: true, ..config };
+    config.set_tls(shape.tls.then_some(true));
     folder.found(&config, &token)?;
     Ok((config, ports))
 }
@@ -236,6 +245,8 @@ fn resume(
         ports.push(pair);
     }
     config.link_delay = shape.link_delay;
+    config.set_tls(shape.tls.then_some(true));
+    folder.certify_nodes(&config)?;
     config.save(&folder.config_path())?;
     Ok((config, ports))
 }

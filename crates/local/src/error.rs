@@ -14,6 +14,8 @@ pub enum LocalError {
     #[error("cannot use {path} ({cause})")]
     File { path: PathBuf, cause: io::Error },
     #[error(transparent)]
+    Keys(#[from] hopwire_node::tls::KeyError),
+    #[error(transparent)]
     Config(#[from] ConfigError),
     #[error(transparent)]
     Disk(#[from] NodeError),

@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml     the configuration, with the key that nodes share
 //! operator.token   the operator's token
+//! tls/             the authority, and each node's certificate and key
 //! nodes/NAME/      each node's disk
 //! logs/NAME.log    each node's log, when the cluster runs on this machine
 //! dev.json         where those nodes are
@@ -14,6 +15,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use hopwire_node::config::ClusterConfig;
+use hopwire_node::tls::{self, KeyFolder};
 
 use crate::LocalError;
 
@@ -31,6 +33,10 @@ impl ClusterFolder {
 
     pub fn config_path(&self) -> PathBuf {
         self.0.join("cluster.toml")
+    }
+
+    pub fn keys(&self) -> KeyFolder {
+        KeyFolder::beside(&self.config_path())
     }
 
     pub fn token_path(&self) -> PathBuf {
@@ -67,6 +73,7 @@ impl ClusterFolder {
         if [&disks, &self.config_path(), &self.token_path()].iter().any(|path| path.exists()) {
             return Err(LocalError::AlreadyFounded(self.0.clone()));
         }
+        self.certify_nodes(config)?;
         create_private_dir(&disks)?;
         for node in config.topology().nodes() {
             hopwire_node::found(&self.data_dir(&node.to_string()), config, node)?;
@@ -74,6 +81,19 @@ impl ClusterFolder {
         write_privately(&self.token_path(), format!("{token}\n").as_bytes())?;
         // Last, because it is what marks the folder as founded.
         Ok(config.save(&self.config_path())?)
+    }
+
+    /// Gives every node new keys, if the cluster uses TLS.
+    pub(crate) fn certify_nodes(&self, config: &ClusterConfig) -> Result<(), LocalError> {
+        if !config.uses_tls() {
+            return Ok(());
+        }
+        self.keys().found(config.cluster_id)?;
+        for node in config.topology().nodes() {
+            let (host, _) = config.address(node).http_socket()?;
+            tls::certify(&self.keys(), config.cluster_id, node, &[host])?;
+        }
+        Ok(())
     }
 
     /// Claims the folder for as long as the returned file is open.

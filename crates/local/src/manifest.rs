@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use hopwire_client::Client;
+use hopwire_client::{Client, Trust};
 use serde::{Deserialize, Serialize};
 
 use crate::LocalError;
@@ -13,6 +13,9 @@ use crate::folder::write_privately;
 pub struct DevManifest {
     /// The operator's.
     pub token: String,
+    /// The certificate for clients to trust, if the cluster uses TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca: Option<PathBuf>,
     /// The directory's replicas, then each controller's.
     pub nodes: Vec<DevNode>,
 }
@@ -45,12 +48,16 @@ impl DevManifest {
     pub fn client(&self) -> Result<Client, LocalError> {
         let mut nodes: Vec<_> = self.nodes.iter().collect();
         nodes.sort_by_key(|node| node.controller.is_none());
-        Ok(Client::new(nodes.iter().map(|node| &node.url), &self.token)?)
+        Ok(Client::new(nodes.iter().map(|node| &node.url), &self.token)?.with_trust(&self.trust()?))
     }
 
     /// An operator's client that talks to one node only.
     pub fn client_of(&self, name: &str) -> Result<Client, LocalError> {
-        Ok(Client::new([&self.node(name)?.url], &self.token)?)
+        Ok(Client::new([&self.node(name)?.url], &self.token)?.with_trust(&self.trust()?))
+    }
+
+    pub fn trust(&self) -> Result<Trust, LocalError> {
+        Ok(Trust::load(self.ca.as_deref())?)
     }
 
     pub(crate) fn save(&self, path: &Path) -> Result<(), LocalError> {

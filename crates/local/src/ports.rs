@@ -38,7 +38,8 @@ impl PortPair {
 
     /// The same ports as before, if they are still free.
     pub(crate) fn reserve_again(address: &NodeAddress) -> Option<Self> {
-        Self::reserve(address.http_socket().ok()?.1).filter(|pair| pair.address() == *address)
+        Self::reserve(address.http_socket().ok()?.1)
+            .filter(|pair| pair.address().peer == address.peer)
     }
 
     pub fn http_port(&self) -> u16 {

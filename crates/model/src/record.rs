@@ -9,7 +9,7 @@ use crate::{AttemptId, ControllerId, Digest, ObjectId, Time};
 /// A request's idempotency key, chosen by its caller.
 pub type RequestKey = CompactString;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Operator,

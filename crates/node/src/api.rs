@@ -4,6 +4,7 @@ mod access;
 mod admission;
 mod catalog;
 mod cluster;
+mod crowd;
 mod feed;
 mod input;
 mod openapi;
@@ -28,8 +29,9 @@ use serde::Serialize;
 
 use self::access::Enquiries;
 use self::admission::Admission;
+pub use self::crowd::CONNECTIONS_MAX;
 use self::problem::Problem;
-pub use self::server::{CONNECTIONS_MAX, serve};
+pub use self::server::serve;
 use crate::config::ClusterConfig;
 use crate::inbox::ReplicaHandle;
 use crate::metrics::Metrics;

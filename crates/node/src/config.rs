@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -28,6 +29,8 @@ pub struct ClusterConfig {
     pub secret: Secret,
     #[serde(with = "as_text")]
     pub operator_token_hash: Digest,
+    /// Between nodes and for clients. It may be left out only while every node is on loopback.
+    pub tls: Option<bool>,
     pub controllers: u16,
     pub placement: Placement,
     /// Added one way between nodes of different regions, to stand in for distance.
@@ -49,7 +52,7 @@ pub struct ClusterConfig {
 pub struct NodeAddress {
     /// `host:port`, for other nodes.
     pub peer: String,
-    /// `http://host:port`, for clients.
+    /// `https://host:port` for clients, or `http://` without TLS.
     pub url: String,
 }
 
@@ -79,24 +82,30 @@ pub enum ConfigError {
     UnknownNode(String),
     #[error("{0:?} is not a peer address; write it as host:port")]
     PeerAddress(String),
-    #[error("{0:?} is not a node's URL; write it as http://host:port")]
+    #[error("{0:?} is not a node's URL; write it as https://host:port, or http:// without TLS")]
     Url(String),
+    #[error("{0} does not match `tls`; every URL is https with it, and http without")]
+    Scheme(String),
+    #[error("{0} is not a loopback address; set `tls = true`, or `tls = false` to go without")]
+    Unprotected(String),
     #[error("{0} is used twice; give each node ports of its own")]
     SharedAddress(String),
 }
 
 impl ClusterConfig {
     /// A new cluster with fresh keys, and its operator's token, of which only a hash is kept.
+    /// It uses TLS unless all of it is on loopback.
     pub fn generate(
         topology: Topology,
         mut address_of: impl FnMut(NodeId) -> NodeAddress,
     ) -> Result<(Self, String), ConfigError> {
         check_controllers(topology.controllers)?;
         let token = hex::encode(rand::random::<[u8; 24]>());
-        let config = Self {
+        let mut config = Self {
             cluster_id: ClusterId(rand::random()),
             secret: Secret(rand::random()),
             operator_token_hash: Digest::of(token.as_bytes()),
+            tls: None,
             controllers: topology.controllers,
             placement: topology.placement,
             link_delay: Duration::ZERO,
@@ -104,6 +113,9 @@ impl ClusterConfig {
             receipt_retention: RECEIPT_RETENTION_DEFAULT,
             nodes: topology.nodes().map(|node| (node.to_string(), address_of(node))).collect(),
         };
+        if let Err(ConfigError::Unprotected(_)) = config.validate() {
+            config.set_tls(Some(true));
+        }
         config.validate()?;
         Ok((config, token))
     }
@@ -146,7 +158,36 @@ impl ClusterConfig {
                 }
             }
         }
-        strangers.into_keys().next().map_or(Ok(()), |name| Err(ConfigError::UnknownNode(name)))
+        if let Some(name) = strangers.into_keys().next() {
+            return Err(ConfigError::UnknownNode(name));
+        }
+        self.nodes.values().try_for_each(|address| self.check_address(address))
+    }
+
+    /// Whether a node of this cluster could be at `address`.
+    pub fn check_address(&self, address: &NodeAddress) -> Result<(), ConfigError> {
+        self.check_host(&address.peer_socket()?.0)?;
+        self.check_host(&address.http_socket()?.0)?;
+        let matches = address.url.starts_with("https:") == self.uses_tls();
+        matches.then_some(()).ok_or_else(|| ConfigError::Scheme(address.url.clone()))
+    }
+
+    /// Off loopback, going without TLS must have been somebody's decision.
+    pub fn check_host(&self, host: &str) -> Result<(), ConfigError> {
+        let is_loopback =
+            host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let is_allowed = is_loopback || self.tls.is_some();
+        is_allowed.then_some(()).ok_or_else(|| ConfigError::Unprotected(host.into()))
+    }
+
+    pub fn uses_tls(&self) -> bool {
+        self.tls == Some(true)
+    }
+
+    /// Changes every URL to match.
+    pub fn set_tls(&mut self, tls: Option<bool>) {
+        self.tls = tls;
+        self.nodes.values_mut().for_each(|address| address.set_tls(tls == Some(true)));
     }
 
     pub fn topology(&self) -> Topology {
@@ -168,6 +209,12 @@ impl NodeAddress {
         Self { peer: format!("{host}:{peer_port}"), url: format!("http://{host}:{http_port}") }
     }
 
+    pub fn set_tls(&mut self, tls: bool) {
+        if let Some((_, authority)) = self.url.split_once("://") {
+            self.url = format!("{}://{authority}", if tls { "https" } else { "http" });
+        }
+    }
+
     /// The host and port of `peer`.
     pub fn peer_socket(&self) -> Result<(String, u16), ConfigError> {
         host_and_port(&self.peer).ok_or_else(|| ConfigError::PeerAddress(self.peer.clone()))
@@ -175,7 +222,7 @@ impl NodeAddress {
 
     /// The host and port of `url`.
     pub fn http_socket(&self) -> Result<(String, u16), ConfigError> {
-        let authority = self.url.strip_prefix("http://");
+        let authority = self.url.strip_prefix("http://").or(self.url.strip_prefix("https://"));
         authority.and_then(host_and_port).ok_or_else(|| ConfigError::Url(self.url.clone()))
     }
 }
@@ -199,7 +246,7 @@ fn describe_without_quoting(error: &toml::de::Error, text: &str) -> String {
     format!("line {line}: {}", error.message())
 }
 
-fn write_privately(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn write_privately(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     let mut file =
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;

@@ -6,8 +6,9 @@
 //! replica/   the log, the histories and their checkpoints
 //! ```
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use hopwire_directory::Catalog;
@@ -54,7 +55,8 @@ impl DataDir {
     /// Creates the directory if it is missing, and changes nothing in it.
     pub fn lock(path: &Path, config: &ClusterConfig, node: NodeId) -> Result<Self, NodeError> {
         let unusable = |cause| NodeError::Directory { path: path.into(), cause };
-        let lock = fs::create_dir_all(path).and_then(|()| File::open(path)).map_err(unusable)?;
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        let lock = made.and_then(|()| File::open(path)).map_err(unusable)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => NodeError::DirectoryInUse(path.into()),
             TryLockError::Error(cause) => unusable(cause),

@@ -4,12 +4,15 @@ use std::path::PathBuf;
 use hopwire_model::{NodeId, StoreError};
 
 use crate::config::{ClusterId, ConfigError};
+use crate::tls::KeyError;
 
 /// Why a node did not start, or stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
     #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error(transparent)]
+    Keys(#[from] KeyError),
     #[error("{0} is already in use; stop what listens there, or give this node another port")]
     PortInUse(String),
     #[error("cannot listen on {address} ({cause}); it must be an address of this machine")]

@@ -18,6 +18,7 @@ mod metrics;
 mod peer;
 mod process;
 mod progress;
+pub mod tls;
 
 pub use data_dir::found;
 pub use error::NodeError;

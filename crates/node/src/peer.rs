@@ -1,4 +1,4 @@
-//! Messages between nodes, over TCP.
+//! Messages between nodes, over TCP or TLS.
 //!
 //! Delivery is best effort: the protocols above tolerate loss, so a full queue or a broken
 //! connection drops messages and never blocks. A connection is dialled when first needed and
@@ -7,6 +7,7 @@
 
 mod connection;
 mod delay;
+mod halves;
 mod handshake;
 mod link;
 mod probe;
@@ -34,6 +35,7 @@ use crate::config::ClusterConfig;
 use crate::frame;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
+use crate::tls::Tls;
 
 /// Connections that have not yet proved that they belong to the cluster.
 pub const HANDSHAKES_MAX: usize = 1024;
@@ -52,6 +54,7 @@ pub enum PeerEvent<M> {
 struct Network {
     me: NodeId,
     config: Arc<ClusterConfig>,
+    tls: Option<Tls>,
     /// Where to dial each node, by its number.
     addresses: RefCell<Vec<Rc<str>>>,
     metrics: Arc<Metrics>,
@@ -87,13 +90,14 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
     pub fn start(
         me: NodeId,
         config: Arc<ClusterConfig>,
+        tls: Option<Tls>,
         listener: Listener,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
         let topology = config.topology();
         let addresses = topology.nodes().map(|node| config.address(node).peer.as_str().into());
         let addresses = RefCell::new(addresses.collect());
-        let network = Rc::new(Network { me, config, addresses, metrics });
+        let network = Rc::new(Network { me, config, tls, addresses, metrics });
         let (notifier, notices) = mpsc::unbounded_channel();
         spawn_local(connection::accept_all(listener, network.clone(), notifier.clone()));
         spawn_local(probe::measure_forever(network.clone()));

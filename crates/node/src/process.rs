@@ -20,6 +20,7 @@ use crate::listener::Listener;
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::peer::{self, Peers};
+use crate::tls::{KeyFolder, Tls};
 use crate::{NodeError, api, clock, inbox};
 
 /// A disk that needs more repairs than this within the window is not worth another.
@@ -31,6 +32,8 @@ pub struct NodeOptions {
     pub config: ClusterConfig,
     pub node: NodeId,
     pub data_dir: PathBuf,
+    /// Not read unless the cluster uses TLS.
+    pub keys: KeyFolder,
     /// Listen on this host, such as `0.0.0.0`, instead of the one in the node's own addresses.
     pub listen: Option<String>,
     /// The operator's word that the disk holds everything this replica ever acknowledged, so that
@@ -42,6 +45,7 @@ pub struct NodeOptions {
 pub fn run(options: NodeOptions) -> Result<(), NodeError> {
     options.config.validate()?;
     options.config.node_named(&options.node.to_string())?;
+    options.listen.iter().try_for_each(|host| options.config.check_host(host))?;
     raise_open_files_limit();
     let runtime = LocalRuntime::new().map_err(NodeError::System)?;
     // As a task it takes its turn in the queue. The future given to `block_on` would jump it.
@@ -54,14 +58,16 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
 
 async fn serve(options: NodeOptions) -> Result<(), NodeError> {
     let stop = tokio::spawn(stop_signal().map_err(NodeError::System)?);
+    let tls = Tls::load(&options.keys, &options.config, options.node)?;
     let (directory, peer_listener, http_listener) = claim_directory_and_ports(&options)?;
     let config = Arc::new(options.config.clone());
     let metrics = Arc::new(Metrics::default());
     let (replica, inbox) = inbox::channel();
-    let peers = Peers::start(options.node, config.clone(), peer_listener, metrics.clone())
-        .map_err(NodeError::System)?;
+    let peers =
+        Peers::start(options.node, config.clone(), tls.clone(), peer_listener, metrics.clone())
+            .map_err(NodeError::System)?;
     let api = api::Api::new(options.node, config.clone(), replica, metrics.clone());
-    tokio::spawn(api::serve(http_listener, api));
+    tokio::spawn(api::serve(http_listener, tls, api));
     let address = config.address(options.node);
     info!(node = %options.node, peer = address.peer, url = address.url, "listening");
 

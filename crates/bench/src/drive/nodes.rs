@@ -1,12 +1,16 @@
 //! Which node a client talks to.
 
+use std::borrow::Cow;
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hopwire_client::{Client, Cluster};
+use hopwire_client::{Client, Cluster, Trust};
 use hopwire_model::{REGIONS, REPLICAS};
 use tokio::time::Instant;
+
+use crate::job::FirmNo;
 
 /// How long clients keep away from a node that did not answer.
 const AVOIDED_FOR: Duration = Duration::from_secs(1);
@@ -27,12 +31,15 @@ pub struct Nodes {
     pub all: Vec<Node>,
     pub controllers: u16,
     pub token: String,
+    /// By firm. Without them the operator sends every trade.
+    pub member_tokens: Arc<[String]>,
+    trust: Trust,
     /// The regions that this generator's clients are in.
     pub regions: Vec<u8>,
 }
 
 impl Nodes {
-    pub fn new(cluster: &Cluster, token: &str, regions: Vec<u8>) -> Result<Self> {
+    pub fn new(cluster: &Cluster, token: &str, trust: Trust, regions: Vec<u8>) -> Result<Self> {
         let Cluster { controllers, nodes, .. } = cluster;
         let replicas = |owner| nodes.iter().filter(|node| node.controller == Some(owner)).count();
         let whole = *controllers > 0 && (0..*controllers).all(|c| replicas(c) >= REPLICAS.into());
@@ -45,11 +52,13 @@ impl Nodes {
                 url,
             },
         );
-        Ok(Self { all: all.collect(), controllers: *controllers, token: token.into(), regions })
+        let (all, token, member_tokens) = (all.collect(), token.into(), Arc::default());
+        Ok(Self { all, controllers: *controllers, token, member_tokens, trust, regions })
     }
 
     pub fn client(&self, node: &Node) -> Result<Client> {
-        Client::new([&node.url], &self.token).with_context(|| format!("node {}", node.name))
+        let client = Client::new([&node.url], &self.token);
+        Ok(client.with_context(|| format!("node {}", node.name))?.with_trust(&self.trust))
     }
 
     /// For loading and checking: for each controller, clients that fail over among its replicas,
@@ -61,7 +70,7 @@ impl Nodes {
             replicas.rotate_left(usize::from(region));
             replicas.sort_by_key(|node| node.region != region);
             let client = Client::new(replicas.iter().map(|node| &node.url), &self.token)?;
-            Ok(client.with_patience(CHORE_PATIENCE))
+            Ok(client.with_trust(&self.trust).with_patience(CHORE_PATIENCE))
         };
         (0..self.controllers)
             .map(|controller| self.regions.iter().map(|&r| client(controller, r)).collect())
@@ -74,6 +83,7 @@ pub struct Router {
     nodes: Vec<Destination>,
     /// By region and then by controller, every node in order of preference.
     preferences: Vec<Vec<Vec<usize>>>,
+    member_tokens: Arc<[String]>,
 }
 
 pub struct Destination {
@@ -104,7 +114,17 @@ impl Router {
         Ok(Self {
             nodes: nodes.all.iter().map(destination).collect::<Result<_>>()?,
             preferences: (0..REGIONS).map(from).collect(),
+            member_tokens: nodes.member_tokens.clone(),
         })
+    }
+
+    /// The client with which `firm` sends to `node`.
+    pub fn client<'a>(&self, node: &'a Destination, firm: FirmNo) -> Cow<'a, Client> {
+        let as_member = |token: &String| node.client.clone().with_token(token);
+        match self.member_tokens.get(usize::from(firm.0)).map(as_member) {
+            Some(client) => Cow::Owned(client.expect("the cluster's tokens are printable")),
+            None => Cow::Borrowed(&node.client),
+        }
     }
 
     /// The node for a client in `region` to ask about an object of `controller`. After `failures`
@@ -155,7 +175,9 @@ mod tests {
             url: format!("http://127.0.0.1:{}", 9000 + id.0),
         };
         let all = topology.nodes().map(node).collect();
-        let nodes = Nodes { all, controllers: 6, token: "token".into(), regions: vec![0, 1, 2] };
+        let (token, member_tokens, trust) = Default::default();
+        let nodes =
+            Nodes { all, controllers: 6, token, member_tokens, trust, regions: vec![0, 1, 2] };
         let router = Router::new(&nodes, Duration::from_secs(1)).unwrap();
         (nodes, router)
     }

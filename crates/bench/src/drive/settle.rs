@@ -50,7 +50,8 @@ impl<A: Serialize> Request<A> {
             record.fate = Fate::Unknown;
             record.sends = record.sends.saturating_add(1);
             let message = record.trade.message();
-            let sent = node.client.send_once(&self.object, message, &self.arguments, &self.key);
+            let client = router.client(node, record.trade.sender.firm);
+            let sent = client.send_once(&self.object, message, &self.arguments, &self.key);
             let problem = match sent.await {
                 Outcome::Aborted(problem) => problem,
                 Outcome::Unknown(problem) => {

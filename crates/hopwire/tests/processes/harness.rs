@@ -210,6 +210,7 @@ pub fn copy_dir(from: &Path, to: &Path) {
 pub fn hopwire(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments).env_remove("HOPWIRE_URL").env_remove("HOPWIRE_TOKEN");
+    command.env_remove("HOPWIRE_CA");
     command.env("HOPWIRE_CACHE", env!("CARGO_TARGET_TMPDIR"));
     command
 }

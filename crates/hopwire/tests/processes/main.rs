@@ -22,4 +22,5 @@ mod members;
 mod objects;
 mod payments;
 mod seats;
+mod tls;
 mod unreachable;

@@ -13,6 +13,7 @@ use http::request::Parts;
 use http::{HeaderMap, header};
 use tokio::sync::{Mutex, Semaphore};
 
+use super::crowd::Visit;
 use super::problem::{Code, Problem};
 use super::{Api, catalog};
 use crate::clock;
@@ -53,36 +54,36 @@ pub struct Enquiries {
 
 impl Rule {
     pub async fn enforce(self, api: &Api, request: &mut Parts) -> Result<(), Problem> {
-        if self == Self::Public {
-            return Ok(());
-        }
+        let admitted = self.admit(api, request).await;
+        if self == Self::Public { Ok(()) } else { admitted }
+    }
+
+    async fn admit(self, api: &Api, request: &mut Parts) -> Result<(), Problem> {
         let hash = token_hash(&request.headers)?;
         let credential = match credential(api, &api.replica.catalog(), hash) {
             Some(credential) => credential,
+            None if self == Self::Public => return Ok(()),
             // Boxed, so that the future of every request does not carry room for it.
             None => Box::pin(api.enquiries.ask_after(api, hash)).await?,
         };
-        self.check_validity(&credential, api)?;
+        let touch = api.replica.touch().map(|Touch { time, at }| (time, clock::now().since(at)));
+        check_in_force(&credential, touch.map(|(time, age)| time + age))?;
+        if let Some(visit) = request.extensions.get::<Arc<Visit>>() {
+            visit.recognise(&credential.caller);
+        }
+        self.check_touch(touch.map(|(_, age)| age), hash == api.config.operator_token_hash)?;
         self.check_role(credential.caller.role)?;
         request.extensions.insert(Authorized(credential.caller));
         Ok(())
     }
 
-    fn check_validity(self, credential: &Credential, api: &Api) -> Result<(), Problem> {
-        let touch = api.replica.touch().map(|Touch { time, at }| (time, clock::now().since(at)));
-        if credential.revoked {
-            return Err(Code::Unauthorized.because("this token was revoked; ask the operator"));
-        }
-        if touch.is_some_and(|(time, age)| time + age >= credential.expires) {
-            return Err(Code::Unauthorized.because("this token has expired; ask the operator"));
-        }
-        let lasts = if self == Self::Diagnosis { DIAGNOSIS_LASTS } else { TOUCH_LASTS };
-        // A node that has never reached the directory can still be looked at, and only so.
-        let is_configured = credential.hash == api.config.operator_token_hash;
-        if touch.is_some_and(|(_, age)| age < lasts) || (is_configured && self == Self::Diagnosis) {
-            return Ok(());
-        }
-        Err(out_of_touch())
+    /// The founding token can look at a node that has never reached the directory.
+    fn check_touch(self, age: Option<Duration>, is_founding: bool) -> Result<(), Problem> {
+        let is_believed = match self {
+            Self::Diagnosis => is_founding || age.is_some_and(|age| age < DIAGNOSIS_LASTS),
+            _ => age.is_some_and(|age| age < TOUCH_LASTS),
+        };
+        is_believed.then_some(()).ok_or_else(out_of_touch)
     }
 
     fn check_role(self, role: Role) -> Result<(), Problem> {
@@ -151,6 +152,16 @@ pub fn token_hash(headers: &HeaderMap) -> Result<Digest, Problem> {
         }
         _ => Err(no_token()),
     }
+}
+
+fn check_in_force(credential: &Credential, now: Option<Time>) -> Result<(), Problem> {
+    if credential.revoked {
+        return Err(Code::Unauthorized.because("this token was revoked; ask the operator"));
+    }
+    if now.is_some_and(|now| now >= credential.expires) {
+        return Err(Code::Unauthorized.because("this token has expired; ask the operator"));
+    }
+    Ok(())
 }
 
 fn credential(api: &Api, catalog: &Catalog, hash: Digest) -> Option<Credential> {

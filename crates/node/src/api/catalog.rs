@@ -105,8 +105,7 @@ pub async fn relocate(State(api): Shared, InPath(name): InPath<String>, body: Bo
     let moved: NodeAddress =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let node = api.config.node_named(&name).map_err(|error| Code::UnknownNode.because(error))?;
-    let sockets = moved.peer_socket().and(moved.http_socket());
-    sockets.map_err(|error| Code::InvalidAddress.because(error))?;
+    api.config.check_address(&moved).map_err(|error| Code::InvalidAddress.because(error))?;
     let address = Address { peer: moved.peer.clone(), url: moved.url.clone() };
     command(&api, Command::Relocate { node, address }).await?;
     ok(&moved)

@@ -1,20 +1,24 @@
-//! Serves HTTP/1.1 and cleartext HTTP/2 on one port, and gives up on clients that stall.
+//! Serves HTTP/1.1 and HTTP/2 on one port, with TLS or without, and gives up on clients that stall.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use http::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::Api;
+use super::crowd::{Crowd, Visit};
 use crate::listener::Listener;
+use crate::tls::{Stream, Tls};
 
-pub const CONNECTIONS_MAX: usize = 16_384;
 /// A firm sends all its transactions down one connection, and each waits a wide-area round trip.
 const STREAMS_MAX: u32 = 16_384;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
@@ -24,23 +28,52 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_AFTER: Duration = Duration::from_secs(30);
 const HTTP2_PREFACE: &[u8; 24] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
-pub async fn serve(listener: Listener, api: Arc<Api>) {
-    let router = super::routes::router(api);
+pub async fn serve(listener: Listener, tls: Option<Tls>, api: Arc<Api>) {
+    let (router, crowd) = (super::routes::router(api), Arc::<Crowd>::default());
     loop {
-        let (stream, place) = listener.accept().await;
-        let router = router.clone();
+        let (socket, place) = listener.accept().await;
+        let Ok(address) = socket.peer_addr() else { continue };
+        let (router, tls, visit) =
+            (router.clone(), tls.clone(), Arc::new(crowd.enter(address.ip())));
         tokio::spawn(async move {
-            // A client that leaves or talks nonsense harms nobody but itself.
-            let _ = serve_connection(stream, router).await;
+            tokio::select! {
+                () = visit.dismissed() => {}
+                // A client that leaves or talks nonsense harms nobody but itself.
+                _ = serve_connection(socket, tls, router, visit.clone()) => {}
+            }
             drop(place);
         });
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    let is_http2 = timeout(HEADER_TIMEOUT, opens_as_http2(&stream)).await??;
-    let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(router));
+/// With whether the client speaks HTTP/2.
+async fn open(socket: TcpStream, tls: Option<Tls>) -> io::Result<(Stream, bool)> {
+    socket.set_nodelay(true)?;
+    match tls {
+        Some(tls) => tls.accept_client(socket).await,
+        None => opens_as_http2(&socket).await.map(|is_http2| (Box::new(socket) as _, is_http2)),
+    }
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    tls: Option<Tls>,
+    router: Router,
+    visit: Arc<Visit>,
+) -> io::Result<()> {
+    let (stream, is_http2) = timeout(HEADER_TIMEOUT, open(socket, tls)).await??;
+    let (stream, router) = (TokioIo::new(stream), TowerToHyperService::new(router));
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(visit.clone());
+        let (answer, visit) = (router.call(request), visit.clone());
+        async move {
+            let answer = answer.await;
+            if is_http2 {
+                visit.count_answer();
+            }
+            answer
+        }
+    });
     let served = if is_http2 {
         http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())

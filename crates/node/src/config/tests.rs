@@ -39,6 +39,19 @@ fn each_mistake_is_named() {
 }
 
 #[test]
+fn off_loopback_tls_is_on_unless_it_is_switched_off() {
+    let address = |node: NodeId| NodeAddress::new("10.0.0.1", 7000 + node.0, 8000 + node.0);
+    let mut config = ClusterConfig::generate(example().topology(), address).unwrap().0;
+    assert!(config.uses_tls() && !example().uses_tls());
+    config.set_tls(None);
+    assert!(matches!(config.validate(), Err(ConfigError::Unprotected(_))));
+    config.set_tls(Some(false));
+    config.validate().unwrap();
+    assert!(matches!(complaint(|config| config.tls = Some(true)), ConfigError::Scheme(_)));
+    assert!(example().check_host("0.0.0.0").is_err());
+}
+
+#[test]
 fn addresses_need_a_host_and_a_port() {
     assert_eq!(host_and_port("node7:7000"), Some(("node7".into(), 7000)));
     assert_eq!(host_and_port("[::1]:7000"), Some(("::1".into(), 7000)));

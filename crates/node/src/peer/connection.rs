@@ -1,7 +1,6 @@
 //! The tasks that dial, accept and read connections.
 //!
-//! [`connect`] and [`admit`] are the only places where a socket becomes a trusted stream, so they
-//! are where encryption belongs.
+//! [`connect`] and [`admit`] are the only places where a socket becomes a trusted stream.
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -14,17 +13,18 @@ use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::net::tcp::OwnedReadHalf;
 use tokio::sync::mpsc;
 use tokio::task::{Id, spawn_local};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
+use super::halves::{self, Reader};
 use super::handshake::{self, Hello, Purpose};
 use super::link::Connection;
 use super::{Network, probe};
 use crate::frame;
 use crate::listener::Listener;
+use crate::tls::Stream;
 
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -81,10 +81,14 @@ pub async fn dial<M: DeserializeOwned + 'static>(
     let _ = notices.send(Notice::MayDial(node));
 }
 
-pub async fn connect(node: NodeId, purpose: Purpose, network: &Network) -> io::Result<TcpStream> {
+pub async fn connect(node: NodeId, purpose: Purpose, network: &Network) -> io::Result<Stream> {
     let address = network.address(node);
-    let mut stream = timeout(DIAL_TIMEOUT, TcpStream::connect(&*address)).await??;
-    tune(&stream)?;
+    let socket = timeout(DIAL_TIMEOUT, TcpStream::connect(&*address)).await??;
+    tune(&socket)?;
+    let mut stream = match &network.tls {
+        Some(tls) => timeout(HANDSHAKE_TIMEOUT, tls.dial(node, socket)).await??,
+        None => Box::new(socket),
+    };
     let hello = Hello::new(&network.config, network.me, node, purpose);
     timeout(HANDSHAKE_TIMEOUT, handshake::greet(&mut stream, &hello, &network.config)).await??;
     Ok(stream)
@@ -96,16 +100,16 @@ pub async fn accept_all<M: DeserializeOwned + 'static>(
     notices: Notices<M>,
 ) {
     loop {
-        let (mut stream, place) = listener.accept().await;
+        let (socket, place) = listener.accept().await;
         let (network, notices) = (network.clone(), notices.clone());
         spawn_local(async move {
-            let admitted = admit(&mut stream, &network).await;
+            let admitted = admit(socket, &network).await;
             drop(place);
             match admitted {
-                Ok(Hello { purpose: Purpose::Messages, from, address, .. }) => {
+                Ok((stream, Hello { purpose: Purpose::Messages, from, address, .. })) => {
                     carry(stream, from, address.into(), network, notices).await;
                 }
-                Ok(Hello { purpose: Purpose::Probe, from, .. }) => {
+                Ok((stream, Hello { purpose: Purpose::Probe, from, .. })) => {
                     let _ = probe::echo(stream, network.delay_to(from)).await;
                 }
                 // The caller is told why, and it is the one that warns.
@@ -115,9 +119,19 @@ pub async fn accept_all<M: DeserializeOwned + 'static>(
     }
 }
 
-async fn admit(stream: &mut TcpStream, network: &Network) -> io::Result<Hello> {
-    tune(stream)?;
-    timeout(HANDSHAKE_TIMEOUT, handshake::answer(stream, network.me, &network.config)).await?
+async fn admit(socket: TcpStream, network: &Network) -> io::Result<(Stream, Hello)> {
+    tune(&socket)?;
+    let mut stream = match &network.tls {
+        Some(tls) => timeout(HANDSHAKE_TIMEOUT, tls.accept_peer(socket)).await??,
+        None => Box::new(socket),
+    };
+    let answer = handshake::answer(&mut stream, network.me, &network.config);
+    let hello = timeout(HANDSHAKE_TIMEOUT, answer).await??;
+    if !stream.may_be(hello.from, network.config.cluster_id) {
+        warn!(claimed = %hello.from, "turned away a node whose certificate is for another seat");
+        return Err(ErrorKind::PermissionDenied.into());
+    }
+    Ok((stream, hello))
 }
 
 fn tune(stream: &TcpStream) -> io::Result<()> {
@@ -130,14 +144,14 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
 
 /// Hands the writing half to the link, and reads the other until it ends.
 async fn carry<M: DeserializeOwned>(
-    stream: TcpStream,
+    stream: Stream,
     node: NodeId,
     address: Rc<str>,
     network: Rc<Network>,
     notices: Notices<M>,
 ) {
     let id = tokio::task::id();
-    let (reader, writer) = stream.into_split();
+    let (reader, writer) = halves::split(stream);
     let _ = notices.send(Notice::Opened { node, connection: Connection::new(id, address, writer) });
     let Err(cause) = read_messages(reader, node, &notices).await;
     if cause.kind() == ErrorKind::InvalidData {
@@ -149,7 +163,7 @@ async fn carry<M: DeserializeOwned>(
 }
 
 async fn read_messages<M: DeserializeOwned>(
-    mut reader: OwnedReadHalf,
+    mut reader: Reader,
     from: NodeId,
     notices: &Notices<M>,
 ) -> io::Result<Infallible> {

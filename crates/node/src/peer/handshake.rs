@@ -2,7 +2,8 @@
 //!
 //! The caller says who it is and whom it wants. Each end then proves that it knows the cluster's
 //! secret, by a keyed hash over a nonce from each, so that neither proof can be replayed. This
-//! keeps out strangers and other clusters. It does not hide or sign what follows.
+//! keeps out strangers and other clusters. It does not hide or sign what follows: TLS does, where
+//! this runs inside it.
 
 use std::io::{self, ErrorKind};
 
@@ -134,7 +135,8 @@ pub async fn answer(
 }
 
 async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
-    stream.write_all(&frame::encode(value)?).await
+    stream.write_all(&frame::encode(value)?).await?;
+    stream.flush().await
 }
 
 /// Reads no byte beyond the frame: messages may follow it at once.

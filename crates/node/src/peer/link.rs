@@ -3,24 +3,29 @@
 //! There is usually one connection. There are two when both ends dial at once, or when a machine
 //! comes back before its old connection has timed out. All are read, and the best is written to.
 
-use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
-use tokio::io::AsyncWrite;
-use tokio::net::tcp::OwnedWriteHalf;
 use tokio::task::Id;
 
+use super::halves::Writer;
+use crate::frame;
 use crate::metrics::Metrics;
 
-/// A frame is taken while less than this waits, so the largest can always get through.
+/// A frame is taken while less than this waits in frames of its own sort, whatever its size.
 const QUEUE_BYTES_MAX: usize = 8 << 20;
+/// A continuation or a prepare can be larger than the whole queue. Such frames are counted apart,
+/// so that they neither wait for room behind small ones nor shut the heartbeats out.
+const LARGE_FRAME_BYTES: usize = QUEUE_BYTES_MAX / 2;
+const LARGE_QUEUE_BYTES_MAX: usize = frame::PAYLOAD_BYTES_MAX;
 const IDLE_BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Link {
     /// Whole frames.
     queue: Vec<u8>,
+    /// How much of the queue is large frames.
+    large_bytes: usize,
     /// Oldest first.
     connections: Vec<Connection>,
     pub failed_dials: u32,
@@ -35,7 +40,7 @@ pub struct Connection {
     id: Id,
     /// Where the other end was dialled, or says that it listens.
     address: Rc<str>,
-    writer: OwnedWriteHalf,
+    writer: Writer,
     /// Frames that were begun on this connection, and so cannot go on another.
     batch: Vec<u8>,
     written: usize,
@@ -44,8 +49,13 @@ pub struct Connection {
 impl Link {
     /// False if the frame was dropped.
     pub fn enqueue(&mut self, frame: &[u8]) -> bool {
-        let has_room = self.queue.len() < QUEUE_BYTES_MAX;
+        let is_large = frame.len() > LARGE_FRAME_BYTES;
+        let has_room = match is_large {
+            true => self.large_bytes < LARGE_QUEUE_BYTES_MAX,
+            false => self.queue.len() - self.large_bytes < QUEUE_BYTES_MAX,
+        };
         if has_room {
+            self.large_bytes += if is_large { frame.len() } else { 0 };
             self.queue.extend_from_slice(frame);
         }
         has_room
@@ -75,7 +85,7 @@ impl Link {
     pub fn dial_failed(&mut self) -> bool {
         if self.connections.is_empty() {
             self.failed_dials = self.failed_dials.saturating_add(1);
-            self.queue = Vec::new();
+            (self.queue, self.large_bytes) = (Vec::new(), 0);
         }
         self.connections.is_empty()
     }
@@ -96,12 +106,13 @@ impl Link {
                 return Poll::Ready(());
             }
             std::mem::swap(&mut self.queue, &mut connection.batch);
+            self.large_bytes = 0;
         }
     }
 }
 
 impl Connection {
-    pub fn new(id: Id, address: Rc<str>, writer: OwnedWriteHalf) -> Self {
+    pub fn new(id: Id, address: Rc<str>, writer: Writer) -> Self {
         Self { id, address, writer, batch: Vec::new(), written: 0 }
     }
 
@@ -109,14 +120,14 @@ impl Connection {
         while self.written < self.batch.len() {
             let rest = &self.batch[self.written..];
             // A socket that cannot be written cannot be read either, and its reader reports that.
-            let Ok(count @ 1..) = ready!(Pin::new(&mut self.writer).poll_write(context, rest))
-            else {
+            let Ok(count @ 1..) = ready!(self.writer.poll_write(context, rest)) else {
                 break;
             };
             self.written += count;
             metrics.peer_writes.inc();
             metrics.peer_bytes_sent.inc_by(count as u64);
         }
+        let _ = ready!(self.writer.poll_flush(context));
         self.written = 0;
         self.batch.clear();
         self.batch.shrink_to(IDLE_BUFFER_BYTES);

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use hopwire_model::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use super::handshake::Purpose;
 use super::{Network, connection, delay};
 use crate::clock::{self, Alarm};
+use crate::tls::Stream;
 
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 const REDIAL_AFTER: Duration = Duration::from_secs(1);
@@ -43,7 +43,7 @@ async fn measure(target: NodeId, network: &Network) -> io::Result<Infallible> {
     }
 }
 
-pub async fn echo(mut stream: TcpStream, delay: Duration) -> io::Result<Infallible> {
+pub async fn echo(mut stream: Stream, delay: Duration) -> io::Result<Infallible> {
     let mut alarm = Alarm::new()?;
     loop {
         stream.read_u8().await?;
@@ -51,9 +51,10 @@ pub async fn echo(mut stream: TcpStream, delay: Duration) -> io::Result<Infallib
     }
 }
 
-async fn send(stream: &mut TcpStream, delay: Duration, alarm: &mut Alarm) -> io::Result<()> {
+async fn send(stream: &mut Stream, delay: Duration, alarm: &mut Alarm) -> io::Result<()> {
     if !delay.is_zero() {
         alarm.sleep_until(delay::arrival(delay)).await;
     }
-    stream.write_u8(0).await
+    stream.write_u8(0).await?;
+    stream.flush().await
 }

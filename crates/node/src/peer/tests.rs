@@ -8,6 +8,7 @@ use tokio::runtime::LocalRuntime;
 use super::*;
 use crate::clock;
 use crate::config::tests::example;
+use crate::tls::tests::TestAuthority;
 
 /// In different regions.
 const A: NodeId = NodeId(3);
@@ -27,7 +28,22 @@ fn listen(config: &mut ClusterConfig, node: NodeId) -> Listener {
 }
 
 fn start(config: &ClusterConfig, node: NodeId, listener: Listener) -> Peers<String> {
-    Peers::start(node, Arc::new(config.clone()), listener, Arc::default()).unwrap()
+    start_with(config, node, None, listener)
+}
+
+fn start_with(
+    config: &ClusterConfig,
+    node: NodeId,
+    tls: Option<Tls>,
+    listener: Listener,
+) -> Peers<String> {
+    Peers::start(node, Arc::new(config.clone()), tls, listener, Arc::default()).unwrap()
+}
+
+/// Both know the cluster's secret, whatever their keys.
+fn pair_with(mut config: ClusterConfig, keys: [Option<Tls>; 2]) -> (Peers<String>, Peers<String>) {
+    let ([a_keys, b_keys], a, b) = (keys, listen(&mut config, A), listen(&mut config, B));
+    (start_with(&config, A, a_keys, a), start_with(&config, B, b_keys, b))
 }
 
 fn pair(config: &mut ClusterConfig) -> (Peers<String>, Peers<String>) {
@@ -74,6 +90,40 @@ fn a_full_queue_drops_messages_and_what_it_kept_arrives_whole() {
         assert_eq!(a.network.metrics.messages_dropped.get(), 7);
         let arrived = events(&mut a, &mut b, 3).await;
         assert!(arrived.iter().all(|event| *event == message(A, &large)));
+    });
+}
+
+#[test]
+fn the_largest_messages_pass_a_full_queue_and_leave_room_behind_them_even_over_tls() {
+    on_one_thread(async {
+        let (authority, config) = (TestAuthority::new(), example());
+        let keys = [A, B].map(|node| Some(authority.tls(&config, node)));
+        let (mut a, mut b) = pair_with(config, keys);
+        let largest = "x".repeat(hopwire_vm::limits::CONTINUATION_BYTES_MAX + (1 << 20));
+        let filler = "y".repeat(3 << 20);
+        let sent = [&largest, &filler, &filler, &filler, &largest];
+        sent.iter().for_each(|text| a.send(B, text));
+        assert_eq!(a.network.metrics.messages_dropped.get(), 0);
+        assert!(events(&mut a, &mut b, sent.len()).await == sent.map(|text| message(A, text)));
+    });
+}
+
+#[test]
+fn knowing_the_secret_is_not_enough_without_the_seats_own_certificate() {
+    on_one_thread(async {
+        let (authority, config) = (TestAuthority::new(), example());
+        let of_another_cluster = authority.tls(&example(), A).posing_in(config.cluster_id);
+        let of_another_authority = TestAuthority::new().tls(&config, A);
+        let of_another_seat = authority.tls(&config, NodeId(5));
+        for keys in
+            [None, Some(of_another_cluster), Some(of_another_authority), Some(of_another_seat)]
+        {
+            let (mut a, mut b) = pair_with(config.clone(), [keys, Some(authority.tls(&config, B))]);
+            b.send(A, &"for the real one".into());
+            assert_eq!(events(&mut a, &mut b, 1).await, [PeerEvent::Down(A)]);
+            a.send(B, &"forged".into());
+            assert_eq!(events(&mut b, &mut a, 1).await, [PeerEvent::Down(B)]);
+        }
     });
 }
 

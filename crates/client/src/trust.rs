@@ -1,0 +1,53 @@
+//! Whose word a client takes that a node is what it says.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::crypto::ring;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use crate::Error;
+
+/// The authorities that `https` nodes are checked against. The default trusts none.
+#[derive(Clone, Default)]
+pub struct Trust(Option<TlsConnector>);
+
+impl Trust {
+    /// Trusts the certificates in a PEM file, if one is given: usually the cluster's `ca.pem`.
+    pub fn load(path: Option<&Path>) -> Result<Self, Error> {
+        let Some(path) = path else { return Ok(Self::default()) };
+        let unusable = |reason: String| Error::InvalidAuthority { path: path.into(), reason };
+        let pem = std::fs::read(path).map_err(|error| unusable(error.to_string()))?;
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem).flatten());
+        if roots.is_empty() {
+            return Err(unusable("it holds no certificate".into()));
+        }
+        #[expect(
+            deprecated,
+            reason = "ring has no post-quantum exchange, but is small and builds anywhere"
+        )]
+        let builder = ClientConfig::builder_with_provider(ring::default_provider().into());
+        let builder = builder.with_protocol_versions(&[&TLS13]).expect("ring has TLS 1.3");
+        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+        config.alpn_protocols = vec![b"h2".into()];
+        Ok(Self(Some(Arc::new(config).into())))
+    }
+
+    pub(crate) async fn secure(
+        &self,
+        host: &str,
+        socket: TcpStream,
+    ) -> Result<TlsStream<TcpStream>, String> {
+        let connector = self.0.as_ref().ok_or("https needs the cluster's ca.pem (--ca)")?;
+        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
+        let name = name.map_err(|error| error.to_string())?;
+        connector.connect(name, socket).await.map_err(|error| error.to_string())
+    }
+}
