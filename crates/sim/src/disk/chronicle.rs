@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use hopwire_model::NodeId;
+use hopwire_model::{NodeId, ReceiptKey};
 
 use super::MemoryStore;
 use super::archive::{Addition, Contents};
@@ -31,6 +31,10 @@ impl Chronicle {
                 self.0.add(addition.clone());
             }
         }
+    }
+
+    pub fn has_receipt(&self, key: ReceiptKey) -> bool {
+        self.0.records.contains_key(&key)
     }
 
     /// For a store that has been absorbed.

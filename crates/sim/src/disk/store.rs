@@ -44,6 +44,10 @@ impl MemoryStore {
         Ref::map(self.0.borrow(), |inner| &inner.contents)
     }
 
+    pub fn has_receipt(&self, key: ReceiptKey) -> bool {
+        self.contents().records.contains_key(&key)
+    }
+
     pub fn durable(&self) -> Option<Rc<Snapshot>> {
         self.0.borrow().durable.clone()
     }

@@ -4,6 +4,7 @@
 //! run until there is something to [`Notice`].
 
 mod clocks;
+mod durability;
 mod harm;
 mod machine;
 mod network;

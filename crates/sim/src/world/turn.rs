@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopwire_controller::{Message, Output, Replica, Settings};
 use hopwire_model::encoding::encode;
-use hopwire_model::{Moment, NodeId, REPLICAS};
+use hopwire_model::{Moment, NodeId};
 use rand::Rng;
 
 use super::machine::{Input, Process};
@@ -90,9 +90,7 @@ impl World {
         while let Some(output) = self.process_mut(node).and_then(|p| p.replica.poll_output()) {
             let sign = Sign::of(&output);
             let peer = if let Output::Send { to, .. } = output { to } else { node };
-            if matches!(sign, Some(Sign::Report | Sign::Decision)) {
-                self.demand_durability(node);
-            }
+            self.demand_durability(node, &output);
             self.carry_out(node, output, sign);
             match &mut self.ambush {
                 Some((awaited, 0)) if Some(*awaited) == sign => {
@@ -105,15 +103,6 @@ impl World {
             }
         }
         false
-    }
-
-    /// A report rests on all that its sender has applied. Clients would notice a lapse here only
-    /// if two machines failed within the same few milliseconds, so it is looked for directly.
-    fn demand_durability(&self, node: NodeId) {
-        let applied = self.status(node).expect("it has just spoken").consensus.applied;
-        let has_it = |&replica: &u8| self.machine(node.sibling(replica)).highest_synced >= applied;
-        let disks = (0..REPLICAS).filter(has_it).count();
-        assert!(disks >= 2, "{node} reports on entry {applied}, which is on {disks} disks");
     }
 
     fn carry_out(&mut self, node: NodeId, output: Output, sign: Option<Sign>) {
