@@ -1,0 +1,94 @@
+# The simulator
+
+## The problem
+A fault test on real processes meets a few dozen faults a minute, and cannot meet the same one twice.
+The bugs that matter here need three faults within one round trip. So `crates/sim` runs every node's
+real `Replica` in one thread, and supplies only time, disks and links, all drawn from a seed.
+
+```
+cargo run --profile sim -p hopwire-sim -- --seeds 0..20000    # or --fresh 500
+cargo run --profile sim -p hopwire-sim -- --seed 2550 --trace
+```
+
+`--release` works too, but has fewer checks and stops at the first seed that fails. A seed is about
+620 calls and 36 simulated seconds, and costs 0.11 to 0.14 s of CPU (on a busy machine).
+
+## Choices
+- **Each seed enables only some faults**, and draws its own topology, delays, heat and log limits.
+- **Ambushes.** A random crash seldom falls between two prepares. So the world watches what nodes
+  send, stops one in the middle of its turn, and strikes it, its peer, or their leaders.
+- **Faults fall inside bursts of calls.** Idle time is cheap, and shows little.
+- **A failure is a panic**, whether the assertion is a replica's or the simulator's. Each seed runs on
+  a thread named for it, so even a panic inside the Raft library names its seed.
+- **Healing is demanded, not assumed**: every request answered once, twelve new calls that may not be
+  turned away, no holds, no remembered outcomes, the preferred leaders back, and every replica
+  holding all that any replica ever applied. Three of the four bugs below were found only by this.
+- **The HTTP layer is imitated** (`interface.rs`), since the real handlers are tied to the runtime.
+  The files on disk are too: a torn write is a write that is lost, as the real log makes it.
+
+## Bugs it found
+Each has a test of its own that fails without the fix, because any change moves what a seed does.
+
+| Seeds | What was seen | Cause | Fix |
+|---|---|---|---|
+| 5, 54 | A GET with no identifier was rejected for naming the future | After a slow poll a node's upper bound is seconds too high. The read took its cut from it, and the next poll narrowed the bound | Only a client's own cut can be too early |
+| 2550 | A follower that answered every heartbeat was sent no entry for 17 s | Some 200 appends were lost, and the window then shrank to 16. The library frees one place for each heartbeat. With the full window of 4,096 that is nearly seven minutes | Free as many places as it takes to send one probe |
+| 6566 | A healed controller answered nothing: its floor was 6.8 hours ahead | Two witnesses restarted with stepped wall clocks while the third was paused. One started cold, hours ahead, gave readings for under a second, and died. The others went on from the old time | The directory's log records each cold start, and no witness may stay below it |
+| 8855 | A healed controller had 850 entries queued, and votes timed out | For a read far ahead the floor is raised every 2 ms, with no regard for a slow log. It took the smallest append size to show | At most 64 raisings in flight |
+
+The first showed in 2 of the first 200 seeds. Each of the others showed once in the next 8,000. None
+was a wrong answer about a transaction. The paths for one round trip and for hot objects came
+after these fixes, and no seed has failed on them. LONGRUN
+
+## Planted bugs
+One at a time, against seeds 0..400. The number is how many seeds failed.
+
+| Planted | Seeds | Mostly caught as |
+|---|---|---|
+| No clock wait | 25 | Identifiers against real time |
+| No validation of reads | 285 | Not serializable; wrongful refusals |
+| No check for a receipt at the vote | 321 | A request settled twice |
+| A proposal ignores the floor | 157 | Wrongful refusals; identifiers that fall |
+| A read ignores pending appends | 227 | A wrong cut |
+| No fence on a late prepare | 11 | Not serializable; an acknowledged commit lost |
+| The coordinator counts a Yes after withdrawing | 70 | The same |
+| A withdrawal ignores the seal | 4 | Not serializable; an abort that applied |
+| Recovery counts an unsealed Yes | 1, later 0 | Not serializable |
+| A commit is forgotten early | 70 | Not serializable; money created |
+| A closed attempt can get a vote | 110 | An audit that never ends |
+| `Forgotten` is taken for an abort | 5 | Real-time order; an abort that applied |
+| A vote from an old disk | 28 | Raft messages that make no sense; not serializable |
+| A restart waits for one peer only | 3 | An acknowledged commit lost |
+| A follower acknowledges before its sync | 0, then 227 | See below |
+| No fence on a replica's earlier lives | **0** | **Not caught** |
+| An add may endanger a pending one | 27 | Not serializable |
+| A pending credit can be spent | 15 | Not serializable |
+| Adds are numbered as they arrive | 192 | Identifiers that fall |
+| A decider ignores the others' proposals | 3 | Identifiers that fall; a wrong cut |
+| A withdrawal after the handover | 75 | Not serializable |
+| A second run may exceed its holds | 1, later 0 | A wrongful refusal |
+| An answer before its amendment is durable | 0, then 87 | See below |
+
+**A wrong guess:** that clients would notice whatever was told too early. They did not, in 400 seeds.
+A leader syncs before it replicates, so an early acknowledgement loses nothing unless the leader's
+disk is lost within the same few milliseconds; and recovery repairs an early answer. Now the world
+checks both directly (`world/durability.rs`). The "later" figures are from after that change, which
+also let more sorts of message straggle at once.
+
+Bugs caught by 5 seeds or fewer can slip through the few hundred of an ordinary test run. Make a long
+run after any change to the protocol.
+
+## A damaged chunk from a peer
+A replica that cannot import a chunk reports damage, sets its own data aside, and starts empty, though
+that data may be sound. That loses nothing. It is sent a checkpoint only if its log lacks that
+position, so the other two committed the position, and both have every committed entry that it had.
+It does cost availability: starting again, it must hear from both peers. The network cannot cause it,
+since each frame has a checksum, and a sender checks what it reads. That leaves bad memory, a bug, or
+its own disk. So it stays as it is. This is reasoned; the simulator damages no chunk.
+
+## What it does not reach
+- Sockets, HTTP, tokens, real files and receipts that expire. Tests on real processes cover those.
+- Time spent computing: a turn takes no time, so there is no overload, and no queue fills.
+- Faults before the program is deployed, a second version of a program, and the operator's override.
+- A transaction that needs a controller which has gone silent learns so slowly: its program is
+  launched again after 0.5, 1 and 2 s, and each launch rules out one replica.
