@@ -42,7 +42,7 @@ impl Context {
             topology,
             now,
             directory: Subscriber::new(me, topology, random.random(), catalog, now),
-            links: Links::new(topology),
+            links: Links::new(me, topology),
             gate: Gate::default(),
             counters: Counters::new(),
             outputs: VecDeque::new(),

@@ -25,6 +25,7 @@ enum Link {
 }
 
 pub struct Links {
+    me: NodeId,
     links: Vec<Link>,
     /// Includes every node whose link is not quiet.
     watched: BTreeSet<NodeId>,
@@ -32,9 +33,10 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(topology: Topology) -> Self {
+    pub fn new(me: NodeId, topology: Topology) -> Self {
         let leader = |controller: ControllerId| topology.preferred_leader(controller.replicas()[0]);
         Self {
+            me,
             links: vec![Link::Quiet; topology.nodes().len()],
             watched: BTreeSet::new(),
             leaders: topology.controller_ids().map(leader).collect(),
@@ -71,15 +73,17 @@ impl Links {
 
     /// The nodes to ping now.
     pub fn tick(&mut self, now: Moment) -> Vec<NodeId> {
-        let mut due = Vec::new();
+        let (mut due, mut fallen_silent) = (Vec::new(), Vec::new());
         self.watched.retain(|&node| {
             let link = &mut self.links[usize::from(node.0)];
             *link = match *link {
                 Link::Quiet => return false,
                 Link::Awaited { since } if now >= since + PING_AFTER => Link::Pinged { at: now },
-                Link::Pinged { at: pinged } | Link::Suspect { pinged }
-                    if now >= pinged + SUSPECT_AFTER =>
-                {
+                Link::Pinged { at } if now >= at + SUSPECT_AFTER => {
+                    fallen_silent.push(node);
+                    Link::Suspect { pinged: now }
+                }
+                Link::Suspect { pinged } if now >= pinged + SUSPECT_AFTER => {
                     Link::Suspect { pinged: now }
                 }
                 _ => return true,
@@ -87,7 +91,21 @@ impl Links {
             due.push(node);
             true
         });
+        fallen_silent.into_iter().for_each(|node| self.doubt_group(node, now, &mut due));
         due
+    }
+
+    /// Its whole group may be gone, and trying them one by one would take seconds.
+    fn doubt_group(&mut self, suspect: NodeId, now: Moment, due: &mut Vec<NodeId>) {
+        for sibling in (0..REPLICAS).map(|replica| suspect.sibling(replica)) {
+            if sibling != self.me
+                && let link @ Link::Quiet = &mut self.links[usize::from(sibling.0)]
+            {
+                *link = Link::Pinged { at: now };
+                self.watched.insert(sibling);
+                due.push(sibling);
+            }
+        }
     }
 
     pub fn learn_leader(&mut self, leader: NodeId) {

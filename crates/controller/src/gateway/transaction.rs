@@ -175,6 +175,11 @@ impl Transaction {
 
     fn launch(&mut self, cx: &mut Context) {
         let Some(time) = cx.fresh_time() else { return self.rest(Failure::NoClock, cx) };
+        if let Failure::Unreachable(needed) = self.obstacle
+            && cx.links.alive_from(cx.links.leader(needed)).is_none()
+        {
+            return self.rest(Failure::Unreachable(needed), cx);
+        }
         let Some(program) = cx.directory.catalog().program_for(self.call.object.kind()) else {
             return self.fail(Failure::NoProgram, cx);
         };

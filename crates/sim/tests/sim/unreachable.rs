@@ -24,10 +24,7 @@ fn transactions_that_do_not_need_it_carry_on_even_on_objects_that_a_stuck_one_he
     assert_eq!(pending(&world, 0), 1);
 
     world.request(OTHER_GATEWAY, append(&[&near, &other], "behind"));
-    let mut notices = world.run_for(ms(2_000));
-    assert!(!notices.is_empty());
-    // The stuck one itself may wait, for as long as its client allows.
-    notices.extend(world.run_for(ms(3_000)));
+    let notices = world.run_for(ms(2_000));
     let [Notice::Answered(_, behind), Notice::Answered(_, stuck)] = &notices[..] else {
         panic!("{notices:?}");
     };
