@@ -32,13 +32,21 @@ Each has a test of its own that fails without the fix, because any change moves 
 | Seeds | What was seen | Cause | Fix |
 |---|---|---|---|
 | 5, 54 | A GET with no identifier was rejected for naming the future | After a slow poll a node's upper bound is seconds too high. The read took its cut from it, and the next poll narrowed the bound | Only a client's own cut can be too early |
-| 2550 | A follower that answered every heartbeat was sent no entry for 17 s | Some 200 appends were lost, and the window then shrank to 16. The library frees one place for each heartbeat. With the full window of 4,096 that is nearly seven minutes | Free as many places as it takes to send one probe |
+| 2550 | A follower that answered every heartbeat was sent no entry for 16 s | Some 200 appends were lost, and the window then shrank to 16. The library frees one place for each heartbeat. With the full window of 4,096 that is nearly seven minutes | Free as many places as it takes to send one probe |
 | 6566 | A healed controller answered nothing: its floor was 6.8 hours ahead | Two witnesses restarted with stepped wall clocks while the third was paused. One started cold, hours ahead, gave readings for under a second, and died. The others went on from the old time | The directory's log records each cold start, and no witness may stay below it |
 | 8855 | A healed controller had 850 entries queued, and votes timed out | For a read far ahead the floor is raised every 2 ms, with no regard for a slow log. It took the smallest append size to show | At most 64 raisings in flight |
 
 The first showed in 2 of the first 200 seeds. Each of the others showed once in the next 8,000. None
 was a wrong answer about a transaction. The paths for one round trip and for hot objects came
-after these fixes, and no seed has failed on them. LONGRUN
+after these fixes, and no seed has failed on them. Seeds 0..20000 ran clean in one run: 12.4 million
+calls, 2.6 million transactions and 203 simulated hours, in 295 s on 12 threads of a busy machine.
+It reached every counted path.
+
+A scripted scenario found a fifth. A transaction whose controller fell silent had no answer after
+2.2 s, because each launch of its program tried one more replica, and waited twice as long as the
+last. I first gave the test the client's whole 5 s, which was the wrong way round. Now a node that
+comes to suspect one replica pings the other two, a transaction is not launched again toward a
+controller known to be gone, and the test has its first limit back.
 
 ## Planted bugs
 One at a time, against seeds 0..400. The number is how many seeds failed.
@@ -60,7 +68,7 @@ One at a time, against seeds 0..400. The number is how many seeds failed.
 | A vote from an old disk | 28 | Raft messages that make no sense; not serializable |
 | A restart waits for one peer only | 3 | An acknowledged commit lost |
 | A follower acknowledges before its sync | 0, then 227 | See below |
-| No fence on a replica's earlier lives | **0** | **Not caught** |
+| No fence on a replica's earlier lives | **0** | **Not caught.** Scripted races in `crates/consensus` aim at it |
 | An add may endanger a pending one | 27 | Not serializable |
 | A pending credit can be spent | 15 | Not serializable |
 | Adds are numbered as they arrive | 192 | Identifiers that fall |
@@ -90,5 +98,3 @@ its own disk. So it stays as it is. This is reasoned; the simulator damages no c
 - Sockets, HTTP, tokens, real files and receipts that expire. Tests on real processes cover those.
 - Time spent computing: a turn takes no time, so there is no overload, and no queue fills.
 - Faults before the program is deployed, a second version of a program, and the operator's override.
-- A transaction that needs a controller which has gone silent learns so slowly: its program is
-  launched again after 0.5, 1 and 2 s, and each launch rules out one replica.
