@@ -241,9 +241,8 @@ impl Group {
                 if *term < self.raft.term {
                     continue;
                 }
-                if let (Rpc::Append(append), Some(leadership)) = (rpc, &mut self.leadership) {
+                if let (Rpc::Append(append), Some(_)) = (rpc, &self.leadership) {
                     append.committed = self.raft.raft_log.committed;
-                    leadership.note_told(to, append.committed);
                 }
             }
             self.events.push_back(Event::Send { to, message });
@@ -267,9 +266,6 @@ impl Group {
         for message in std::mem::take(&mut self.raft.msgs) {
             let (to, term) = (library::seat_of(message.to), message.term);
             let Some(rpc) = library::from_library(message) else { continue };
-            if let (Rpc::Append(_), Some(leadership)) = (&rpc, &mut self.leadership) {
-                leadership.note_sent(to, self.now);
-            }
             self.send(to, Body::Raft { term, rpc });
         }
     }

@@ -49,8 +49,6 @@ pub(crate) enum Rpc {
         unneeded: u64,
     },
     HeartbeatReply,
-    /// News of a commit that found no append to ride on. Not answered.
-    Committed(LogPosition),
     AskVote {
         ballot: Ballot,
         last: LogPosition,
@@ -118,9 +116,7 @@ impl Rpc {
                     && [previous.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
             }
             Self::Rejected { index, hint } => hint.index <= *index,
-            Self::Heartbeat { committed, .. } | Self::Committed(committed) => {
-                can_exist(*committed, term)
-            }
+            Self::Heartbeat { committed, .. } => can_exist(*committed, term),
             Self::AskVote { last, .. } => last.index > 0 && can_exist(*last, term),
             Self::Piece(piece) => piece.position.index > 0 && can_exist(piece.position, term),
             Self::Accepted { .. }

@@ -33,11 +33,9 @@ fn rests_on(body: &Body) -> RestsOn {
         | Rpc::AskVote { .. }
         | Rpc::Vote { .. }
         | Rpc::TakeOver => RestsOn::Log,
-        Rpc::Heartbeat { .. }
-        | Rpc::HeartbeatReply
-        | Rpc::Committed(_)
-        | Rpc::Piece(_)
-        | Rpc::PiecesTaken { .. } => RestsOn::Standing,
+        Rpc::Heartbeat { .. } | Rpc::HeartbeatReply | Rpc::Piece(_) | Rpc::PiecesTaken { .. } => {
+            RestsOn::Standing
+        }
     }
 }
 

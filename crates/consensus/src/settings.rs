@@ -26,8 +26,6 @@ pub struct Tuning {
     pub election_timeout: Duration,
     /// How much later the next one stands. Above three one-way delays, votes do not split.
     pub election_stagger: Duration,
-    /// How long news of a commit waits for an append to ride on.
-    pub commit_notice: Duration,
     /// A replica takes no part in the group while a write has been unsynced for this long.
     pub disk_stall: Duration,
     /// How long the preferred leader must keep up before it is handed the lead.
@@ -50,7 +48,6 @@ impl Default for Tuning {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(500),
             election_stagger: Duration::from_millis(150),
-            commit_notice: Duration::from_millis(5),
             disk_stall: Duration::from_millis(1500),
             handover_after: Duration::from_secs(3),
             snapshot_patience: Duration::from_secs(30),

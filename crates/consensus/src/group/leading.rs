@@ -22,16 +22,9 @@ pub(super) struct Leadership {
     heartbeat_at: Moment,
     /// Where the log ended at the heartbeat before last, and at the last.
     log_ends: [u64; 2],
-    followers: [Follower; SEATS],
+    /// When each follower was last heard.
+    heard_at: [Option<Moment>; SEATS],
     pub handover: Handover,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Follower {
-    heard_at: Option<Moment>,
-    sent_at: Moment,
-    /// The highest commit index it was sent.
-    told: u64,
 }
 
 impl Leadership {
@@ -44,15 +37,7 @@ impl Leadership {
     }
 
     pub fn heard_at(&self, peer: u8) -> Option<Moment> {
-        self.followers[usize::from(peer)].heard_at
-    }
-
-    pub fn note_sent(&mut self, peer: u8, now: Moment) {
-        self.followers[usize::from(peer)].sent_at = now;
-    }
-
-    pub fn note_told(&mut self, peer: u8, committed: u64) {
-        self.followers[usize::from(peer)].told = committed;
+        self.heard_at[usize::from(peer)]
     }
 }
 
@@ -67,7 +52,7 @@ impl Group {
                     confirmed_at: self.now,
                     heartbeat_at: self.now,
                     log_ends: [0; 2],
-                    followers: Default::default(),
+                    heard_at: [None; SEATS],
                     handover: Handover::new(self.now),
                 });
             }
@@ -96,21 +81,15 @@ impl Group {
         }
         for peer in self.peers() {
             self.replicate(peer);
-            let committed = self.committed();
             if is_heartbeat_due {
-                self.tell(
-                    peer,
-                    Rpc::Heartbeat { committed, unneeded: self.unneeded_by_followers() },
-                );
-            } else if self.now >= self.notice_due_at(peer) {
-                self.tell(peer, Rpc::Committed(committed));
+                let (committed, unneeded) = (self.committed(), self.unneeded_by_followers());
+                self.send_rpc(peer, Rpc::Heartbeat { committed, unneeded });
             }
         }
     }
 
     pub(super) fn leadership_wakeup(&self) -> Option<Moment> {
-        let heartbeat_at = self.leadership.as_ref()?.heartbeat_at;
-        self.peers().map(|peer| self.notice_due_at(peer)).into_iter().chain([heartbeat_at]).min()
+        self.leadership.as_ref().map(|leadership| leadership.heartbeat_at)
     }
 
     /// Notes that a follower is alive, if this replica leads in that term.
@@ -119,7 +98,7 @@ impl Group {
             return false;
         };
         leadership.confirmed_at = self.now;
-        leadership.followers[usize::from(peer)].heard_at = Some(self.now);
+        leadership.heard_at[usize::from(peer)] = Some(self.now);
         true
     }
 
@@ -134,7 +113,7 @@ impl Group {
     /// `peer` has started again, and may no longer have what it acknowledged.
     pub(super) fn forget_follower(&mut self, peer: u8) {
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.followers[usize::from(peer)] = Follower::default();
+        leadership.heard_at[usize::from(peer)] = None;
         *self.progress_mut(peer) = Progress::new(self.last().index + 1, APPENDS_IN_FLIGHT);
         self.snapshots.cancel_export(peer);
     }
@@ -189,23 +168,6 @@ impl Group {
             }
             self.collect_messages();
         }
-    }
-
-    /// When a follower that is keeping up must be sent the commit index by itself.
-    fn notice_due_at(&self, peer: u8) -> Moment {
-        let Some(leadership) = &self.leadership else { return Moment::MAX };
-        let follower = &leadership.followers[usize::from(peer)];
-        let has_news = follower.told < self.raft.raft_log.committed
-            && self.progress(peer).state == ProgressState::Replicate;
-        if has_news { follower.sent_at + self.settings.tuning.commit_notice } else { Moment::MAX }
-    }
-
-    fn tell(&mut self, peer: u8, news: Rpc) {
-        if let Some(leadership) = &mut self.leadership {
-            leadership.note_sent(peer, self.now);
-            leadership.note_told(peer, self.raft.raft_log.committed);
-        }
-        self.send_rpc(peer, news);
     }
 
     fn committed(&self) -> LogPosition {

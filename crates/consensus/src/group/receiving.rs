@@ -53,9 +53,7 @@ impl Group {
                     self.checkpoints.note_unneeded(unneeded);
                 }
             }
-            Rpc::Committed(committed) if self.hear_leader(from, term) => {
-                self.learn_commit(committed);
-            }
+
             Rpc::Piece(piece) if self.hear_leader(from, term) => {
                 self.handle_piece(from, piece, store)?;
             }
