@@ -13,13 +13,14 @@ use wasmi::{
     TypedResumableCallHostTrap, Val,
 };
 
+use crate::Need;
 use crate::continuation::Frozen;
 use crate::footprint::Handle;
 use crate::host::{Host, Pause, Transaction};
 use crate::limits::{FUEL_MAX, MEMORY_BYTES_MAX, PAGE_BYTES, TABLE_ELEMENTS_MAX};
+use crate::patch::{self, Image};
 use crate::program::{InvalidModule, Program};
 use crate::refusal::Refusal;
-use crate::{Need, patch};
 
 /// Asyncify's own global, and two of its values. Its other global, the address of the header,
 /// is left at zero.
@@ -40,8 +41,7 @@ pub(crate) struct Guest {
     state: Global,
     /// Each mutable global, and its initial bits.
     globals: Vec<(Global, u64)>,
-    /// The initial memory.
-    image: Vec<u8>,
+    image: Image,
     entries: Vec<Vec<TypedFunc<(), ()>>>,
 }
 
@@ -78,7 +78,7 @@ impl Guest {
             memory,
             state: state.ok_or_else(|| missing(STATE_GLOBAL))?,
             globals: program.globals.iter().map(global).collect::<Result<_, InvalidModule>>()?,
-            image: memory.data(&store).to_vec(),
+            image: Image::of(memory.data(&store)),
             entries: entries.collect::<Result<_, _>>()?,
             store,
         })
@@ -86,7 +86,7 @@ impl Guest {
 
     /// Memory cannot shrink, so an instance that has grown cannot be made as new.
     pub fn is_reusable(&self) -> bool {
-        self.memory.data_size(&self.store) == self.image.len()
+        self.memory.data_size(&self.store) == self.image.bytes()
     }
 
     /// The transaction that the program's calls to the host act on.
@@ -96,7 +96,7 @@ impl Guest {
 
     /// Runs a message from its beginning, on an instance as good as new.
     pub fn begin(&mut self, entry: Entry) -> Stop {
-        self.memory.data_mut(&mut self.store).copy_from_slice(&self.image);
+        self.image.restore(self.memory.data_mut(&mut self.store));
         for (global, bits) in &self.globals {
             set_bits(&mut self.store, *global, *bits);
         }
@@ -139,7 +139,7 @@ impl Guest {
         let growth = u64::from(frozen.pages).checked_sub(self.memory.size(&self.store))?;
         self.memory.grow(&mut self.store, growth).ok()?;
         self.set_globals(&frozen.globals);
-        self.memory.data_mut(&mut self.store)[..self.image.len()].copy_from_slice(&self.image);
+        self.image.restore(self.memory.data_mut(&mut self.store));
         patch::apply(&frozen.memory, self.memory.data_mut(&mut self.store))?;
 
         let borrowed = self.memory.data(&self.store)[..HEADER_BYTES + frozen.stack.len()].to_vec();
