@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq, Stretch};
+use crate::{Entry, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq, Stretch, Version};
 
 /// A store that has returned an error is not used again: the replica stops.
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +24,11 @@ pub type StoreResult<T> = Result<T, StoreError>;
 pub trait Archive {
     /// The last entry of an object's history.
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>>;
+
+    /// The object as its last entry left it. Every read and every vote asks this.
+    fn version(&mut self, object: &ObjectId) -> StoreResult<Version> {
+        Ok(self.head(object)?.map(|head| head.version).unwrap_or_default())
+    }
 
     /// The last entry at or below `cut`.
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>>;

@@ -5,7 +5,7 @@
 //! from the head needs. And a new entry's links follow from those of the entry before it, so
 //! appending reads nothing and updates no index.
 
-use hopwire_model::{Entry, HistoryId, ObjectId, Seq, StoreResult};
+use hopwire_model::{Change, Entry, HistoryId, ObjectId, Seq, StoreResult, Version};
 use smallvec::SmallVec;
 
 use crate::history::{History, Kind};
@@ -31,9 +31,16 @@ impl Stored<'_> {
         Ok(Linked { offset: self.offset, links, entry })
     }
 
+    /// Decodes no more of the entry than it must.
+    pub fn version(self, history: &History) -> StoreResult<Version> {
+        type UpToVersion<'a> = (&'a [u8], Links, Seq, HistoryId, &'a [u8], Change, Version);
+        let (.., version): UpToVersion = history.decode(Kind::Entry, self.offset, self.body)?;
+        Ok(version)
+    }
+
     /// The links of the entry numbered `next`, which follows this one and will be at `offset`.
     fn links_of_next(self, history: &History, next: Seq, offset: u64) -> StoreResult<Links> {
-        let (_, links, seq): (&str, Links, Seq) =
+        let (_, links, seq): (&[u8], Links, Seq) =
             history.decode(Kind::Entry, self.offset, self.body)?;
         assert_eq!(next.0, seq.0 + 1, "histories have no gaps");
         let distance = offset - self.offset;

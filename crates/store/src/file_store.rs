@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use hopwire_model::{
     Archive, Change, Checkpoint, Checkpoints, Chunk, Entry, Gathering, HistoryId, LogPosition,
-    ObjectId, ReceiptKey, Record, Seq, StoreError, StoreResult, Stretch, Time,
+    ObjectId, ReceiptKey, Record, Seq, StoreError, StoreResult, Stretch, Time, Version,
 };
 use lsm_tree::Cache;
 
@@ -81,9 +81,13 @@ impl Live {
 
     /// The object's last entry, which is in `self.heads` afterwards.
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Linked>> {
-        if let Some(stored) = self.heads.get(object) {
-            return stored.decode(&self.history, object).map(Some);
+        match self.heads.get(object) {
+            Some(stored) => stored.decode(&self.history, object).map(Some),
+            None => self.head_from_disk(object),
         }
+    }
+
+    fn head_from_disk(&mut self, object: &ObjectId) -> StoreResult<Option<Linked>> {
         let Some(offset) = self.durable.heads.get(object.as_str().as_bytes())? else {
             return Ok(None);
         };
@@ -172,6 +176,17 @@ impl FileStore {
 impl Archive for FileStore {
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>> {
         Ok(self.live.head(object)?.map(|head| head.entry))
+    }
+
+    fn version(&mut self, object: &ObjectId) -> StoreResult<Version> {
+        match self.live.heads.get(object) {
+            Some(stored) => stored.version(&self.live.history),
+            None => Ok(self
+                .live
+                .head_from_disk(object)?
+                .map(|head| head.entry.version)
+                .unwrap_or_default()),
+        }
     }
 
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {

@@ -5,13 +5,14 @@
 //! pending one could still come before it. Its client does not wait for that, and its amount
 //! counts at once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use hopwire_model::{
     Archive, Claim, Entry, HistoryId, ObjectId, RequestKey, StoreResult, Time, Version,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Appends {
@@ -24,7 +25,7 @@ pub struct Appends {
 /// The pending votes that would append to one object.
 #[derive(Default)]
 struct Proposals {
-    ascending: VecDeque<Time>,
+    ascending: SmallVec<[Time; 2]>,
     /// A write is pending, and so nothing else is.
     is_write: bool,
 }
@@ -94,7 +95,7 @@ impl Appends {
     pub fn latest(&self, object: &ObjectId, archive: &mut impl Archive) -> StoreResult<Version> {
         match self.backlogs.get(object) {
             Some(backlog) => Ok(backlog.latest.clone()),
-            None => Ok(archive.head(object)?.map(|head| head.version).unwrap_or_default()),
+            None => archive.version(object),
         }
     }
 

@@ -129,6 +129,8 @@ impl Reference {
         for object in (0..OBJECTS).map(object) {
             let history = self.histories.get(&object).map_or(&[][..], Vec::as_slice);
             assert_eq!(store.head(&object)?.as_ref(), history.last());
+            let version = history.last().map(|head| head.version.clone());
+            assert_eq!(store.version(&object)?, version.unwrap_or_default());
             assert_eq!(store.entries(&object, Seq(0), usize::MAX)?, history);
             for _ in 0..history.len().min(20) {
                 let cut = id_at(rng.random_range(0..=self.clock / 10) * 10);
