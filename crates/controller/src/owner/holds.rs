@@ -3,22 +3,25 @@
 //! On a conflict the older transaction waits and the younger gets No, so waits cannot form a
 //! cycle, and the oldest transaction always gets through.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopwire_model::{Moment, TallyClaim, Version};
+use smallvec::SmallVec;
 
 use super::escrow::Spread;
 use crate::message::{Age, Mode, Prepare};
 use crate::timing::RESERVATION_LIFE;
 
-/// Holders are kept in order of arrival, so the one that leaves is near the front.
+/// In order of arrival, so the one that leaves is near the front. Most objects have just one.
+type Holders<T> = SmallVec<[T; 1]>;
+
+/// The holds on one object, and its reservations.
 #[derive(Default)]
 pub struct Holds {
     exclusive: Option<Age>,
-    shared: VecDeque<Age>,
+    shared: Holders<Age>,
     /// The shared holders' claims on tallies.
-    adds: VecDeque<(Age, TallyClaim)>,
+    adds: Holders<(Age, TallyClaim)>,
     reservations: Vec<Reservation>,
     /// When a writer last got its turn to read the object under reservation.
     last_turn: Option<Moment>,
@@ -141,7 +144,7 @@ impl Holds {
         if mode.exclusive {
             assert!(self.exclusive.replace(age).is_none(), "one writer at a time");
         } else {
-            self.shared.push_back(age);
+            self.shared.push(age);
             self.adds.extend(mode.tallies.iter().map(|&claim| (age, claim)));
         }
     }
@@ -187,7 +190,7 @@ impl Holds {
     }
 }
 
-fn remove<T: PartialEq>(holders: &mut VecDeque<T>, holder: T) {
+fn remove<T: PartialEq>(holders: &mut Holders<T>, holder: T) {
     let place = holders.iter().position(|other| *other == holder);
     holders.remove(place.expect("only a holder releases"));
 }

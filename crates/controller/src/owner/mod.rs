@@ -21,6 +21,7 @@ mod table;
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use hopwire_consensus::{Event, Group};
 use hopwire_model::encoding::{decode, encode_into};
 use hopwire_model::{
@@ -61,6 +62,8 @@ pub struct Owner<S> {
 struct Leading {
     desk: Desk,
     recovery: Recovery,
+    /// Entries on their way through the log, with their rulings, which then need no decoding.
+    proposed: VecDeque<(Bytes, Vec<Ruling>)>,
 }
 
 impl<S: Store> Owner<S> {
@@ -242,7 +245,7 @@ impl<S: Store> Owner<S> {
 
     /// Proposes everything ruled since the last call, as one entry.
     fn advance_desk(&mut self, cx: &mut Context) -> StoreResult<()> {
-        let Some(Leading { desk, .. }) = &mut self.leading else { return Ok(()) };
+        let Some(Leading { desk, proposed, .. }) = &mut self.leading else { return Ok(()) };
         let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
         while let Some(object) = desk.table.pop_stirred() {
             desk.judge_waiters(&object, books, cx)?;
@@ -255,7 +258,9 @@ impl<S: Store> Owner<S> {
         if !rulings.is_empty() {
             let mut entry = Vec::with_capacity(256 * rulings.len());
             encode_into(&rulings, &mut entry);
-            self.group.propose(entry.into());
+            let entry = Bytes::from(entry);
+            proposed.push_back((entry.clone(), rulings));
+            self.group.propose(entry);
         }
         Ok(())
     }
@@ -283,14 +288,17 @@ impl<S: Store> Owner<S> {
                 }
                 Event::Write(write) => cx.outputs.push_back(Output::Write(write)),
                 Event::Apply(entry) => {
-                    let rulings: Vec<Ruling> = decode(&entry)
-                        .map_err(|error| StoreError::Damaged(format!("log entry: {error}")))?;
+                    let rulings = self.rulings_in(&entry)?;
                     rulings.into_iter().try_for_each(|ruling| self.apply(ruling, cx))?;
                     self.lobby.rouse_at_floor(self.ledger.floor());
                 }
                 Event::Lead => {
                     let desk = Desk::new(&self.ledger);
-                    self.leading = Some(Leading { desk, recovery: Recovery::default() });
+                    self.leading = Some(Leading {
+                        desk,
+                        recovery: Recovery::default(),
+                        proposed: VecDeque::new(),
+                    });
                     self.lobby.rouse_all();
                 }
                 Event::Follow => {
@@ -309,6 +317,16 @@ impl<S: Store> Owner<S> {
             }
         }
         Ok(())
+    }
+
+    fn rulings_in(&mut self, entry: &Bytes) -> StoreResult<Vec<Ruling>> {
+        let proposed = self.leading.as_mut().map(|leading| &mut leading.proposed);
+        match proposed.and_then(|proposed| proposed.pop_front_if(|(own, _)| own == entry)) {
+            Some((_, rulings)) => Ok(rulings),
+            None => {
+                decode(entry).map_err(|error| StoreError::Damaged(format!("log entry: {error}")))
+            }
+        }
     }
 
     /// Enters a committed ruling in the ledger, and tells whoever is waiting for it.
@@ -345,7 +363,7 @@ impl<S: Store> Owner<S> {
         self.lobby.rouse_impatient(cx.now);
         // Their senders have sent them again by now, or no longer care.
         self.stranded.retain(|(since, ..)| cx.now < *since + 2 * RESEND_AFTER);
-        if let Some(Leading { desk, recovery }) = &mut self.leading {
+        if let Some(Leading { desk, recovery, .. }) = &mut self.leading {
             desk.tick(&mut Books { ledger: &self.ledger, archive: &mut self.store }, cx)?;
             recovery.tick(&self.ledger, cx);
         }

@@ -165,7 +165,10 @@ impl Table {
     }
 
     fn change(&mut self, object: &ObjectId, change: impl FnOnce(&mut Row)) {
-        let row = self.rows.entry(object.clone()).or_default();
+        let row = match self.rows.get_mut(object) {
+            Some(row) => row,
+            None => self.rows.entry(object.clone()).or_default(),
+        };
         change(row);
         let has_writer_left = row.is_awaited && !row.holds.has_writer();
         row.is_awaited &= !has_writer_left;
