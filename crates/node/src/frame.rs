@@ -29,16 +29,22 @@ impl From<FrameError> for std::io::Error {
 }
 
 pub fn encode(value: &impl Serialize) -> Result<Vec<u8>, FrameError> {
-    let mut frame = Vec::with_capacity(512);
+    let mut frame = Vec::new();
+    encode_in(value, &mut frame).map(|()| frame)
+}
+
+/// Replaces what `frame` holds, so that one buffer can serve for many.
+pub fn encode_in(value: &impl Serialize, frame: &mut Vec<u8>) -> Result<(), FrameError> {
+    frame.clear();
     frame.resize(HEADER_BYTES, 0);
-    encoding::encode_into(value, &mut frame);
+    encoding::encode_into(value, frame);
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
     if payload.len() > PAYLOAD_BYTES_MAX {
         return Err(FrameError::TooLarge(payload.len()));
     }
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
-    Ok(frame)
+    Ok(())
 }
 
 /// The length of the payload that follows `header`, if it is within `bytes_max`.

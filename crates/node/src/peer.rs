@@ -39,6 +39,7 @@ use crate::tls::Tls;
 
 /// Connections that have not yet proved that they belong to the cluster.
 pub const HANDSHAKES_MAX: usize = 1024;
+const SPARE_FRAME_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, PartialEq)]
 pub enum PeerEvent<M> {
@@ -82,6 +83,8 @@ pub struct Peers<M> {
     /// The nodes whose links may have something to write.
     unflushed: Vec<NodeId>,
     delay_line: DelayLine,
+    /// Saves allocating and growing a buffer for each message.
+    spare_frame: Vec<u8>,
     notices: mpsc::UnboundedReceiver<Notice<M>>,
     notifier: Notices<M>,
 }
@@ -106,6 +109,7 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
             links: topology.nodes().map(|_| Link::default()).collect(),
             unflushed: Vec::new(),
             delay_line: DelayLine::new()?,
+            spare_frame: Vec::new(),
             notices,
             notifier,
         })
@@ -118,15 +122,19 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         }
         self.network.metrics.messages_sent.inc();
         let delay = self.network.delay_to(to);
-        let queued = match frame::encode(message) {
-            Ok(frame) if delay.is_zero() => self.enqueue(to, &frame),
-            Ok(frame) => self.delay_line.hold(to, frame, delay),
+        let mut frame = std::mem::take(&mut self.spare_frame);
+        let queued = match frame::encode_in(message, &mut frame) {
+            Ok(()) if delay.is_zero() => self.enqueue(to, &frame),
+            Ok(()) => self.delay_line.hold(to, frame.clone(), delay),
             Err(error) => {
                 error!(%to, %error, "cannot send a message");
                 false
             }
         };
         self.count_if_dropped(queued);
+        if frame.capacity() <= SPARE_FRAME_BYTES_MAX {
+            self.spare_frame = frame;
+        }
     }
 
     /// Collects what has arrived, and makes one write to each node that has messages waiting.
