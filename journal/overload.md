@@ -56,3 +56,6 @@ Four controllers on three cores of a busy machine, 30 ms links, `skewed`, one 8 
 
 At seven times its capacity the cluster spends its time saying no: a refusal still costs an HTTP/2
 stream and the parsing of its arguments.
+
+On the same cluster, beside 3,000 a second of ordinary traffic, a firm flooding at 15,000 a second
+(`--flood`) was served in full and nobody was refused. At 30,000 it lost 15% and the others 0.5%.

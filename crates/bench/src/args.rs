@@ -106,6 +106,9 @@ pub struct Args {
     /// Do not resend a request that is told `overloaded`, so that the load stays what --rate says
     #[arg(long, help_heading = TUNING)]
     pub accept_overloaded: bool,
+    /// Beside the traffic, one more firm sends this many resends and status queries a second
+    #[arg(long, value_name = "RATE", value_parser = between(1.0, 1e7), help_heading = TUNING)]
+    pub flood: Option<f64>,
     /// Generator threads [default: one for each 2,000 a second, up to half the cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256), help_heading = TUNING)]
     pub threads: Option<u16>,

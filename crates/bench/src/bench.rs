@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::OptionFuture;
 use hopwire_client::{Client, Cluster, Trust};
 use hopwire_model::REGIONS;
 use rand::rngs::StdRng;
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::Args;
 use crate::check::{Findings, check};
-use crate::drive::{Nodes, Plan, generate, load};
+use crate::drive::{Nodes, Plan, flood, generate, load};
 use crate::figures::{DEADLINE, Measurement, Timeline};
 use crate::job::{ACCOUNTS_PER_FIRM, FirmNo, Item, Population, RunName, openings};
 use crate::report::{Report, Setting, Trial};
@@ -108,9 +109,17 @@ impl<'a> Bench<'a> {
     /// Offers `rate` for `seconds`, drains, and checks.
     async fn run(&mut self, rate: f64, seconds: u64, patience_seconds: u64) -> Result<Report> {
         self.runs += 1;
+        let flooder = match self.args.flood {
+            Some(rate) => Some((flood::enrol(&self.nodes).await?, rate)),
+            None => None,
+        };
         let plan = self.plan(rate, seconds, patience_seconds)?;
         let window_start = unix_now() + (plan.start - Instant::now()) + plan.window.start;
-        let run = Arc::new(generate(&self.nodes, &plan).await?);
+        let flooding =
+            flooder.as_ref().map(|(token, rate)| flood::flood(&self.nodes, &plan, token, *rate));
+        let (run, flooded) =
+            tokio::join!(generate(&self.nodes, &plan), OptionFuture::from(flooding));
+        let run = Arc::new(run?);
         let wants_timeline = self.args.timeline.is_some() || self.args.report.is_some();
         let timeline = wants_timeline
             .then(|| Timeline::of(&run, &plan.window, window_start.as_millis() as u64));
@@ -123,6 +132,7 @@ impl<'a> Bench<'a> {
             measurement: Measurement::of(&run, &plan.window),
             timeline: timeline.unwrap_or_default(),
             findings: check(&self.nodes, run, private.then(|| self.tag.clone())).await?,
+            flood: flooded.transpose()?,
             sustained_per_s: None,
             trials: Vec::new(),
         })

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::check::Findings;
+use crate::drive::flood::Flooded;
 use crate::figures::{Class, Measurement, Timeline, Usage, ratio};
 use crate::job::Workload;
 
@@ -35,6 +36,7 @@ pub struct Report {
     pub measurement: Measurement,
     pub findings: Findings,
     pub timeline: Timeline,
+    pub flood: Option<Flooded>,
     /// Only a search sets this.
     pub sustained_per_s: Option<f64>,
     /// Each run of the search, in order.
@@ -83,6 +85,7 @@ impl Report {
                 "bottleneck": self.generator_was_late(),
                 "parts": self.parts.len(),
             },
+            "flood": self.flood,
             "checked": findings,
             "setting": self.setting,
             "seed": self.seed,
@@ -200,6 +203,9 @@ impl Report {
                 f,
                 "  overloaded {count} cold were told so, 99% within {p99:.0} ms; the rest in {rest}"
             )?;
+        }
+        if let Some(Flooded { sent, served, overloaded, .. }) = self.flood {
+            writeln!(f, "  flood      {sent} sent, {served} served, {overloaded} turned away")?;
         }
         let Some(usage) = &self.measurement.usage else { return Ok(()) };
         let [p50, p99] = [0.5, 0.99].map(|fraction| shown(self.round_trip_ms(fraction), 1));

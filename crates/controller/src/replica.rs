@@ -6,8 +6,8 @@ use std::time::Duration;
 use hopwire_consensus::Group;
 use hopwire_directory::{Catalog, Directory, DirectoryEvent, SubscriberEvent};
 use hopwire_model::{
-    Checkpoint, LogWrite, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult, Time, Topology,
-    WriteNumber,
+    Caller, Checkpoint, LogWrite, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult, Time,
+    Topology, WriteNumber,
 };
 use rand::Rng;
 
@@ -135,6 +135,12 @@ impl<S: Store> Replica<S> {
         self.cx.links.heard_from(from);
         self.dispatch(from, message)?;
         self.drain_loopback()
+    }
+
+    /// Whether there is room for a read. It counts toward the caller's rate, as a send does.
+    pub fn admits(&mut self, caller: &Caller) -> bool {
+        let rank = self.cx.gate.rank(&caller.name, &mut self.cx.random);
+        self.cx.admits(rank)
     }
 
     /// A connection to `peer` was reset or refused.

@@ -145,6 +145,7 @@ impl<'a> EventLoop<'a> {
                 self.waiting.insert(ticket, reply);
                 self.replica.handle_request(ticket, request, clock::now())?;
             }
+            Input::Admit(caller, reply) => drop(reply.send(self.replica.admits(&caller))),
             Input::Status(reply) => drop(reply.send(self.replica.status(clock::now()))),
             Input::Cut(nodes) => self.surroundings.peers.cut(&nodes),
         }

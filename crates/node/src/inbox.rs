@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use hopwire_controller::{Answer, Failure, Request, Status};
 use hopwire_directory::Catalog;
-use hopwire_model::{Moment, NodeId, Time};
+use hopwire_model::{Caller, Moment, NodeId, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub enum Input {
     Request(Request, oneshot::Sender<Answer>),
+    /// Whether there is room for a read by this caller.
+    Admit(Caller, oneshot::Sender<bool>),
     Status(oneshot::Sender<Status>),
     /// Replaces the set of nodes to which nothing is sent.
     Cut(Vec<NodeId>),
@@ -50,6 +52,12 @@ impl ReplicaHandle {
         let (reply, answer) = oneshot::channel();
         let _ = self.inputs.send(Input::Request(request, reply));
         answer.await.unwrap_or(Answer::Failed(Failure::Unknown))
+    }
+
+    pub async fn admits(&self, caller: &Caller) -> bool {
+        let (reply, is_admitted) = oneshot::channel();
+        let _ = self.inputs.send(Input::Admit(caller.clone(), reply));
+        is_admitted.await.unwrap_or(false)
     }
 
     /// `None` if the replica has just stopped.

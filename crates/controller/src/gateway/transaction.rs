@@ -2,8 +2,10 @@
 //! home, and try again if that aborts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use compact_str::CompactString;
 use foldhash::HashMap;
 use hopwire_model::{AttemptId, Call, Claim, ControllerId, Moment, NodeId, ObjectId, Record, Time};
 use hopwire_vm::{Finished, Invocation};
@@ -18,7 +20,9 @@ use crate::message::{Age, Contest, Ending, Errand, Homecoming, Journey, Message,
 use crate::owner::Warmth;
 use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, RUN_PATIENCE, TICK};
 
-const TRANSACTIONS_MAX: usize = 4_096;
+const TRANSACTIONS_MAX: usize = 8_192;
+/// So that one caller, waiting on a contended object, cannot take every place.
+const TRANSACTIONS_PER_CALLER_MAX: usize = TRANSACTIONS_MAX / 2;
 /// Failed attempts after which a transaction reserves what it could not have.
 const ATTEMPTS_BEFORE_RESERVING: u16 = 2;
 
@@ -26,12 +30,15 @@ const ATTEMPTS_BEFORE_RESERVING: u16 = 2;
 pub struct Transactions {
     open: BTreeMap<u64, Box<Transaction>>,
     by_attempt: HashMap<AttemptId, u64>,
+    /// Each open transaction has a clone of its caller's, so the count is theirs plus one.
+    places: HashMap<CompactString, Arc<()>>,
 }
 
 struct Transaction {
     ticket: Ticket,
     call: Call,
     rank: Rank,
+    _place: Arc<()>,
     serial: u64,
     began: Option<Time>,
     phase: Phase,
@@ -68,13 +75,17 @@ enum Phase {
 impl Transactions {
     pub fn begin(&mut self, ticket: Ticket, call: Call, timeout: Duration, cx: &mut Context) {
         let rank = cx.gate.rank(&call.caller.name, &mut cx.random);
-        if !cx.admits(rank) || self.open.len() >= TRANSACTIONS_MAX {
+        let place = self.places.entry(call.caller.name.clone()).or_default();
+        let is_full = self.open.len() >= TRANSACTIONS_MAX
+            || Arc::strong_count(place) > TRANSACTIONS_PER_CALLER_MAX;
+        if !cx.admits(rank) || is_full {
             return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
         }
         let mut transaction = Box::new(Transaction {
             ticket,
             call,
             rank,
+            _place: place.clone(),
             serial: cx.serial(),
             began: None,
             phase: Phase::Resting { until: cx.now },
@@ -153,6 +164,7 @@ impl Transactions {
             }
             !transaction.is_answered()
         });
+        self.places.retain(|_, place| Arc::strong_count(place) > 1);
     }
 
     pub fn is_idle(&self) -> bool {

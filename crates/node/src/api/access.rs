@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
+use hopwire_controller::{Answer, Failure};
 use hopwire_directory::{Catalog, Credential};
 use hopwire_model::{Caller, Digest, Moment, Role, Time};
 use http::request::Parts;
@@ -73,6 +74,11 @@ impl Rule {
         }
         self.check_touch(touch.map(|(_, age)| age), hash == api.config.operator_token_hash)?;
         self.check_role(credential.caller.role)?;
+        // A send is ranked when it begins, because its rank travels with it.
+        let is_read = matches!(self, Self::Callers | Self::Auditors);
+        if is_read && !api.replica.admits(&credential.caller).await {
+            return Err(Problem::instead_of(Answer::Failed(Failure::Overloaded)));
+        }
         request.extensions.insert(Authorized(credential.caller));
         Ok(())
     }
