@@ -70,7 +70,7 @@ impl BlockFiles {
     pub fn open(dir: &Path, extent: Extent) -> StoreResult<Self> {
         let files = Self::with(dir, false)?;
         cut(&files.history, &files.history_path, extent.bytes)?;
-        cut(&files.summaries, &files.summaries_path, extent.blocks * SUMMARY_BYTES)?;
+        cut(&files.summaries, &files.summaries_path, extent.blocks.saturating_mul(SUMMARY_BYTES))?;
         Ok(files)
     }
 
@@ -140,4 +140,19 @@ fn cut(file: &File, path: &Path, length: u64) -> StoreResult<()> {
         return Err(damaged(path, "it is shorter than the last checkpoint left it"));
     }
     file.set_len(length).at(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::StoreError;
+
+    use super::*;
+
+    #[test]
+    fn an_impossible_number_of_blocks_is_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        BlockFiles::create(dir.path()).unwrap();
+        let opened = BlockFiles::open(dir.path(), Extent { blocks: 1 << 58, ..Extent::default() });
+        assert!(matches!(opened, Err(StoreError::Damaged(_))));
+    }
 }

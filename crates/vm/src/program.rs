@@ -64,7 +64,9 @@ impl Program {
         let survey = Survey::of(bytes)?;
         // An engine never frees code, so each program has its own.
         let engine = engine();
-        let module = Module::new(&engine, bytes)
+        // Left to itself, the translator looks at each instruction before the validator does.
+        let module = Module::validate(&engine, bytes)
+            .and_then(|()| Module::new(&engine, bytes))
             .map_err(|error| InvalidModule::Malformed(error.to_string()))?;
         let [section] = survey.schemas[..] else { return Err(InvalidModule::NoSchema) };
         let globals = survey.mutable_globals.into_values().collect::<Option<_>>();

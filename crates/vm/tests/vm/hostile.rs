@@ -68,6 +68,16 @@ fn a_module_that_could_misbehave_is_rejected_with_the_reason() {
     assert_eq!(inspect(&vec![0; MODULE_BYTES_MAX + 1]), Err(InvalidModule::TooLarge));
 }
 
+#[test]
+fn an_instruction_after_the_end_of_its_function_is_malformed() {
+    let (nop, end) = (0x01, 0x0b);
+    let mut module = module(&[("BODY", "nop nop nop")]);
+    let body = module.windows(4).position(|code| code == [nop, nop, nop, end]).unwrap();
+    // An `end`, and then `i32.const 0`.
+    module[body..body + 3].copy_from_slice(&[end, 0x41, 0]);
+    assert!(matches!(inspect(&module), Err(InvalidModule::Malformed(_))));
+}
+
 /// Runs `account:a`'s `hoard` in a world that has only that object.
 fn run(module: &[u8]) -> Option<Step> {
     let mut invocation = invocation("account:a", "hoard", json!({}));
@@ -105,6 +115,31 @@ fn a_program_that_abuses_the_host_is_refused() {
             panic!("{body} did not finish");
         };
         assert_eq!(outcome(&finished), Err(code), "{body}");
+    }
+}
+
+/// Bites only with `--release`. There the interpreter goes from each instruction to the next by a
+/// call that the compiler is trusted to turn into a jump, and these are the hardest for it.
+#[test]
+fn an_endless_loop_of_any_heavy_instruction_ends_before_the_stack_does() {
+    let other = "(table 1 funcref) (elem (i32.const 0) $idle) (func $idle)";
+    for instruction in [
+        "(drop (memory.grow (local.get 0)))",
+        "(memory.fill (local.get 0) (local.get 0) (local.get 0))",
+        "(memory.copy (local.get 0) (local.get 0) (local.get 0))",
+        "(memory.init 0 (local.get 0) (local.get 0) (local.get 0))",
+        "(call $idle)",
+        "(call_indirect (local.get 0))",
+        "(call $reply (local.get 0) (local.get 0))",
+        "(block (result i32 i32) (block (result i32 i32)
+           (br_table 0 1 (local.get 0) (local.get 0) (local.get 0)))) drop drop",
+    ] {
+        let body = format!("(local i32) (loop {instruction} (br 0))");
+        let Some(Step::Finished(finished)) = run(&module(&[("OTHER", other), ("BODY", &body)]))
+        else {
+            panic!("{instruction} did not finish");
+        };
+        assert_eq!(outcome(&finished), Err("out_of_fuel"), "{instruction}");
     }
 }
 
