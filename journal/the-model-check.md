@@ -30,6 +30,7 @@ one fate, which is `commit`'s result. `commit` has a log that only loses uncommi
 | `rejoin` | 4 terms | 505,441 |
 | | 3 terms, 1 old disk | 2,111,478 |
 | | 2 terms, 1 old disk, 1 crash | 1,032,995 |
+| | 3 terms, 1 old disk, 1 crash (`--ignored`) | 27,934,290 |
 
 **No model found a hole in the code.** That would mean little if the models could not see holes, so
 each rule is taken out in turn, and a test demands a counterexample.
@@ -112,6 +113,8 @@ decider.
 The first counterexamples ended in steps that had nothing to do with them. Stateright's breadth-first
 search is only roughly so, and "shortest" was a wrong guess. They are now shrunk, which makes them
 minimal but still not certainly shortest.
+
+`rejoin` with four terms, an old disk and a crash ran out of 12 GB before it was done.
 
 ## What is not checked
 

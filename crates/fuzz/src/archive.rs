@@ -111,8 +111,9 @@ fn seal(body: &[u8], place: usize) -> Vec<u8> {
 }
 
 fn seeds(frames: usize) -> Vec<Vec<u8>> {
-    // One byte for another, as a start.
-    (0..frames).map(|frame| vec![frame as u8, 1, 0, 0x11, 1]).collect()
+    // A large number in place of one byte, where the tags, lengths and links are.
+    let seed = |frame, place| vec![frame as u8, place, 0, 0x13, 0xff, 0xff, 0x7f];
+    (0..frames).flat_map(|frame| (0..12).map(move |place| seed(frame, place))).collect()
 }
 
 /// Where a frame lies in a file.

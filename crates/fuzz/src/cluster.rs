@@ -11,6 +11,7 @@ use hopwire_node::NodeOptions;
 use hopwire_node::config::{ClusterConfig, ClusterId, NodeAddress};
 use hopwire_node::tls::KeyFolder;
 use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Below the ports that Linux gives to outgoing connections.
 static NEXT_PORT: AtomicU16 = AtomicU16::new(1_900);
@@ -35,6 +36,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start() -> Self {
+        survive_broken_pipes();
         // A loopback address that no other process will pick.
         let [_, high, middle, low] = std::process::id().to_be_bytes();
         let (config, token) = configuration(&format!("127.{}.{middle}.{low}", high | 128));
@@ -66,4 +68,10 @@ impl Cluster {
         assert!(!self.nodes.iter().any(JoinHandle::is_finished), "a node has stopped");
         reply
     }
+}
+
+/// Rust's `main` sees to this, but a fuzzer brings its own. The handler outlives its runtime.
+fn survive_broken_pipes() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+    drop(runtime.block_on(async { signal(SignalKind::pipe()) }).unwrap());
 }

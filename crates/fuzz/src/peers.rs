@@ -7,7 +7,7 @@ use hopwire_check::probe;
 use hopwire_controller::{Message, Query, Request};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::{decode, encode};
-use hopwire_model::{NodeId, Seq, State};
+use hopwire_model::{Call, NodeId, Seq, State};
 use hopwire_sim::world::{Cut, World};
 use hopwire_sim::{Plan, await_service};
 
@@ -15,6 +15,8 @@ use crate::Target;
 use crate::programs::probe_call;
 
 const CONTROLLERS: u16 = 2;
+const CELLS: [&str; 4] = ["cell:a", "cell:b", "cell:c", "cell:d"];
+const GATEWAYS: [NodeId; 4] = [NodeId(2), NodeId(3), NodeId(4), NodeId(8)];
 /// Founding a cluster costs as much as hundreds of inputs. They must all come before the leaders
 /// notice that they are alone.
 const INPUTS_PER_WORLD: u32 = 300;
@@ -22,41 +24,41 @@ const TURN: Duration = Duration::from_millis(1);
 /// Long enough for every timeout of a transaction.
 const AFTERMATH: Duration = Duration::from_secs(2);
 
-/// A simulated cluster in the thick of its work. `observe` sees it after every turn on the way.
-fn busy_world(mut observe: impl FnMut(&World)) -> World {
+/// A simulated cluster in the thick of its work.
+fn busy_world() -> World {
     let mut world = World::new(Plan::ordinary(1, CONTROLLERS));
-    let mut run = |world: &mut World, turns| {
-        for _ in 0..turns {
-            world.run_for(10 * TURN);
-            observe(world);
-        }
-    };
     await_service(&mut world, |_, _| {});
     world.deploy(probe::MODULE);
-    run(&mut world, 40);
-    let cells = ["cell:a", "cell:b", "cell:c", "cell:d"];
-    let steps = ["append cell:a", "offer cell:b cell:c 5", "balance cell:d"];
-    for (message, steps, turns) in [("open", &[][..], 12), ("run", &steps[..], 4)] {
-        for (node, cell) in (2..).map(NodeId).zip(cells) {
-            let call = probe_call(cell, message, steps);
-            let (object, key) = (call.object.clone(), call.receipt_key());
-            let call = hopwire_model::Call { key: message.into(), ..call };
-            world.request(node, Request::Send { call, timeout: AFTERMATH });
-            let receipt = Query::Receipt { object: object.clone(), key };
-            for query in [receipt, Query::History { object, after: Seq(0), limit: 9 }] {
-                world.request(node, Request::Read { query, at: None });
-            }
-            world.request(node, Request::Survey);
-            run(&mut world, turns);
-        }
+    world.run_for(400 * TURN);
+    for (node, cell) in GATEWAYS.into_iter().zip(CELLS) {
+        let call = probe_call(cell, "open", &[]);
+        world.ask(node, Request::Send { call, timeout: AFTERMATH });
     }
+    make_requests(&mut world, "first");
+    world.run_for(20 * TURN);
     world
+}
+
+fn make_requests(world: &mut World, key: &str) {
+    let steps =
+        ["append cell:a", "offer cell:b cell:c 5", "balance cell:d", "fill cell:b cell:a 1"];
+    for ((node, cell), step) in GATEWAYS.into_iter().zip(CELLS).zip(steps) {
+        let call = Call { key: key.into(), ..probe_call(cell, "run", &[step]) };
+        let (object, key) = (call.object.clone(), call.receipt_key());
+        world.request(node, Request::Send { call, timeout: AFTERMATH });
+        let receipt = Query::Receipt { object: object.clone(), key };
+        for query in [receipt, Query::History { object, after: Seq(0), limit: 9 }] {
+            world.request(node, Request::Read { query, at: None });
+        }
+        world.request(node, Request::Survey);
+    }
 }
 
 /// The first two bytes pick a sender and a receiver, and the rest is a message.
 ///
 /// Peers are authenticated, and trusted not to lie: a replica that is told to commit nonsense is
-/// right to stop. So every link is cut, and nothing that is forged gets a majority.
+/// right to stop. So every link is cut and every disk stalled: what is forged is judged, and
+/// may be ruled on, but is never committed.
 pub struct Messages {
     world: World,
     inputs: u32,
@@ -64,13 +66,14 @@ pub struct Messages {
 
 impl Messages {
     pub fn new() -> Self {
-        let mut world = busy_world(|_| {});
+        let mut world = busy_world();
         let nodes: Vec<NodeId> = world.topology().nodes().collect();
         world.cut(
             &nodes,
             &nodes,
             Cut { until: world.now() + 10 * AFTERMATH, holds_messages: false },
         );
+        nodes.iter().for_each(|&node| world.stall_disk(node, 10 * AFTERMATH));
         // What had already left still arrives.
         world.run_until(world.last_arrival());
         Self { world, inputs: 0 }
@@ -78,14 +81,18 @@ impl Messages {
 }
 
 impl Target for Messages {
+    /// What would have been said next, had the links not been cut. A message from the past would
+    /// be answered from the ledger, and never judged.
     fn seeds(&mut self) -> Vec<Vec<u8>> {
-        let mut by_shape = BTreeMap::new();
-        busy_world(|world| {
+        let (mut world, mut by_shape) = (busy_world(), BTreeMap::new());
+        make_requests(&mut world, "second");
+        for _ in 0..800 {
             for (from, to, bytes) in world.in_flight() {
                 let seed = || [&[from.0 as u8, to.0 as u8], bytes].concat();
                 by_shape.entry((bytes[0], bytes.len())).or_insert_with(seed);
             }
-        });
+            world.run_for(TURN);
+        }
         by_shape.into_values().collect()
     }
 
@@ -111,7 +118,7 @@ pub struct CatalogCache;
 
 impl Target for CatalogCache {
     fn seeds(&mut self) -> Vec<Vec<u8>> {
-        vec![encode(busy_world(|_| {}).catalog(NodeId(0)).unwrap())]
+        vec![encode(busy_world().catalog(NodeId(0)).unwrap())]
     }
 
     fn feed(&mut self, input: &[u8]) {

@@ -52,7 +52,7 @@ fn assert_survives(name: &str, mutations: usize) {
 
 #[test]
 fn no_bytes_at_the_http_port_harm_a_node() {
-    assert_survives("http", 600);
+    assert_survives("http", 4_000);
 }
 
 #[test]
@@ -62,7 +62,7 @@ fn no_stranger_at_the_peer_port_harms_a_node() {
 
 #[test]
 fn no_malformed_message_harms_a_replica() {
-    assert_survives("message", 10_000);
+    assert_survives("message", 50_000);
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn arguments_that_are_accepted_survive_their_encoding() {
 
 #[test]
 fn no_continuation_disturbs_the_next_transaction() {
-    assert_survives("continuation", 2_000);
+    assert_survives("continuation", 10_000);
 }
 
 #[test]
