@@ -1,0 +1,78 @@
+# Fuzzing
+
+## The problem
+
+A released node aborts on a panic, so any input that reaches one takes a replica down, and a
+replicated input takes down all three. Several crates already damaged their own inputs blindly. None
+had coverage guidance, and none followed an input past its decoder into the code that trusts it.
+
+## What was built
+
+Ten targets in `crates/fuzz`. `cargo test` gives each a fixed run of mutations, and
+`scripts/fuzz SECONDS` gives the same functions to libFuzzer, on a stable toolchain and with no
+sanitizer. Seeds are made afresh from what the real code writes, since saved ones would rot.
+
+- **HTTP and the handshake** are raw bytes on a socket, to six real nodes on threads of the fuzzer's
+  own process. Calling the router would be faster, but would skip hyper before it and the replica,
+  the VM and the disk behind it. The price is noisy coverage and about 500 inputs a second.
+- **Messages** go to real replicas in the simulator, in the middle of their transactions. One world
+  takes 300 inputs, so a crash may need more than the last input to repeat.
+- **Files and chunks** are edited inside their frames, and the checksum is then put right.
+  Otherwise the fuzzer would test nothing but CRC-32.
+
+**Out of scope: a peer that lies.** Peers prove that they have the cluster's secret. One that sends
+a well-formed falsehood, such as a commit below an object's last identifier, can trip an assertion,
+and that is meant. So the message target cuts every link and stalls every disk. What is forged is
+decoded and judged, but never committed, and the rulings inside a log entry are not fuzzed.
+
+## Runs
+
+One core each, on a machine with a load of 60 to 100 on 32 cores. Edges are libFuzzer's count, and
+include libraries.
+
+| Target | Seconds | Inputs | Edges |
+|---|---|---|---|
+| `http` | 75 + 90 | 84,105 | 23,171 |
+| `handshake` | 75 | 15,733 | 6,957 |
+| `message` | 75 + 90 | 490,118 | 20,367 |
+| `continuation` | 90 | 160,394 | 3,577 |
+| `arguments` | 75 | 1,348,171 | 1,205 |
+| `catalog` | 75 | 895,928 | 1,263 |
+| `config` | 75 | 796,773 | 2,830 |
+| `module` | 75 + 70 + 75 | 275,227 | 12,237 |
+| `files` | 75 + 11 + 75 | 60,623 | 2,783 |
+| `chunks` | 75 + 75 | 68,275 | 2,290 |
+
+These are short runs, made before TLS and credentials were built. No target speaks TLS.
+Both of libFuzzer's findings came only in a target's second run.
+
+## Findings
+
+| What | Found by | Reach |
+|---|---|---|
+| A schema's type, nested a million deep, overflowed the stack of whoever decoded it | reading, while writing the target | a peer, or the catalog cache; released builds too |
+| An instruction after the end of its function tripped an assertion in wasmi's translator | libFuzzer | a deployment; debug builds. Modules are now validated first |
+| A manifest's count of blocks overflowed a multiplication | libFuzzer | needs a good checksum; a released build would have wrapped |
+| A replica answered whatever seat a message named | the mutation test | harmless: the node dropped it, and only the simulator fell over |
+
+The first three have a test each. The mutation test keeps the last.
+
+**A false alarm that was worth following.** The continuation target died with no message. It was a
+stack overflow, 46,000 frames deep in wasmi, which goes from one instruction to the next by a call
+that it trusts the compiler to turn into a jump. The fuzzer's flags undo that, so the fuzzer now
+builds wasmi's portable dispatch. But so does every debug build, which means that no ordinary test
+runs the dispatch that is released. A new test loops over the heaviest instructions until the fuel
+is gone. It passes with `--release`, and means something only there.
+
+## Can the targets fail?
+
+Four bugs were planted together, and **the first mutation tests caught none**. The message seeds
+came from the world's past, so they were answered from the ledger and never judged. They now come
+from its future. The file seeds never touched a link, and 600 HTTP inputs were too few.
+
+| Planted | Mutation test, afterwards | libFuzzer |
+|---|---|---|
+| An unchecked link in a history | caught | caught, by a seed |
+| `unwrap` on the timeout header | caught | the run died of `SIGPIPE`, since fixed; not repeated |
+| An assertion on a tally's range | the run failed first on a forged log entry; not repeated | caught in 1,328 inputs |
+| A continuation's footprint not checked | **missed** | **missed** in 95,000 inputs, until the false alarm |
