@@ -67,6 +67,7 @@ charge that loading to the transactions too.
 |---|---|---|
 | `audit --threads 1` | 101 | 655 MB |
 | `audit`, 32 threads | 139 | not taken |
+| `audit --cache 64`, resumed near the start | 116 | 505 MB |
 | `audit --export` | 178 | 1,132 MB |
 | `digest` | 29 | not taken |
 | `export` (327 MB written) | 105 | 539 MB |
