@@ -23,12 +23,13 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use hopwire_model::NodeId;
 use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 
 use self::access::Enquiries;
-use self::admission::Admission;
+use self::admission::{Admission, Place};
 pub use self::crowd::CONNECTIONS_MAX;
 use self::problem::Problem;
 pub use self::server::serve;
@@ -62,8 +63,16 @@ impl Api {
 }
 
 fn json(status: StatusCode, body: &impl Serialize) -> Response {
+    json_response(status, render(body).into())
+}
+
+fn render(body: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
     serde_json::to_writer(&mut bytes, body).expect("answers are plain data");
+    bytes
+}
+
+fn json_response(status: StatusCode, bytes: Bytes) -> Response {
     let mut response = Response::new(bytes.into());
     *response.status_mut() = status;
     let content_type = HeaderValue::from_static("application/json");
@@ -73,6 +82,11 @@ fn json(status: StatusCode, body: &impl Serialize) -> Response {
 
 fn ok(body: &impl Serialize) -> Reply {
     Ok(json(StatusCode::OK, body))
+}
+
+/// For an answer that can be large.
+fn ok_in(place: Place, body: &impl Serialize) -> Reply {
+    Ok(json_response(StatusCode::OK, place.hold_until_sent(render(body))?))
 }
 
 fn text(content_type: &'static str, body: String) -> Reply {

@@ -1,5 +1,8 @@
 //! Rival firms on one cluster.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use hopwire_client::{Client, Method, Outcome, Page};
 use serde_json::{Value, json};
 
@@ -30,7 +33,7 @@ async fn told(client: &Client, method: Method, id: &str, rest: &str) -> (u16, Va
     (response.status, body)
 }
 
-async fn status_of_now(client: &Client) -> u16 {
+async fn status_of_owner(client: &Client) -> u16 {
     client.request(Method::GET, "/v1/objects/a:b/owner", None, "").await.unwrap().status
 }
 
@@ -115,7 +118,8 @@ async fn tokens_are_issued_listed_expired_and_revoked_by_command_and_never_store
     for [_, secret] in [acme, bolt] {
         for name in cluster.names() {
             let client = cluster.client_of(&name).with_token(&secret).unwrap();
-            eventually("a 401", async || (status_of_now(&client).await == 401).then_some(())).await;
+            eventually("a 401", async || (status_of_owner(&client).await == 401).then_some(()))
+                .await;
         }
         let mut search = std::process::Command::new("grep");
         run(search.args(["-rqF", &secret]).arg(cluster.folder().path())).expect_code(1);
@@ -127,11 +131,39 @@ async fn a_node_cut_off_from_the_directory_stops_honouring_a_token_that_was_revo
     let cluster = TestCluster::start().await;
     let issued = cluster.client.issue_tokens("member", &["acme"], None).await.unwrap().remove(0);
     let acme = cluster.client_of("c2-c").with_token(&issued.token).unwrap();
-    assert_eq!(status_of_now(&acme).await, 200);
+    assert_eq!(status_of_owner(&acme).await, 200);
     cluster.cut("c2-c", &["dir-a", "dir-b", "dir-c"]).await;
     cluster.client.revoke_token(&issued.about.id).await.unwrap();
-    eventually("a 503", async || (status_of_now(&acme).await == 503).then_some(())).await;
+    eventually("a 503", async || (status_of_owner(&acme).await == 503).then_some(())).await;
 
     cluster.cut("c2-c", &[]).await;
-    eventually("a 401", async || (status_of_now(&acme).await == 401).then_some(())).await;
+    eventually("a 401", async || (status_of_owner(&acme).await == 401).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_firm_whose_large_bodies_never_end_is_turned_away_before_it_crowds_out_another() {
+    let cluster = TestCluster::start().await;
+    let acme = firm_with_account(&cluster, "acme").await;
+    let issued = cluster.client.issue_tokens("member", &["bolt"], None).await.unwrap().remove(0);
+    let bolt = cluster.client_of("c2-c").with_token(&issued.token).unwrap();
+    assert_eq!(status_of_owner(&bolt).await, 200);
+    // Between them these ask for every place that a node has, to the last one.
+    let stall = |body_bytes: usize| {
+        let url = cluster.manifest().node("c2-c").unwrap().url.clone();
+        let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        let (token, body) = (&issued.token, " ".repeat(body_bytes));
+        let head = format!("authorization: Bearer {token}\r\ncontent-length: 262144");
+        let request = format!("POST /v1/objects/{BOLT}/pay HTTP/1.1\r\n{head}\r\n\r\n{body}");
+        drop(socket.write_all(request.as_bytes()));
+        socket
+    };
+    let mut stalled: Vec<_> = (0..540).map(|_| stall(250_000)).collect();
+    eventually("the firm to be turned away", async || {
+        stalled.extend((0..20).map(|_| stall(0)));
+        let read = bolt.request(Method::GET, "/v1/now", None, "").await.unwrap();
+        (read.status == 429).then_some(())
+    })
+    .await;
+    let read = acme.request(Method::GET, &format!("/v1/objects/{ACME}"), None, "").await;
+    assert_eq!(read.unwrap().status, 200);
 }

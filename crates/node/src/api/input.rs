@@ -90,7 +90,7 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
 pub async fn body(
     body: Body,
     bytes_max: usize,
-    place: Option<&mut Place<'_>>,
+    place: Option<&mut Place>,
 ) -> Result<Vec<u8>, Problem> {
     let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max, place)).await;
     read.unwrap_or_else(|_| {
@@ -101,7 +101,7 @@ pub async fn body(
 async fn read_body(
     mut body: Body,
     bytes_max: usize,
-    mut place: Option<&mut Place<'_>>,
+    mut place: Option<&mut Place>,
 ) -> Result<Vec<u8>, Problem> {
     let mut bytes = Vec::new();
     let mut received = 0;

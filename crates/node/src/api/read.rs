@@ -15,7 +15,7 @@ use super::access::Authorized;
 use super::input::{self, InPath, InQuery};
 use super::problem::{Code, Problem};
 use super::send::{self, Committed, Refused};
-use super::{Api, Reply, Shared, catalog, ok, privacy};
+use super::{Api, Reply, Shared, catalog, ok, ok_in, privacy};
 
 const ENTRIES_DEFAULT: u32 = 100;
 pub const ENTRIES_MAX: u32 = 1000;
@@ -101,6 +101,7 @@ pub async fn object(
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
+    let place = api.admission.admit(&caller)?;
     let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?).await?;
     let entry = match entry {
         Some(entry) if entry.version.state.is_some() => entry,
@@ -112,13 +113,16 @@ pub async fn object(
     if !privacy::may_see(&caller, &catalog, &object, &entry) {
         return Err(privacy::not_found(&object));
     }
-    ok(&ObjectView {
-        id: object.as_str(),
-        seq: entry.seq.0,
-        history_id: entry.history_id.to_string(),
-        fields: fields(&catalog, &object, &entry),
-        at: at.to_string(),
-    })
+    ok_in(
+        place,
+        &ObjectView {
+            id: object.as_str(),
+            seq: entry.seq.0,
+            history_id: entry.history_id.to_string(),
+            fields: fields(&catalog, &object, &entry),
+            at: at.to_string(),
+        },
+    )
 }
 
 /// A page of an object's history, oldest first.
@@ -133,6 +137,7 @@ pub async fn history(
     InQuery(page): InQuery<Page>,
 ) -> Reply {
     let object = input::object_id(&id)?;
+    let place = api.admission.admit(&caller)?;
     let after = Seq(page.after.unwrap_or(0));
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
     let at = input::cut(page.at.as_deref())?;
@@ -149,7 +154,7 @@ pub async fn history(
         fields: fields(&catalog, &object, entry),
         hash: entry.hash.to_string(),
     });
-    ok(&HistoryView { entries: views.collect(), at: at.to_string() })
+    ok_in(place, &HistoryView { entries: views.collect(), at: at.to_string() })
 }
 
 /// The stored answer to one of the caller's requests.
@@ -169,6 +174,7 @@ pub async fn receipt(
 ) -> Reply {
     let object = input::object_id(&id)?;
     let key = ReceiptKey::new(&object, &caller, &input::key(&key)?);
+    let _place = api.admission.admit(&caller)?;
     let (_, found) = read(&api, Query::Receipt { object, key }, None).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
@@ -189,8 +195,8 @@ pub async fn owner(State(api): Shared, InPath(id): InPath<String>) -> Reply {
     get, path = "/v1/now", tag = "objects",
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
-pub async fn now(State(api): Shared) -> Reply {
-    let _place = api.admission.admit()?;
+pub async fn now(State(api): Shared, Authorized(caller): Authorized) -> Reply {
+    let _place = api.admission.admit(&caller)?;
     match api.replica.ask(Request::Now).await {
         Answer::Now(cut) => ok(&Now { history_id: cut.to_string() }),
         other => Err(Problem::instead_of(other)),
@@ -224,7 +230,6 @@ async fn read(
     query: Query,
     at: Option<HistoryId>,
 ) -> Result<(HistoryId, Found), Problem> {
-    let _place = api.admission.admit()?;
     match api.replica.ask(Request::Read { query, at }).await {
         Answer::Found { at, found } => Ok((at, found)),
         other => Err(Problem::instead_of(other)),

@@ -82,7 +82,7 @@ pub async fn send(
     request: HttpRequest,
 ) -> Reply {
     let began = clock::now();
-    let mut place = api.admission.admit()?;
+    let mut place = api.admission.admit(&caller)?;
     let (key, timeout) =
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
     // A rejection that leaves the body unread would cost the client its stream or connection.
