@@ -11,6 +11,7 @@ had coverage guidance, and none followed an input past its decoder into the code
 Ten targets in `crates/fuzz`. `cargo test` gives each a fixed run of mutations, and
 `scripts/fuzz SECONDS` gives the same functions to libFuzzer, on a stable toolchain and with no
 sanitizer. Seeds are made afresh from what the real code writes, since saved ones would rot.
+Those for the two ports are written by hand.
 
 - **HTTP and the handshake** are raw bytes on a socket, to six real nodes on threads of the fuzzer's
   own process. Calling the router would be faster, but would skip hyper before it and the replica,
@@ -43,7 +44,7 @@ include libraries.
 | `files` | 75 + 11 + 75 | 60,623 | 2,783 |
 | `chunks` | 75 + 75 | 68,275 | 2,290 |
 
-These are short runs, made before TLS and credentials were built. No target speaks TLS.
+These are short runs, made before TLS was built. No target speaks TLS.
 Both of libFuzzer's findings came only in a target's second run.
 
 ## Findings
