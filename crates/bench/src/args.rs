@@ -27,8 +27,8 @@ pub struct Args {
     /// Arrivals a second, over all generators [default: the scale's]
     #[arg(long, value_parser = between(0.1, 1e7))]
     pub rate: Option<f64>,
-    /// Search for the sustained rate, and confirm it over --seconds, or 30 if that is more
-    #[arg(long, conflicts_with_all = ["rate", "generator", "start_at"])]
+    /// Search for the sustained rate from --rate, and confirm it over --seconds, or 30 if that is more
+    #[arg(long, conflicts_with_all = ["generator", "start_at"])]
     pub find_rate: bool,
     /// Issue each firm a token, and send its trades with that and not the operator's
     #[arg(long)]
@@ -141,8 +141,7 @@ impl Args {
     }
 
     pub(crate) fn mix(&self) -> Mix {
-        // Two at the least, or no transaction could touch a pair.
-        let mix = self.workload.mix(scaled(200, self.scale).max(2));
+        let mix = self.workload.mix_at_scale(self.scale);
         Mix {
             hot_objects: self.hot_objects.unwrap_or(mix.hot_objects),
             hot_share: self.hot_share.unwrap_or(mix.hot_share),

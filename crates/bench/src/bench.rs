@@ -17,10 +17,8 @@ use crate::drive::{Nodes, Plan, flood, generate, load};
 use crate::figures::{DEADLINE, Measurement, Timeline};
 use crate::job::{ACCOUNTS_PER_FIRM, FirmNo, Item, Population, RunName, openings};
 use crate::report::{Report, Setting, Trial};
-use crate::search::{Search, Step};
+use crate::search::{CONFIRM_SECONDS_MIN, PROBE_SECONDS, Search, Step};
 
-const PROBE_SECONDS: u64 = 5;
-const CONFIRM_SECONDS_MIN: u64 = 30;
 /// Time for the generator's threads to start and connect.
 const HEAD_START: Duration = Duration::from_millis(300);
 const TOKENS_AT_ONCE: usize = 4_000;

@@ -8,16 +8,17 @@
 //! 4. `check` reads back every history that the trades named, and holds it against the records.
 //!
 //! `bench` does those in turn, once or as often as `search` asks, and `report` tells the result.
+//! The public modules let another system be measured in the same way, as a [`drive::Target`].
 
 mod args;
 mod bench;
 mod check;
-mod drive;
-mod figures;
-mod job;
+pub mod drive;
+pub mod figures;
+pub mod job;
 mod progress;
 mod report;
-mod search;
+pub mod search;
 
 use std::fs::{self, File};
 use std::io::BufWriter;
@@ -54,7 +55,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Drops the work on a signal, which stops a cluster that it started and removes its folder.
-async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {

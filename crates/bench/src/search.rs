@@ -1,5 +1,8 @@
 //! Choosing which rates to try, to find the sustained one in few runs.
 
+pub const PROBE_SECONDS: u64 = 5;
+pub const CONFIRM_SECONDS_MIN: u64 = 30;
+
 /// The search stops when the best pass and the lowest failure are this close.
 const PRECISION: f64 = 1.1;
 /// A short probe can pass where the long run fails, so each confirmation after the first is lower.

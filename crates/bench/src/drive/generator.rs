@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -17,16 +17,13 @@ use tokio::sync::oneshot;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::nodes::Router;
-use super::settle::Request;
-use super::{Fate, Lane, Nodes, Record, Run, scrape};
+use super::{Fate, Lane, Record, Run};
+use crate::figures::Usage;
 use crate::job::{Mix, Population, RequestNo, RunName, Traffic};
 use crate::progress::Progress;
 
 /// Bounds one thread's memory when the cluster stops answering.
 const IN_FLIGHT_MAX: u32 = 50_000;
-/// How long a node may work on one send. It is the API's default.
-const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 const SURPRISES_MAX: usize = 3;
 
 #[derive(Clone)]
@@ -46,6 +43,37 @@ pub struct Plan {
     pub watches_servers: bool,
 }
 
+/// A system that settles trades: Hopwire's nodes, or something to compare them with.
+pub trait Target: Clone + Send + 'static {
+    /// What one generator thread keeps for itself.
+    type Connections;
+
+    /// Where the clients stand.
+    fn regions(&self) -> Vec<u8>;
+
+    /// Called on each thread, in whatever time there is before the start.
+    fn connect(&self, plan: &Plan) -> impl Future<Output = Result<Self::Connections>>;
+
+    /// Fills in the record's fate and wait. Describes the answer if it should never be given.
+    fn settle(
+        connections: &Self::Connections,
+        plan: &Plan,
+        arrival: Arrival,
+        record: &mut Record,
+    ) -> impl Future<Output = Option<String>>;
+
+    /// What the servers spend in this time.
+    fn watch(&self, window: Range<Instant>) -> impl Future<Output = Result<Usage>>;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub request: RequestNo,
+    /// The client's.
+    pub region: u8,
+    pub scheduled: Instant,
+}
+
 /// For the progress line only.
 #[derive(Default)]
 struct Counts {
@@ -54,17 +82,17 @@ struct Counts {
     failed: AtomicU64,
 }
 
-pub async fn generate(nodes: &Nodes, plan: &Plan) -> Result<Run> {
+pub async fn generate(target: &impl Target, plan: &Plan) -> Result<Run> {
     let counts = Arc::new(Counts::default());
     let lanes = try_join_all((0..plan.threads).map(|lane| {
         let (done, result) = oneshot::channel();
-        let (nodes, plan, counts) = (nodes.clone(), plan.clone(), counts.clone());
-        std::thread::spawn(move || done.send(run_lane(lane, nodes, plan, counts)).is_ok());
+        let (target, plan, counts) = (target.clone(), plan.clone(), counts.clone());
+        std::thread::spawn(move || done.send(run_lane(lane, target, plan, counts)).is_ok());
         async { result.await.context("a generator thread died")? }
     }));
     let usage = async {
         let window = plan.start + plan.window.start..plan.start + plan.window.end;
-        if plan.watches_servers { scrape::watch(nodes, window).await.map(Some) } else { Ok(None) }
+        if plan.watches_servers { target.watch(window).await.map(Some) } else { Ok(None) }
     };
     let (lanes, usage) = tokio::select! {
         both = async { tokio::try_join!(lanes, usage) } => both?,
@@ -94,21 +122,20 @@ async fn show_progress(plan: &Plan, counts: &Counts) -> std::convert::Infallible
     std::future::pending().await
 }
 
-fn run_lane(lane: u16, nodes: Nodes, plan: Plan, counts: Arc<Counts>) -> Result<Lane> {
+fn run_lane<T: Target>(lane: u16, target: T, plan: Plan, counts: Arc<Counts>) -> Result<Lane> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut random = StdRng::seed_from_u64(plan.seed.wrapping_add(lane.into()));
-    let clients = Rc::new(Clients {
+    let clients = Rc::new(Clients::<T> {
         lane,
-        router: Router::new(&nodes, SEND_TIMEOUT.min(plan.patience))?,
+        connections: runtime.block_on(target.connect(&plan))?,
         traffic: RefCell::new(Traffic::new(plan.population.clone(), plan.mix, random.random())),
         done: RefCell::default(),
         in_flight: Cell::new(0),
-        regions: nodes.regions,
+        regions: target.regions(),
         plan,
         counts,
     });
     LocalSet::new().block_on(&runtime, async {
-        clients.connect().await;
         clients.arrive(&mut random).await;
         // Every request gives up by itself, so this ends within the patience.
         while clients.in_flight.get() > 0 {
@@ -119,27 +146,18 @@ fn run_lane(lane: u16, nodes: Nodes, plan: Plan, counts: Arc<Counts>) -> Result<
 }
 
 /// All the clients of one thread.
-struct Clients {
+struct Clients<T: Target> {
     lane: u16,
     plan: Plan,
     regions: Vec<u8>,
-    router: Router,
+    connections: T::Connections,
     traffic: RefCell<Traffic>,
     done: RefCell<Lane>,
     in_flight: Cell<u32>,
     counts: Arc<Counts>,
 }
 
-impl Clients {
-    /// Opens connections in whatever time there is before the start.
-    async fn connect(&self) {
-        let controllers = 0..self.plan.population.controllers;
-        let pairs = controllers.flat_map(|owner| self.regions.iter().map(move |&r| (r, owner)));
-        let asks =
-            pairs.map(|(region, owner)| self.router.choose(region, owner, 0).client.is_ready());
-        let _ = tokio::time::timeout_at(self.plan.start, join_all(asks)).await;
-    }
-
+impl<T: Target> Clients<T> {
     async fn arrive(self: &Rc<Self>, random: &mut StdRng) {
         let rate = self.plan.rate / f64::from(self.plan.threads);
         let mut due = Duration::ZERO;
@@ -163,31 +181,23 @@ impl Clients {
     }
 
     async fn send(self: Rc<Self>, index: u32, mut record: Record, due: Duration, region: u8) {
-        let Plan { name, population, start, window, patience, .. } = &self.plan;
-        let (me, trade) = (RequestNo { lane: self.lane, index }, record.trade);
-        let request = Request {
-            object: population.id("account", trade.sender),
-            controller: population.controller(trade.sender.firm),
-            arguments: trade.arguments(me, population, name),
-            key: name.key(me),
-            region,
-            scheduled: *start + due,
-            accepts_overloaded: self.plan.accepts_overloaded,
-        };
+        let Plan { start, window, .. } = &self.plan;
+        let request = RequestNo { lane: self.lane, index };
+        let arrival = Arrival { request, region, scheduled: *start + due };
         if window.contains(&due) {
-            self.done.borrow_mut().lateness.record(Some(request.scheduled.elapsed()));
+            self.done.borrow_mut().lateness.record(Some(arrival.scheduled.elapsed()));
         }
-        let surprise = request.settle(&self.router, *patience, &mut record).await;
+        let surprise = T::settle(&self.connections, &self.plan, arrival, &mut record).await;
 
         if record.fate == Fate::Committed {
-            self.traffic.borrow_mut().handle_committed(index, &trade, start.elapsed());
+            self.traffic.borrow_mut().handle_committed(index, &record.trade, start.elapsed());
         }
         let settled = record.settled_after().is_some();
         (if settled { &self.counts.settled } else { &self.counts.failed }).fetch_add(1, Relaxed);
         let mut done = self.done.borrow_mut();
         done.records[index as usize] = record;
-        if let Some(answer) = surprise.filter(|_| done.surprises.len() < SURPRISES_MAX) {
-            done.surprises.push(format!("{} to {} was {answer}", request.key, request.object));
+        if done.surprises.len() < SURPRISES_MAX {
+            done.surprises.extend(surprise);
         }
         self.in_flight.update(|count| count - 1);
     }

@@ -7,8 +7,9 @@ mod nodes;
 mod record;
 mod scrape;
 mod settle;
+mod target;
 
-pub use generator::{Plan, generate};
+pub use generator::{Arrival, Plan, Target, generate};
 pub use load::{LOAD_KEY_PREFIX, load};
 pub use nodes::Nodes;
 pub use record::{Fate, Lane, Record, Run, fingerprint};

@@ -10,6 +10,6 @@ mod workload;
 
 pub use opening::{Opening, Share, openings};
 pub use population::*;
-pub use trade::{Effect, Life, Object, RequestNo, RunName, Side, Trade};
+pub use trade::{Effect, Life, Object, RequestNo, RunName, Side, Trade, UNAFFORDABLE_PRICE};
 pub use traffic::Traffic;
 pub use workload::{Mix, Workload};

@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::{COMMISSION_BASIS_POINTS, FirmNo, Item, LEVY_BASIS_POINTS, Population};
 
 /// With any quantity that is drawn, the fees on this price exceed any account's balance.
-const UNAFFORDABLE_PRICE: i64 = 40_000_000_000_000;
+pub const UNAFFORDABLE_PRICE: i64 = 40_000_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -213,7 +213,7 @@ impl Trade {
         self.venues().last().filter(|_| self.venues_are_books)
     }
 
-    fn order(&self, me: RequestNo) -> Object {
+    pub fn order(&self, me: RequestNo) -> Object {
         match self.side {
             Side::Buy { offer } => Object::Order {
                 offer: RequestNo { index: offer, ..me },
@@ -223,7 +223,7 @@ impl Trade {
         }
     }
 
-    fn venues(&self) -> impl Iterator<Item = Object> + use<> {
+    pub fn venues(&self) -> impl Iterator<Item = Object> + use<> {
         let kind = if self.venues_are_books { Object::Book } else { Object::Escrow };
         let second = self.second_venue.map(|firm| Item { firm, number: 0 });
         [self.venue].into_iter().chain(second).map(kind)

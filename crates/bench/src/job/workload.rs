@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::scaled;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Workload {
@@ -39,6 +41,11 @@ pub struct Mix {
 }
 
 impl Workload {
+    pub fn mix_at_scale(self, scale: f64) -> Mix {
+        // Two at the least, or no transaction could touch a pair.
+        self.mix(scaled(200, scale).max(2))
+    }
+
     pub fn mix(self, hot_objects: u16) -> Mix {
         let even = Mix {
             hot_objects,
