@@ -40,6 +40,9 @@ pub struct Args {
     /// Connections for writing to each primary from its own region. Far regions get thrice as many
     #[arg(long, default_value = "64", value_parser = value_parser!(u16).range(4..=400))]
     pub connections: u16,
+    /// A setting for every server, over those of postgresql.conf
+    #[arg(long, value_name = "NAME=VALUE")]
+    pub set: Vec<String>,
     /// How shards that are only read take part [default: prepare with delay, and hold without]
     #[arg(long, value_enum)]
     pub readers: Option<Readers>,

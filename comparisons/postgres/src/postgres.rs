@@ -41,8 +41,10 @@ impl<'a> Postgres<'a> {
         let started = Instant::now();
         let population = Arc::new(Population::new("bench", args.scale, args.shards()));
         let (connections, link_delay) = (args.connections.into(), part.link_delay);
-        let connections_max = Pools::connections_max(connections);
-        let shape = Shape { population: &population, link_delay, connections_max };
+        let mut settings =
+            vec![format!("max_connections = {}", Pools::connections_max(connections))];
+        settings.extend(args.set.clone());
+        let shape = Shape { population: &population, link_delay, settings: &settings };
         let cluster = Cluster::start(&args.postgres_bin, &shape).await?;
         let suited = if link_delay.is_zero() { Readers::Hold } else { Readers::Prepare };
         let readers = args.readers.unwrap_or(suited);

@@ -40,7 +40,8 @@ pub struct Shard {
 pub struct Shape<'a> {
     pub population: &'a Population,
     pub link_delay: Duration,
-    pub connections_max: usize,
+    /// Lines to add to postgresql.conf.
+    pub settings: &'a [String],
 }
 
 impl Cluster {
@@ -61,7 +62,7 @@ impl Shard {
     async fn start(installation: &Installation, shape: &Shape<'_>, number: u16) -> Result<Self> {
         let home = (number % u16::from(REGIONS)) as u8;
         let name = |region| format!("shard{number}-{region}");
-        let primary = installation.found(&name(home), shape.connections_max).await?;
+        let primary = installation.found(&name(home), shape.settings).await?;
         let client = connect(primary.port, "").await?;
         load::load(&client, shape.population, number).await.context("loading a shard")?;
 

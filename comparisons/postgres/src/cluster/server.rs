@@ -16,7 +16,7 @@ use super::{START_POLL, START_POLLS_MAX, connect};
 
 const SETTINGS: &str = include_str!("../../postgresql.conf");
 /// Below the ports that Linux gives to outgoing connections, which could take one meanwhile.
-const PORTS: std::ops::Range<u16> = 15_400..19_000;
+const PORTS: std::ops::Range<u16> = 10_000..30_000;
 
 pub struct Installation {
     bin: PathBuf,
@@ -40,15 +40,17 @@ impl Installation {
         );
         let owner = (fs::metadata(folder)?.uid() == 0).then(postgres_user).transpose()?;
         chown(folder, owner.map(|(user, _)| user), None)?;
-        let next_port = AtomicU16::new(PORTS.start);
+        // So that two runs on one machine do not race for the same ports.
+        let next_port =
+            AtomicU16::new(rand::random_range(PORTS.start..PORTS.start.midpoint(PORTS.end)));
         Ok(Self { bin: bin.canonicalize()?, folder: folder.into(), owner, next_port })
     }
 
     /// Starts an empty primary.
-    pub async fn found(&self, name: &str, connections_max: usize) -> Result<Server> {
+    pub async fn found(&self, name: &str, settings: &[String]) -> Result<Server> {
         let flags = ["--username=postgres", "--auth=trust", "--no-locale", "--encoding=UTF8"];
         self.run("initdb", name, &flags).await?;
-        self.start(name, &format!("{SETTINGS}max_connections = {connections_max}")).await
+        self.start(name, &(SETTINGS.to_owned() + &settings.join("\n"))).await
     }
 
     /// Starts a copy of `primary`, which then streams from the port `upstream`.
