@@ -41,9 +41,7 @@ impl<'a> Postgres<'a> {
         let started = Instant::now();
         let population = Arc::new(Population::new("bench", args.scale, args.shards()));
         let (connections, link_delay) = (args.connections.into(), part.link_delay);
-        let mut settings =
-            vec![format!("max_connections = {}", Pools::connections_max(connections))];
-        settings.extend(args.set.clone());
+        let settings = settings(args, part);
         let shape = Shape { population: &population, link_delay, settings: &settings };
         let cluster = Cluster::start(&args.postgres_bin, &shape).await?;
         let suited = if link_delay.is_zero() { Readers::Hold } else { Readers::Prepare };
@@ -125,6 +123,16 @@ impl<'a> Postgres<'a> {
             watches_servers: true,
         }
     }
+}
+
+fn settings(args: &Args, part: Part) -> Vec<String> {
+    // A longer wait saves more CPU, but without link delay it is most of a hot row's hold.
+    let commit_delay_us = if part.link_delay.is_zero() { 1_000 } else { 3_000 };
+    let ours = [
+        format!("max_connections = {}", Pools::connections_max(args.connections.into())),
+        format!("commit_delay = {commit_delay_us}"),
+    ];
+    ours.into_iter().chain(args.set.clone()).collect()
 }
 
 fn figures(rate: f64, measurement: &Measurement) -> Figures {
