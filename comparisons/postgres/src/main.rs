@@ -13,6 +13,8 @@ mod ids;
 mod postgres;
 mod table;
 
+use std::process::ExitCode;
+
 use anyhow::Result;
 use clap::Parser;
 
@@ -21,13 +23,19 @@ use postgres::Postgres;
 use table::{Row, Table};
 
 #[tokio::main]
-async fn main() -> Result<()> {
+async fn main() -> ExitCode {
     let args = Args::parse();
     let mut table = Table::new(&args);
     let result = hopwire_bench::until_interrupted(compare(&args, &mut table)).await;
     // What was measured before a failure is still worth having.
     println!("{table}");
-    result
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
 }
 
 /// One system at a time, so that each has the whole machine.
