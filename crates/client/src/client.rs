@@ -19,6 +19,8 @@ const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
 /// Time for a node's own `unknown` to arrive, before the client stops listening.
 const GRACE: Duration = Duration::from_secs(1);
+/// With no other node to turn to, hanging up on a busy one gains nothing.
+const SILENCE_ALONE: Duration = Duration::from_secs(12);
 const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
@@ -33,6 +35,7 @@ pub struct Client {
     timeout: Duration,
     timeout_header: HeaderValue,
     patience: Duration,
+    silence: Duration,
 }
 
 /// An answer as HTTP carried it.
@@ -45,14 +48,20 @@ pub struct Response {
 }
 
 impl Client {
+    /// The silence after which a client of several nodes turns to another. It leaves a resend time
+    /// to settle within 2 s.
+    pub const FAILOVER_SILENCE: Duration = Duration::from_millis(800);
+
     /// Talks to the nodes at `urls`, preferring the earlier ones. Any node accepts any request;
     /// the best is a near replica of the addressed object.
     pub fn new(
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         token: impl AsRef<str>,
     ) -> Result<Self, Error> {
+        let endpoints = endpoints(urls)?;
         Ok(Self {
-            endpoints: endpoints(urls)?,
+            silence: silence_for(&endpoints),
+            endpoints,
             authorization: authorization(token.as_ref())?,
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
@@ -78,7 +87,8 @@ impl Client {
         &self,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
-        Ok(Self { endpoints: endpoints(urls)?, ..self.clone() })
+        let endpoints = endpoints(urls)?;
+        Ok(Self { silence: silence_for(&endpoints), endpoints, ..self.clone() })
     }
 
     /// How long a node may work on one request before it answers `unknown`. 5 s by default.
@@ -96,6 +106,22 @@ impl Client {
         self
     }
 
+    /// How long a node may answer nothing at all, not even a ping, before its open requests end as
+    /// unknown. It holds for connections that are opened from now on. Raise it on links with round
+    /// trips above 200 ms.
+    #[must_use]
+    pub fn with_silence(mut self, silence: Duration) -> Self {
+        self.silence = silence;
+        self
+    }
+
+    /// False from when every node has fallen silent until one is ready again. Silent nodes are
+    /// probed in the background, for as long as this is asked or requests are made.
+    pub fn seems_up(&self) -> bool {
+        self.probe_the_silent();
+        self.endpoints.iter().any(|endpoint| !endpoint.health().is_silent())
+    }
+
     /// Makes one request of any sort, with no second try. For routes that have no method here.
     pub async fn request(
         &self,
@@ -104,8 +130,18 @@ impl Client {
         key: Option<&str>,
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
-        let endpoint = self.best_endpoint();
-        let body: Bytes = body.into();
+        self.probe_the_silent();
+        self.ask(self.best_endpoint(), method, path, key, body.into()).await
+    }
+
+    async fn ask(
+        &self,
+        endpoint: &Endpoint,
+        method: Method,
+        path: &str,
+        key: Option<&str>,
+        body: Bytes,
+    ) -> Result<Response, Error> {
         let content_type =
             if body.starts_with(b"\0asm") { "application/wasm" } else { "application/json" };
         let mut request = Request::new(Full::new(body));
@@ -121,7 +157,19 @@ impl Client {
             key.set_sensitive(true);
             headers.insert(IDEMPOTENCY_KEY, key);
         }
-        endpoint.exchange(request, self.timeout.saturating_add(GRACE)).await
+        endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await
+    }
+
+    fn probe_the_silent(&self) {
+        for (place, endpoint) in self.endpoints.iter().enumerate() {
+            if endpoint.health().take_probe() {
+                let client = self.clone();
+                tokio::spawn(async move {
+                    let endpoint = &client.endpoints[place];
+                    drop(client.ask(endpoint, Method::GET, "/readyz", None, Bytes::new()).await);
+                });
+            }
+        }
     }
 
     /// Makes a request that is safe to repeat, until some node gives a lasting answer.
@@ -152,13 +200,19 @@ impl Client {
         Backoff { started: Instant::now(), patience: self.patience, longest: PAUSE_FIRST }
     }
 
-    /// The first node that has not failed lately, or else the one that failed longest ago.
+    /// The first node that has not failed lately, or else the one that failed longest ago. Silent
+    /// ones come last.
     fn best_endpoint(&self) -> &Endpoint {
-        let healthy = self.endpoints.iter().find(|endpoint| endpoint.recent_failure().is_none());
-        healthy
-            .or_else(|| self.endpoints.iter().min_by_key(|endpoint| endpoint.recent_failure()))
-            .unwrap_or(&self.endpoints[0])
+        let best = self.endpoints.iter().min_by_key(|endpoint| {
+            let health = endpoint.health();
+            (health.is_silent(), health.standing_failure())
+        });
+        best.unwrap_or(&self.endpoints[0])
     }
+}
+
+fn silence_for(endpoints: &[Endpoint]) -> Duration {
+    if endpoints.len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
 }
 
 fn authorization(token: &str) -> Result<HeaderValue, Error> {

@@ -1,6 +1,6 @@
 //! One node, and the single HTTP/2 connection that carries every request to it.
 
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,14 +13,10 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
+use crate::health::Health;
 use crate::{Error, Response, Trust};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long other nodes are preferred after this one has failed.
-const AVOIDED_FOR: Duration = Duration::from_secs(2);
-/// A machine that loses power closes nothing, so silence has to be noticed.
-const PING_INTERVAL: Duration = Duration::from_secs(2);
-const PING_TIMEOUT: Duration = Duration::from_secs(10);
 const WINDOW_BYTES: u32 = 16 << 20;
 
 type Sender = SendRequest<Full<Bytes>>;
@@ -30,15 +26,10 @@ pub(crate) struct Endpoint {
     scheme: Scheme,
     authority: Authority,
     trust: Trust,
+    sender: Mutex<Option<Sender>>,
     health: Mutex<Health>,
     /// Held while connecting. It keeps the last failure, and when that was.
     dialing: tokio::sync::Mutex<Option<(Instant, Error)>>,
-}
-
-#[derive(Default)]
-struct Health {
-    sender: Option<Sender>,
-    failed: Option<Instant>,
 }
 
 impl Endpoint {
@@ -56,8 +47,9 @@ impl Endpoint {
     }
 
     fn unconnected(scheme: Scheme, authority: Authority, trust: Trust) -> Self {
-        let (url, (health, dialing)) = (format!("{scheme}://{authority}"), Default::default());
-        Self { url, scheme, authority, trust, health, dialing }
+        let (url, (sender, health, dialing)) =
+            (format!("{scheme}://{authority}"), Default::default());
+        Self { url, scheme, authority, trust, sender, health, dialing }
     }
 
     pub fn uri(&self, path: &str) -> Result<Uri, Error> {
@@ -69,19 +61,21 @@ impl Endpoint {
             .map_err(|_| Error::InvalidText("path"))
     }
 
-    /// When it failed, if that was recent enough to prefer another node.
-    pub fn recent_failure(&self) -> Option<Instant> {
-        self.health().failed.filter(|failed| failed.elapsed() < AVOIDED_FOR)
+    pub fn health(&self) -> MutexGuard<'_, Health> {
+        lock(&self.health)
     }
 
     pub async fn exchange(
         &self,
         request: Request<Full<Bytes>>,
         wait: Duration,
+        silence: Duration,
     ) -> Result<Response, Error> {
-        let result = self.connect_and_transmit(request, wait).await;
-        if result.as_ref().map_or(true, Response::blames_the_node) {
-            self.health().failed = Some(Instant::now());
+        let result = self.connect_and_transmit(request, wait, silence).await;
+        match &result {
+            Ok(response) if response.blames_the_node() => self.health().handle_failure(),
+            Ok(_) => self.health().handle_success(),
+            Err(_) => self.health().handle_silence(),
         }
         result
     }
@@ -90,11 +84,12 @@ impl Endpoint {
         &self,
         request: Request<Full<Bytes>>,
         wait: Duration,
+        silence: Duration,
     ) -> Result<Response, Error> {
         let sender = match self.open_sender() {
             Some(sender) => sender,
             // Boxed, so that the future of every request does not carry room for a handshake.
-            None => Box::pin(self.dial()).await?,
+            None => Box::pin(self.dial(silence)).await?,
         };
         timeout(wait, self.transmit(sender, request))
             .await
@@ -119,7 +114,7 @@ impl Endpoint {
     }
 
     /// Requests that queue behind one attempt to connect share its result, good or bad.
-    async fn dial(&self) -> Result<Sender, Error> {
+    async fn dial(&self, silence: Duration) -> Result<Sender, Error> {
         let queued = Instant::now();
         let mut last_failure = self.dialing.lock().await;
         if let Some(sender) = self.open_sender() {
@@ -128,35 +123,37 @@ impl Endpoint {
         if let Some((_, error)) = last_failure.as_ref().filter(|(failed, _)| *failed > queued) {
             return Err(error.clone());
         }
-        let result = timeout(CONNECT_TIMEOUT, self.handshake())
+        let result = timeout(CONNECT_TIMEOUT.min(silence), self.handshake(silence))
             .await
             .unwrap_or_else(|_| Err(self.unreachable("timed out")));
-        self.health().sender = result.as_ref().ok().cloned();
+        *lock(&self.sender) = result.as_ref().ok().cloned();
         *last_failure = result.as_ref().err().map(|error| (Instant::now(), error.clone()));
         result
     }
 
-    async fn handshake(&self) -> Result<Sender, Error> {
+    async fn handshake(&self, silence: Duration) -> Result<Sender, Error> {
         let (host, is_secure) = (self.authority.host(), self.scheme == Scheme::HTTPS);
         let port = self.authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
         let address = format!("{host}:{port}");
         let stream = TcpStream::connect(address).await.map_err(|error| self.unreachable(error))?;
         stream.set_nodelay(true).map_err(|error| self.unreachable(error))?;
         if !is_secure {
-            return self.speak_http2(stream).await;
+            return self.speak_http2(stream, silence).await;
         }
         let stream = self.trust.secure(host, stream).await;
-        self.speak_http2(stream.map_err(|reason| self.unreachable(reason))?).await
+        self.speak_http2(stream.map_err(|reason| self.unreachable(reason))?, silence).await
     }
 
     async fn speak_http2(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        silence: Duration,
     ) -> Result<Sender, Error> {
         let (sender, connection) = Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
-            .keep_alive_interval(PING_INTERVAL)
-            .keep_alive_timeout(PING_TIMEOUT)
+            // A machine that loses power closes nothing, so silence has to be noticed.
+            .keep_alive_interval(silence / 4)
+            .keep_alive_timeout(silence - silence / 4)
             .initial_connection_window_size(WINDOW_BYTES)
             .handshake(TokioIo::new(stream))
             .await
@@ -166,11 +163,7 @@ impl Endpoint {
     }
 
     fn open_sender(&self) -> Option<Sender> {
-        self.health().sender.as_ref().filter(|sender| !sender.is_closed()).cloned()
-    }
-
-    fn health(&self) -> std::sync::MutexGuard<'_, Health> {
-        self.health.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+        lock(&self.sender).as_ref().filter(|sender| !sender.is_closed()).cloned()
     }
 
     fn unreachable(&self, reason: impl ToString) -> Error {
@@ -180,4 +173,8 @@ impl Endpoint {
     fn no_answer(&self, reason: impl ToString) -> Error {
         Error::NoAnswer { url: self.url.clone(), reason: reason.to_string() }
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

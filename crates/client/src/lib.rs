@@ -25,6 +25,7 @@ mod answer;
 mod client;
 mod endpoint;
 mod error;
+mod health;
 mod operate;
 mod outcome;
 mod read;

@@ -24,7 +24,7 @@ async fn serve(script: &'static [(u16, &'static str)]) -> (String, Arc<Mutex<Vec
     let app = axum::Router::new().fallback(async move |headers: HeaderMap, _body: String| {
         let mut keys = seen.lock().unwrap();
         let (status, body) = script[keys.len().min(script.len() - 1)];
-        keys.push(headers["idempotency-key"].to_str().unwrap().to_owned());
+        keys.extend(headers.get("idempotency-key").map(|key| key.to_str().unwrap().to_owned()));
         (StatusCode::from_u16(status).unwrap(), body)
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -62,4 +62,24 @@ async fn a_proxys_503_does_not_pass_for_an_abort() {
     let (url, _) = serve(&[(503, "upstream reset")]).await;
     let outcome = Client::new([url], "token").unwrap().send_once("a:b", "m", &json!({}), "k").await;
     assert!(matches!(outcome, Outcome::Unknown(_)));
+}
+
+#[tokio::test]
+async fn a_node_that_fell_silent_is_left_and_gets_no_request_until_it_answers_a_probe() {
+    // The kernel accepts connections to it, and nothing ever reads them: a paused process.
+    let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let paused_url = format!("http://{}", paused.local_addr().unwrap());
+    let (url, _) = serve(&[COMMITTED]).await;
+    let client = Client::new([&paused_url, &url], "token").unwrap().with_timeout(Duration::MAX);
+    assert!(matches!(client.send_once("a:b", "m", &json!({}), "k").await, Outcome::Unknown(_)));
+
+    // Longer than a node that merely failed is avoided.
+    tokio::time::sleep(Duration::from_millis(2_100)).await;
+    assert!(client.send_once("a:b", "m", &json!({}), "k").await.is_settled());
+
+    let resumed = axum::Router::new().fallback(async || "resumed");
+    tokio::spawn(axum::serve(paused, resumed).into_future());
+    while client.metrics().await.unwrap() != "resumed" {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }

@@ -1,19 +1,15 @@
 //! Which node a client talks to.
 
 use std::borrow::Cow;
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hopwire_client::{Client, Cluster, Trust};
 use hopwire_model::{REGIONS, REPLICAS};
-use tokio::time::Instant;
 
 use crate::job::FirmNo;
 
-/// How long clients keep away from a node that did not answer.
-const AVOIDED_FOR: Duration = Duration::from_secs(1);
 /// Loading and checking are not measured, and must outlast a cluster that is working off a backlog.
 const CHORE_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -78,7 +74,7 @@ impl Nodes {
     }
 }
 
-/// One generator thread's connections, and its opinion of each node.
+/// One generator thread's connections.
 pub struct Router {
     nodes: Vec<Destination>,
     /// By region and then by controller, every node in order of preference.
@@ -89,24 +85,14 @@ pub struct Router {
 pub struct Destination {
     pub client: Client,
     region: u8,
-    avoided_until: Cell<Option<Instant>>,
-}
-
-impl Destination {
-    pub fn handle_silence(&self) {
-        self.avoided_until.set(Some(Instant::now() + AVOIDED_FOR));
-    }
-
-    fn seems_up(&self) -> bool {
-        self.avoided_until.get().is_none_or(|until| until <= Instant::now())
-    }
 }
 
 impl Router {
     pub fn new(nodes: &Nodes, timeout: Duration) -> Result<Self> {
         let destination = |node: &Node| {
             let client = nodes.client(node)?.with_timeout(timeout);
-            Ok(Destination { client, region: node.region, avoided_until: Cell::new(None) })
+            let client = client.with_silence(Client::FAILOVER_SILENCE);
+            Ok(Destination { client, region: node.region })
         };
         let from = |region| {
             (0..nodes.controllers).map(|owner| preference(&nodes.all, region, owner)).collect()
@@ -131,7 +117,8 @@ impl Router {
     /// it looks further along, but it leaves its region only if every node there is down.
     pub fn choose(&self, region: u8, controller: u16, failures: usize) -> &Destination {
         let preferred = &self.preferences[usize::from(region)][usize::from(controller)];
-        let up = preferred.iter().map(|&node| &self.nodes[node]).filter(|node| node.seems_up());
+        let up =
+            preferred.iter().map(|&node| &self.nodes[node]).filter(|node| node.client.seems_up());
         let near = up.clone().take_while(|node| node.region == region);
         near.cycle()
             .nth(failures)
@@ -172,7 +159,7 @@ mod tests {
             name: id.to_string(),
             controller: id.controller().map(|controller| controller.0),
             region: topology.region(id).0,
-            url: format!("http://127.0.0.1:{}", 9000 + id.0),
+            url: "http://127.0.0.1:1".into(),
         };
         let all = topology.nodes().map(node).collect();
         let (token, member_tokens, trust) = Default::default();
@@ -188,15 +175,15 @@ mod tests {
         assert_eq!(nodes.all[preference(&nodes.all, 1, 4)[0]].name, "c4-b");
     }
 
-    #[test]
-    fn a_client_leaves_its_region_only_when_every_node_there_is_down() {
+    #[tokio::test]
+    async fn a_client_leaves_its_region_only_when_every_node_there_is_down() {
         for placement in [Placement::Spread, Placement::Homed] {
             let (nodes, router) = cluster(placement);
             assert!((0..20).all(|failures| router.choose(2, 0, failures).region == 2));
             for _ in nodes.all.iter().filter(|node| node.region == 2) {
                 let near = router.choose(2, 0, 0);
                 assert_eq!(near.region, 2);
-                near.avoided_until.set(Some(Instant::now() + Duration::from_secs(3_600)));
+                assert!(!near.client.is_ready().await, "nothing listens on port 1");
             }
             assert_ne!(router.choose(2, 0, 0).region, 2);
         }

@@ -62,7 +62,8 @@ impl<A: Serialize> Request<A> {
             };
             record.fate = if in_doubt { Fate::Unknown } else { Fate::Aborted };
             match (problem.status, problem.code.as_str()) {
-                (None, _) => node.handle_silence(),
+                // The router keeps away from a silent node by itself.
+                (None, _) => {}
                 (_, "contended") => self.note_contended(record),
                 (_, "overloaded") if self.accepts_overloaded => {
                     record.overloaded = true;

@@ -1,0 +1,59 @@
+//! What a client believes about one node. These are hints: a wrong one costs time and no more.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// How long other nodes are preferred after this one has failed.
+const AVOIDED_FOR: Duration = Duration::from_secs(2);
+/// A node that was cut off answers its clients before it has dialled all its peers again.
+const PROBATION: Duration = Duration::from_secs(2);
+const PROBE_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Health {
+    failed: Option<Instant>,
+    /// Set from the node's falling silent until it is ready again. Time alone does not clear it:
+    /// finding out that a node is still silent is slow, so a probe pays for it and no request does.
+    probe_at: Option<Instant>,
+    /// When a silent node began to answer again.
+    back_since: Option<Instant>,
+}
+
+impl Health {
+    pub fn handle_success(&mut self) {
+        if self.is_silent()
+            && self.back_since.get_or_insert_with(Instant::now).elapsed() >= PROBATION
+        {
+            self.probe_at = None;
+        }
+    }
+
+    pub fn handle_failure(&mut self) {
+        self.failed = Some(Instant::now());
+        self.back_since = None;
+    }
+
+    pub fn handle_silence(&mut self) {
+        self.handle_failure();
+        self.probe_at.get_or_insert(Instant::now() + PROBE_EVERY);
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.probe_at.is_some()
+    }
+
+    /// When it failed, if another node is to be preferred.
+    pub fn standing_failure(&self) -> Option<Instant> {
+        self.failed.filter(|failed| self.is_silent() || failed.elapsed() < AVOIDED_FOR)
+    }
+
+    /// Whether the caller should send a probe now.
+    pub fn take_probe(&mut self) -> bool {
+        let is_due = self.probe_at.is_some_and(|due| due <= Instant::now());
+        if is_due {
+            self.probe_at = Some(Instant::now() + PROBE_EVERY);
+        }
+        is_due
+    }
+}
