@@ -53,9 +53,9 @@ fn off_loopback_tls_is_on_unless_it_is_switched_off() {
 
 #[test]
 fn addresses_need_a_host_and_a_port() {
-    assert_eq!(host_and_port("node7:7000"), Some(("node7".into(), 7000)));
+    assert_eq!(host_and_port("north:7000"), Some(("north".into(), 7000)));
     assert_eq!(host_and_port("[::1]:7000"), Some(("::1".into(), 7000)));
-    for text in ["", "node7", ":7000", "node7:0", "node7:70000", "a@b:1", "node7:7000/path"] {
+    for text in ["", "north", ":7000", "north:0", "north:70000", "a@b:1", "north:7000/path"] {
         assert_eq!(host_and_port(text), None, "{text:?}");
     }
 }
