@@ -6,10 +6,12 @@ use std::time::Duration;
 use clap::value_parser;
 use hopwire_model::{Placement, REGIONS};
 
+use crate::fault::{Fault, FaultKind};
 use crate::job::{Mix, Share, Workload, scaled};
 
 const OWN: &str = "The cluster that it starts";
 const RUNNING: &str = "Driving a running cluster";
+const FAULTS: &str = "Faults";
 const TUNING: &str = "Tuning";
 const OUTPUT: &str = "Output";
 
@@ -85,6 +87,18 @@ pub struct Args {
     /// The start of every firm's name
     #[arg(long, default_value = "bench", value_parser = population, help_heading = RUNNING)]
     pub population: String,
+
+    /// Do this to its own cluster halfway through, and report what it cost
+    #[arg(long, value_enum, conflicts_with_all = ["url", "find_rate", "merge"])]
+    #[arg(help_heading = FAULTS)]
+    pub fault: Option<FaultKind>,
+    /// Ask every node ten times a second what is in doubt, for --fault-at to report later
+    #[arg(long, help_heading = FAULTS)]
+    pub watch_doubt: bool,
+    /// Report what a fault of yours cost: its Unix time, and the controller if it struck just one
+    #[arg(long, value_name = "SECONDS[/CONTROLLER]", value_delimiter = ',', requires = "merge")]
+    #[arg(help_heading = FAULTS)]
+    pub fault_at: Vec<Fault>,
 
     /// How many hot objects, up to one a firm [default: the workload's]
     #[arg(long, value_parser = value_parser!(u16).range(1..), help_heading = TUNING)]

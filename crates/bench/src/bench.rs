@@ -6,15 +6,17 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::OptionFuture;
 use hopwire_client::{Client, Cluster, Trust};
+use hopwire_local::LocalCluster;
 use hopwire_model::REGIONS;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::Args;
 use crate::check::{Findings, check};
-use crate::drive::{Nodes, Plan, flood, generate, load};
-use crate::figures::{DEADLINE, Measurement, Timeline};
+use crate::drive::{Nodes, Plan, doubt, flood, generate, load};
+use crate::fault::Fault;
+use crate::figures::{DEADLINE, Measurement, Recovery, Timeline};
 use crate::job::{ACCOUNTS_PER_FIRM, FirmNo, Item, Population, RunName, openings};
 use crate::report::{Report, Setting, Trial};
 use crate::search::{CONFIRM_SECONDS_MIN, PROBE_SECONDS, Search, Step};
@@ -27,6 +29,8 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(2 * 24 * 60 * 60);
 pub struct Bench<'a> {
     args: &'a Args,
     cluster: Cluster,
+    /// Its processes, if the benchmark started it.
+    own: Option<&'a LocalCluster>,
     nodes: Nodes,
     population: Arc<Population>,
     seed: u64,
@@ -42,6 +46,7 @@ impl<'a> Bench<'a> {
         urls: &[String],
         token: &str,
         trust: Trust,
+        own: Option<&'a LocalCluster>,
     ) -> Result<Self> {
         let client = Client::new(urls, token)?.with_trust(&trust);
         let cluster = client.cluster().await.context("asking the cluster for its nodes")?;
@@ -63,6 +68,7 @@ impl<'a> Bench<'a> {
         Ok(Self {
             args,
             cluster,
+            own,
             nodes,
             population: Arc::new(population),
             // Small enough to survive a JSON reader that has only floats.
@@ -115,12 +121,19 @@ impl<'a> Bench<'a> {
         let window_start = unix_now() + (plan.start - Instant::now()) + plan.window.start;
         let flooding =
             flooder.as_ref().map(|(token, rate)| flood::flood(&self.nodes, &plan, token, *rate));
-        let (run, flooded) =
-            tokio::join!(generate(&self.nodes, &plan), OptionFuture::from(flooding));
-        let run = Arc::new(run?);
-        let wants_timeline = self.args.timeline.is_some() || self.args.report.is_some();
+        let (run, flooded, fault, doubt) = tokio::join!(
+            generate(&self.nodes, &plan),
+            OptionFuture::from(flooding),
+            self.inflict(&plan),
+            self.watch_doubt(&plan)
+        );
+        let (run, fault) = (Arc::new(run?), fault?);
+        let wants_timeline =
+            self.args.timeline.is_some() || self.args.report.is_some() || fault.is_some();
         let timeline = wants_timeline
-            .then(|| Timeline::of(&run, &plan.window, window_start.as_millis() as u64));
+            .then(|| Timeline::of(&run, &plan.window, window_start.as_millis() as u64))
+            .unwrap_or_default();
+        let timeline = timeline.with_doubt(doubt?);
         // Others may know of a cluster that was running already, or that is kept in a folder.
         let private = self.args.url.is_empty() && self.args.dir.is_none();
         Ok(Report {
@@ -128,12 +141,27 @@ impl<'a> Bench<'a> {
             seed: self.seed,
             parts: vec![self.args.share().index],
             measurement: Measurement::of(&run, &plan.window),
-            timeline: timeline.unwrap_or_default(),
+            recoveries: Result::from_iter(fault.map(|fault| Recovery::of(&timeline, fault)))?,
+            timeline,
             findings: check(&self.nodes, run, private.then(|| self.tag.clone())).await?,
             flood: flooded.transpose()?,
             sustained_per_s: None,
             trials: Vec::new(),
         })
+    }
+
+    async fn watch_doubt(&self, plan: &Plan) -> Result<Option<Vec<Duration>>> {
+        if !(plan.watches_servers && (self.args.watch_doubt || self.args.fault.is_some())) {
+            return Ok(None);
+        }
+        let window = plan.start + plan.window.start..plan.start + plan.window.end;
+        doubt::watch(&self.nodes, window).await.map(Some)
+    }
+
+    async fn inflict(&self, plan: &Plan) -> Result<Option<Fault>> {
+        let (Some(kind), Some(cluster)) = (self.args.fault, self.own) else { return Ok(None) };
+        sleep_until(plan.start + (plan.window.start + plan.window.end) / 2).await;
+        kind.inflict(cluster).await.map(Some)
     }
 
     fn plan(&self, rate: f64, seconds: u64, patience_seconds: u64) -> Result<Plan> {
@@ -208,6 +236,6 @@ fn announce_trial(Report { setting, measurement, .. }: &Report) -> Trial {
     trial
 }
 
-fn unix_now() -> Duration {
+pub fn unix_now() -> Duration {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
 }

@@ -14,6 +14,7 @@ mod args;
 mod bench;
 mod check;
 pub mod drive;
+mod fault;
 pub mod figures;
 pub mod job;
 mod progress;
@@ -33,6 +34,8 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use crate::progress::Progress;
 pub use args::Args;
 use bench::Bench;
+pub use fault::Fault;
+use figures::{Recovery, SPAN_SECONDS};
 use report::Report;
 
 /// Fails if the check found anything wrong. A cluster that is only slow is a success.
@@ -41,13 +44,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.share().of == 1 || args.load_only || args.start_at.is_some(),
         "several generators need the same --start-at, or they will not run together"
     );
+    let seconds_min = 2 * (SPAN_SECONDS as u64 + 2);
+    ensure!(
+        args.fault.is_none() || args.seconds >= seconds_min,
+        "--fault needs --seconds {seconds_min} or more"
+    );
     // Better to learn of a bad path now than after an hour's run.
     for path in args.timeline.iter().chain(&args.report) {
         File::options().append(true).create(true).open(path).with_context(|| writing(path))?;
     }
     let report = match args.merge.as_slice() {
         [] => tokio::runtime::Runtime::new()?.block_on(until_interrupted(measure(&args)))?,
-        [first, rest @ ..] => Some(merge(first, rest)?),
+        [first, rest @ ..] => Some(merge(first, rest, &args.fault_at)?),
     };
     let Some(report) = report else { return Ok(ExitCode::SUCCESS) };
     publish(&args, &report)?;
@@ -67,7 +75,7 @@ pub async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Resu
 
 async fn measure(args: &Args) -> Result<Option<Report>> {
     if let (Some(token), false) = (&args.token, args.url.is_empty()) {
-        return measure_at(args, &args.url, token, Trust::load(args.ca.as_deref())?).await;
+        return measure_at(args, &args.url, token, Trust::load(args.ca.as_deref())?, None).await;
     }
     let scratch;
     let dir = match &args.dir {
@@ -84,7 +92,7 @@ async fn measure(args: &Args) -> Result<Option<Report>> {
     let cluster = LocalCluster::start(&std::env::current_exe()?, dir, shape).await?;
     let manifest = cluster.manifest();
     let urls: Vec<String> = manifest.nodes.iter().map(|node| node.url.clone()).collect();
-    measure_at(args, &urls, &manifest.token, manifest.trust()?).await
+    measure_at(args, &urls, &manifest.token, manifest.trust()?, Some(&cluster)).await
 }
 
 async fn measure_at(
@@ -92,15 +100,16 @@ async fn measure_at(
     urls: &[String],
     token: &str,
     trust: Trust,
+    own: Option<&LocalCluster>,
 ) -> Result<Option<Report>> {
-    let mut bench = Bench::prepare(args, urls, token, trust).await?;
+    let mut bench = Bench::prepare(args, urls, token, trust, own).await?;
     if args.load_only {
         return Ok(None);
     }
     if args.find_rate { bench.find_rate().await } else { bench.measure().await }.map(Some)
 }
 
-fn merge(first: &Path, rest: &[PathBuf]) -> Result<Report> {
+fn merge(first: &Path, rest: &[PathBuf], faults: &[Fault]) -> Result<Report> {
     let read = |path: &Path| -> Result<Report> {
         let text = fs::read(path).with_context(|| format!("reading {}", path.display()))?;
         serde_json::from_slice(&text)
@@ -109,6 +118,9 @@ fn merge(first: &Path, rest: &[PathBuf]) -> Result<Report> {
     let mut whole = read(first)?;
     for path in rest {
         whole.merge(read(path)?).with_context(|| format!("merging {}", path.display()))?;
+    }
+    for &fault in faults {
+        whole.recoveries.push(Recovery::of(&whole.timeline, fault)?);
     }
     Ok(whole)
 }

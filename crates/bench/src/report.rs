@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::check::Findings;
 use crate::drive::flood::Flooded;
-use crate::figures::{Class, Measurement, Timeline, Usage, ratio};
+use crate::figures::{Class, Measurement, Recovery, Timeline, Usage, ratio};
 use crate::job::Workload;
 
 /// What generators must agree on for their reports to merge.
@@ -41,6 +41,7 @@ pub struct Report {
     pub sustained_per_s: Option<f64>,
     /// Each run of the search, in order.
     pub trials: Vec<Trial>,
+    pub recoveries: Vec<Recovery>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +91,7 @@ impl Report {
             "setting": self.setting,
             "seed": self.seed,
             "trials": self.trials,
+            "recoveries": self.recoveries,
         })
     }
 
@@ -159,6 +161,7 @@ impl Display for Report {
             self.seed
         )?;
         self.write_waits(f)?;
+        self.recoveries.iter().try_for_each(|recovery| writeln!(f, "{recovery}"))?;
         self.write_costs(f)?;
         self.write_verdict(f)
     }

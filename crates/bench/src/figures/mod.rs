@@ -1,11 +1,13 @@
 //! Turning records into figures. Everything here adds up, so several generators' figures merge.
 
 mod measurement;
+mod recovery;
 mod timeline;
 mod usage;
 mod waits;
 
 pub use measurement::{Class, Measurement};
+pub use recovery::{Recovery, SPAN_SECONDS};
 pub use timeline::Timeline;
 pub use usage::Usage;
 pub use waits::{DEADLINE, Waits};

@@ -1,6 +1,6 @@
 //! A run second by second, to see what a fault did and to whom.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::time::Duration;
@@ -15,17 +15,19 @@ use crate::drive::Run;
 pub struct Timeline {
     /// When the measured window began.
     pub start_unix_ms: u64,
-    seconds: Vec<Second>,
+    pub(super) seconds: Vec<Second>,
+    /// The times into the window at which attempts were in doubt, in order, if anybody looked.
+    pub(super) doubt_ms: Option<Vec<u64>>,
 }
 
 /// Waits are of the requests scheduled in this second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Second {
+pub(super) struct Second {
     /// Answers that came in this second.
-    settled: u64,
-    all: Waits,
-    hot: Waits,
-    by_controller: BTreeMap<u16, Waits>,
+    pub settled: u64,
+    pub all: Waits,
+    pub hot: Waits,
+    pub by_controller: BTreeMap<u16, Waits>,
 }
 
 impl Timeline {
@@ -48,11 +50,20 @@ impl Timeline {
                 second.by_controller.entry(controller).or_default().record(wait);
             }
         }
-        Self { start_unix_ms, seconds }
+        Self { start_unix_ms, seconds, doubt_ms: None }
+    }
+
+    #[must_use]
+    pub fn with_doubt(self, sightings: Option<Vec<Duration>>) -> Self {
+        let doubt_ms = sightings.map(|sightings| {
+            Vec::from_iter(BTreeSet::from_iter(sightings.iter().map(|at| at.as_millis() as u64)))
+        });
+        Self { doubt_ms, ..self }
     }
 
     /// Adds another generator's part of the same window.
     pub fn add(&mut self, other: &Self) {
+        self.doubt_ms = self.doubt_ms.take().or_else(|| other.doubt_ms.clone());
         for (mine, theirs) in self.seconds.iter_mut().zip(&other.seconds) {
             mine.settled += theirs.settled;
             mine.all.add(&theirs.all);
