@@ -21,6 +21,7 @@ mod message;
 mod outbox;
 mod rejoin;
 mod settings;
+mod slow_disk;
 mod snapshot;
 mod status;
 

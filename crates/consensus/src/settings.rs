@@ -28,6 +28,9 @@ pub struct Tuning {
     pub election_stagger: Duration,
     /// A replica takes no part in the group while a write has been unsynced for this long.
     pub disk_stall: Duration,
+    /// A leader whose writes wait longer than this, for all of `disk_stall`, steps down if its
+    /// followers' do not.
+    pub slow_write: Duration,
     /// How long the preferred leader must keep up before it is handed the lead.
     pub handover_after: Duration,
     /// A snapshot that makes no progress for this long is given up, and frees the log.
@@ -49,6 +52,7 @@ impl Default for Tuning {
             election_timeout: Duration::from_millis(500),
             election_stagger: Duration::from_millis(150),
             disk_stall: Duration::from_millis(1500),
+            slow_write: Duration::from_millis(250),
             handover_after: Duration::from_secs(3),
             snapshot_patience: Duration::from_secs(30),
             checkpoint_every: Duration::from_secs(20),

@@ -51,7 +51,7 @@ pub struct SnapshotProgress {
 pub struct Counters {
     pub elections_won: u64,
     pub quorums_lost: u64,
-    /// Times it gave up the lead because its disk had stalled.
+    /// Times it gave up the lead because its disk had stalled, or was slow.
     pub disk_stalls: u64,
     pub handovers_begun: u64,
     pub handovers_abandoned: u64,

@@ -9,6 +9,7 @@ use super::Group;
 use super::handing_over::Handover;
 use crate::library::{APPENDS_IN_FLIGHT, id_of};
 use crate::message::Rpc;
+use crate::slow_disk::{Sighting, SlowDisk};
 use crate::{Event, SEATS};
 
 /// The window for a follower that is far behind, whose appends are all of full size.
@@ -24,6 +25,7 @@ pub(super) struct Leadership {
     log_ends: [u64; 2],
     /// When each follower was last heard.
     heard_at: [Option<Moment>; SEATS],
+    slow_disk: SlowDisk,
     pub handover: Handover,
 }
 
@@ -53,6 +55,7 @@ impl Group {
                     heartbeat_at: self.now,
                     log_ends: [0; 2],
                     heard_at: [None; SEATS],
+                    slow_disk: SlowDisk::default(),
                     handover: Handover::new(self.now),
                 });
             }
@@ -74,6 +77,7 @@ impl Group {
         if is_heartbeat_due {
             leadership.heartbeat_at = self.now + self.settings.tuning.heartbeat;
             leadership.log_ends = [leadership.log_ends[1], self.raft.raft_log.last_index()];
+            self.watch_disk();
             self.advance_handover();
         }
         if self.raft.lead_transferee.is_none() && self.applied == self.last() {
@@ -145,10 +149,24 @@ impl Group {
         }
     }
 
+    fn watch_disk(&mut self) {
+        let waited = self.disk.busy_since().map(|since| self.now.since(since));
+        let [one, other] = self.peers().map(|peer| self.progress(peer).matched);
+        let sighting = Sighting {
+            is_behind: waited.is_some_and(|waited| waited >= self.settings.tuning.slow_write),
+            durable: self.raft.raft_log.persisted,
+            matched: one.min(other),
+        };
+        if let Some(leadership) = &mut self.leadership {
+            leadership.slow_disk.note(sighting, self.now);
+        }
+    }
+
     /// Heartbeats do not wait for the disk, so followers would never notice that it had stalled.
     fn step_down_if_unfit(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        if self.is_disk_stalled(self.now) {
+        let is_slow = leadership.slow_disk.lasted(self.now) >= self.settings.tuning.disk_stall;
+        if is_slow || self.is_disk_stalled(self.now) {
             self.counters.disk_stalls += 1;
         } else if leadership.silence(self.now) >= 2 * self.settings.tuning.election_timeout {
             self.counters.quorums_lost += 1;

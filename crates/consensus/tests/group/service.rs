@@ -64,6 +64,24 @@ fn a_leader_with_a_stalled_disk_is_replaced_and_later_gets_the_lead_back() {
 }
 
 #[test]
+fn a_leader_with_a_slow_disk_is_replaced_until_the_disk_recovers() {
+    let mut world = busy(1, Tuning::default());
+    world.machine(0).disk_delay_ms = 450;
+    world.run_until(4000, has_other_leader).unwrap();
+    assert_eq!(world.run_until(20_000, |world| world.leader() == Some(0)), None);
+    world.machine(0).disk_delay_ms = 0;
+    world.run_until(10_000, |world| world.leader() == Some(0)).unwrap();
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_stays_if_a_followers_is_no_better() {
+    let mut world = busy(1, Tuning::default());
+    world.machine(0).disk_delay_ms = 450;
+    world.machine(2).disk_delay_ms = 450;
+    assert_eq!(world.run_until(20_000, |world| world.leader() != Some(0)), None);
+}
+
+#[test]
 fn a_follower_that_is_paused_or_cut_off_does_not_unseat_the_leader() {
     let mut world = World::settled(1, Tuning::default());
     let term = world.status(0).term;

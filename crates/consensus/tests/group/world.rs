@@ -38,6 +38,8 @@ pub struct Machine {
     pub trust_disk: bool,
     pub paused_until: u64,
     pub disk_stalled_until: u64,
+    /// Added to every sync.
+    pub disk_delay_ms: u64,
     pub writes: u64,
 }
 
@@ -307,7 +309,7 @@ impl World {
                 Event::Send { to, message } => packets.push(Packet { from: seat, to, message }),
                 Event::Write(write) => {
                     let at = self.now_ms + self.random.random_range(1..=self.weather.sync_ms);
-                    process.unsynced.push_back((at, write));
+                    process.unsynced.push_back((at + machine.disk_delay_ms, write));
                     machine.writes += 1;
                 }
                 Event::Apply(data) => process.apply(&data),
