@@ -6,6 +6,7 @@
 
 mod answers;
 mod commit;
+mod leftovers;
 mod read;
 mod survey;
 mod transaction;

@@ -13,6 +13,7 @@ use rand::Rng;
 
 use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
+use super::leftovers::Leftovers;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::Context;
@@ -32,6 +33,7 @@ pub struct Transactions {
     by_attempt: HashMap<AttemptId, u64>,
     /// Each open transaction has a clone of its caller's, so the count is theirs plus one.
     places: HashMap<CompactString, Arc<()>>,
+    leftovers: Leftovers,
 }
 
 struct Transaction {
@@ -76,7 +78,7 @@ impl Transactions {
     pub fn begin(&mut self, ticket: Ticket, call: Call, timeout: Duration, cx: &mut Context) {
         let rank = cx.gate.rank(&call.caller.name, &mut cx.random);
         let place = self.places.entry(call.caller.name.clone()).or_default();
-        let is_full = self.open.len() >= TRANSACTIONS_MAX
+        let is_full = self.open.len() + self.leftovers.count() >= TRANSACTIONS_MAX
             || Arc::strong_count(place) > TRANSACTIONS_PER_CALLER_MAX;
         if !cx.admits(rank) || is_full {
             return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
@@ -140,7 +142,9 @@ impl Transactions {
         answers: &mut Answers,
         cx: &mut Context,
     ) {
-        let Some(&serial) = self.by_attempt.get(&attempt) else { return };
+        let Some(&serial) = self.by_attempt.get(&attempt) else {
+            return self.leftovers.handle_report(from, attempt, standing, cx);
+        };
         let transaction = self.open.get_mut(&serial).expect("an attempt has its transaction");
         let Phase::Voting { commit, .. } = &mut transaction.phase else { return };
         let Some(decision) = commit.count(from, standing, cx) else { return };
@@ -152,12 +156,15 @@ impl Transactions {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.leftovers.tick(cx);
         self.open.retain(|_, transaction| {
             if cx.now < transaction.deadline {
                 transaction.tick(cx);
             } else {
-                if let Phase::Voting { commit, .. } = &transaction.phase {
+                let phase = std::mem::replace(&mut transaction.phase, Phase::Answered);
+                if let Phase::Voting { commit, .. } = phase {
                     self.by_attempt.remove(&commit.attempt());
+                    self.leftovers.adopt(commit, cx.now);
                     transaction.may_have_committed = true;
                 }
                 transaction.give_up(cx);
@@ -168,7 +175,7 @@ impl Transactions {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.open.is_empty()
+        self.open.is_empty() && self.leftovers.count() == 0
     }
 }
 
