@@ -19,7 +19,8 @@ use crate::diary::Diary;
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Timers fire late, so calls may go out in a burst to make up for this much.
 const PACING_SLACK: Duration = Duration::from_millis(5);
-const AUDIT_CALLS_IN_FLIGHT: usize = 256;
+/// The audit reads a receipt for every send, so it must outpace a load of many clients.
+const AUDIT_CALLS_PER_CLIENT: usize = 8;
 const AUDIT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Target {
@@ -93,9 +94,10 @@ impl<'a> Load<'a> {
     /// Gives up once nothing has been answered for `patience`. The checker then says what is missing.
     pub async fn audit(&mut self, patience: Duration) {
         self.workload.begin_audit();
+        let calls_max = AUDIT_CALLS_PER_CLIENT * self.clients;
         let mut last_answer = Instant::now();
         while last_answer.elapsed() < patience {
-            while self.in_flight.len() < AUDIT_CALLS_IN_FLIGHT && self.start(AUDIT_RETRY_PAUSE) {}
+            while self.in_flight.len() < calls_max && self.start(AUDIT_RETRY_PAUSE) {}
             let Some(done) = self.in_flight.join_next().await else { return };
             if self.finish(done) {
                 last_answer = Instant::now();
