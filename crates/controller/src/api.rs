@@ -18,9 +18,9 @@ pub enum Request {
     /// Runs a transaction. The call has been checked against the program's schema.
     Send { call: Call, timeout: Duration },
     /// Reads at a cut; without one, at a cut that covers everything acknowledged so far.
-    Read { query: Query, at: Option<HistoryId> },
+    Read { query: Query, at: Option<HistoryId>, timeout: Duration },
     /// Asks for a cut that covers everything acknowledged so far.
-    Now,
+    Now { timeout: Duration },
     /// Changes the directory.
     Command(hopwire_directory::Command),
     /// Brings this node's catalog up to date.

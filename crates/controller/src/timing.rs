@@ -38,8 +38,6 @@ pub const RESERVATION_LIFE: Duration = ms(500);
 pub const GIVE_UP_AFTER: Duration = ms(1_500);
 /// How long after it began a transaction may expect to be still queueing for a hot object.
 pub const QUEUE_PATIENCE: Duration = ms(900);
-/// How long a read may take.
-pub const READ_TIMEOUT: Duration = ms(5_000);
 /// How long a survey waits for the slowest node.
 pub const SURVEY_TIMEOUT: Duration = ms(500);
 

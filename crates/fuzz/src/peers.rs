@@ -48,7 +48,7 @@ fn make_requests(world: &mut World, key: &str) {
         world.request(node, Request::Send { call, timeout: AFTERMATH });
         let receipt = Query::Receipt { object: object.clone(), key };
         for query in [receipt, Query::History { object, after: Seq(0), limit: 9 }] {
-            world.request(node, Request::Read { query, at: None });
+            world.request(node, Request::Read { query, at: None, timeout: AFTERMATH });
         }
         world.request(node, Request::Survey);
     }

@@ -31,16 +31,18 @@ pub fn request(call: &Call, timeout: Duration) -> Request {
             let call = hopwire_model::Call { object, message, arguments, caller, key };
             Request::Send { call, timeout }
         }
-        Call::Get { object, at } => Request::Read { query: Query::Object(id(object)), at: cut(at) },
+        Call::Get { object, at } => {
+            Request::Read { query: Query::Object(id(object)), at: cut(at), timeout }
+        }
         Call::History { object, after, limit, at } => {
             let (object, after, limit) = (id(object), Seq(*after), *limit as u32);
-            Request::Read { query: Query::History { object, after, limit }, at: cut(at) }
+            Request::Read { query: Query::History { object, after, limit }, at: cut(at), timeout }
         }
         Call::Receipt { object, key } => {
             let key = ReceiptKey::new(&id(object), &caller, key);
-            Request::Read { query: Query::Receipt { object: id(object), key }, at: None }
+            Request::Read { query: Query::Receipt { object: id(object), key }, at: None, timeout }
         }
-        Call::Now => Request::Now,
+        Call::Now => Request::Now { timeout },
     }
 }
 

@@ -33,10 +33,12 @@ impl Gateway {
     pub fn handle_request(&mut self, ticket: Ticket, request: Request, cx: &mut Context) {
         match request {
             Request::Send { call, timeout } => self.transactions.begin(ticket, call, timeout, cx),
-            Request::Read { query, at } => {
-                self.reads.begin(ticket, Some(query), at, &mut self.answers, cx);
+            Request::Read { query, at, timeout } => {
+                self.reads.begin(ticket, Some(query), at, timeout, &mut self.answers, cx);
             }
-            Request::Now => self.reads.begin(ticket, None, None, &mut self.answers, cx),
+            Request::Now { timeout } => {
+                self.reads.begin(ticket, None, None, timeout, &mut self.answers, cx)
+            }
             Request::Command(command) => cx.directory.submit(ticket.0, command, cx.now),
             Request::Refresh => cx.directory.refresh(ticket.0, cx.now),
             Request::Survey => self.surveys.begin(ticket, cx),

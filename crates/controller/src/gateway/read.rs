@@ -1,6 +1,7 @@
 //! Reads from outside a transaction: pick a cut, and ask a replica of the owner.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopwire_model::{HistoryId, Moment, NodeId};
 
@@ -8,7 +9,7 @@ use super::answers::Answers;
 use crate::api::{Answer, Failure, Found, Query, Ticket};
 use crate::context::Context;
 use crate::message::{Message, Read};
-use crate::timing::{FUTURE_SLACK, READ_TIMEOUT, RESEND_AFTER};
+use crate::timing::{FUTURE_SLACK, RESEND_AFTER};
 
 const READS_MAX: usize = 16_384;
 
@@ -35,6 +36,7 @@ impl Reads {
         ticket: Ticket,
         query: Option<Query>,
         at: Option<HistoryId>,
+        timeout: Duration,
         answers: &mut Answers,
         cx: &mut Context,
     ) {
@@ -42,7 +44,7 @@ impl Reads {
             return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
         }
         let serial = cx.serial();
-        let deadline = cx.now + READ_TIMEOUT;
+        let deadline = cx.now + timeout;
         let is_pinned = at.is_some();
         let mut read =
             OpenRead { ticket, query, at, is_pinned, asked: None, ask_at: cx.now, deadline };

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::input::{self, InQuery};
+use super::input::{self, InQuery, Timeout};
 use super::problem::{Code, Problem};
 use super::scan::{self, Pages};
 use super::{Api, Reply, Shared, catalog, ok, read};
@@ -86,13 +86,18 @@ struct AppendView<'a> {
     get, path = "/v1/feed", tag = "audit", params(Wanted),
     responses((status = 200, body = FeedPage, description = "Empty if nothing has happened")),
 )]
-pub async fn feed(State(api): Shared, InQuery(wanted): InQuery<Wanted>) -> Reply {
+pub async fn feed(
+    State(api): Shared,
+    Timeout(timeout): Timeout,
+    InQuery(wanted): InQuery<Wanted>,
+) -> Reply {
     let _place = api.admission.admit_scan()?;
     let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
     let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
     let share = limit * TRANSACTION_BYTES / u32::from(api.config.topology().controllers);
     let wanted_of_each = Scan::Stretch { after, bytes: share.max(SHARE_BYTES_MIN) };
-    let Pages { at, pages } = scan::everywhere(&api, wanted_of_each, wanted.at.as_deref()).await?;
+    let Pages { at, pages } =
+        scan::everywhere(&api, wanted_of_each, wanted.at.as_deref(), timeout).await?;
     // Thousands of transactions take milliseconds to render, and payments share these threads.
     let (transactions, next) = aside(move || merge(pages, limit as usize)).await?;
     let catalog = catalog_for(&api, &transactions).await?;

@@ -26,6 +26,9 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 
 pub struct InPath<T>(pub T);
 
+/// How long the caller lets the node work on its request.
+pub struct Timeout(pub Duration);
+
 pub struct InQuery<T>(pub T);
 
 impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
@@ -34,6 +37,14 @@ impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
         let path = Path::from_request_parts(parts, api).await;
         path.map(|Path(path)| Self(path)).map_err(|error| Code::InvalidParameter.because(error))
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Timeout {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
+        timeout(&parts.headers).map(Self)
     }
 }
 

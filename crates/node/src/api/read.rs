@@ -1,7 +1,9 @@
 //! Reading objects, histories and receipts. Each read is at a cut: the one given as `at`, or else
-//! a fresh one that covers everything acknowledged so far.
+//! a fresh one that covers everything acknowledged so far. Like a send, it gives up after
+//! `Hopwire-Timeout-Ms`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use hopwire_controller::{Answer, Found, Query, Request};
@@ -12,7 +14,7 @@ use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::Authorized;
-use super::input::{self, InPath, InQuery};
+use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
 use super::send::{self, Committed, Refused};
 use super::{Api, Reply, Shared, catalog, ok, ok_in, privacy};
@@ -96,13 +98,14 @@ struct Now {
 )]
 pub async fn object(
     State(api): Shared,
+    Timeout(timeout): Timeout,
     Authorized(caller): Authorized,
     InPath(id): InPath<String>,
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
     let place = api.admission.admit(&caller)?;
-    let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?).await?;
+    let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?, timeout).await?;
     let entry = match entry {
         Some(entry) if entry.version.state.is_some() => entry,
         _ if caller.role == Role::Member => return Err(privacy::not_found(&object)),
@@ -132,6 +135,7 @@ pub async fn object(
 )]
 pub async fn history(
     State(api): Shared,
+    Timeout(timeout): Timeout,
     Authorized(caller): Authorized,
     InPath(id): InPath<String>,
     InQuery(page): InQuery<Page>,
@@ -142,8 +146,12 @@ pub async fn history(
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
     let at = input::cut(page.at.as_deref())?;
     let (at, entries) = match caller.role {
-        Role::Member => privacy::own_history(&api, &caller, &object, (after, limit), at).await?,
-        Role::Operator | Role::Auditor => entries(&api, &object, (after, limit), at).await?,
+        Role::Member => {
+            privacy::own_history(&api, &caller, &object, (after, limit), at, timeout).await?
+        }
+        Role::Operator | Role::Auditor => {
+            entries(&api, &object, (after, limit), at, timeout).await?
+        }
     };
     let catalog = catalog_for(&api, &object, &entries).await?;
     let views = entries.iter().map(|entry| EntryView {
@@ -169,13 +177,14 @@ pub async fn history(
 )]
 pub async fn receipt(
     State(api): Shared,
+    Timeout(timeout): Timeout,
     Authorized(caller): Authorized,
     InPath((id, key)): InPath<(String, String)>,
 ) -> Reply {
     let object = input::object_id(&id)?;
     let key = ReceiptKey::new(&object, &caller, &input::key(&key)?);
     let _place = api.admission.admit(&caller)?;
-    let (_, found) = read(&api, Query::Receipt { object, key }, None).await?;
+    let (_, found) = read(&api, Query::Receipt { object, key }, None, timeout).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
     receipt.map(|found| send::settled(&found, &[])).ok_or_else(|| Code::NotFound.because(unsettled))
@@ -195,9 +204,13 @@ pub async fn owner(State(api): Shared, InPath(id): InPath<String>) -> Reply {
     get, path = "/v1/now", tag = "objects",
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
-pub async fn now(State(api): Shared, Authorized(caller): Authorized) -> Reply {
+pub async fn now(
+    State(api): Shared,
+    Timeout(timeout): Timeout,
+    Authorized(caller): Authorized,
+) -> Reply {
     let _place = api.admission.admit(&caller)?;
-    match api.replica.ask(Request::Now).await {
+    match api.replica.ask(Request::Now { timeout }).await {
         Answer::Now(cut) => ok(&Now { history_id: cut.to_string() }),
         other => Err(Problem::instead_of(other)),
     }
@@ -207,8 +220,9 @@ pub async fn last_entry(
     api: &Api,
     object: &ObjectId,
     at: Option<HistoryId>,
+    timeout: Duration,
 ) -> Result<(HistoryId, Option<Entry>), Problem> {
-    let (at, found) = read(api, Query::Object(object.clone()), at).await?;
+    let (at, found) = read(api, Query::Object(object.clone()), at, timeout).await?;
     let Found::Object(entry) = found else { unreachable!("an object was asked for") };
     Ok((at, entry))
 }
@@ -218,9 +232,10 @@ pub async fn entries(
     object: &ObjectId,
     (after, limit): (Seq, u32),
     at: Option<HistoryId>,
+    timeout: Duration,
 ) -> Result<(HistoryId, Vec<Entry>), Problem> {
     let (at, found) =
-        read(api, Query::History { object: object.clone(), after, limit }, at).await?;
+        read(api, Query::History { object: object.clone(), after, limit }, at, timeout).await?;
     let Found::History(entries) = found else { unreachable!("a history was asked for") };
     Ok((at, entries))
 }
@@ -229,8 +244,9 @@ async fn read(
     api: &Api,
     query: Query,
     at: Option<HistoryId>,
+    timeout: Duration,
 ) -> Result<(HistoryId, Found), Problem> {
-    match api.replica.ask(Request::Read { query, at }).await {
+    match api.replica.ask(Request::Read { query, at, timeout }).await {
         Answer::Found { at, found } => Ok((at, found)),
         other => Err(Problem::instead_of(other)),
     }

@@ -1,5 +1,7 @@
 //! Reading more than one object: a kind's list, and the raw record that audits stream.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::response::IntoResponse;
 use futures_util::future::try_join_all;
@@ -11,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::input::{self, InPath, InQuery};
+use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, catalog, ok, read};
 
@@ -76,6 +78,7 @@ pub struct Pages {
 )]
 pub async fn kind(
     State(api): Shared,
+    Timeout(timeout): Timeout,
     InPath(kind): InPath<String>,
     InQuery(wanted): InQuery<ListWanted>,
 ) -> Reply {
@@ -88,7 +91,7 @@ pub async fn kind(
     let limit = wanted.limit.unwrap_or(OBJECTS_DEFAULT).clamp(1, OBJECTS_MAX);
     let share = limit / u32::from(api.config.topology().controllers) + SHARE_SLACK;
     let scan = Scan::Kind { kind, after, limit: share };
-    let Pages { at, pages } = everywhere(&api, scan, wanted.at.as_deref()).await?;
+    let Pages { at, pages } = everywhere(&api, scan, wanted.at.as_deref(), timeout).await?;
     let (living, next) = merge(pages, limit as usize);
     let (ids, entries): (Vec<_>, Vec<_>) = living.into_iter().unzip();
     let catalog = read::catalog_for(&api, &example, &entries).await?;
@@ -128,6 +131,7 @@ fn merge(pages: Vec<Found>, limit: usize) -> (Vec<(ObjectId, Entry)>, Option<Obj
 )]
 pub async fn stretch(
     State(api): Shared,
+    Timeout(timeout): Timeout,
     InPath(controller): InPath<u16>,
     InQuery(wanted): InQuery<StretchWanted>,
 ) -> Reply {
@@ -139,8 +143,9 @@ pub async fn stretch(
     }
     let controller = ControllerId(controller);
     let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
-    let at = cut(&api, wanted.at.as_deref()).await?;
-    let found = ask(&api, controller, Scan::Stretch { after, bytes: u32::MAX }, at).await?;
+    let at = cut(&api, wanted.at.as_deref(), timeout).await?;
+    let found =
+        ask(&api, controller, Scan::Stretch { after, bytes: u32::MAX }, at, timeout).await?;
     let (replica, stretch) = stretch_in(found);
     if wanted.here && NodeId::new(Some(controller), replica) != api.me {
         return Err(Code::NotReady.because("this node does not have that stretch yet; ask again"));
@@ -154,26 +159,41 @@ pub fn stretch_in(found: Found) -> (u8, Stretch) {
     (replica, stretch)
 }
 
-pub async fn everywhere(api: &Api, scan: Scan, at: Option<&str>) -> Result<Pages, Problem> {
-    let at = cut(api, at).await?;
+pub async fn everywhere(
+    api: &Api,
+    scan: Scan,
+    at: Option<&str>,
+    timeout: Duration,
+) -> Result<Pages, Problem> {
+    let at = cut(api, at, timeout).await?;
     let controllers = api.config.topology().controller_ids();
-    let asked = controllers.map(|controller| ask(api, controller, scan.clone(), at));
+    let asked = controllers.map(|controller| ask(api, controller, scan.clone(), at, timeout));
     Ok(Pages { at, pages: try_join_all(asked).await? })
 }
 
 /// The given cut, or else a fresh one.
-async fn cut(api: &Api, given: Option<&str>) -> Result<HistoryId, Problem> {
+async fn cut(api: &Api, given: Option<&str>, timeout: Duration) -> Result<HistoryId, Problem> {
     if let Some(given) = input::cut(given)? {
         return Ok(given);
     }
-    match api.replica.ask(Request::Now).await {
+    match api.replica.ask(Request::Now { timeout }).await {
         Answer::Now(cut) => Ok(cut),
         other => Err(Problem::instead_of(other)),
     }
 }
 
-async fn ask(api: &Api, of: ControllerId, scan: Scan, at: HistoryId) -> Result<Found, Problem> {
-    match api.replica.ask(Request::Read { query: Query::Scan(of, scan), at: Some(at) }).await {
+async fn ask(
+    api: &Api,
+    of: ControllerId,
+    scan: Scan,
+    at: HistoryId,
+    timeout: Duration,
+) -> Result<Found, Problem> {
+    match api
+        .replica
+        .ask(Request::Read { query: Query::Scan(of, scan), at: Some(at), timeout })
+        .await
+    {
         Answer::Found { found, .. } => Ok(found),
         other => Err(Problem::instead_of(other)),
     }
