@@ -31,6 +31,11 @@ async fn an_unreachable_controller_is_named_and_the_others_carry_on_with_the_sam
             .await;
         assert_eq!(problem.controller, Some(2), "{problem}");
     }
+    let brief = hasty.clone().with_timeout(Duration::from_millis(300));
+    eventually("a read to give up when its client asked it to", async || {
+        brief.get(far, None).await.err()?.problem()?.controller.filter(|&named| named == 2)
+    })
+    .await;
     for [from, to, _] in ledger.accounts.as_chunks().0 {
         let outcome = ledger.pay(&patient, from, to, 1).await;
         assert!(outcome.is_settled(), "{outcome}");
