@@ -130,10 +130,12 @@ impl<'a> Bench<'a> {
         let (run, fault) = (Arc::new(run?), fault?);
         let wants_timeline =
             self.args.timeline.is_some() || self.args.report.is_some() || fault.is_some();
-        let timeline = wants_timeline
-            .then(|| Timeline::of(&run, &plan.window, window_start.as_millis() as u64))
-            .unwrap_or_default();
-        let timeline = timeline.with_doubt(doubt?);
+        let timeline = match wants_timeline {
+            true => {
+                Timeline::of(&run, &plan.window, window_start.as_millis() as u64).with_doubt(doubt?)
+            }
+            false => Timeline::default(),
+        };
         // Others may know of a cluster that was running already, or that is kept in a folder.
         let private = self.args.url.is_empty() && self.args.dir.is_none();
         Ok(Report {

@@ -65,7 +65,12 @@ impl Waits {
             (*wait, count.saturating_sub(part.by_microseconds.get(wait).copied().unwrap_or(0)))
         };
         Self {
-            by_microseconds: self.by_microseconds.iter().map(left).collect(),
+            by_microseconds: self
+                .by_microseconds
+                .iter()
+                .map(left)
+                .filter(|left| left.1 > 0)
+                .collect(),
             count: self.count.saturating_sub(part.count),
             within_deadline: self.within_deadline.saturating_sub(part.within_deadline),
         }
@@ -75,6 +80,13 @@ impl Waits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nothing_is_left_of_waits_without_themselves() {
+        let mut waits = Waits::default();
+        waits.record(Some(DEADLINE));
+        assert_eq!(waits.without(&waits).quantile_ms(0.99), None);
+    }
 
     #[test]
     fn what_never_settled_is_an_infinite_wait() {
