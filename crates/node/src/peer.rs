@@ -15,6 +15,7 @@ mod probe;
 mod tests;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -58,12 +59,19 @@ struct Network {
     tls: Option<Tls>,
     /// Where to dial each node, by its number.
     addresses: RefCell<Vec<Rc<str>>>,
+    /// The nodes whose address is the directory's word, and not just the configuration's.
+    moved: RefCell<BTreeSet<NodeId>>,
     metrics: Arc<Metrics>,
 }
 
 impl Network {
     fn address(&self, node: NodeId) -> Rc<str> {
         self.addresses.borrow()[usize::from(node.0)].clone()
+    }
+
+    /// Consensus needs each seat to have one process that its peers can reach.
+    fn is_replaced(&self, node: NodeId, address: &str) -> bool {
+        self.moved.borrow().contains(&node) && *self.address(node) != *address
     }
 
     fn is_distant(&self, node: NodeId) -> bool {
@@ -100,7 +108,8 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         let topology = config.topology();
         let addresses = topology.nodes().map(|node| config.address(node).peer.as_str().into());
         let addresses = RefCell::new(addresses.collect());
-        let network = Rc::new(Network { me, config, tls, addresses, metrics });
+        let network =
+            Rc::new(Network { me, config, tls, addresses, moved: RefCell::default(), metrics });
         let (notifier, notices) = mpsc::unbounded_channel();
         spawn_local(connection::accept_all(listener, network.clone(), notifier.clone()));
         spawn_local(probe::measure_forever(network.clone()));
@@ -163,10 +172,11 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
     /// Takes the directory's word on where replaced machines are.
     pub fn relocate<'a>(&mut self, address_of: impl Fn(NodeId) -> Option<&'a str>) {
         for node in self.network.config.topology().nodes() {
-            let known = self.network.address(node);
-            let Some(address) = address_of(node).filter(|&address| *address != *known) else {
+            let Some(address) = address_of(node) else { continue };
+            self.network.moved.borrow_mut().insert(node);
+            if *address == *self.network.address(node) {
                 continue;
-            };
+            }
             info!(%node, address, "a node has moved");
             self.network.addresses.borrow_mut()[usize::from(node.0)] = address.into();
             self.link(node).keep_only(address);

@@ -125,7 +125,8 @@ async fn admit(socket: TcpStream, network: &Network) -> io::Result<(Stream, Hell
         Some(tls) => timeout(HANDSHAKE_TIMEOUT, tls.accept_peer(socket)).await??,
         None => Box::new(socket),
     };
-    let answer = handshake::answer(&mut stream, network.me, &network.config);
+    let is_replaced = |hello: &Hello| network.is_replaced(hello.from, &hello.address);
+    let answer = handshake::answer(&mut stream, network.me, &network.config, is_replaced);
     let hello = timeout(HANDSHAKE_TIMEOUT, answer).await??;
     if !stream.may_be(hello.from, network.config.cluster_id) {
         warn!(claimed = %hello.from, "turned away a node whose certificate is for another seat");

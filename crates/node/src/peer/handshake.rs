@@ -55,6 +55,10 @@ enum Refusal {
     Seat(NodeId),
     #[error("the two nodes' secrets differ; give both the same configuration")]
     Secret,
+    #[error(
+        "another machine has taken this node's seat; stop this node, and do not start it again"
+    )]
+    Replaced,
 }
 
 #[derive(Serialize)]
@@ -121,11 +125,15 @@ pub async fn answer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     me: NodeId,
     config: &ClusterConfig,
+    is_replaced: impl Fn(&Hello) -> bool,
 ) -> io::Result<Hello> {
     let hello: Hello = read(stream).await?;
     let challenge: Nonce = rand::random();
     let proof: Proof = hello.proof(End::Called, challenge, config).into();
-    let reply = hello.check(me, config).map(|()| (challenge, proof));
+    let reply = hello.check(me, config).and_then(|()| match is_replaced(&hello) {
+        true => Err(Refusal::Replaced),
+        false => Ok((challenge, proof)),
+    });
     write(stream, &reply).await?;
     reply?;
     if hello.proof(End::Caller, challenge, config) != read::<Proof>(stream).await? {
@@ -162,7 +170,8 @@ mod tests {
     async fn meet(hello: Hello, caller: &ClusterConfig, called: &ClusterConfig) -> Option<Refusal> {
         let (mut near, mut far) = tokio::io::duplex(4096);
         let greeting = async move { greet(&mut near, &hello, caller).await };
-        let (greeted, answered) = tokio::join!(greeting, answer(&mut far, CALLED, called));
+        let (greeted, answered) =
+            tokio::join!(greeting, answer(&mut far, CALLED, called, |_| false));
         assert_eq!(greeted.is_ok(), answered.is_ok());
         greeted.err().map(|error| error.downcast().unwrap())
     }
@@ -193,7 +202,7 @@ mod tests {
             let (_, proof) = read::<Result<(Nonce, Proof), Refusal>>(&mut near).await??;
             write(&mut near, &proof).await
         };
-        let (_, answered) = tokio::join!(stranger, answer(&mut far, CALLED, &config));
+        let (_, answered) = tokio::join!(stranger, answer(&mut far, CALLED, &config, |_| false));
         assert_eq!(answered.unwrap_err().downcast::<Refusal>().unwrap(), Refusal::Secret);
     }
 }

@@ -194,7 +194,7 @@ fn a_replacement_is_answered_before_its_address_is_known() {
 }
 
 #[test]
-fn a_replaced_machine_that_comes_back_does_not_divert_messages() {
+fn a_replaced_machine_that_comes_back_is_turned_away_and_diverts_no_messages() {
     on_one_thread(async {
         let mut config = example();
         let (mut a, mut replaced) = pair(&mut config);
@@ -204,7 +204,7 @@ fn a_replaced_machine_that_comes_back_does_not_divert_messages() {
         a.send(B, &"first".into());
         events(&mut a, &mut replacement, 1).await;
         replaced.send(A, &"I am back".into());
-        events(&mut replaced, &mut a, 1).await;
+        assert_eq!(events(&mut a, &mut replaced, 1).await, [PeerEvent::Down(A)]);
         a.send(B, &"second".into());
         assert_eq!(events(&mut a, &mut replacement, 1).await, [message(A, "second")]);
     });
