@@ -88,7 +88,8 @@ impl Client {
         urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
         let endpoints = endpoints(urls)?;
-        Ok(Self { silence: silence_for(&endpoints), endpoints, ..self.clone() })
+        let client = Self { silence: silence_for(&endpoints), endpoints, ..self.clone() };
+        Ok(client.with_trust(&self.endpoints[0].trust))
     }
 
     /// How long a node may work on one request before it answers `unknown`. 5 s by default.

@@ -25,7 +25,7 @@ pub(crate) struct Endpoint {
     url: String,
     scheme: Scheme,
     authority: Authority,
-    trust: Trust,
+    pub trust: Trust,
     sender: Mutex<Option<Sender>>,
     health: Mutex<Health>,
     /// Held while connecting. It keeps the last failure, and when that was.
