@@ -85,6 +85,8 @@ ran clean on 3,000 seeds each, 40 draws a seed (`HOPWIRE_SEEDS=3000`; 100 by def
 - Nothing pulls cluster time back to wall time while the cluster runs. It drifts as the witnesses'
   crystals do, about 9 s a day at 100 ppm.
 - On Linux, a time daemon that slews the wall clock slews `CLOCK_MONOTONIC` and `CLOCK_BOOTTIME` with
-  it, and may do so by far more than 200 ppm. That breaks the assumption; a step does not. A node
-  that sees proof of it drops its bounds and counts it (`Clock::contradictions`), but proof can
+  it, and may do so by far more than 200 ppm. The first version read `CLOCK_BOOTTIME`. Nodes now read
+  `CLOCK_MONOTONIC_RAW`, plus the difference of the other two for time spent suspended. That has not
+  been tried under a real slew or suspend. A node that sees proof that its clock breaks the
+  assumption drops its bounds and counts it (`Clock::contradictions`), but proof can
   come too late, or never.
