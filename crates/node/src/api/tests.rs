@@ -2,12 +2,10 @@
 
 mod access;
 
-use std::time::Duration;
-
 use axum::body::Body;
 use hopwire_controller::{Answer, Failure, Request as Asked};
 use hopwire_directory::{Catalog, Credential, DirectoryError};
-use hopwire_model::{Caller, ControllerId, Digest, Role, Time};
+use hopwire_model::{Caller, ControllerId, Digest, Moment, Role, Time};
 use http::{HeaderMap, Request};
 use http_body_util::BodyExt;
 use hyper::service::Service;
@@ -15,7 +13,6 @@ use hyper_util::service::TowerToHyperService;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::clock;
 use crate::inbox::{self, Inbox, Input, Touch};
 
 const TOKEN: (&str, &str) = ("authorization", "Bearer sesame");
@@ -31,14 +28,14 @@ struct Told {
 struct TestNode {
     answer: Answer,
     credentials: Vec<Credential>,
-    /// How long ago it was last in touch with the directory, if ever.
-    touch_age: Option<Duration>,
+    /// When it was last in touch with the directory. The default never gets old.
+    touched: Option<Moment>,
     rehearsal: bool,
 }
 
 impl TestNode {
     fn new(answer: Answer) -> Self {
-        Self { answer, credentials: Vec::new(), touch_age: Some(Duration::ZERO), rehearsal: false }
+        Self { answer, credentials: Vec::new(), touched: Some(Moment::MAX), rehearsal: false }
     }
 
     /// The directory answers, and all else ends in `failure`.
@@ -54,13 +51,11 @@ impl TestNode {
         let mut known = Catalog::default();
         known.record(self.credentials.clone()).unwrap();
         catalog.send_replace(Arc::new(known));
-        let (answer, touch_age) = (self.answer.clone(), self.touch_age);
-        let touched = move || touch_age.map(|age| Touch { at: clock::now() - age, time: Time(9) });
-        touch.send_replace(touched());
+        touch.send_replace(self.touched.map(|at| Touch { at, time: Time(9) }));
+        let answer = self.answer.clone();
         tokio::spawn(async move {
             while let Some(input) = inputs.recv().await {
                 let Input::Request(request, reply) = input else { continue };
-                touch.send_replace(touched());
                 let _ = reply.send(match (request, &answer) {
                     (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
                     _ => answer.clone(),

@@ -1,6 +1,9 @@
 //! Every route against every sort of caller.
 
+use std::time::Duration;
+
 use super::*;
+use crate::clock;
 
 const EVERYONE: &[&str] = &["operator", "auditor", "member"];
 const SENDERS: &[&str] = &["operator", "member"];
@@ -108,15 +111,15 @@ async fn each_route_admits_its_roles_and_no_other() {
 
 #[tokio::test]
 async fn a_node_out_of_touch_serves_only_diagnosis_and_in_the_end_only_to_its_founder() {
-    let aged = |seconds| TestNode { touch_age: Some(Duration::from_secs(seconds)), ..node() };
+    let aged = TestNode { touched: Some(clock::now() - Duration::from_secs(2)), ..node() };
     let (read, diagnose) = ("GET /v1/objects/a:b/owner", "GET /v1/cluster");
-    assert_eq!(status(&aged(0), read, Some("member")).await, 200);
+    assert_eq!(status(&node(), read, Some("member")).await, 200);
     for token in ["member", "auditor", "operator", "sesame", "forged"] {
-        assert_eq!(status(&aged(2), read, Some(token)).await, 503, "{token}");
+        assert_eq!(status(&aged, read, Some(token)).await, 503, "{token}");
     }
-    assert_eq!(status(&aged(2), diagnose, Some("operator")).await, 429);
-    assert_eq!(status(&aged(2), diagnose, Some("revoked")).await, 401);
-    let never = TestNode { touch_age: None, ..node() };
+    assert_eq!(status(&aged, diagnose, Some("operator")).await, 429);
+    assert_eq!(status(&aged, diagnose, Some("revoked")).await, 401);
+    let never = TestNode { touched: None, ..node() };
     assert_eq!(status(&never, diagnose, Some("operator")).await, 503);
     assert_eq!(status(&never, diagnose, Some("sesame")).await, 429);
 }

@@ -1,0 +1,89 @@
+# Access
+
+## The problem
+The first version had one token and no encryption. Four thousand rivals are to share a cluster, and
+the checks may cost a tenth of its rate at most. [The threat model](../docs/threat-model.md) says
+what holds now. The options below were weighed by argument, not built, unless they have numbers.
+
+## Where a token is checked
+| Option | |
+|---|---|
+| Ask the directory on each request | Every transaction would pass through one group |
+| Signed tokens | A signature check for each request, and revocation needs a list on every node anyway |
+| **Hashes in every node's catalog** | One BLAKE3 hash and one lookup. The copy can be stale |
+
+The catalog's listing travelled whole on each change. Credentials now carry the version that last
+changed them, and a node asks for those after its own: with 4,000 firms, a revocation is under 200
+bytes beside the listing. A credential can only lose power, so commands need no ordering. The price
+is that none can be forgotten, hence the limit of 200,000.
+
+**How stale can a copy be?** The first idea was a second lease, renewed by the directory's bulletins.
+A directory replica that is itself cut off sends bulletins too, and a paused node reads old ones when
+it wakes, so that needed majorities and round trips: the clock's whole argument again. So it *is*
+the clock's. A reading ends at a ceiling in the directory's log, at most 6 s ahead, and its bulletin
+names the catalog's version. A node that can tell the time therefore knows of every change older than
+6 s. It gets 2 s to fetch it, and handlers believe the event loop's word for 1 s. No message was added,
+and little availability lost, since a node without the time could serve nothing anyway. The exception
+is diagnosis: locking operators out of `/v1/cluster` whenever the directory is down would be absurd.
+
+A token used straight after it was issued would get a 401 until the next poll. So an unknown token
+makes the node ask the directory, ten times a second at most.
+
+## Whose an object is
+| Option | |
+|---|---|
+| The name after `@` | Free, but it ties ownership to placement, and nothing could change hands |
+| A `canRead` handler in the program | The most general, but it runs the VM for every entry of every read |
+| **A field marked `@owner`** | The host reads it from the stored bytes, at any cut |
+
+It has one owner and no public objects: a firm cannot read the rulebook that it trades under.
+
+Tallyhall used to check the owner itself. That cannot hide anything, because the host says
+`not_found` before a handler can say `forbidden`. So the check of the addressed object moved into the
+VM, where an audit repeats it. Messages are the operator's unless marked: a forgotten mark shuts a door.
+
+Filtering a page of history by owner was not enough. A new owner's first page could be empty, which
+means "the end", and skipping ahead would take a time that shows a stranger the history's length. So
+the owner at the cut is checked first, in one read, and only then are others' entries skipped.
+
+## What a review of Tallyhall found
+Its test said that a member moves only its own money. Reading it as a rival found three ways round:
+- **A buyer could take from the seller.** The buyer names the escrows that guarantee a trade, and both
+  sides paid each a levy. Naming its own escrow four times took four levies from the proceeds. An
+  order now says how many levies it shares, none by default.
+- **A firm could use up another's ids**, as orders or escrows, and ids are never reused. The refusal
+  also showed which were taken.
+- **A firm with no money could read an escrow's headroom.** The levy was added before the sender was
+  debited, so `escrow_full` or `insufficient_funds` answered one question of a binary search, free.
+  The sender's own checks now come first. Each "it fits" costs the amount; a cap cannot hide more.
+
+## Crowding
+A cap on connections lets whoever comes first hold them all, and an idle HTTP/2 connection has no
+timeout. Making room by closing the oldest of the largest holder needs no tuning. Room for open
+requests had the same flaw: about 530 stalled bodies from one firm would have filled a node. A firm may
+now hold only as much as it leaves free, and a large answer keeps its room until the client has read it.
+
+## What it costs
+No quiet machine was to be had, so **the sustained rate was not measured**. These are of CPU for each
+transaction, on 32 cores with a load average of 40 to 135.
+
+Running the variants one after the other gave from 5% less to 33% more, following the load: a starved
+node makes larger batches, and looks cheaper. Running them at the same time is fairer:
+
+| `hopwire bench --workload skewed --scale 0.02` | Plain, µs | `--tls --members`, µs | |
+|---|---|---|---|
+| `--rate 6000 --seconds 8 --accept-overloaded`, load 40 | 767, 918, 931 | 803, 964, 955 | +4.7%, +5.0%, +2.5% |
+| `--rate 1500 --seconds 10`, load 66 to 119, 8 runs | 615 to 1,968 | 597 to 2,259 | median 0%, from -4% to +15% |
+
+A ninth run is left out of that row. With the machine starved, the TLS cluster collapsed to 281 a
+second while the plain one beside it reached a p99 of 2.4 s. Why only one fell is not known.
+
+`perf` on the TLS nodes put 3.5% of 18,000 samples in rustls and ring, and under 0.1% in the functions
+that check tokens (the hash is not among them). A turn's messages to one peer were already one write,
+so they are one record for each 16 KiB. The raw clock needs three readings for one; all reading of
+clocks is 0.9%.
+
+## Seen to fail
+Each of these was done to the code, and failed the test named for it: a route without a decision, a
+route with a looser rule, no expiry, no limit on staleness, no check of the owner in reads, no check of
+the seat in a certificate, no dismissal of connections, and no share of the room for a firm.
