@@ -55,7 +55,14 @@ impl TestNode {
         let answer = self.answer.clone();
         tokio::spawn(async move {
             while let Some(input) = inputs.recv().await {
-                let Input::Request(request, reply) = input else { continue };
+                let (request, reply) = match input {
+                    Input::Request(request, reply) => (request, reply),
+                    Input::Admit(_, reply) => {
+                        let _ = reply.send(true);
+                        continue;
+                    }
+                    _ => continue,
+                };
                 let _ = reply.send(match (request, &answer) {
                     (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
                     _ => answer.clone(),
