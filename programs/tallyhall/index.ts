@@ -290,6 +290,8 @@ const BULK_MAX = 500;
   commissionBasisPoints: i64 = 0;
   levyBasisPoints: i64 = 0;
   halted: bool = false;
+  /** How many times the rates have been set. */
+  edition: i64 = 0;
 
   @create open(commissionBasisPoints: i64 = 0, levyBasisPoints: i64 = 0): void {
     this.amend(commissionBasisPoints, levyBasisPoints);
@@ -298,6 +300,7 @@ const BULK_MAX = 500;
   @message amend(commissionBasisPoints: i64, levyBasisPoints: i64): void {
     this.commissionBasisPoints = validRate(commissionBasisPoints);
     this.levyBasisPoints = validRate(levyBasisPoints);
+    this.edition += 1;
   }
 
   @message halt(halted: bool = true): void {

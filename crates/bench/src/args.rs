@@ -123,6 +123,9 @@ pub struct Args {
     /// Beside the traffic, one more firm sends this many resends and status queries a second
     #[arg(long, value_name = "RATE", value_parser = between(1.0, 1e7), help_heading = TUNING)]
     pub flood: Option<f64>,
+    /// Beside the traffic, keep sending five transactions that it could starve, and time them
+    #[arg(long, help_heading = TUNING)]
+    pub awkward: bool,
     /// Generator threads [default: one for each 2,000 a second, up to half the cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256), help_heading = TUNING)]
     pub threads: Option<u16>,

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Args;
 use crate::check::{Findings, check};
-use crate::drive::{Nodes, Plan, doubt, flood, generate, load};
+use crate::drive::{Nodes, Plan, awkward, doubt, flood, generate, load};
 use crate::fault::Fault;
 use crate::figures::{DEADLINE, Measurement, Recovery, Timeline};
 use crate::job::{ACCOUNTS_PER_FIRM, FirmNo, Item, Population, RunName, openings};
@@ -121,9 +121,11 @@ impl<'a> Bench<'a> {
         let window_start = unix_now() + (plan.start - Instant::now()) + plan.window.start;
         let flooding =
             flooder.as_ref().map(|(token, rate)| flood::flood(&self.nodes, &plan, token, *rate));
-        let (run, flooded, fault, doubt) = tokio::join!(
+        let awkward = self.args.awkward.then(|| awkward::send(&self.nodes, &plan));
+        let (run, flooded, awkward, fault, doubt) = tokio::join!(
             generate(&self.nodes, &plan),
             OptionFuture::from(flooding),
+            OptionFuture::from(awkward),
             self.inflict(&plan),
             self.watch_doubt(&plan)
         );
@@ -147,6 +149,7 @@ impl<'a> Bench<'a> {
             timeline,
             findings: check(&self.nodes, run, private.then(|| self.tag.clone())).await?,
             flood: flooded.transpose()?,
+            awkward: awkward.transpose()?.unwrap_or_default(),
             sustained_per_s: None,
             trials: Vec::new(),
         })

@@ -1,5 +1,6 @@
 //! What the benchmark says at the end, to programs and to people.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use anyhow::{Result, ensure};
@@ -8,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::check::Findings;
 use crate::drive::flood::Flooded;
-use crate::figures::{Class, Measurement, Recovery, Timeline, Usage, ratio};
+use crate::figures::{Class, Measurement, Recovery, Timeline, Usage, Waits, ratio};
 use crate::job::Workload;
 
 /// What generators must agree on for their reports to merge.
@@ -37,6 +38,8 @@ pub struct Report {
     pub findings: Findings,
     pub timeline: Timeline,
     pub flood: Option<Flooded>,
+    /// By kind. Empty without `--awkward`.
+    pub awkward: BTreeMap<String, Waits>,
     /// Only a search sets this.
     pub sustained_per_s: Option<f64>,
     /// Each run of the search, in order.
@@ -61,6 +64,9 @@ impl Report {
         self.measurement.add(other.measurement);
         self.findings.add(other.findings);
         self.timeline.add(&other.timeline);
+        for (kind, waits) in other.awkward {
+            self.awkward.entry(kind).or_default().add(&waits);
+        }
         Ok(())
     }
 
@@ -87,6 +93,7 @@ impl Report {
                 "parts": self.parts.len(),
             },
             "flood": self.flood,
+            "awkward": Value::from_iter(self.awkward.iter().map(awkward_json)),
             "checked": findings,
             "setting": self.setting,
             "seed": self.seed,
@@ -120,6 +127,11 @@ impl Report {
         let lowest = failures.min_by(|a, b| a.rate.total_cmp(&b.rate));
         self.measurement.generator_was_late() || lowest.is_some_and(|t| t.generator_was_late)
     }
+}
+
+fn awkward_json((kind, waits): (&String, &Waits)) -> (String, Value) {
+    let [p50, worst] = [0.5, 1.0].map(|fraction| waits.quantile_ms(fraction));
+    (kind.clone(), json!({"sent": waits.count, "p50_ms": p50, "worst_ms": worst}))
 }
 
 fn class_json(class: &Class) -> Value {
@@ -206,6 +218,12 @@ impl Report {
                 f,
                 "  overloaded {count} cold were told so, 99% within {p99:.0} ms; the rest in {rest}"
             )?;
+        }
+        for (kind, waits) in &self.awkward {
+            let [p50, worst] = [0.5, 1.0].map(|fraction| {
+                waits.quantile_ms(fraction).map_or("never".into(), |ms| format!("{ms:.0} ms"))
+            });
+            writeln!(f, "  awkward    {kind}: {} sent, p50 {p50}, worst {worst}", waits.count)?;
         }
         if let Some(Flooded { sent, served, overloaded, .. }) = self.flood {
             writeln!(f, "  flood      {sent} sent, {served} served, {overloaded} turned away")?;

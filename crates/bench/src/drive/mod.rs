@@ -1,5 +1,6 @@
 //! Talking to the cluster: loading it, offering it traffic, and watching what that costs it.
 
+pub mod awkward;
 pub mod doubt;
 pub mod flood;
 mod generator;
