@@ -155,6 +155,8 @@ pub enum Errand {
     Release(Age),
     /// A reader is waiting for the floor to reach this time.
     RaiseFloor(Time),
+    /// Keep these for a transaction that is about to try again.
+    Reserve(Age, Vec<Contest>),
 }
 
 pub type Participants = SmallVec<[ControllerId; 8]>;

@@ -161,6 +161,14 @@ impl Commit {
         Decision::Aborted { failure, contested }
     }
 
+    /// After an abort, asks every participant to keep all that the attempt claimed for the next.
+    pub fn reserve_everything(&self, cx: &mut Context) {
+        for Share { controller, prepare, .. } in &self.shares {
+            let wanted = prepare.claims.iter().map(|claim| Contest::over(claim, false)).collect();
+            cx.tell_leader(*controller, Errand::Reserve(prepare.age, wanted));
+        }
+    }
+
     /// Sent once. A participant that misses it asks the others.
     fn announce(&self, outcome: &Outcome, to_confirm: &[ControllerId], cx: &mut Context) {
         for Share { controller, prepare, .. } in &self.shares {

@@ -26,6 +26,9 @@ const TRANSACTIONS_MAX: usize = 8_192;
 const TRANSACTIONS_PER_CALLER_MAX: usize = TRANSACTIONS_MAX / 2;
 /// Failed attempts after which a transaction reserves what it could not have.
 const ATTEMPTS_BEFORE_RESERVING: u16 = 2;
+/// Objects that a transaction must have lost before it reserves all that it uses. One over many
+/// objects loses different ones each time, and would never win them one by one.
+const LOSSES_BEFORE_RESERVING_ALL: usize = 3;
 
 #[derive(Default)]
 pub struct Transactions {
@@ -275,7 +278,7 @@ impl Transaction {
 
     fn conclude(&mut self, decision: Decision, answers: &mut Answers, cx: &mut Context) {
         let resting = Phase::Resting { until: cx.now };
-        let Phase::Voting { route, .. } = std::mem::replace(&mut self.phase, resting) else {
+        let Phase::Voting { route, commit } = std::mem::replace(&mut self.phase, resting) else {
             unreachable!("only a vote is decided");
         };
         match decision {
@@ -287,6 +290,9 @@ impl Transaction {
                 cx.count(Counter::Retried);
                 if self.attempts >= ATTEMPTS_BEFORE_RESERVING {
                     contested.into_iter().for_each(|contest| self.note_contest(contest));
+                    if self.contested.len() >= LOSSES_BEFORE_RESERVING_ALL {
+                        commit.reserve_everything(cx);
+                    }
                 }
                 self.rest(failure, cx);
             }

@@ -304,6 +304,21 @@ impl Desk {
         }
     }
 
+    /// Reserves objects as they are now, for a program that has yet to read them again.
+    pub fn reserve_ahead(
+        &mut self,
+        age: Age,
+        mut wanted: Vec<Contest>,
+        books: &mut Books<impl Archive>,
+        now: Moment,
+    ) -> StoreResult<()> {
+        for contest in &mut wanted {
+            contest.mode = contest.mode.moved_to(&self.table.latest(&contest.object, books)?);
+        }
+        self.reserve(age, &wanted, now);
+        Ok(())
+    }
+
     fn cancel_reservations(&mut self, prepare: &Prepare) {
         for claim in &prepare.claims {
             self.table.cancel_reservation(&claim.object, prepare.age);

@@ -159,7 +159,7 @@ impl<S: Store> Owner<S> {
             Errand::Outcome { attempt, .. }
             | Errand::Withdraw(attempt)
             | Errand::Inquire(attempt) => *attempt,
-            Errand::Release(..) | Errand::RaiseFloor(_) => return false,
+            Errand::Reserve(..) | Errand::Release(..) | Errand::RaiseFloor(_) => return false,
         };
         match (errand, self.ledger.standing(attempt)) {
             (_, None)
@@ -186,6 +186,7 @@ impl<S: Store> Owner<S> {
             }
             Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
             Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),
+            Errand::Reserve(age, wanted) => desk.reserve_ahead(age, wanted, books, cx.now)?,
             Errand::Release(age) => desk.table.end(age, cx.now + 2 * RUN_PATIENCE),
             Errand::RaiseFloor(time) => desk.want_floor(time),
         }

@@ -1,5 +1,7 @@
 mod clock;
 mod lost_coordinator;
+mod reservations;
 mod seeds;
 mod stage;
+mod starvation;
 mod unreachable;
