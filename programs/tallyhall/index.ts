@@ -251,9 +251,46 @@ const BULK_MAX = 500;
     return this.balance.value;
   }
 
+  /** Sets the time at which it expires, in milliseconds since 1970, in place of any set before. */
+  @message("owner") expireAt(time: i64, refundTo: Ref<Account>): Timer {
+    if (!refundTo.exists()) refuse("not_found", "there is no " + refundTo.id);
+    const known = this.term().find();
+    const term = known ? known : this.term().create();
+    term.firm = this.firm;
+    term.timer.cancel();
+    term.timer = sendAt(Ref.to(this), time).expire(refundTo);
+    return term.timer;
+  }
+
+  /** Calls off its expiry, and says whether there was one. */
+  @message("owner") keep(): bool {
+    const term = this.term().find();
+    return term ? term.timer.cancel() : false;
+  }
+
+  /** Refunds all that it holds, and ends it. */
+  @message expire(refundTo: Ref<Account>): void {
+    const payee = refundTo.get();
+    if (payee.frozen) refuse("payee_frozen", "the payee's account is frozen");
+    payee.balance.add(this.balance.value);
+    this.keep();
+    if (this.term().exists()) this.term().destroy();
+    Ref.to(this).destroy();
+  }
+
+  term(): Ref<Term> {
+    return Ref.named<Term>(Ref.to(this).id.substring("escrow:".length));
+  }
+
   receive(amount: i64): void {
     if (!this.balance.tryAdd(amount, 0, this.cap)) refuse("escrow_full", "this exceeds its cap");
   }
+}
+
+/** The expiry of the escrow of the same name. It is kept apart, since every trade reads an escrow. */
+@object class Term {
+  @owner firm: string = "";
+  timer: Timer;
 }
 
 /** Numbers the offers and trades that are reported to it, without gaps. */

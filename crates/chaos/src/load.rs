@@ -61,7 +61,10 @@ impl<'a> Load<'a> {
     ) -> Self {
         let (hot, escrows, cold) = (args.hot, args.hot, args.cells);
         Load {
-            workload: Workload::new(seed, Shape { label, hot, escrows, cold, ..Shape::default() }),
+            workload: Workload::new(
+                seed,
+                Shape { label, hot, escrows, cold, letters: true, ..Shape::default() },
+            ),
             targets,
             random: ChaCha8Rng::seed_from_u64(!seed),
             clients: args.clients.into(),

@@ -19,6 +19,8 @@ pub enum Answer {
     Absent,
     Object(Object),
     Page(Vec<Entry>),
+    /// The history of a letter.
+    Trail(Vec<Stamp>),
     Now(String),
     /// Nothing that the interface allows for a well-formed call.
     Illegal,
@@ -28,6 +30,22 @@ pub enum Answer {
 pub struct Decision {
     pub history_id: String,
     pub verdict: Verdict,
+    /// The ids of the letters that it sent, in order.
+    pub letters: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Stamp {
+    pub history_id: String,
+    pub request: String,
+    /// None once delivered or cancelled.
+    pub fields: Option<Envelope>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Envelope {
+    /// The code with which its delivery was refused, or empty.
+    pub refused: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -91,15 +109,20 @@ fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
         }
         (_, 504, Some("unknown")) => Answer::Unknown,
         (Call::Send { .. } | Call::Receipt { .. }, 200, Some("committed")) => {
-            decided(body, Verdict::Returned(Vec::deserialize(&body["result"]).ok()?))?
+            let result = Vec::<String>::deserialize(&body["result"]).ok()?;
+            let (letters, observations) = result.into_iter().partition(|word| is_letter(word));
+            decided(body, Verdict::Returned(observations), letters)?
         }
         (Call::Send { .. }, 422, Some("refused"))
         | (Call::Receipt { .. }, 200 | 422, Some("refused")) => {
             let (code, message) = (text(&body["code"])?, text(&body["message"])?);
-            decided(body, Verdict::refused(&code, &message))?
+            decided(body, Verdict::refused(&code, &message), Vec::new())?
         }
         (Call::Send { .. }, 409, Some("rejected")) => Answer::KeyReused,
         (Call::Get { .. }, 200, _) => Answer::Object(Object::deserialize(body).ok()?),
+        (Call::History { object, .. }, 200, _) if is_letter(object) => {
+            Answer::Trail(Vec::deserialize(&body["entries"]).ok()?)
+        }
         (Call::History { .. }, 200, _) => Answer::Page(Vec::deserialize(&body["entries"]).ok()?),
         (Call::History { .. }, 404, _) => Answer::Page(Vec::new()),
         (Call::Get { .. } | Call::Receipt { .. }, 404, _) => Answer::Absent,
@@ -108,8 +131,12 @@ fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
     })
 }
 
-fn decided(body: &Value, verdict: Verdict) -> Option<Answer> {
-    Some(Answer::Decided(Decision { history_id: text(&body["history_id"])?, verdict }))
+fn is_letter(id: &str) -> bool {
+    id.starts_with("letter:")
+}
+
+fn decided(body: &Value, verdict: Verdict, letters: Vec<String>) -> Option<Answer> {
+    Some(Answer::Decided(Decision { history_id: text(&body["history_id"])?, verdict, letters }))
 }
 
 fn text(value: &Value) -> Option<String> {

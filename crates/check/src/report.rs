@@ -25,6 +25,13 @@ pub enum Promise {
     NoTraceOfFailures,
     RightfulRefusals,
     MoneyConserved,
+    DeliveredOnce,
+    DeliveredInOrder,
+    NeverEarly,
+    CancelledIsNeverDelivered,
+    EventuallyDelivered,
+    OneVersion,
+    AddedFieldsAreKept,
 }
 
 impl fmt::Display for Promise {
@@ -45,6 +52,13 @@ impl fmt::Display for Promise {
             Promise::NoTraceOfFailures => "aborted and refused requests apply nothing",
             Promise::RightfulRefusals => "a refusal is what the program says at that point",
             Promise::MoneyConserved => "money is neither created nor destroyed",
+            Promise::DeliveredOnce => "a letter is sent with its transaction, and arrives once",
+            Promise::DeliveredInOrder => "immediate letters from one object to another keep order",
+            Promise::NeverEarly => "a timer does not fire early",
+            Promise::CancelledIsNeverDelivered => "a cancelled letter never arrives",
+            Promise::EventuallyDelivered => "a healed cluster delivers every letter that is due",
+            Promise::OneVersion => "a transaction runs one version of its program throughout",
+            Promise::AddedFieldsAreKept => "an added field has its default, and survives old code",
         })
     }
 }
@@ -70,6 +84,11 @@ pub struct Counts {
     /// Answered reads, without those of the audit.
     pub reads: usize,
     pub entries: usize,
+    pub delivered: usize,
+    pub deliveries_refused: usize,
+    pub cancelled: usize,
+    /// Transactions that appended to a list under the probe's second version.
+    pub by_second_version: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -113,6 +132,11 @@ impl fmt::Display for Report {
             f,
             "{} aborted and {} unknown sends, {} reads, {} history entries",
             counts.aborted_sends, counts.unknown_sends, counts.reads, counts.entries
+        )?;
+        writeln!(
+            f,
+            "{} letters delivered, {} refused and {} cancelled",
+            counts.delivered, counts.deliveries_refused, counts.cancelled
         )?;
         match self.violations_found {
             0 => write!(f, "no violation in {} exchanges", counts.exchanges),

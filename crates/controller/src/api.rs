@@ -9,7 +9,8 @@ use hopwire_model::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Chosen by whoever makes a request, to recognise its answer.
+/// Chosen by whoever makes a request, to recognise its answer. The upper half of the numbers are
+/// for requests that a node makes of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
@@ -191,6 +192,9 @@ pub enum Counter {
     HeardForgotten,
     ReadWaited,
     Restored,
+    LetterWaited,
+    DeliverySettled,
+    DeliveryFailed,
 }
 
 pub type Counters = std::collections::BTreeMap<Counter, u64>;

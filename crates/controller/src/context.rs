@@ -13,6 +13,8 @@ use crate::links::Links;
 use crate::message::{Errand, Message, Run};
 use crate::replica::Output;
 
+const OWN_TICKET: u64 = 1 << 63;
+
 pub struct Context {
     pub me: NodeId,
     pub topology: Topology,
@@ -25,6 +27,8 @@ pub struct Context {
     pub outputs: VecDeque<Output>,
     /// What this node has sent to itself.
     pub loopback: VecDeque<Message>,
+    /// The answers to requests that it has made of itself.
+    pub own_answers: VecDeque<(Ticket, Answer)>,
     serial: u64,
 }
 
@@ -47,6 +51,7 @@ impl Context {
             counters: Counters::new(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
+            own_answers: VecDeque::new(),
             // No disk can be trusted to remember where the last life stopped counting.
             serial: u64::from(me.0) << 52 | random.random::<u64>() >> 13,
             random,
@@ -57,6 +62,10 @@ impl Context {
     pub fn serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
+    }
+
+    pub fn own_ticket(&mut self) -> Ticket {
+        Ticket(OWN_TICKET | self.serial())
     }
 
     /// A time above everything that any node has acknowledged.
@@ -102,7 +111,11 @@ impl Context {
     }
 
     pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
-        self.outputs.push_back(Output::Answer { ticket, answer });
+        if ticket.0 & OWN_TICKET == 0 {
+            self.outputs.push_back(Output::Answer { ticket, answer });
+        } else {
+            self.own_answers.push_back((ticket, answer));
+        }
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

@@ -180,7 +180,8 @@ impl<S: Store> Replica<S> {
             self.advance_subscriber();
             self.advance_seat(wall)?;
             self.gateway.advance(&mut self.cx);
-            if self.cx.loopback.is_empty() {
+            self.deliver_letters();
+            if self.cx.loopback.is_empty() && self.cx.own_answers.is_empty() {
                 self.was_idle = self.is_idle();
                 return Ok(());
             }
@@ -336,6 +337,14 @@ impl<S: Store> Replica<S> {
                 SubscriberEvent::Done { ticket, result } => {
                     cx.answer(Ticket(ticket), Answer::Directory(result));
                 }
+            }
+        }
+    }
+
+    fn deliver_letters(&mut self) {
+        if let Seat::Owner(owner) = &mut self.seat {
+            for (ticket, request) in owner.deliveries(&mut self.cx) {
+                self.gateway.handle_request(ticket, request, &mut self.cx);
             }
         }
     }

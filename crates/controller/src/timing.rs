@@ -41,6 +41,9 @@ pub const QUEUE_PATIENCE: Duration = ms(900);
 /// How long a survey waits for the slowest node.
 pub const SURVEY_TIMEOUT: Duration = ms(500);
 
+/// How long a courier waits to hear of a delivery before it tries again.
+pub const DELIVERY_TIMEOUT: Duration = ms(5_000);
+
 /// The age at which an attempt can no longer get a vote, and may start to be forgotten.
 pub const CLOSE_AFTER: Duration = ms(5_000);
 /// How often old attempts are closed and forgotten.

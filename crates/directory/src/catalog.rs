@@ -121,10 +121,12 @@ impl Catalog {
         match self.listing.current.get(&name) {
             Some(current) if current.value == program.hash => return Ok(()),
             Some(current) if current.since > seen => return Err(Rejection::Overtaken(name)),
-            Some(current) => program
-                .schema
-                .check_replaces(&self.programs[&current.value].schema)
-                .map_err(|reason| Rejection::Incompatible(reason.to_string()))?,
+            Some(current) => {
+                let schemas = self.programs.values().map(|past| &past.schema);
+                let past: Vec<_> = schemas.filter(|past| past.name == name).collect();
+                (program.schema.check_replaces(&self.programs[&current.value].schema, &past))
+                    .map_err(|reason| Rejection::Incompatible(reason.to_string()))?;
+            }
             None => {}
         }
         self.check_kinds_are_free(&program.schema)?;

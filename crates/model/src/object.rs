@@ -15,6 +15,7 @@ const KIND_BYTES_MAX: usize = 32;
 const NAME_BYTES_MAX: usize = 128;
 
 /// `kind:name`. An object is placed by the hash of what follows `@`, or else of its whole id.
+/// A letter's id names its slot.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId(CompactString);
 
@@ -40,6 +41,9 @@ impl ObjectId {
     }
 
     pub fn slot(&self) -> u16 {
+        if let Some(address) = self.letter_address() {
+            return address.slot;
+        }
         let placed_by = self.home().unwrap_or(self.as_str());
         (xxhash_rust::xxh3::xxh3_64(placed_by.as_bytes()) % u64::from(SLOTS)) as u16
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::Value as Json;
 
 use crate::value::{DEPTH_MAX, Reader, Token};
-use crate::{ObjectId, State};
+use crate::{ObjectId, State, letter};
 
 pub const ARGUMENT_BYTES_MAX: usize = 64 * 1024;
 
@@ -38,6 +38,9 @@ pub struct Message {
     pub result: Option<Type>,
     #[serde(default)]
     pub senders: Senders,
+    /// Whether the program may send it in a letter.
+    #[serde(default)]
+    pub posted: bool,
 }
 
 /// Who may send a message. Operators always may, and auditors never.
@@ -103,39 +106,11 @@ pub enum ArgumentError {
     TooLarge,
 }
 
-/// A new version of a program that would misread the objects of the old one.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum IncompatibleSchema {
-    #[error("the kind \"{0}\" was removed; keep it, since its objects may still exist")]
-    KindRemoved(CompactString),
-    #[error("{kind}.{field} was removed, moved or changed; add new fields at the end only")]
-    FieldChanged { kind: CompactString, field: CompactString },
-}
-
 impl Schema {
+    /// One that the program declares, or the built-in kind of letters.
     pub fn kind(&self, name: &str) -> Option<&Kind> {
-        self.kinds.iter().find(|kind| kind.name == name)
-    }
-
-    /// Whether this version can take over the objects that `old` has written.
-    pub fn check_replaces(&self, old: &Schema) -> Result<(), IncompatibleSchema> {
-        for old in &old.kinds {
-            let kind = old.name.clone();
-            let Some(new) = self.kind(&kind) else {
-                return Err(IncompatibleSchema::KindRemoved(kind));
-            };
-            for (index, field) in old.fields.iter().enumerate() {
-                let kept = new.fields.get(index);
-                if !kept.is_some_and(|kept| kept.name == field.name && kept.r#type == field.r#type)
-                {
-                    return Err(IncompatibleSchema::FieldChanged {
-                        kind,
-                        field: field.name.clone(),
-                    });
-                }
-            }
-        }
-        Ok(())
+        let declared = self.kinds.iter().find(|kind| kind.name == name);
+        declared.or_else(|| (name == letter::KIND).then(letter::kind))
     }
 }
 
@@ -211,6 +186,27 @@ impl Message {
         Ok(bytes.into())
     }
 
+    /// Adds the defaults of parameters that were added after `arguments` were encoded. `None` if
+    /// they do not fit even so.
+    pub fn complete_arguments(&self, arguments: &[u8]) -> Option<Bytes> {
+        let (mut given, mut complete) = (Reader::new(arguments), arguments.to_vec());
+        for parameter in &self.parameters {
+            match given.is_empty() {
+                true => parameter.encode(None, &mut complete).ok()?,
+                false => parameter.r#type.admits(&mut given).then_some(())?,
+            }
+        }
+        given.is_empty().then(|| complete.into())
+    }
+
+    /// As JSON text, in the order declared, so that it is the same text in every build.
+    pub fn spell_arguments(&self, arguments: &[u8]) -> String {
+        let mut reader = Reader::new(arguments);
+        let spell =
+            |field: &Field| format!("\"{}\":{}", field.name, reader.json().unwrap_or_default());
+        format!("{{{}}}", self.parameters.iter().map(spell).collect::<Vec<_>>().join(","))
+    }
+
     pub fn render_arguments(&self, arguments: &[u8]) -> Json {
         let mut reader = Reader::new(arguments);
         let render = |field: &Field| (field.name.to_string(), reader.json().unwrap_or_default());
@@ -219,7 +215,7 @@ impl Message {
 }
 
 impl Field {
-    fn default_json(&self) -> Option<Json> {
+    pub(crate) fn default_json(&self) -> Option<Json> {
         serde_json::from_str(self.default.as_ref()?).ok()
     }
 
@@ -378,15 +374,5 @@ mod tests {
         Token::String("acme").write(&mut plain);
         assert!(kind.is_owned_by(&plain, "acme") && !kind.is_owned_by(&plain, "bolt"));
         assert!(!Kind { owner: None, ..kind }.is_owned_by(&plain, "acme"));
-    }
-
-    #[test]
-    fn a_new_version_may_only_add_fields_at_the_end() {
-        let mut shorter = schema();
-        shorter.kinds[0].fields.pop();
-        assert_eq!(schema().check_replaces(&shorter), Ok(()));
-        assert!(shorter.check_replaces(&schema()).is_err());
-        shorter.kinds[0].fields.swap(0, 1);
-        assert!(schema().check_replaces(&shorter).is_err());
     }
 }

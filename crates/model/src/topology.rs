@@ -94,7 +94,11 @@ pub struct Topology {
 
 impl Topology {
     pub fn owner(&self, object: &ObjectId) -> ControllerId {
-        ControllerId(object.slot() % self.controllers)
+        self.owner_of_slot(object.slot())
+    }
+
+    pub fn owner_of_slot(&self, slot: u16) -> ControllerId {
+        ControllerId(slot % self.controllers)
     }
 
     pub fn controller_ids(&self) -> impl Iterator<Item = ControllerId> + use<> {

@@ -12,8 +12,9 @@ use serde_json::{Value, json};
 
 pub const KIND: &str = "cell";
 
+/// The second version names all the fields of both.
 static SCHEMA: LazyLock<Schema> =
-    LazyLock::new(|| hopwire_vm::inspect(probe::MODULE).expect("the probe is a valid module"));
+    LazyLock::new(|| hopwire_vm::inspect(probe::NEXT_MODULE).expect("the probe is a valid module"));
 
 fn cell() -> &'static Kind {
     SCHEMA.kind(KIND).expect("the probe has cells")
@@ -55,8 +56,9 @@ pub fn reply(call: &Call, answer: &Answer) -> Reply {
         {
             (200, object_view(object, entry, *at))
         }
-        (Answer::Found { at, found: Found::History(entries) }, _) => {
-            let entries: Vec<Value> = entries.iter().map(entry_view).collect();
+        (Answer::Found { at, found: Found::History(entries) }, Call::History { object, .. }) => {
+            let entries: Vec<Value> =
+                entries.iter().map(|entry| entry_view(object, entry)).collect();
             (200, json!({ "entries": entries, "at": at.to_string() }))
         }
         (Answer::Found { .. }, _) => problem(404, "rejected", "not_found"),
@@ -82,17 +84,19 @@ fn settled(Receipt { history_id, record }: &Receipt) -> (u16, Value) {
 }
 
 fn object_view(object: &str, entry: &Entry, at: HistoryId) -> Value {
-    let mut view = entry_view(entry);
+    let mut view = entry_view(object, entry);
     (view["id"], view["at"]) = (object.into(), at.to_string().into());
     view
 }
 
-fn entry_view(entry: &Entry) -> Value {
+fn entry_view(object: &str, entry: &Entry) -> Value {
+    let kind =
+        object.split_once(':').and_then(|(kind, _)| SCHEMA.kind(kind)).expect("a known kind");
     json!({
         "seq": entry.seq.0,
         "history_id": entry.history_id.to_string(),
         "request": entry.request,
-        "fields": entry.version.state.as_ref().map(|state| cell().render_fields(state)),
+        "fields": entry.version.state.as_ref().map(|state| kind.render_fields(state)),
     })
 }
 

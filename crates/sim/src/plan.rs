@@ -34,6 +34,8 @@ pub struct Plan {
     pub faults: Vec<Fault>,
     /// The scales of the lull between two faults.
     pub lulls_ms: &'static [u64],
+    /// After how many calls the probe's second version is deployed, if the storm lasts so long.
+    pub upgrade_after_calls: usize,
     pub is_traced: bool,
 }
 
@@ -57,6 +59,7 @@ impl Plan {
                 escrows: random.pick(&[1, 2, 4]),
                 cold: random.pick(&[4, 12, 30]),
                 list_length: random.pick(&[4, 16]),
+                letters: !seed.is_multiple_of(3),
                 ..Shape::default()
             },
             burst: random.pick(&[3, 10, 10, 30]),
@@ -67,6 +70,7 @@ impl Plan {
                 .filter(|_| random.random_bool(share_of_faults))
                 .collect(),
             lulls_ms: random.pick(&[&[30, 200, 1_000][..], &[200, 1_000, 2_000], &[5, 50, 2_500]]),
+            upgrade_after_calls: random.random_range(0..600),
             is_traced: false,
         }
     }

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopwire_check::{Counts, Reply, probe};
+use hopwire_controller::Request;
+use hopwire_directory::Command;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -95,10 +97,24 @@ impl Simulation {
             }
             let lead =
                 self.random.up_to(spread + 4 * (self.plan.link_delay + self.plan.sync_delay));
+            self.upgrade_if_due();
             self.run_for(lead);
             self.storm.strike(&mut self.world);
             let lull = self.random.span(self.plan.lulls_ms);
             self.run_for(lull);
+        }
+    }
+
+    /// Asks any node, just before a fault, until some node is seen to have the new version. The
+    /// fault may keep it from others, which then go on running the old one.
+    fn upgrade_if_due(&mut self) {
+        let nodes: Vec<_> = self.world.topology().nodes().collect();
+        let mut catalogs = nodes.iter().filter_map(|&node| self.world.catalog(node));
+        if self.clients.record().exchanges.len() >= self.plan.upgrade_after_calls
+            && catalogs.all(|catalog| catalog.versions().count() < 2)
+        {
+            let command = Command::Deploy { module: probe::NEXT_MODULE.into() };
+            self.world.request(self.random.pick(&nodes), Request::Command(command));
         }
     }
 

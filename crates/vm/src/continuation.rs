@@ -53,9 +53,12 @@ impl Continuation {
 
     pub(crate) fn could_come_from(&self, invocation: &Invocation) -> bool {
         let addressed = Need { object: invocation.call.object.clone(), at: None };
+        let (place, is_delivery) = (self.footprint.find(&addressed), addressed.object.is_letter());
         let begins_with_addressed = match self.frozen {
-            Some(_) => self.footprint.find(&addressed) == Some(crate::footprint::ADDRESSED),
-            None => self.footprint.len() == 0 && self.need == addressed,
+            Some(_) if is_delivery => place == Some(crate::post::DELIVERED),
+            Some(_) => place == Some(crate::footprint::ADDRESSED),
+            None if self.footprint.len() == 0 => self.need == addressed,
+            None => is_delivery && self.footprint.len() == 1 && place.is_some(),
         };
         self.program == program_prefix(invocation)
             && begins_with_addressed

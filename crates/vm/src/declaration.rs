@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hopwire_model::schema::{Field, Kind, Message, Senders, Type};
 use hopwire_model::value::DEPTH_MAX;
-use hopwire_model::{ObjectId, Schema};
+use hopwire_model::{ObjectId, Schema, letter};
 
 use crate::InvalidModule;
 use crate::limits::TALLIES_MAX;
@@ -38,6 +38,7 @@ fn check_schema(schema: &Schema) -> Checked {
 }
 
 fn check_kind(kind: &Kind, schema: &Schema) -> Checked {
+    require(kind.name != letter::KIND, || "this kind is built in; choose another name".into())?;
     format!("{}:x", kind.name).parse::<ObjectId>().map_err(|error| error.to_string())?;
     require(kind.tally_count() <= TALLIES_MAX, || format!("more than {TALLIES_MAX} tallies"))?;
     check_names(kind.fields.iter().map(|field| field.name.as_str()))?;

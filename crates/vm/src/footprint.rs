@@ -57,6 +57,34 @@ impl Footprint {
         Ok((self.objects.len() - 1) as Handle)
     }
 
+    /// Creates an object whose id is new by construction, without the hop that reading it might
+    /// take. The vote still makes sure that it did not exist.
+    pub fn insert_new(&mut self, object: ObjectId, plain: Bytes) -> Result<Handle, Refusal> {
+        let need = Need { object, at: None };
+        if self.find(&need).is_some() {
+            return Err(Refusal::AlreadyExists(need.object));
+        }
+        if self.len() >= OBJECTS_MAX {
+            return Err(Refusal::TooManyObjects);
+        }
+        if plain.len() > OBJECT_BYTES_MAX {
+            let what = need.object.to_string();
+            return Err(Refusal::TooLarge { what, limit: OBJECT_BYTES_MAX });
+        }
+        self.count(plain.len())?;
+        let handle = self.insert(need, Version::default())?;
+        self.get(handle)?.written = Some(plain);
+        Ok(handle)
+    }
+
+    pub fn letters(&self) -> usize {
+        self.objects.iter().filter(|touched| touched.id().is_letter()).count()
+    }
+
+    pub fn swap(&mut self, one: Handle, other: Handle) {
+        self.objects.swap(one as usize, other as usize);
+    }
+
     /// Replaces an object's plain fields. Putting back what is there is not a change.
     pub fn put(&mut self, handle: Handle, plain: &[u8], schema: &Schema) -> Result<(), Refusal> {
         let touched = self.get(handle)?;
@@ -126,12 +154,12 @@ impl Touched {
         self.written.as_deref().or(self.plain_as_read())
     }
 
-    fn plain_as_read(&self) -> Option<&[u8]> {
+    pub fn plain_as_read(&self) -> Option<&[u8]> {
         self.version.state.as_ref().map(|state| &state.plain[..])
     }
 
     pub fn create(&mut self) -> Result<(), Refusal> {
-        self.check_unpinned()?;
+        self.check_is_the_programs()?;
         if self.destroyed || self.version.is_destroyed() {
             return Err(Refusal::Destroyed(self.id().clone()));
         }
@@ -149,6 +177,12 @@ impl Touched {
         }
         self.destroyed = true;
         Ok(())
+    }
+
+    /// Destroys a living letter, or unsends one that this transaction sent.
+    pub fn discard(&mut self) {
+        self.written = None;
+        self.destroyed = self.version.state.is_some();
     }
 
     pub fn tally(&mut self, index: u32, schema: &Schema) -> Result<Tally<'_>, Refusal> {
@@ -176,8 +210,15 @@ impl Touched {
         self.need.at.map_or(Ok(()), |_| Err(Refusal::ReadOnly(self.id().clone())))
     }
 
+    fn check_is_the_programs(&self) -> Result<(), Refusal> {
+        if self.id().is_letter() {
+            return Err(Refusal::misuse("a letter can only be sent or cancelled"));
+        }
+        self.check_unpinned()
+    }
+
     fn check_changeable(&self) -> Result<(), Refusal> {
-        self.check_unpinned()?;
+        self.check_is_the_programs()?;
         self.check_exists()
     }
 

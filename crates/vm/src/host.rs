@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_model::{HistoryId, ObjectId, Role, Schema};
+use hopwire_model::{Call, HistoryId, ObjectId, Role, Schema};
 use wasmi::errors::LinkerError;
 use wasmi::{Engine, Error, Linker, Memory, StoreLimits};
 
@@ -12,11 +12,12 @@ use crate::footprint::{Footprint, Handle};
 use crate::limits::{OBJECTS_MAX, RESULT_BYTES_MAX};
 use crate::refusal::Refusal;
 use crate::tally::{Overflow, Tally};
-use crate::{Invocation, Need};
+use crate::{Invocation, Need, post};
 
 const MODULE: &str = "hopwire";
 /// What a call to the host costs, besides one for each byte that it moves.
 const FUEL_PER_CALL: u64 = 50;
+const FUEL_PER_LETTER: u64 = 5_000;
 /// What `fields` answers for an object that does not exist.
 const ABSENT: u32 = u32::MAX;
 
@@ -33,6 +34,15 @@ pub(crate) struct Transaction {
     pub invocation: Invocation,
     pub footprint: Footprint,
     pub result: Bytes,
+    /// The call that the program is given, if that is not the invocation's: the one in a letter,
+    /// or one made for an earlier version, with the defaults of parameters added since.
+    pub restated: Option<Call>,
+}
+
+impl Transaction {
+    pub fn call(&self) -> &Call {
+        self.restated.as_ref().unwrap_or(&self.invocation.call)
+    }
 }
 
 /// Why `open` handed control back to the machine. It travels as an error, from which wasmi can
@@ -64,6 +74,8 @@ pub(crate) fn linker(engine: &Engine) -> Result<Linker<Host>, LinkerError> {
         .func_wrap(MODULE, "tally_add", tally_add)?
         .func_wrap(MODULE, "tally_try_add", tally_try_add)?
         .func_wrap(MODULE, "tally_value", tally_value)?
+        .func_wrap(MODULE, "send", send)?
+        .func_wrap(MODULE, "cancel", cancel)?
         .func_wrap(MODULE, "reply", reply)?
         .func_wrap(MODULE, "refuse", refuse)?;
     Ok(linker)
@@ -123,19 +135,19 @@ fn serve<T>(
 
 fn arguments(caller: Caller, address: u32, room: u32) -> Result<u32, Error> {
     serve(caller, |transaction, window, _| {
-        window.offer(&transaction.invocation.call.arguments, address, room)
+        window.offer(&transaction.call().arguments, address, room)
     })
 }
 
 fn caller_name(caller: Caller, address: u32, room: u32) -> Result<u32, Error> {
     serve(caller, |transaction, window, _| {
-        window.offer(transaction.invocation.call.caller.name.as_bytes(), address, room)
+        window.offer(transaction.call().caller.name.as_bytes(), address, room)
     })
 }
 
 fn caller_role(caller: Caller) -> Result<u32, Error> {
     serve(caller, |transaction, _, _| {
-        Ok(match transaction.invocation.call.caller.role {
+        Ok(match transaction.call().caller.role {
             Role::Member => 0,
             Role::Operator => 1,
             Role::Auditor => 2,
@@ -154,7 +166,7 @@ fn open(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Res
     }
     let found = serve(caller, |transaction, window, schema| {
         let object: ObjectId = window.parse(id, id_length).ok_or(Refusal::InvalidId)?;
-        if schema.kind(object.kind()).is_none() {
+        if schema.kind(object.program_kind()).is_none() {
             return Err(Refusal::ForeignKind(object));
         }
         let at: Option<HistoryId> = match at_length {
@@ -233,6 +245,33 @@ fn tally_try_add(
 fn tally_value(caller: Caller, handle: Handle, index: u32) -> Result<i64, Error> {
     serve(caller, |transaction, _, schema| {
         Ok(transaction.footprint.get(handle)?.tally(index, schema)?.value())
+    })
+}
+
+#[expect(clippy::too_many_arguments, reason = "the guest passes each text as two numbers")]
+fn send(
+    caller: Caller,
+    target: u32,
+    target_length: u32,
+    message: u32,
+    message_length: u32,
+    arguments: u32,
+    arguments_length: u32,
+    due_ms: i64,
+) -> Result<Handle, Error> {
+    serve(caller, |transaction, window, schema| {
+        let target = window.parse(target, target_length).ok_or(Refusal::InvalidId)?;
+        let message: String = window.parse(message, message_length).unwrap_or_default();
+        window.fuel += FUEL_PER_LETTER;
+        let arguments = window.read(arguments, arguments_length)?;
+        post::send(transaction, (target, &message, arguments), due_ms.try_into().ok(), schema)
+    })
+}
+
+fn cancel(caller: Caller, handle: Handle) -> Result<u32, Error> {
+    serve(caller, |transaction, window, _| {
+        window.fuel += transaction.footprint.get(handle)?.plain().map_or(0, <[u8]>::len) as u64;
+        post::cancel(&mut transaction.footprint, handle).map(u32::from)
     })
 }
 

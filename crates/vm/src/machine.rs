@@ -13,7 +13,9 @@ use crate::guest::{Entry, Guest, Paused, Stop};
 use crate::host::Transaction;
 use crate::program::Program;
 use crate::refusal::Refusal;
-use crate::{Continuation, InvalidContinuation, InvalidModule, Invocation, Need, Step, World};
+use crate::{
+    Continuation, InvalidContinuation, InvalidModule, Invocation, Need, Step, World, post,
+};
 
 /// The programs that one thread can run. It keeps nothing of any transaction between calls.
 #[derive(Default)]
@@ -89,10 +91,37 @@ impl Loaded {
         world: &mut impl World,
     ) -> Step {
         let mut transaction = Transaction::new(invocation);
-        let admitted = (transaction.footprint.insert(need, version)).and_then(|_| {
-            admit(&invocation.call, &mut transaction.footprint, &self.program.schema)
-        });
-        match admitted {
+        let inserted = transaction.footprint.insert(need, version).map(drop);
+        if !invocation.call.object.is_letter() {
+            return self.enter(transaction, inserted, world);
+        }
+        match inserted.and_then(|()| post::unseal(&mut transaction)) {
+            Ok(target) => match world.read(&target) {
+                Some(version) => self.enter_target(transaction, target, version, world),
+                None => suspended(transaction, target, None),
+            },
+            Err(refusal) => finished(transaction, Err(refusal)),
+        }
+    }
+
+    fn enter_target(
+        &mut self,
+        mut transaction: Transaction,
+        target: Need,
+        version: Version,
+        world: &mut impl World,
+    ) -> Step {
+        let handed = post::hand_over(&mut transaction, target, version, &self.program.schema);
+        self.enter(transaction, handed, world)
+    }
+
+    fn enter(
+        &mut self,
+        mut transaction: Transaction,
+        so_far: Result<(), Refusal>,
+        world: &mut impl World,
+    ) -> Step {
+        match so_far.and_then(|()| admit(&mut transaction, &self.program.schema)) {
             Ok(entry) => {
                 *self.guest.transaction() = Some(transaction);
                 let stop = self.guest.begin(entry);
@@ -110,13 +139,21 @@ impl Loaded {
         world: &mut impl World,
     ) -> Option<Step> {
         let Continuation { need, footprint, result, frozen, program: _ } = continuation;
+        let mut transaction = Transaction { footprint, result, ..Transaction::new(invocation) };
         let Some(frozen) = frozen else {
-            return Some(self.begin(invocation, need, version, world));
+            return Some(match transaction.footprint.len() {
+                0 => self.begin(invocation, need, version, world),
+                _ => self.enter_target(transaction, need, version, world),
+            });
         };
-        let entry = find_entry(&invocation.call, &self.program.schema)?;
+        let schema = &self.program.schema;
+        if transaction.is_delivery() {
+            transaction.restated = Some(post::enclosed_call(&mut transaction, schema).ok()?);
+        }
+        let entry = find_entry(transaction.call(), schema)?;
+        transaction.complete_arguments(message_at(entry, schema)).ok()?;
         let paused = self.guest.thaw(entry, &frozen)?;
-        let invocation = invocation.clone();
-        *self.guest.transaction() = Some(Transaction { invocation, footprint, result });
+        *self.guest.transaction() = Some(transaction);
         let stop = self.deliver(paused, need, version);
         Some(self.drive(entry, stop, world))
     }
@@ -168,7 +205,23 @@ impl Transaction {
             invocation: invocation.clone(),
             footprint: Footprint::default(),
             result: Bytes::new(),
+            restated: None,
         }
+    }
+
+    /// Whether it is addressed to a letter, and has got as far as the letter's target.
+    fn is_delivery(&self) -> bool {
+        self.invocation.call.object.is_letter() && self.footprint.len() > 1
+    }
+
+    fn complete_arguments(&mut self, message: &Message) -> Result<(), Refusal> {
+        let call = self.call();
+        if !are_values_of(message.parameters.iter().map(|p| &p.r#type), &call.arguments) {
+            let arguments = message.complete_arguments(&call.arguments);
+            let arguments = arguments.ok_or(Refusal::BadArguments)?;
+            self.restated = Some(Call { arguments, ..call.clone() });
+        }
+        Ok(())
     }
 }
 
@@ -184,17 +237,25 @@ fn message_at((kind, message): Entry, schema: &Schema) -> &Message {
 
 /// What every message has in common, so that no program can get it wrong: its arguments are of
 /// the declared types, its caller may send it, and its object exists or has just been created.
-fn admit(call: &Call, footprint: &mut Footprint, schema: &Schema) -> Result<Entry, Refusal> {
+fn admit(transaction: &mut Transaction, schema: &Schema) -> Result<Entry, Refusal> {
+    let call = transaction.call();
     let entry = find_entry(call, schema).ok_or_else(|| Refusal::UnknownMessage {
         object: call.object.clone(),
         message: call.message.clone(),
     })?;
     let message = message_at(entry, schema);
-    if !are_values_of(message.parameters.iter().map(|p| &p.r#type), &call.arguments) {
-        return Err(Refusal::BadArguments);
+    transaction.complete_arguments(message)?;
+    let is_delivery = transaction.is_delivery();
+    let addressed = transaction.footprint.get(ADDRESSED)?;
+    // The program itself sent a letter, as it might have called a method.
+    if !is_delivery {
+        check_sender(
+            &transaction.invocation.call,
+            &schema.kinds[entry.0],
+            message,
+            addressed.plain(),
+        )?;
     }
-    let addressed = footprint.get(ADDRESSED)?;
-    check_sender(call, &schema.kinds[entry.0], message, addressed.plain())?;
     if message.creates {
         addressed.create()?;
     }
@@ -228,19 +289,20 @@ fn check_result(message: &Message, result: &[u8]) -> Result<(), Refusal> {
     Err(Refusal::misuse("the result does not match the schema"))
 }
 
-fn are_values_of<'a>(types: impl IntoIterator<Item = &'a Type>, bytes: &[u8]) -> bool {
+pub(crate) fn are_values_of<'a>(types: impl IntoIterator<Item = &'a Type>, bytes: &[u8]) -> bool {
     let mut reader = Reader::new(bytes);
     types.into_iter().all(|r#type| r#type.admits(&mut reader)) && reader.is_empty()
 }
 
 fn suspended(transaction: Transaction, need: Need, frozen: Option<Frozen>) -> Step {
-    let Transaction { invocation, footprint, result } = transaction;
+    let Transaction { invocation, footprint, result, .. } = transaction;
     let (program, frozen) = (program_prefix(&invocation), frozen.map(Box::new));
     let continuation = Continuation { program, need: need.clone(), footprint, result, frozen };
     Step::Suspended { need, continuation }
 }
 
 fn finished(transaction: Transaction, ending: Result<(), Refusal>) -> Step {
+    let finish = if transaction.is_delivery() { post::finish } else { Footprint::finish };
     let verdict = ending.map_or_else(Verdict::from, |()| Verdict::Returned(transaction.result));
-    Step::Finished(transaction.footprint.finish(verdict))
+    Step::Finished(finish(transaction.footprint, verdict))
 }

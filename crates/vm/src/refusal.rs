@@ -23,6 +23,10 @@ pub(crate) enum Refusal {
     NotExposed,
     #[error("a member creates only objects whose names end in @ and its own name")]
     ForeignHome,
+    #[error("only the cluster's own courier delivers a letter")]
+    NotCourier,
+    #[error("the letter's time has not come")]
+    NotDue,
     #[error("{0} does not exist")]
     NotFound(ObjectId),
     #[error("{0} already exists")]
@@ -80,7 +84,8 @@ impl Refusal {
             Self::Trapped(_) => "trapped",
             Self::UnknownMessage { .. } => "unknown_message",
             Self::BadArguments => "bad_arguments",
-            Self::NotExposed | Self::ForeignHome => "forbidden",
+            Self::NotExposed | Self::ForeignHome | Self::NotCourier => "forbidden",
+            Self::NotDue => "not_due",
             Self::NotFound(_) => "not_found",
             Self::AlreadyExists(_) => "already_exists",
             Self::Destroyed(_) => "destroyed",

@@ -2,6 +2,7 @@
 // importing it.
 
 import "./hopwire/context";
+import "./hopwire/post";
 import "./hopwire/ref";
 import "./hopwire/refuse";
 import "./hopwire/tally";

@@ -105,6 +105,10 @@ function readMessage(node, scope) {
     throw new SourceError(node, `the HTTP API uses the name ${name}; choose another`);
   }
   const { parameters, returnType } = node.signature;
+  const timer = parameters.find((parameter) => holdsTimer(readType(parameter.type, scope)));
+  if (timer) {
+    throw new SourceError(timer, "a caller could name another's Timer; keep it in a field instead");
+  }
   return {
     node,
     name,
@@ -120,16 +124,21 @@ function readMessage(node, scope) {
   };
 }
 
+function holdsTimer(type) {
+  return type.array ? holdsTimer(type.array) : type.ref === "letter";
+}
+
 function readType(node, scope) {
   const name = node.isNullable ? undefined : node.name?.identifier.text;
   const [argument] = node.typeArguments ?? [];
   if (Object.hasOwn(SCALARS, name)) return SCALARS[name];
   if (name === "Array" && argument) return { array: readType(argument, scope) };
+  if (name === "Timer") return { ref: "letter" };
   const kind = name === "Ref" && scope.kinds.get(argument?.name?.identifier.text);
   if (kind) return { ref: kind };
   throw new SourceError(
     node,
-    `\`${node.range}\` cannot be stored or sent; use bool, i32, i64, string, ` +
+    `\`${node.range}\` cannot be stored or sent; use bool, i32, i64, string, Timer, ` +
       "a Ref to an @object class, or an array of these",
   );
 }
@@ -150,7 +159,7 @@ function literal(node, scope) {
     return (-BigInt(literal(node.operand, scope))).toString();
   }
   if (node.kind === NodeKind.New && node.args.length === 0) {
-    const made = { Ref: "null", Array: "[]" }[node.typeName.identifier.text];
+    const made = { Ref: "null", Timer: "null", Array: "[]" }[node.typeName.identifier.text];
     if (made) return made;
   }
   const isNamed = (c) => c.name.text === node.text && c.range.source === node.range.source;

@@ -3,6 +3,7 @@
 
 import { CommonFlags, Parser, SourceKind } from "assemblyscript";
 import { readKinds } from "./declarations.js";
+import { markPosted, postingName, rewriteSends } from "./letters.js";
 
 const IMPORTS = `
   import { Heap as __Heap } from "hopwire/heap";
@@ -18,13 +19,23 @@ export class ObjectTransform {
   kinds = [];
 
   afterParse(parser) {
-    this.kinds = readKinds(parser.sources.filter((source) => !source.isLibrary));
+    const sources = parser.sources.filter((source) => !source.isLibrary);
+    this.kinds = readKinds(sources);
+    rewriteSends(sources, this.kinds);
     this.kinds.forEach(complete);
     for (const source of new Set(this.kinds.map((kind) => kind.node.range.source))) {
       source.statements.unshift(...parse(IMPORTS, source));
       // Only an entry file's exports become the module's.
       source.sourceKind = SourceKind.UserEntry;
     }
+  }
+
+  afterInitialize(program) {
+    this.program = program;
+  }
+
+  afterCompile() {
+    markPosted(this.kinds, this.program);
   }
 }
 
@@ -70,6 +81,7 @@ function generate(kind) {
         ${plain.map((field) => `__Wire.write<${typeOf(field)}>(this.${field.name});`).join("\n")}
       }
       ${kind.messages.map((message) => handler(className, message)).join("\n")}
+      ${kind.messages.map(posting).join("\n")}
     }
     ${kind.messages.map(entry).join("\n")}`;
 }
@@ -84,6 +96,17 @@ function handler(className, message) {
       __Wire.openArguments();
       ${message.result ? `__Wire.reply<${resultType}>(${call})` : call};
       __Heap.saveAll();
+    }`;
+}
+
+/** What `send(ref).message(...)` calls. It has the message's parameters, so they are checked. */
+function posting({ name, parameters }) {
+  const declare = (p) => `${p.name}: ${typeOf(p)}${p.node.initializer ? ` = ${initialValue(p)}` : ""}`;
+  return `
+    ${postingName(name)}(${parameters.map(declare)}): Timer {
+      __Wire.beginWriting();
+      ${parameters.map((p) => `__Wire.write<${typeOf(p)}>(${p.name});`).join("\n")}
+      return __post(changetype<usize>(this), "${name}");
     }`;
 }
 

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Event;
 use super::transactions::Transactions;
-use crate::answer::{Answer, Entry};
+use crate::answer::{Answer, Entry, Stamp};
 use crate::record::Call;
 use crate::report::{Promise, Report};
 
 pub struct Audit<'a> {
     pub cut: &'a str,
     pub histories: BTreeMap<&'a str, Vec<&'a Entry>>,
+    /// The histories of letters.
+    pub trails: BTreeMap<&'a str, &'a [Stamp]>,
+    /// The letters that the cut waited for.
+    pub awaited: BTreeSet<&'a str>,
 }
 
 impl<'a> Audit<'a> {
@@ -21,24 +25,31 @@ impl<'a> Audit<'a> {
     ) -> Option<Audit<'a>> {
         let mut cut = None;
         let mut histories = BTreeMap::<&str, Vec<&Entry>>::new();
+        let (mut trails, mut awaited) = (BTreeMap::new(), BTreeSet::new());
         let (mut unread_keys, mut unread_cells) = subjects(transactions);
         for event in events.iter().filter(|event| event.exchange.audit) {
             match (&event.exchange.call, &event.answer) {
                 (_, Answer::Now(history_id)) => cut = Some(history_id.as_str()),
+                (Call::History { object, at, .. }, Answer::Trail(stamps)) => match at {
+                    Some(_) => drop(trails.insert(object.as_str(), stamps.as_slice())),
+                    None => drop(awaited.insert(object.as_str())),
+                },
                 (Call::History { object, .. }, Answer::Page(entries)) if entries.is_empty() => {
                     unread_cells.remove(object.as_str());
                 }
                 (Call::History { object, .. }, Answer::Page(entries)) => {
                     histories.entry(object).or_default().extend(entries);
                 }
-                (Call::Receipt { object, key }, Answer::Decided(_) | Answer::Absent) => {
+                (Call::Receipt { object, key }, Answer::Decided(_) | Answer::Absent)
+                    if cut.is_some() =>
+                {
                     unread_keys.remove(&(object.as_str(), key.as_str()));
                 }
                 _ => {}
             }
         }
         if let (Some(cut), 0, 0) = (cut, unread_cells.len(), unread_keys.len()) {
-            return Some(Audit { cut, histories });
+            return Some(Audit { cut, histories, trails, awaited });
         }
         let last_failure =
             events.iter().rfind(|event| event.exchange.audit && event.answer.is_inconclusive());

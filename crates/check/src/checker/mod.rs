@@ -9,11 +9,13 @@
 mod audit;
 mod cycles;
 mod histories;
+mod letters;
 pub(crate) mod lists;
 mod reads;
 mod real_time;
 mod replay;
 pub(crate) mod transactions;
+mod versions;
 
 use crate::answer::Answer;
 use crate::record::{Exchange, Record};
@@ -45,7 +47,10 @@ pub fn check(record: &Record) -> Report {
     // Without the whole audit, some requests have no known fate, and the rest would blame the
     // cluster for effects that it had every right to show.
     let Some(audit) = Audit::gather(&events, &transactions, &mut report) else { return report };
-    let model = replay::replay(&transactions, audit.cut, &mut report);
+    let letters = letters::gather(&transactions, &audit, &mut report);
+    let model = replay::replay(&transactions, &letters, audit.cut, &mut report);
+    letters::check(&letters, &audit, &model, &mut report);
+    versions::check(&events, &mut report);
     histories::check(&audit, &transactions, &model, &mut report);
     reads::check(&events, &transactions, &audit, &mut report);
     cycles::check(&lists::operations(&events, &transactions), &mut report);

@@ -1,10 +1,16 @@
-//! Runs every decided request through the sequential model, in identifier order.
+//! Runs every decided request, and every delivery, through the sequential model, in identifier order.
 
+use super::letters::Letter;
 use super::transactions::{Transaction, Transactions};
 use crate::probe::{Effect, Model, Verdict};
 use crate::report::{Promise, Report};
 
-pub fn replay(transactions: &Transactions, cut: &str, report: &mut Report) -> Model {
+pub fn replay(
+    transactions: &Transactions,
+    letters: &[Letter],
+    cut: &str,
+    report: &mut Report,
+) -> Model {
     let mut order: Vec<_> = transactions
         .iter()
         .filter_map(|(&name, transaction)| Some((transaction.fate?, name, transaction)))
@@ -21,8 +27,17 @@ pub fn replay(transactions: &Transactions, cut: &str, report: &mut Report) -> Mo
         }
     }
 
+    let mut deliveries: Vec<_> =
+        letters.iter().filter_map(|letter| Some((letter.delivered()?, letter))).collect();
+    deliveries.sort_by_key(|&(at, _)| at);
+    let mut deliveries = deliveries.into_iter().peekable();
+
     let mut model = Model::default();
     for (decision, (object, key), transaction) in order {
+        while let Some((at, letter)) = deliveries.next_if(|&(at, _)| *at < *decision.history_id) {
+            letter.replay(at, &mut model, report);
+        }
+        decision.letters.iter().for_each(|letter| model.add_letter(letter));
         let Some(effect) = explain(&model, object, transaction, &decision.verdict) else {
             continue;
         };
@@ -41,6 +56,7 @@ pub fn replay(transactions: &Transactions, cut: &str, report: &mut Report) -> Mo
             model.apply(&decision.history_id, key, effect);
         }
     }
+    deliveries.for_each(|(at, letter)| letter.replay(at, &mut model, report));
     model
 }
 

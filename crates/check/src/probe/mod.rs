@@ -13,3 +13,5 @@ pub const OPEN: &str = "open";
 pub const RUN: &str = "run";
 /// The built program, ready to deploy.
 pub const MODULE: &[u8] = include_bytes!("../../../../programs/probe/probe.wasm");
+/// Its second version, with an added field and an added parameter.
+pub const NEXT_MODULE: &[u8] = include_bytes!("../../../../programs/probe-next/probe.wasm");

@@ -1,6 +1,6 @@
 //! The probe program on one machine, one request at a time, with every past version kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -48,31 +48,59 @@ pub struct Effect {
     pub verdict: Verdict,
     /// Only cells that end up different. None destroys.
     pub changes: BTreeMap<String, Option<Cell>>,
+    pub cancelled: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Model {
     histories: BTreeMap<String, Vec<Version>>,
+    waiting_letters: BTreeSet<String>,
 }
 
 impl Model {
     /// What the request would do now.
     pub fn run(&self, object: &str, message: &str, request: &Request) -> Effect {
         let observations = vec![request.tag.to_string()];
-        let mut run = Run { model: self, request, touched: BTreeMap::new(), observations };
+        let (touched, cancelled) = (BTreeMap::new(), BTreeSet::new());
+        let mut run = Run { model: self, request, touched, cancelled, observations };
         if let Err(refusal) = run.perform_all(object, message) {
-            return Effect { verdict: refusal, changes: BTreeMap::new() };
+            return Effect {
+                verdict: refusal,
+                changes: BTreeMap::new(),
+                cancelled: BTreeSet::new(),
+            };
         }
         run.touched.retain(|id, cell| cell.as_ref() != self.latest(id));
-        Effect { verdict: Verdict::Returned(run.observations), changes: run.touched }
+        Effect {
+            verdict: Verdict::Returned(run.observations),
+            changes: run.touched,
+            cancelled: run.cancelled,
+        }
     }
 
     /// Effects must be applied in identifier order.
     pub fn apply(&mut self, history_id: &str, key: &str, effect: Effect) {
+        for letter in &effect.cancelled {
+            self.take_letter(letter);
+        }
         for (id, cell) in effect.changes {
             let version = Version { history_id: history_id.to_owned(), key: key.to_owned(), cell };
             self.histories.entry(id).or_default().push(version);
         }
+    }
+
+    /// The cluster chooses a letter's id, so the model has to be told.
+    pub fn add_letter(&mut self, letter: &str) {
+        self.waiting_letters.insert(letter.to_owned());
+    }
+
+    /// Returns whether it was waiting.
+    pub fn take_letter(&mut self, letter: &str) -> bool {
+        self.waiting_letters.remove(letter)
+    }
+
+    pub fn is_waiting(&self, letter: &str) -> bool {
+        self.waiting_letters.contains(letter)
     }
 
     pub fn histories(&self) -> impl Iterator<Item = (&str, &[Version])> {
@@ -101,6 +129,7 @@ struct Run<'a> {
     model: &'a Model,
     request: &'a Request,
     touched: BTreeMap<String, Option<Cell>>,
+    cancelled: BTreeSet<String>,
     observations: Vec<String>,
 }
 
@@ -143,6 +172,10 @@ impl Run<'_> {
                 Some(past) => format!("{};{}", spell(&past.list), past.balance),
                 None => "absent".to_owned(),
             },
+            Step::Post { .. } => "posted".to_owned(),
+            Step::Cancel(letter) => {
+                (self.model.is_waiting(letter) && self.cancelled.insert(letter.clone())).to_string()
+            }
             Step::Refuse => return Err(self.refusal("asked_to")),
         })
     }

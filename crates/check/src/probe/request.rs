@@ -61,6 +61,14 @@ pub enum Step {
         cell: String,
         at: String,
     },
+    /// Sends a letter that has its target perform one step: at once, or after a delay.
+    Post {
+        to: String,
+        delay_ms: Option<i64>,
+        step: Box<Step>,
+    },
+    /// Observes whether the letter was still waiting.
+    Cancel(String),
     Refuse,
 }
 
@@ -68,7 +76,19 @@ pub enum Step {
 #[error("`{0}` is not a step of the probe program; check the record with the version that made it")]
 pub struct BadStep(String);
 
+/// A letter's tag is above every request's.
+const LETTER_TAGS: i64 = 1_000_000_000_000;
+
 impl Request {
+    /// Each step that sends a letter, with what the letter asks of its target.
+    pub fn posts(&self) -> impl Iterator<Item = (&Step, Request)> {
+        (0..).zip(&self.steps).filter_map(|(index, post)| {
+            let Step::Post { step, .. } = post else { return None };
+            let tag = self.tag.wrapping_mul(100).wrapping_add(LETTER_TAGS + index);
+            Some((post, Request { tag, steps: vec![Step::clone(step)] }))
+        })
+    }
+
     /// The value that step number `index` appends. Its last three digits carry `digest`.
     pub fn value(&self, index: usize, digest: i64) -> i64 {
         let position = self.tag.wrapping_mul(100).wrapping_add(index as i64);
@@ -87,7 +107,8 @@ impl Step {
             | Step::Force { from, to, .. }
             | Step::Destroy { cell: from, heir: to } => vec![from, to],
             Step::Read(_) | Step::Balance(_) | Step::Exists(_) => Vec::new(),
-            Step::Recall { .. } | Step::Refuse => Vec::new(),
+            Step::Recall { .. } | Step::Cancel(_) | Step::Refuse => Vec::new(),
+            Step::Post { step, .. } => step.targets(),
         }
     }
 
@@ -108,6 +129,12 @@ impl Step {
             "destroy" => Step::Destroy { cell: word()?, heir: word()? },
             "exists" => Step::Exists(word()?),
             "recall" => Step::Recall { cell: word()?, at: word()? },
+            "post" => Step::Post {
+                to: word()?,
+                delay_ms: word()?.parse().ok(),
+                step: Box::new(Step::parse(text.splitn(4, ' ').nth(3)?)?),
+            },
+            "cancel" => Step::Cancel(word()?),
             "refuse" => Step::Refuse,
             _ => return None,
         })
@@ -129,6 +156,9 @@ impl fmt::Display for Step {
             Step::Destroy { cell, heir } => write!(f, "destroy {cell} {heir}"),
             Step::Exists(cell) => write!(f, "exists {cell}"),
             Step::Recall { cell, at } => write!(f, "recall {cell} {at}"),
+            Step::Post { to, delay_ms: None, step } => write!(f, "post {to} now {step}"),
+            Step::Post { to, delay_ms: Some(delay), step } => write!(f, "post {to} {delay} {step}"),
+            Step::Cancel(letter) => write!(f, "cancel {letter}"),
             Step::Refuse => f.write_str("refuse"),
         }
     }

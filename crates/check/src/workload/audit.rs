@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use serde::Deserialize;
 
+use super::letters::{self, Letters};
 use crate::answer::Answer;
 use crate::probe::Request;
 use crate::record::{Call, Record};
@@ -16,6 +17,9 @@ const PAGE_ENTRIES: u64 = 200;
 pub struct Audit {
     cells: BTreeSet<String>,
     keys: BTreeSet<(String, String)>,
+    /// Until it is time for the cut.
+    letters: Option<Letters>,
+    cut: Option<String>,
     queue: VecDeque<Call>,
     open_calls: usize,
 }
@@ -32,10 +36,21 @@ impl Audit {
                 cells.extend(targets.map(str::to_owned));
             }
         }
-        Audit { cells, keys, queue: VecDeque::from([Call::Now]), open_calls: 0 }
+        let (letters, calls) = Letters::new(record);
+        Audit { cells, keys, letters: Some(letters), cut: None, queue: calls.into(), open_calls: 0 }
     }
 
-    pub fn next_call(&mut self) -> Option<Call> {
+    pub fn next_call(&mut self, now_us: u64) -> Option<Call> {
+        if self.queue.is_empty()
+            && self.open_calls == 0
+            && let Some(letters) = &mut self.letters
+        {
+            self.queue = letters.next_round(now_us).into();
+            if self.queue.is_empty() {
+                self.letters = None;
+                self.queue.push_back(Call::Now);
+            }
+        }
         let call = self.queue.pop_front()?;
         self.open_calls += 1;
         Some(call)
@@ -43,9 +58,16 @@ impl Audit {
 
     pub fn handle_answer(&mut self, call: Call, answer: &Answer) {
         self.open_calls -= 1;
+        if let Some(letters) = &mut self.letters {
+            letters.handle_answer(&call, answer);
+        }
         match (call, answer) {
             (call, Answer::Aborted | Answer::Unknown) => self.queue.push_back(call),
             (_, Answer::Now(cut)) => self.ask_everything(cut),
+            (_, Answer::Decided(decision)) if self.cut.is_some() => {
+                let trails = decision.letters.iter().map(|id| letters::trail(id, self.cut.clone()));
+                self.queue.extend(trails);
+            }
             (Call::History { object, after, limit, at }, Answer::Page(entries))
                 if !entries.is_empty() =>
             {
@@ -57,10 +79,11 @@ impl Audit {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.queue.is_empty() && self.open_calls == 0
+        self.letters.is_none() && self.queue.is_empty() && self.open_calls == 0
     }
 
     fn ask_everything(&mut self, cut: &str) {
+        self.cut = Some(cut.to_owned());
         for object in std::mem::take(&mut self.cells) {
             let at = Some(cut.to_owned());
             self.queue.push_back(Call::Get { object: object.clone(), at: at.clone() });

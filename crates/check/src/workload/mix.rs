@@ -4,6 +4,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::cells::Cells;
+use super::letters::DISTANT_MS;
 use crate::probe::{OPEN, RUN, Step};
 use crate::record::Call;
 
@@ -20,11 +21,13 @@ pub struct Mix<'a> {
     pub random: &'a mut ChaCha8Rng,
     pub cells: &'a mut Cells,
     pub identifiers: &'a [String],
+    pub letters: Option<&'a [String]>,
 }
 
 impl Mix<'_> {
     pub fn transaction(&mut self) -> Plan {
         let mut plan = match self.random.random_range(0..100) {
+            _ if self.letters.is_some() && self.random.random_bool(0.2) => self.correspondence(),
             0..12 => self.loner(),
             12..34 => self.list_append(),
             34..58 => self.escrow_moves(),
@@ -160,6 +163,39 @@ impl Mix<'_> {
         }
         steps.rotate_left(self.random.random_range(0..4));
         run(home, steps)
+    }
+
+    /// Senders that share no hold, so that their letters on one line commit out of order. Some
+    /// finish at a hot cell's owner, and some race a delivery to cancel it.
+    fn correspondence(&mut self) -> Plan {
+        let sender = if self.random.random_bool(0.7) { self.escrow() } else { self.any() };
+        let mut steps: Vec<_> = (0..self.random.random_range(0..3)).map(|_| self.post()).collect();
+        if let Some(letter) = mostly_recent(self.random, self.letters.unwrap_or_default())
+            && (steps.is_empty() || self.random.random_bool(0.1))
+        {
+            steps.push(Step::Cancel(letter.clone()));
+        }
+        match self.random.random_range(0..10) {
+            0..2 => steps.insert(0, Step::Append(self.hot())),
+            2..7 => steps.push(Step::Append(self.cold())),
+            _ => {}
+        }
+        run(sender, steps)
+    }
+
+    fn post(&mut self) -> Step {
+        let to = if self.random.random_bool(0.7) { self.escrow() } else { self.any() };
+        let delay_ms = match self.random.random_range(0..10) {
+            0..6 => None,
+            6..9 => Some(self.random.random_range(0..1500)),
+            _ => Some(DISTANT_MS),
+        };
+        let step = match self.random.random_range(0..10) {
+            0..2 => Step::Append(self.hot()),
+            2..5 => Step::Append(self.cold()),
+            _ => self.escrow_move(),
+        };
+        Step::Post { to, delay_ms, step: Box::new(step) }
     }
 
     fn any(&mut self) -> String {

@@ -2,6 +2,7 @@
 
 mod audit;
 mod cells;
+mod letters;
 mod mix;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -29,11 +30,20 @@ pub struct Shape {
     pub cold: usize,
     /// A cell is destroyed and replaced after about this many appends.
     pub list_length: usize,
+    /// Whether some requests send and cancel letters.
+    pub letters: bool,
 }
 
 impl Default for Shape {
     fn default() -> Shape {
-        Shape { label: "p".to_owned(), hot: 3, escrows: 3, cold: 24, list_length: 16 }
+        Shape {
+            label: "p".to_owned(),
+            hot: 3,
+            escrows: 3,
+            cold: 24,
+            list_length: 16,
+            letters: false,
+        }
     }
 }
 
@@ -53,6 +63,8 @@ pub struct Workload {
     resends: VecDeque<Call>,
     /// Every identifier that clients were given, to pin reads to.
     identifiers: Vec<String>,
+    /// Every letter that clients heard of, to cancel. `None` if they send none.
+    letters: Option<Vec<String>>,
     /// Where in the record each key was first sent.
     first_sends: Vec<usize>,
     /// By key, until the first reply.
@@ -71,6 +83,7 @@ impl Workload {
             urgent: VecDeque::new(),
             resends: VecDeque::new(),
             identifiers: Vec::new(),
+            letters: shape.letters.then(Vec::new),
             first_sends: Vec::new(),
             retirements: BTreeMap::new(),
             audit: None,
@@ -85,7 +98,7 @@ impl Workload {
     /// what is left to ask depends on replies still to come.
     pub fn next_call(&mut self, node: &str, now_us: u64) -> Option<(Ticket, Call)> {
         let call = match &mut self.audit {
-            Some(audit) => audit.next_call()?,
+            Some(audit) => audit.next_call(now_us)?,
             None => self.choose_call(),
         };
         self.record.exchanges.push(Exchange {
@@ -220,11 +233,19 @@ impl Workload {
     }
 
     fn mix(&mut self) -> Mix<'_> {
-        Mix { random: &mut self.random, cells: &mut self.cells, identifiers: &self.identifiers }
+        Mix {
+            random: &mut self.random,
+            cells: &mut self.cells,
+            identifiers: &self.identifiers,
+            letters: self.letters.as_deref(),
+        }
     }
 
     fn react(&mut self, call: Call, answer: &Answer) {
         self.identifiers.extend(answer.latest_identifier().map(str::to_owned));
+        if let (Some(letters), Answer::Decided(decision)) = (&mut self.letters, answer) {
+            letters.extend_from_slice(&decision.letters);
+        }
         let Call::Send { object, message, arguments, key } = &call else { return };
         let committed = matches!(answer, Answer::Decided(decision)
             if matches!(decision.verdict, Verdict::Returned(_)));

@@ -8,6 +8,7 @@ mod answers;
 mod commit;
 mod leftovers;
 mod read;
+mod resend;
 mod survey;
 mod transaction;
 

@@ -14,6 +14,7 @@ use rand::Rng;
 use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
 use super::leftovers::Leftovers;
+use super::resend;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::Context;
@@ -202,7 +203,8 @@ impl Transaction {
         {
             return self.rest(Failure::Unreachable(needed), cx);
         }
-        let Some(program) = cx.directory.catalog().program_for(self.call.object.kind()) else {
+        let Some(program) = cx.directory.catalog().program_for(self.call.object.program_kind())
+        else {
             return self.fail(Failure::NoProgram, cx);
         };
         let invocation = Invocation { call: self.call.clone(), program: program.hash, time };
@@ -340,10 +342,9 @@ impl Transaction {
         cx: &mut Context,
     ) {
         let id = receipt.history_id;
-        let answer = if receipt.record.call == self.call {
-            Answer::Settled { receipt: Box::new(receipt), route }
-        } else {
-            Answer::Failed(Failure::KeyReused)
+        let answer = match resend::check(&self.call, &receipt.record, cx.directory.catalog()) {
+            Ok(()) => Answer::Settled { receipt: Box::new(receipt), route },
+            Err(failure) => Answer::Failed(failure),
         };
         answers.hold(self.ticket, answer, id, self.deadline);
         self.finish(cx);

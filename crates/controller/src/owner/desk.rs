@@ -127,7 +127,8 @@ impl Desk {
         Ok(())
     }
 
-    /// Judges all but the claims: a request is settled once, and its time must be believable.
+    /// Judges all but the claims: a request is settled once, its time must be believable, and
+    /// there must be room for its letters.
     fn judge_request(
         &self,
         prepare: &Prepare,
@@ -140,7 +141,12 @@ impl Desk {
             Some((key, _)) => self.receipts.contains(&key) || books.archive.receipt(key)?.is_some(),
             None => false,
         };
-        Ok(if is_from_future || is_repeat { Access::Denied } else { Access::Granted })
+        let is_over_full = !books.ledger.mailbag().has_room_for(&prepare.claims);
+        Ok(if is_from_future || is_repeat || is_over_full {
+            Access::Denied
+        } else {
+            Access::Granted
+        })
     }
 
     fn vote_yes(&mut self, prepare: Prepare, cx: &mut Context) {

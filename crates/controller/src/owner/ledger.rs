@@ -15,6 +15,7 @@ use hopwire_model::{
 use serde::{Deserialize, Serialize};
 
 use super::appends::Appends;
+use super::mailbag::{Mailbag, Waiting};
 use crate::message::{Asker, Commitment, Contest, Participants, Prepare, Standing};
 
 /// What a leader writes in the log.
@@ -131,6 +132,7 @@ pub struct Ledger {
     pending: BTreeMap<AttemptId, Pending>,
     decided: BTreeMap<AttemptId, Decided>,
     appends: Appends,
+    mailbag: Mailbag,
     /// The proposal of the pending vote that would create each receipt.
     #[serde(skip)]
     receipts: HashMap<ReceiptKey, Time>,
@@ -210,6 +212,7 @@ impl Ledger {
         let decided = Decided::Committed(commitment.clone(), prepare.participants.clone());
         self.decided.insert(prepare.attempt, decided);
         for claim in vote.appends().map(|voted| commitment.claim(voted)) {
+            self.mailbag.commit(claim, id);
             match claim.appends() {
                 true => self.appends.commit(claim, id, &prepare.request, archive)?,
                 false => self.appends.sequence(&claim.object, archive)?,
@@ -278,6 +281,15 @@ impl Ledger {
 
     pub fn appends(&self) -> &Appends {
         &self.appends
+    }
+
+    pub fn mailbag(&self) -> &Mailbag {
+        &self.mailbag
+    }
+
+    /// The letters that were sent, or done with, since the last call.
+    pub fn take_letter_news(&mut self) -> Vec<(ObjectId, Waiting)> {
+        self.mailbag.take_news()
     }
 
     /// Whether it remembers an attempt that closing would let it, or others, forget.

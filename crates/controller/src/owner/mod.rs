@@ -5,6 +5,7 @@
 //! ledger, and only then is it reported.
 
 mod appends;
+mod courier;
 mod desk;
 mod escrow;
 mod heat;
@@ -12,6 +13,7 @@ mod holds;
 mod hop;
 mod ledger;
 mod lobby;
+mod mailbag;
 mod objects;
 mod pin;
 mod recover;
@@ -29,13 +31,14 @@ use hopwire_model::{
 };
 use hopwire_vm::Machine;
 
+use self::courier::Courier;
 use self::desk::Desk;
 use self::heat::Heat;
 pub use self::heat::Warmth;
 use self::ledger::{Books, Ledger, Ruling, Subject};
 use self::lobby::{Lobby, Obstacle, Visit, Visitor};
 use self::recover::Recovery;
-use crate::api::{Counter, InDoubt};
+use crate::api::{Counter, InDoubt, Request, Ticket};
 use crate::context::Context;
 use crate::message::{Asker, Errand, Message, Standing};
 use crate::replica::Output;
@@ -62,6 +65,7 @@ pub struct Owner<S> {
 struct Leading {
     desk: Desk,
     recovery: Recovery,
+    courier: Courier,
     /// Entries on their way through the log, with their rulings, which then need no decoding.
     proposed: VecDeque<(Bytes, Vec<Ruling>)>,
 }
@@ -244,6 +248,14 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
+    /// The requests that a leader's courier now has for its gateway.
+    pub fn deliveries(&mut self, cx: &mut Context) -> Vec<(Ticket, Request)> {
+        let answers = std::mem::take(&mut cx.own_answers);
+        let Some(Leading { courier, .. }) = &mut self.leading else { return Vec::new() };
+        answers.iter().for_each(|(ticket, answer)| courier.handle_answer(*ticket, answer, cx));
+        courier.set_out(&self.ledger, cx)
+    }
+
     /// Proposes everything ruled since the last call, as one entry.
     fn advance_desk(&mut self, cx: &mut Context) -> StoreResult<()> {
         let Some(Leading { desk, proposed, .. }) = &mut self.leading else { return Ok(()) };
@@ -298,6 +310,7 @@ impl<S: Store> Owner<S> {
                     self.leading = Some(Leading {
                         desk,
                         recovery: Recovery::default(),
+                        courier: Courier::new(self.ledger.mailbag(), cx),
                         proposed: VecDeque::new(),
                     });
                     self.lobby.rouse_all();
@@ -340,8 +353,12 @@ impl<S: Store> Owner<S> {
             let rewrites = vote.prepare.claims.iter().filter(|claim| claim.rewrites());
             rewrites.for_each(|claim| self.heat.note_rewrite(&claim.object));
         }
+        let letters = self.ledger.take_letter_news();
         if let Some(leading) = &mut self.leading {
             leading.desk.handle_applied(&ruling, resolved.as_deref());
+            for (letter, waiting) in &letters {
+                leading.courier.handle_news(letter, waiting, self.ledger.mailbag(), cx);
+            }
         }
         let Some((asker, attempt)) = ruling.asker() else { return Ok(()) };
         let is_reporter = asker.reporter.map_or(self.leading.is_some(), |node| node == cx.me);
@@ -396,6 +413,7 @@ impl<S: Store> Owner<S> {
     pub fn next_wakeup(&self, cx: &Context) -> Moment {
         let next_floor = self.leading.as_ref().and_then(|leading| leading.desk.next_floor());
         let raise_at = next_floor.and_then(|time| cx.passes_at(time));
-        self.group.next_wakeup().min(raise_at.unwrap_or(Moment::MAX))
+        let deliver_at = self.leading.as_ref().map(|leading| leading.courier.next_wakeup(cx));
+        [raise_at, deliver_at].into_iter().flatten().fold(self.group.next_wakeup(), Moment::min)
     }
 }

@@ -51,6 +51,11 @@ fn reconcile(handover: &Handover, finished: Finished, cx: &Context) -> Option<Re
     };
     let (claims, elsewhere): (Vec<_>, Vec<_>) =
         finished.claims.into_iter().partition(|claim| cx.owns(&claim.object));
+    // A letter is sent without being read, so nothing has stopped the run from sending a new one.
+    let was_voted_on = |claim: &Claim| handover.voted.iter().any(|v| v.object == claim.object);
+    if elsewhere.iter().any(|claim| claim.appends() && !was_voted_on(claim)) {
+        return None;
+    }
     let mut changed = Vec::new();
     for voted in &handover.voted {
         let untouched = || Claim { tallies: Default::default(), write: None, ..voted.clone() };

@@ -122,6 +122,9 @@ pub async fn refreshed(api: &Api) -> Result<Arc<Catalog>, Problem> {
 }
 
 pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, Problem> {
+    if object.is_letter() {
+        return Ok(hopwire_model::letter::kind());
+    }
     let name = object.kind();
     catalog.program_for(name).and_then(|program| program.schema.kind(name)).ok_or_else(|| {
         Code::UnknownKind.because(format_args!("no deployed program has the kind \"{name}\""))

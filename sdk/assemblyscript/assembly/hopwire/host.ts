@@ -29,6 +29,19 @@ export declare function tallyTryAdd(handle: i32, index: i32, delta: i64, min: i6
 @external("hopwire", "tally_value")
 export declare function tallyValue(handle: i32, index: i32): i64;
 
+@external("hopwire", "send")
+export declare function send(
+  target: usize,
+  targetLength: i32,
+  message: usize,
+  messageLength: i32,
+  values: usize,
+  valuesLength: i32,
+  due: i64,
+): i32;
+@external("hopwire", "cancel")
+export declare function cancel(handle: i32): bool;
+
 @external("hopwire", "reply")
 export declare function reply(result: usize, length: i32): void;
 @external("hopwire", "refuse")

@@ -1,0 +1,164 @@
+//! A leader delivers the letters in its mailbag, as a client of its own gateway.
+//!
+//! Nothing here is durable, and none of it bears on exactly once: a delivery destroys its letter,
+//! so of two couriers with the same letter only one succeeds. A courier decides only *when*.
+//!
+//! A timer goes once its time has passed. An immediate letter goes once it is the first of its
+//! line and no pending vote could put another before it; a vote yet to be cast cannot, since the
+//! letter's commit raised the floor. Both facts stay true, so a deposed leader does no harm.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hopwire_model::letter::{self, Line};
+use hopwire_model::{ControllerId, HistoryId, Moment, ObjectId, Time};
+
+use super::ledger::Ledger;
+use super::mailbag::{self, Mailbag, Waiting};
+use crate::api::{Answer, Counter, Failure, Request, Ticket};
+use crate::context::Context;
+use crate::timing::{DELIVERY_TIMEOUT, RESEND_AFTER, TICK};
+
+/// To each controller, so that one that is unreachable delays no letter but its own.
+const DELIVERIES_MAX: usize = 32;
+/// Cluster time is only known a little way ahead.
+const LOOK_AHEAD: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Courier {
+    /// Immediate letters, in the order in which they must arrive.
+    lines: BTreeMap<Place, ObjectId>,
+    /// By the controller of the target.
+    rounds: BTreeMap<ControllerId, Round>,
+}
+
+/// A line, the transaction that sent the letter, and the letter's number in that transaction.
+type Place = (Line, HistoryId, u16);
+
+#[derive(Default)]
+struct Round {
+    /// When to look at each letter next. One that has gone, or must wait its turn, is then dropped.
+    agenda: BTreeSet<(Time, ObjectId)>,
+    out: BTreeMap<Ticket, ObjectId>,
+    /// After the gateway has said that it is overloaded.
+    resume_at: Time,
+}
+
+impl Courier {
+    pub fn new(mailbag: &Mailbag, cx: &Context) -> Self {
+        let mut courier = Self::default();
+        mailbag.letters().for_each(|(letter, waiting)| courier.add(letter, waiting, cx));
+        courier
+    }
+
+    /// The letter has just been put in the mailbag, or taken out.
+    pub fn handle_news(
+        &mut self,
+        letter: &ObjectId,
+        waiting: &Waiting,
+        mailbag: &Mailbag,
+        cx: &Context,
+    ) {
+        if mailbag.get(letter).is_some() {
+            return self.add(letter, waiting, cx);
+        }
+        self.round(waiting, cx).agenda.remove(&(first_look(waiting), letter.clone()));
+        let Some(place) = place(letter, waiting) else { return };
+        self.lines.remove(&place);
+        if let Some(next) = first_in(&self.lines, place.0).cloned()
+            && let Some(waiting) = mailbag.get(&next)
+        {
+            self.add(&next, waiting, cx);
+        }
+    }
+
+    fn add(&mut self, letter: &ObjectId, waiting: &Waiting, cx: &Context) {
+        self.lines.extend(place(letter, waiting).map(|place| (place, letter.clone())));
+        self.round(waiting, cx).agenda.insert((first_look(waiting), letter.clone()));
+    }
+
+    fn round(&mut self, waiting: &Waiting, cx: &Context) -> &mut Round {
+        self.rounds.entry(cx.topology.owner_of_slot(waiting.target_slot)).or_default()
+    }
+
+    /// Whatever the answer, only the ledger can say that a letter is done with.
+    pub fn handle_answer(&mut self, ticket: Ticket, answer: &Answer, cx: &mut Context) {
+        let again_at = cx.passed_time().unwrap_or_default() + RESEND_AFTER;
+        for round in self.rounds.values_mut() {
+            let Some(letter) = round.out.remove(&ticket) else { continue };
+            round.agenda.insert((again_at, letter));
+            match answer {
+                Answer::Failed(Failure::Overloaded) => round.resume_at = again_at,
+                Answer::Failed(_) => cx.count(Counter::DeliveryFailed),
+                _ => cx.count(Counter::DeliverySettled),
+            }
+        }
+    }
+
+    /// The deliveries to begin now.
+    pub fn set_out(&mut self, ledger: &Ledger, cx: &mut Context) -> Vec<(Ticket, Request)> {
+        let mut deliveries = Vec::new();
+        self.rounds.retain(|_, round| !round.agenda.is_empty() || !round.out.is_empty());
+        for round in self.rounds.values_mut() {
+            let Some(now) = cx.passed_time() else { break };
+            while round.next_look().is_some_and(|time| time <= now) {
+                let (_, letter) = round.agenda.pop_first().expect("there is a next look");
+                let Some(waiting) = ledger.mailbag().get(&letter) else { continue };
+                let line = place(&letter, waiting).map(|(line, ..)| line);
+                let is_behind =
+                    line.is_some_and(|line| first_in(&self.lines, line) != Some(&letter));
+                if is_behind || round.out.values().any(|out| *out == letter) {
+                    continue;
+                }
+                // With a catalog that is behind, an older version would be asked to deliver it.
+                if cx.directory.catalog().program(waiting.program).is_none()
+                    || line.is_some_and(|line| may_be_overtaken(line, waiting.sent, ledger))
+                {
+                    cx.count(Counter::LetterWaited);
+                    round.agenda.insert((now + TICK, letter));
+                    continue;
+                }
+                let (ticket, call) = (cx.own_ticket(), letter::delivery(&letter));
+                deliveries.push((ticket, Request::Send { call, timeout: DELIVERY_TIMEOUT }));
+                round.out.insert(ticket, letter);
+            }
+        }
+        deliveries
+    }
+
+    pub fn next_wakeup(&self, cx: &Context) -> Moment {
+        let next_look = self.rounds.values().filter_map(Round::next_look).min();
+        let soon = next_look.and_then(|time| Some(time.min(cx.passed_time()? + LOOK_AHEAD)));
+        soon.and_then(|time| cx.passes_at(time)).unwrap_or(Moment::MAX)
+    }
+}
+
+impl Round {
+    fn next_look(&self) -> Option<Time> {
+        let (time, _) = self.agenda.first().filter(|_| self.out.len() < DELIVERIES_MAX)?;
+        Some(self.resume_at.max(*time))
+    }
+}
+
+fn first_look(waiting: &Waiting) -> Time {
+    waiting.due.map_or(waiting.sent.time, |due| due.max(waiting.sent.time))
+}
+
+/// `None` for a timer.
+fn place(letter: &ObjectId, waiting: &Waiting) -> Option<Place> {
+    let address = letter.letter_address().filter(|_| waiting.due.is_none())?;
+    Some((address.line, waiting.sent, address.number))
+}
+
+fn first_in(lines: &BTreeMap<Place, ObjectId>, line: Line) -> Option<&ObjectId> {
+    let (place, letter) = lines.range((line, HistoryId::default(), 0)..).next()?;
+    (place.0 == line).then_some(letter)
+}
+
+/// Whether a pending vote could yet send a letter on `line` before the transaction `sent`.
+fn may_be_overtaken(line: Line, sent: HistoryId, ledger: &Ledger) -> bool {
+    let votes = ledger.pending().values().map(|pending| &pending.vote);
+    let earlier = votes.filter(|vote| vote.proposal <= sent.time);
+    let sent = earlier.flat_map(|vote| &vote.prepare.claims).filter(|claim| mailbag::sends(claim));
+    sent.filter_map(|claim| claim.object.letter_address()).any(|address| address.line == line)
+}

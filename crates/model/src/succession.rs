@@ -1,0 +1,172 @@
+//! Whether one version of a program may follow another.
+//!
+//! Objects are not rewritten when a version is deployed, letters wait for as long as they like, and
+//! requests are in flight. So a new version is held against every earlier one.
+
+use compact_str::CompactString;
+
+use crate::Schema;
+use crate::schema::{Field, Kind, Message};
+
+/// A new version of a program that would misread what an earlier one left.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IncompatibleSchema {
+    #[error("the kind \"{0}\" was removed; keep it, since its objects may still exist")]
+    KindRemoved(CompactString),
+    #[error("{kind}.{field} was removed, moved or changed; add new fields at the end only")]
+    FieldChanged { kind: CompactString, field: CompactString },
+    #[error(
+        "the default of {kind}.{field} was changed, and with it every object written before that \
+         field was added; keep the default, and set the field where objects are created"
+    )]
+    DefaultChanged { kind: CompactString, field: CompactString },
+    #[error(
+        "letters for {kind}.{message} may still be waiting; keep the message and its parameters, \
+         and give any new parameter a default"
+    )]
+    LettersStranded { kind: CompactString, message: CompactString },
+    #[error(
+        "a parameter of {kind}.{message} was moved, so requests in flight would be misread; add \
+         parameters at the end, or give the message another name"
+    )]
+    ParameterMoved { kind: CompactString, message: CompactString },
+}
+
+type Checked = Result<(), IncompatibleSchema>;
+
+impl Schema {
+    /// Whether this version can take over from `current`. `past` is every version so far.
+    pub fn check_replaces(&self, current: &Schema, past: &[&Schema]) -> Checked {
+        for old in &current.kinds {
+            let Some(new) = self.kind(&old.name) else {
+                return Err(IncompatibleSchema::KindRemoved(old.name.clone()));
+            };
+            let past = || past.iter().filter_map(|schema| schema.kind(&old.name));
+            let fewest_fields = past().map(|kind| kind.fields.len()).min();
+            check_fields(new, old, fewest_fields.unwrap_or(old.fields.len()))?;
+            check_requests(new, old)?;
+            past().try_for_each(|earlier| check_letters(new, earlier))?;
+        }
+        Ok(())
+    }
+}
+
+/// Every object has the first `always_stored` fields. For the rest it may rely on the default.
+fn check_fields(new: &Kind, old: &Kind, always_stored: usize) -> Checked {
+    for (index, was) in old.fields.iter().enumerate() {
+        let (kind, field) = (old.name.clone(), was.name.clone());
+        let Some(kept) = new.fields.get(index).filter(|kept| is_same(kept, was)) else {
+            return Err(IncompatibleSchema::FieldChanged { kind, field });
+        };
+        if index >= always_stored && kept.default_json() != was.default_json() {
+            return Err(IncompatibleSchema::DefaultChanged { kind, field });
+        }
+    }
+    Ok(())
+}
+
+/// A request carries its arguments by position. Any other change to them gets it refused.
+fn check_requests(new: &Kind, old: &Kind) -> Checked {
+    let is_misread = |was: &&Message| {
+        let place =
+            |message: &Message, name| message.parameters.iter().position(|p| p.name == name);
+        new.message(&was.name).is_some_and(|now| {
+            let places = was.parameters.iter().map(|parameter| place(now, &parameter.name));
+            places.enumerate().any(|(before, after)| after.is_some_and(|after| after != before))
+        })
+    };
+    old.messages.iter().find(is_misread).map_or(Ok(()), |was| {
+        Err(IncompatibleSchema::ParameterMoved {
+            kind: old.name.clone(),
+            message: was.name.clone(),
+        })
+    })
+}
+
+fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
+    let is_deliverable = |was: &Message| {
+        new.message(&was.name).is_some_and(|now| {
+            let split = now.parameters.split_at_checked(was.parameters.len());
+            split.is_some_and(|(kept, added)| {
+                now.creates == was.creates
+                    && kept.iter().zip(&was.parameters).all(|(kept, was)| is_same(kept, was))
+                    && added.iter().all(|parameter| parameter.default.is_some())
+            })
+        })
+    };
+    let stranded = earlier.messages.iter().find(|was| was.posted && !is_deliverable(was));
+    stranded.map_or(Ok(()), |was| {
+        let (kind, message) = (earlier.name.clone(), was.name.clone());
+        Err(IncompatibleSchema::LettersStranded { kind, message })
+    })
+}
+
+fn is_same(one: &Field, other: &Field) -> bool {
+    one.name == other.name && one.r#type == other.r#type
+}
+
+#[cfg(test)]
+mod tests {
+    use super::IncompatibleSchema::*;
+    use super::*;
+    use crate::schema::Type;
+
+    /// Fields and parameters are spelled `a b=7`. A message is posted if they begin with `!`.
+    fn version(fields: &str, parameters: Option<&str>) -> Schema {
+        let field = |word: &str| Field {
+            name: word[..1].into(),
+            r#type: Type::I64,
+            default: word.get(2..).map(str::to_owned),
+        };
+        let list = |words: &str| words.split_whitespace().map(field).collect();
+        let message = parameters.map(|words| Message {
+            name: "m".into(),
+            posted: words.starts_with('!'),
+            parameters: list(words.trim_start_matches('!')),
+            ..Message::default()
+        });
+        let (fields, messages) = (list(fields), Vec::from_iter(message));
+        Schema {
+            name: "p".into(),
+            kinds: vec![Kind { name: "k".into(), fields, messages, owner: None }],
+        }
+    }
+
+    fn last_after_the_rest(versions: &[Schema]) -> Checked {
+        let (new, past) = versions.split_last().unwrap();
+        new.check_replaces(past.last().unwrap(), &Vec::from_iter(past))
+    }
+
+    #[test]
+    fn fields_may_only_be_added_at_the_end() {
+        let after = |new| last_after_the_rest(&[version("a b", None), version(new, None)]);
+        assert_eq!(after("a b c"), Ok(()));
+        for misreading in ["a", "b a", "a c b"] {
+            assert!(matches!(after(misreading), Err(FieldChanged { .. })), "{misreading}");
+        }
+    }
+
+    #[test]
+    fn a_default_that_stored_objects_rely_on_cannot_change() {
+        let after = |new| last_after_the_rest(&["a=1", "a=1 b=2", new].map(|f| version(f, None)));
+        assert_eq!(after("a=5 b=2"), Ok(()));
+        assert!(matches!(after("a=1 b=3"), Err(DefaultChanged { .. })));
+    }
+
+    #[test]
+    fn a_message_that_any_version_posted_stays_deliverable() {
+        let after =
+            |new| last_after_the_rest(&[Some("!a"), Some("a"), new].map(|m| version("", m)));
+        assert_eq!(after(Some("a b=1")), Ok(()));
+        for stranding in [None, Some(""), Some("b"), Some("a b")] {
+            assert!(matches!(after(stranding), Err(LettersStranded { .. })), "{stranding:?}");
+        }
+    }
+
+    #[test]
+    fn parameters_cannot_change_places() {
+        let after = |new| last_after_the_rest(&[Some("a b"), new].map(|m| version("", m)));
+        assert_eq!([after(None), after(Some("a")), after(Some("a c d"))], [Ok(()), Ok(()), Ok(())]);
+        assert!(matches!(after(Some("b a")), Err(ParameterMoved { .. })));
+    }
+}
