@@ -86,3 +86,20 @@ test("a mistake is reported in words that say what to do", async () => {
     await assert.rejects(buildSource(`@object class A {\n${members}\n}`), expected, members);
   }
 });
+
+test("a send is checked like a call", async () => {
+  const kind = (body) => `@object class A {
+    @message hear(n: i64): void {}
+    helper(): void {}
+    @message tell(to: Ref<A>): void { ${body} }
+  }`;
+  for (const [body, expected] of [
+    ['send(to).hear("one");', /not assignable to type 'i64'/],
+    ["send(to).hear();", /Expected 1 arguments/],
+    ["send(to).helper();", /only a @message/],
+    ["const other = send(to);", /name the message/],
+  ]) {
+    await assert.rejects(buildSource(kind(body)), expected, body);
+  }
+  await assert.rejects(buildSource("@object class A { @message m(t: Timer[]): void {} }"), /another's/);
+});

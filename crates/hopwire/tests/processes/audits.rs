@@ -9,7 +9,7 @@ use crate::ledger::Ledger;
 
 const MONEY: &str = "account.balance+escrow.balance";
 
-fn audit(cluster: &TestCluster, arguments: &[&str]) -> Value {
+pub fn audit(cluster: &TestCluster, arguments: &[&str]) -> Value {
     let mut command = cluster.hopwire(["audit", "--json", "--patience", "90s"]);
     run(command.args(arguments)).expect_code(0).json()
 }

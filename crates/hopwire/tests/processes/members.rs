@@ -11,7 +11,7 @@ use crate::harness::{TestCluster, committed, eventually, run};
 const ACME: &str = "account:main@acme";
 const BOLT: &str = "account:main@bolt";
 
-async fn client_for(cluster: &TestCluster, role: &str, name: &str) -> Client {
+pub async fn client_for(cluster: &TestCluster, role: &str, name: &str) -> Client {
     let issued = cluster.client.issue_tokens(role, &[name], None).await.unwrap();
     // Not the node that issued it, which would have no need to ask the directory.
     cluster.client_of("c2-c").with_token(&issued[0].token).unwrap()

@@ -3,5 +3,6 @@
 mod hops;
 mod hostile;
 mod ledger;
+mod letters;
 mod limits;
 mod objects;
