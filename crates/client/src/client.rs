@@ -1,4 +1,4 @@
-//! Choosing a node, and trying again.
+//! The handle on a cluster, and the requests that it makes.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -9,9 +9,10 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderName, HeaderValue, Method, Request};
 use http_body_util::Full;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
+use crate::backoff::Backoff;
 use crate::endpoint::Endpoint;
 use crate::{Error, Problem, Trust};
 
@@ -21,8 +22,6 @@ const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
 const GRACE: Duration = Duration::from_secs(1);
 /// With no other node to turn to, hanging up on a busy one gains nothing.
 const SILENCE_ALONE: Duration = Duration::from_secs(12);
-const PAUSE_FIRST: Duration = Duration::from_millis(10);
-const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 /// A handle on a cluster. Clones are cheap and share one connection to each node.
 ///
@@ -30,12 +29,13 @@ const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// one runtime per thread, make one client per thread.
 #[derive(Clone)]
 pub struct Client {
-    endpoints: Arc<[Endpoint]>,
+    pub(crate) endpoints: Arc<[Endpoint]>,
     authorization: HeaderValue,
     timeout: Duration,
     timeout_header: HeaderValue,
-    patience: Duration,
+    pub(crate) patience: Duration,
     silence: Duration,
+    pub(crate) prefers_nearest: bool,
 }
 
 /// An answer as HTTP carried it.
@@ -45,6 +45,8 @@ pub struct Response {
     pub status: u16,
     /// The whole body.
     pub body: Bytes,
+    /// How long the node asks to be left alone.
+    pub retry_after: Option<Duration>,
 }
 
 impl Client {
@@ -66,7 +68,16 @@ impl Client {
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
             patience: Duration::from_secs(30),
+            prefers_nearest: false,
         })
+    }
+
+    /// Measures the round trip to each node, in the background and twice a minute, and prefers the
+    /// near ones. Among those, it still prefers the earlier.
+    #[must_use]
+    pub fn preferring_nearest(mut self) -> Self {
+        self.prefers_nearest = true;
+        self
     }
 
     /// Checks `https` nodes against `trust`, on connections of its own.
@@ -119,7 +130,7 @@ impl Client {
     /// False from when every node has fallen silent until one is ready again. Silent nodes are
     /// probed in the background, for as long as this is asked or requests are made.
     pub fn seems_up(&self) -> bool {
-        self.probe_the_silent();
+        self.send_probes();
         self.endpoints.iter().any(|endpoint| !endpoint.health().is_silent())
     }
 
@@ -131,11 +142,11 @@ impl Client {
         key: Option<&str>,
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
-        self.probe_the_silent();
+        self.send_probes();
         self.ask(self.best_endpoint(), method, path, key, body.into()).await
     }
 
-    async fn ask(
+    pub(crate) async fn ask(
         &self,
         endpoint: &Endpoint,
         method: Method,
@@ -161,18 +172,6 @@ impl Client {
         endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await
     }
 
-    fn probe_the_silent(&self) {
-        for (place, endpoint) in self.endpoints.iter().enumerate() {
-            if endpoint.health().take_probe() {
-                let client = self.clone();
-                tokio::spawn(async move {
-                    let endpoint = &client.endpoints[place];
-                    drop(client.ask(endpoint, Method::GET, "/readyz", None, Bytes::new()).await);
-                });
-            }
-        }
-    }
-
     /// Makes a request that is safe to repeat, until some node gives a lasting answer.
     pub(crate) async fn request_patiently(
         &self,
@@ -180,14 +179,16 @@ impl Client {
         path: &str,
         body: Bytes,
     ) -> Result<Response, Error> {
-        let mut backoff = self.backoff();
+        let mut backoff = Backoff::new(self);
         loop {
             let result = self.request(method.clone(), path, None, body.clone()).await;
             let may_pass = match &result {
                 Ok(response) => matches!(response.status, 429 | 502..=504),
                 Err(error) => matches!(error, Error::Unreachable { .. } | Error::NoAnswer { .. }),
             };
-            if !may_pass || !backoff.pause().await {
+            let problem =
+                result.as_ref().ok().filter(|_| may_pass).and_then(|it| it.problem().ok());
+            if !may_pass || !backoff.pause(problem.as_ref()).await {
                 return result;
             }
         }
@@ -195,20 +196,6 @@ impl Client {
 
     pub(crate) async fn fetch(&self, path: &str) -> Result<Response, Error> {
         self.request_patiently(Method::GET, path, Bytes::new()).await
-    }
-
-    pub(crate) fn backoff(&self) -> Backoff {
-        Backoff { started: Instant::now(), patience: self.patience, longest: PAUSE_FIRST }
-    }
-
-    /// The first node that has not failed lately, or else the one that failed longest ago. Silent
-    /// ones come last.
-    fn best_endpoint(&self) -> &Endpoint {
-        let best = self.endpoints.iter().min_by_key(|endpoint| {
-            let health = endpoint.health();
-            (health.is_silent(), health.standing_failure())
-        });
-        best.unwrap_or(&self.endpoints[0])
     }
 }
 
@@ -229,25 +216,6 @@ fn endpoints(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<[End
     if endpoints.is_empty() { Err(Error::NoUrls) } else { Ok(endpoints) }
 }
 
-/// Random, growing pauses, so that clients that failed together do not return together.
-pub(crate) struct Backoff {
-    started: Instant,
-    patience: Duration,
-    longest: Duration,
-}
-
-impl Backoff {
-    /// Waits before another try, or returns false if patience has run out.
-    pub async fn pause(&mut self) -> bool {
-        if self.started.elapsed() >= self.patience {
-            return false;
-        }
-        sleep(self.longest.mul_f64(rand::random())).await;
-        self.longest = (self.longest * 2).min(PAUSE_MAX);
-        true
-    }
-}
-
 impl Response {
     /// Decodes the body, whatever the status.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, Error> {
@@ -264,7 +232,16 @@ impl Response {
     }
 
     pub(crate) fn problem(&self) -> Result<Problem, Error> {
-        Ok(Problem { status: Some(self.status), ..self.json()? })
+        /// A proxy's error may well have a `code`, but it has no `outcome`.
+        #[derive(Deserialize)]
+        struct Body {
+            #[serde(rename = "outcome")]
+            _outcome: IgnoredAny,
+            #[serde(flatten)]
+            problem: Problem,
+        }
+        let Body { problem, .. } = self.json()?;
+        Ok(Problem { status: Some(self.status), retry_after: self.retry_after, ..problem })
     }
 
     /// Whether another node might have done better. Contention is the same everywhere.

@@ -4,8 +4,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::header::RETRY_AFTER;
 use http::uri::{Authority, Scheme};
-use http::{Request, Uri};
+use http::{HeaderMap, Request, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -109,8 +110,9 @@ impl Endpoint {
                 }
             })?;
         let status = response.status().as_u16();
+        let retry_after = retry_after(response.headers());
         let body = response.into_body().collect().await.map_err(|error| self.no_answer(error))?;
-        Ok(Response { status, body: body.to_bytes() })
+        Ok(Response { status, body: body.to_bytes(), retry_after })
     }
 
     /// Requests that queue behind one attempt to connect share its result, good or bad.
@@ -173,6 +175,11 @@ impl Endpoint {
     fn no_answer(&self, reason: impl ToString) -> Error {
         Error::NoAnswer { url: self.url.clone(), reason: reason.to_string() }
     }
+}
+
+fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let seconds: u32 = headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
+    Some(Duration::from_secs(seconds.into()))
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -9,6 +9,7 @@ const AVOIDED_FOR: Duration = Duration::from_secs(2);
 /// A node that was cut off answers its clients before it has dialled all its peers again.
 const PROBATION: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
+const MEASURE_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -18,6 +19,8 @@ pub(crate) struct Health {
     probe_at: Option<Instant>,
     /// When a silent node began to answer again.
     back_since: Option<Instant>,
+    round_trip: Option<Duration>,
+    measured: Option<Instant>,
 }
 
 impl Health {
@@ -39,6 +42,14 @@ impl Health {
         self.probe_at.get_or_insert(Instant::now() + PROBE_EVERY);
     }
 
+    pub fn handle_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = Some(round_trip);
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
     pub fn is_silent(&self) -> bool {
         self.probe_at.is_some()
     }
@@ -46,6 +57,16 @@ impl Health {
     /// When it failed, if another node is to be preferred.
     pub fn standing_failure(&self) -> Option<Instant> {
         self.failed.filter(|failed| self.is_silent() || failed.elapsed() < AVOIDED_FOR)
+    }
+
+    /// Whether the caller should measure the round trip now.
+    pub fn take_measurement(&mut self) -> bool {
+        let lasts = if self.round_trip.is_some() { MEASURE_EVERY } else { AVOIDED_FOR };
+        let is_due = !self.is_silent() && self.measured.is_none_or(|at| at.elapsed() >= lasts);
+        if is_due {
+            self.measured = Some(Instant::now());
+        }
+        is_due
     }
 
     /// Whether the caller should send a probe now.

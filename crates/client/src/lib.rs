@@ -1,27 +1,9 @@
-//! The Rust client for Hopwire. It knows the HTTP API and nothing of the server.
-//!
-//! ```no_run
-//! use hopwire_client::{Client, Outcome};
-//! use serde_json::json;
-//!
-//! # async fn example() -> Result<(), hopwire_client::Error> {
-//! let client = Client::new(["http://127.0.0.1:7400", "http://127.0.0.1:7402"], "TOKEN")?;
-//! match client.send("account:acme", "pay", &json!({"to": "account:bolt", "amount": 250})).await {
-//!     Outcome::Committed(commit) => {
-//!         let payee = client.get("account:bolt", Some(&commit.history_id)).await?;
-//!         println!("paid; the payee is now {payee:?}");
-//!     }
-//!     other => println!("{other}"),
-//! }
-//! # Ok(())
-//! # }
-//! ```
-//!
-//! Integers are exact in both directions: no 64-bit value passes through a float.
-
+#![doc = include_str!("../README.md")]
 #![warn(missing_docs)]
 
 mod answer;
+mod backoff;
+mod choice;
 mod client;
 mod endpoint;
 mod error;

@@ -1,6 +1,7 @@
 //! The five ways in which a send can end.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -66,6 +67,9 @@ pub struct Problem {
     /// The HTTP status, or `None` if no node answered.
     #[serde(skip)]
     pub status: Option<u16>,
+    /// How long the node asks to be left alone. Calls that try again by themselves obey it.
+    #[serde(skip)]
+    pub retry_after: Option<Duration>,
     /// Stable, for programs: `contended`, `unreachable`, `overloaded` and so on.
     pub code: String,
     /// For people.

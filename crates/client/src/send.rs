@@ -3,6 +3,7 @@
 use http::Method;
 use serde::Serialize;
 
+use crate::backoff::Backoff;
 use crate::client::escaped;
 use crate::{Client, Error, Outcome};
 
@@ -29,17 +30,20 @@ impl Client {
         arguments: &impl Serialize,
         key: &str,
     ) -> Outcome {
-        let mut backoff = self.backoff();
+        let mut backoff = Backoff::new(self);
         let mut doubt = None;
         loop {
             let outcome = self.send_once(object, message, arguments, key).await;
-            match outcome {
+            let problem = match &outcome {
                 Outcome::Committed(_) | Outcome::Refused(_) => return outcome,
                 Outcome::Rejected(_) => return doubt.unwrap_or(outcome),
-                Outcome::Unknown(_) => doubt = Some(outcome.clone()),
-                Outcome::Aborted(_) => {}
-            }
-            if !backoff.pause().await {
+                Outcome::Aborted(problem) => problem,
+                Outcome::Unknown(problem) => {
+                    doubt = Some(outcome.clone());
+                    problem
+                }
+            };
+            if !backoff.pause(Some(problem)).await {
                 // A later abort says nothing about an earlier send that may still commit.
                 return doubt.unwrap_or(outcome);
             }

@@ -1,7 +1,7 @@
 //! The client against scripted servers: what it resends, and what it concludes.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
 use hopwire_client::{Client, Outcome};
@@ -14,6 +14,8 @@ const COMMITTED: (u16, &str) = (
 );
 const UNKNOWN: (u16, &str) = (504, r#"{"outcome":"unknown","code":"timeout","message":""}"#);
 const CONTENDED: (u16, &str) = (429, r#"{"outcome":"aborted","code":"contended","message":""}"#);
+const OVERLOADED: (u16, &str) = (429, r#"{"outcome":"aborted","code":"overloaded"}"#);
+const CUT_OFF: (u16, &str) = (503, r#"{"outcome":"aborted","code":"unreachable"}"#);
 /// Nothing listens on port 1.
 const DEAD: &str = "http://127.0.0.1:1";
 
@@ -25,7 +27,12 @@ async fn serve(script: &'static [(u16, &'static str)]) -> (String, Arc<Mutex<Vec
         let mut keys = seen.lock().unwrap();
         let (status, body) = script[keys.len().min(script.len() - 1)];
         keys.extend(headers.get("idempotency-key").map(|key| key.to_str().unwrap().to_owned()));
-        (StatusCode::from_u16(status).unwrap(), body)
+        let retry_after = match (status, body) {
+            OVERLOADED => "1",
+            CUT_OFF => "3600",
+            _ => "0",
+        };
+        (StatusCode::from_u16(status).unwrap(), [("retry-after", retry_after)], body)
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -59,7 +66,7 @@ async fn a_request_that_never_left_is_aborted() {
 
 #[tokio::test]
 async fn a_proxys_503_does_not_pass_for_an_abort() {
-    let (url, _) = serve(&[(503, "upstream reset")]).await;
+    let (url, _) = serve(&[(503, r#"{"code":"upstream_reset"}"#)]).await;
     let outcome = Client::new([url], "token").unwrap().send_once("a:b", "m", &json!({}), "k").await;
     assert!(matches!(outcome, Outcome::Unknown(_)));
 }
@@ -82,4 +89,38 @@ async fn a_node_that_fell_silent_is_left_and_gets_no_request_until_it_answers_a_
     while client.metrics().await.unwrap() != "resumed" {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+}
+
+#[tokio::test]
+async fn an_overloaded_cluster_is_left_alone_for_as_long_as_it_asks() {
+    let (url, _) = serve(&[OVERLOADED, COMMITTED]).await;
+    let (client, began) = (Client::new([&url, &url], "token").unwrap(), Instant::now());
+    assert!(client.send("a:b", "m", &json!({})).await.is_settled());
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn a_node_in_trouble_delays_a_resend_only_if_there_is_no_other() {
+    for nodes in [1, 2] {
+        let (url, _) = serve(&[CUT_OFF, COMMITTED]).await;
+        let client = Client::new(vec![url; nodes], "token").unwrap();
+        assert_eq!(client.send("a:b", "m", &json!({})).await.is_settled(), nodes > 1);
+    }
+}
+
+#[tokio::test]
+async fn the_nearer_node_is_preferred_though_it_is_given_last() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let far = format!("http://{}", listener.local_addr().unwrap());
+    let slowly = axum::Router::new().fallback(async |_body: String| {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        COMMITTED.1
+    });
+    tokio::spawn(axum::serve(listener, slowly).into_future());
+    let (near, keys) = serve(&[COMMITTED]).await;
+    let client = Client::new([far, near], "token").unwrap().preferring_nearest();
+    for _ in 0..20 {
+        assert!(client.send("a:b", "m", &json!({})).await.is_settled());
+    }
+    assert!(keys.lock().unwrap().len() > 10);
 }

@@ -10,6 +10,7 @@ mod bad_input;
 mod bad_setup;
 mod bench;
 mod checkpoints;
+mod client;
 mod commands;
 mod crashes;
 mod dev;

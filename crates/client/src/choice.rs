@@ -1,0 +1,62 @@
+//! Choosing a node, and the probes that inform the choice.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::Method;
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::endpoint::Endpoint;
+
+/// Round trips that differ by less than this are equal, so that noise does not reorder a region.
+const NEAR: Duration = Duration::from_millis(5);
+/// The first pays for the connection, and any may meet a busy moment, so the quickest counts.
+const ROUND_TRIPS_PER_MEASUREMENT: usize = 3;
+
+impl Client {
+    /// The first near node that has not failed lately, or else the one that failed longest ago.
+    /// Silent ones come last.
+    pub(crate) fn best_endpoint(&self) -> &Endpoint {
+        let rank = |endpoint: &Endpoint| {
+            let health = endpoint.health();
+            let round_trip = health.round_trip().filter(|_| self.prefers_nearest);
+            ((health.is_silent(), health.standing_failure()), round_trip.unwrap_or(Duration::MAX))
+        };
+        let best = self.endpoints.iter().map(rank).min().unwrap_or_default();
+        let good_enough = (best.0, best.1.saturating_add(NEAR));
+        let found = self.endpoints.iter().find(|endpoint| rank(endpoint) <= good_enough);
+        found.unwrap_or(&self.endpoints[0])
+    }
+
+    /// Starts those that are due. A client that is not used sends none.
+    pub(crate) fn send_probes(&self) {
+        let measures = self.prefers_nearest && self.endpoints.len() > 1;
+        for (place, endpoint) in self.endpoints.iter().enumerate() {
+            let mut health = endpoint.health();
+            if health.take_probe() {
+                let client = self.clone();
+                tokio::spawn(async move { client.probe(&client.endpoints[place]).await });
+            } else if measures && health.take_measurement() {
+                let client = self.clone();
+                tokio::spawn(async move { client.measure(&client.endpoints[place]).await });
+            }
+        }
+    }
+
+    async fn measure(&self, endpoint: &Endpoint) {
+        let mut quickest = Duration::MAX;
+        for _ in 0..ROUND_TRIPS_PER_MEASUREMENT {
+            let Some(round_trip) = self.probe(endpoint).await else { return };
+            quickest = quickest.min(round_trip);
+        }
+        endpoint.health().handle_round_trip(quickest);
+    }
+
+    /// How long the node took to say that it is ready.
+    async fn probe(&self, endpoint: &Endpoint) -> Option<Duration> {
+        let began = Instant::now();
+        let answer = self.ask(endpoint, Method::GET, "/readyz", None, Bytes::new()).await;
+        answer.is_ok_and(|response| response.status == 200).then(|| began.elapsed())
+    }
+}
