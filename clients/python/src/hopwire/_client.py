@@ -1,0 +1,133 @@
+"""The blocking client. It runs the asyncio one on a thread, so there is one set of rules."""
+
+import asyncio
+import os
+import threading
+import weakref
+from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator, Mapping
+from concurrent.futures import Future
+from typing import Any, Self, TypeVar, Unpack
+
+from ._answers import Committed, Entry, Object, Transaction
+from ._async_client import AsyncClient
+from ._cluster import Options
+
+T = TypeVar("T")
+
+
+class Client:
+    """A handle on a cluster, which threads may share. Make it after any fork.
+
+    `urls` and `token` default to `HOPWIRE_URL` (separated by commas) and `HOPWIRE_TOKEN`. Any node
+    accepts any request: the nearest that works is used, and among equals the first.
+    """
+
+    def __init__(
+        self,
+        urls: str | Iterable[str] | None = None,
+        token: str | None = None,
+        **options: Unpack[Options],
+    ) -> None:
+        self._client = AsyncClient(urls, token, **options)
+        self._loop, self._process = asyncio.new_event_loop(), os.getpid()
+        thread = threading.Thread(target=_serve, args=(self._loop, self._client), daemon=True)
+        thread.start()
+        # Held to start a call, so that none is left on a loop that has stopped.
+        self._starting = threading.Lock()
+        self._stop = weakref.finalize(self, _stop, self._loop, thread)
+
+    def send(
+        self,
+        object: str,
+        message: str,
+        arguments: Mapping[str, Any] | None = None,
+        *,
+        key: str | None = None,
+    ) -> Committed:
+        """Runs a transaction at most once, resending it as needed.
+
+        Raises `Refused`, `Rejected`, `Aborted` or `Unknown` unless it is saved. To be able to ask
+        again after a crash or an interrupt of your own, choose the `key` yourself and keep it.
+        """
+        return self._run(self._client.send(object, message, arguments, key=key))
+
+    def receipt(self, object: str, key: str) -> Committed | None:
+        """The stored answer to a send; a refusal is raised. None if it has not settled so far."""
+        return self._run(self._client.receipt(object, key))
+
+    def get(self, object: str, *, at: str | None = None) -> Object | None:
+        """An object at the cut `at`, or else now. None if it does not exist there."""
+        return self._run(self._client.get(object, at=at))
+
+    def now(self) -> str:
+        """A history identifier that covers everything acknowledged before the call."""
+        return self._run(self._client.now())
+
+    def history(self, object: str, *, after: int = 0, at: str | None = None) -> Iterator[Entry]:
+        """An object's entries beyond the number `after`, up to the cut `at` or else to now."""
+        return self._iterate(self._client.history(object, after=after, at=at))
+
+    def feed(self, *, after: str | None = None, at: str | None = None) -> Iterator[Transaction]:
+        """Every transaction beyond `after`, once and in order, up to `at` or else to now.
+
+        To go on later, give the last `history_id` that you dealt with. For auditors and operators.
+        """
+        return self._iterate(self._client.feed(after=after, at=at))
+
+    def list(self, kind: str, *, at: str | None = None) -> Iterator[Object]:
+        """The objects of a kind at one cut, in order of id. For auditors and operators."""
+        return self._iterate(self._client.list(kind, at=at))
+
+    def close(self) -> None:
+        """Closes the connections. Sends that are still open end as `Unknown`."""
+        with self._starting:
+            self._stop()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _run(self, call: Coroutine[Any, Any, T]) -> T:
+        future = self._start(call)
+        try:
+            return future.result()
+        finally:
+            # After an interrupt, resends must not go on behind the caller's back.
+            future.cancel()
+
+    def _start(self, call: Coroutine[Any, Any, T]) -> Future[T]:
+        if os.getpid() == self._process:
+            with self._starting:
+                if self._stop.alive:
+                    return asyncio.run_coroutine_threadsafe(call, self._loop)
+        call.close()
+        raise RuntimeError("this client was closed, or made before a fork; make another")
+
+    def _iterate(self, items: AsyncIterator[T]) -> Iterator[T]:
+        async def step() -> T | None:
+            return await anext(items, None)
+
+        while (item := self._run(step())) is not None:
+            yield item
+
+
+def _serve(loop: asyncio.AbstractEventLoop, client: AsyncClient) -> None:
+    async def finish() -> None:
+        await client.close()
+        while others := asyncio.all_tasks() - {asyncio.current_task()}:
+            await asyncio.wait(others)
+        await loop.shutdown_asyncgens()
+
+    loop.run_forever()
+    loop.run_until_complete(finish())
+    loop.close()
+
+
+def _stop(loop: asyncio.AbstractEventLoop, thread: threading.Thread) -> None:
+    if thread.is_alive():
+        loop.call_soon_threadsafe(loop.stop)
+        # The garbage collector may call this on the client's own thread.
+        if thread is not threading.current_thread():
+            thread.join()

@@ -1,0 +1,131 @@
+"""Choosing a node, and trying again."""
+
+import asyncio
+import math
+import os
+import random
+import ssl
+from collections.abc import Iterable
+from time import monotonic
+from typing import Any, TypedDict
+
+import aiohttp
+
+from ._errors import Aborted, HopwireError, Refused, Unknown
+from ._http import Request, header_text
+from ._node import Node
+
+#: Round trips that differ by less than this are equal, so that noise does not reorder a region.
+_NEAR_SECONDS = 0.005
+#: Time for a node's own `unknown` to arrive, before the client stops listening.
+_GRACE_SECONDS = 1.0
+#: With no other node to turn to, hanging up on a busy one gains nothing.
+_SILENCE_ALONE_SECONDS = 12.0
+_PAUSE_FIRST_SECONDS = 0.01
+_PAUSE_MAX_SECONDS = 0.5
+#: Each open request takes a socket. Further ones wait their turn.
+_OPEN_REQUESTS_MAX = 256
+
+
+class Options(TypedDict, total=False):
+    """What both clients take beside their URLs and token. Times are in seconds."""
+
+    #: The cluster's `ca.pem`. Without it `HOPWIRE_CA`, or else the system's authorities.
+    ca: str | os.PathLike[str] | None
+    #: How long a node may work on one send before it answers `unknown`. 5 by default.
+    timeout: float
+    #: How long a call goes on trying again. 30 by default; 0 means one try.
+    patience: float
+    #: How long a node may answer nothing, not even a ping, before it is left. 1 by default.
+    silence: float
+
+
+class Cluster:
+    def __init__(
+        self, urls: str | Iterable[str] | None, token: str | None, options: Options
+    ) -> None:
+        urls = _variable("HOPWIRE_URL") if urls is None else urls
+        urls = urls.split(",") if isinstance(urls, str) else list(urls)
+        if not urls:
+            raise ValueError("give the URL of at least one node")
+        silence = options.get("silence", 1.0 if len(urls) > 1 else _SILENCE_ALONE_SECONDS)
+        self._nodes = [Node(url.strip(), silence) for url in urls]
+        self._timeout = options.get("timeout", 5.0)
+        self._patience = options.get("patience", 30.0)
+        token = _variable("HOPWIRE_TOKEN") if token is None else token
+        self._headers = {
+            "Authorization": f"Bearer {header_text('token', token.strip())}",
+            "Hopwire-Timeout-Ms": str(math.ceil(self._timeout * 1000)),
+        }
+        ca = options.get("ca") or os.environ.get("HOPWIRE_CA")
+        self._trust = ssl.create_default_context(cafile=ca) if ca else None
+        self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
+        self._session: aiohttp.ClientSession | None = None
+        self._is_closed = False
+
+    async def ask(self, request: Request) -> dict[str, Any]:
+        """Repeats a request until it has a lasting answer, or patience runs out."""
+        deadline, longest = monotonic() + self._patience, _PAUSE_FIRST_SECONDS
+        doubt: Unknown | None = None
+        while True:
+            answer, wait = await self._ask_once(request)
+            if isinstance(answer, dict):
+                return answer
+            if isinstance(answer, Refused):
+                raise answer
+            if isinstance(answer, Unknown) and request.method == "POST":
+                doubt = answer
+            may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
+            if not may_pass or monotonic() + wait >= deadline:
+                # A later abort or rejection says nothing of an earlier send that may yet commit.
+                raise doubt or answer
+            # Random, so that clients that failed together do not return together.
+            await asyncio.sleep(wait + random.uniform(0, max(longest, wait / 2)))
+            longest = min(longest * 2, _PAUSE_MAX_SECONDS)
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for node in self._nodes:
+            await node.stop()
+        if self._session:
+            await self._session.close()
+
+    async def _ask_once(self, request: Request) -> tuple[dict[str, Any] | HopwireError, float]:
+        """With how long to wait before another try."""
+        wait = 0.0
+        try:
+            async with self._places:
+                session = self._open_session()
+                for node in self._nodes if len(self._nodes) > 1 else ():
+                    node.probe_if_due(session)
+                node = self._best_node()
+                response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+            # A node in trouble speaks only for itself. Overload and contention are everywhere.
+            if response.status < 500 or self._best_node().standing_failure() > -math.inf:
+                wait = response.retry_after
+            return response.success(), 0
+        except HopwireError as failure:
+            return failure, wait
+
+    def _best_node(self) -> Node:
+        """The first near node in good standing, or else the one that failed longest ago."""
+        standings = [(node.is_down, node.standing_failure()) for node in self._nodes]
+        best = min(standings)
+        fit = [node for node, own in zip(self._nodes, standings, strict=True) if own == best]
+        near = min(node.round_trip for node in fit) + _NEAR_SECONDS
+        return next(node for node in fit if node.round_trip <= near)
+
+    def _open_session(self) -> aiohttp.ClientSession:
+        if self._is_closed:
+            raise Aborted("closed", "this client has been closed")
+        if self._session is None:
+            # The pool has no limit of its own, so that a ping never queues behind requests.
+            connector = aiohttp.TCPConnector(limit=0, ssl=self._trust or True)
+            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+        return self._session
+
+
+def _variable(name: str) -> str:
+    if value := os.environ.get(name):
+        return value
+    raise ValueError(f"give the client its URLs and token, or set {name}")

@@ -1,0 +1,67 @@
+"""Requests and responses as HTTP carries them, and what a response proves."""
+
+import json
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from ._errors import Aborted, HopwireError, Refused, Rejected, Unknown
+
+_FAILURES: dict[str, type[HopwireError]] = {
+    "refused": Refused,
+    "rejected": Rejected,
+    "aborted": Aborted,
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    method: str
+    path: str
+    headers: Mapping[str, str] = field(default_factory=dict)
+    body: bytes | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    status: int
+    retry_after: float
+    body: bytes
+
+    def success(self) -> dict[str, Any]:
+        """The body of a success. Anything else is raised."""
+        try:
+            body = json.loads(self.body)
+        except ValueError:
+            body = None
+        if self.status == 200 and isinstance(body, dict):
+            return body
+        raise self._failure(body)
+
+    def _failure(self, body: Any) -> HopwireError:
+        failure: HopwireError
+        # Only a node's own word proves that nothing was applied: a proxy's 503 does not.
+        if isinstance(body, dict) and "outcome" in body and "code" in body:
+            sort = _FAILURES.get(str(body["outcome"]), Unknown)
+            failure = sort(body["code"], body.get("message", ""))
+            failure.object, failure.controller = body.get("object"), body.get("controller")
+            if isinstance(failure, Refused):
+                failure.history_id = body["history_id"]
+        else:
+            failure = Unknown("no_answer", f"HTTP {self.status}, and not from a Hopwire node")
+        failure.status = self.status
+        return failure
+
+
+def path(*segments: str, **query: str | int | None) -> str:
+    escaped = "/".join(quote(segment, safe=":@") for segment in segments)
+    given = {name: value for name, value in query.items() if value is not None}
+    return f"/v1/{escaped}?{urlencode(given)}" if given else f"/v1/{escaped}"
+
+
+def header_text(what: str, text: str) -> str:
+    # HTTP would drop spaces at either end, and so make two keys into one.
+    if not (text and text.isascii() and text.isprintable() and text == text.strip()):
+        raise ValueError(f"the {what} must be printable ASCII, with no space at either end")
+    return text

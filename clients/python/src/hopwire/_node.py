@@ -1,0 +1,130 @@
+"""One node, and what a client believes about it. A wrong belief costs time and no more."""
+
+import asyncio
+import math
+from time import monotonic
+
+import aiohttp
+from yarl import URL
+
+from ._errors import Aborted, Unknown
+from ._http import Request, Response
+
+#: Other nodes are preferred for this long after one has failed, or has come back.
+_AVOIDED_SECONDS = 2.0
+_PROBE_DOWN_SECONDS = 0.5
+_PROBE_UP_SECONDS = 30.0
+#: The first pays for the connection, and any may meet a busy moment, so the quickest counts.
+_ROUND_TRIPS_PER_PROBE = 3
+
+
+class Node:
+    def __init__(self, url: str, silence: float) -> None:
+        parsed = URL(url)
+        if parsed.scheme not in ("http", "https") or not parsed.host or parsed.path != "/":
+            raise ValueError(f"{url!r} is not a node's URL: write it as https://HOST:PORT")
+        self.url = str(parsed.origin())
+        self.round_trip = math.inf
+        #: Time alone does not clear this. Finding that a node is still silent is slow, so a probe
+        #: pays for it and no request does.
+        self.is_down = False
+        self._silence = silence
+        self._failed_at = self._heard_at = self._probe_at = -math.inf
+        self._ping: asyncio.Task[bool] | None = None
+        self._probe: asyncio.Task[None] | None = None
+
+    def standing_failure(self) -> float:
+        """When it failed, if another node is to be preferred."""
+        stands = self.is_down or monotonic() - self._failed_at < _AVOIDED_SECONDS
+        return self._failed_at if stands else -math.inf
+
+    async def exchange(
+        self, session: aiohttp.ClientSession, request: Request, wait: float
+    ) -> Response:
+        """Raises `Aborted` if the request never left, and `Unknown` if no answer came."""
+        answer = asyncio.create_task(self._transmit(session, request, wait))
+        silence = asyncio.create_task(self._until_silent(session))
+        try:
+            await asyncio.wait([answer, silence], return_when=asyncio.FIRST_COMPLETED)
+            if not answer.done():
+                raise Unknown("no_answer", f"{self.url} has fallen silent")
+            response = answer.result()
+        except (Aborted, Unknown):
+            self._handle_silence()
+            raise
+        finally:
+            answer.cancel()
+            silence.cancel()
+        if response.status >= 500:
+            self._failed_at = monotonic()
+        return response
+
+    def probe_if_due(self, session: aiohttp.ClientSession) -> None:
+        if monotonic() >= self._probe_at and (self._probe is None or self._probe.done()):
+            self._probe = asyncio.create_task(self._measure(session))
+
+    async def stop(self) -> None:
+        tasks = [task for task in (self._ping, self._probe) if task]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _transmit(
+        self, session: aiohttp.ClientSession, request: Request, wait: float
+    ) -> Response:
+        url = URL(self.url + request.path, encoded=True)
+        try:
+            async with (
+                asyncio.timeout(wait),
+                session.request(
+                    request.method,
+                    url,
+                    headers=request.headers,
+                    data=request.body,
+                    allow_redirects=False,
+                ) as response,
+            ):
+                body = await response.read()
+        except aiohttp.ClientConnectorError as error:
+            raise Aborted("unreachable", f"cannot connect to {self.url}: {error}") from error
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unknown("no_answer", f"no answer from {self.url}: {error!r}") from error
+        self._heard_at = monotonic()
+        retry_after = response.headers.get("Retry-After", "")
+        return Response(response.status, float(retry_after) if retry_after.isdecimal() else 0, body)
+
+    async def _until_silent(self, session: aiohttp.ClientSession) -> None:
+        """A paused process closes nothing, and a slow transaction looks the same. A ping tells."""
+        while True:
+            await asyncio.sleep(self._silence / 4)
+            asked_at = monotonic()
+            if asked_at - self._heard_at < self._silence / 4:
+                continue
+            if self._ping is None or self._ping.done():
+                self._ping = asyncio.create_task(self._is_ok(session, "/healthz"))
+            if not await asyncio.shield(self._ping) and self._heard_at < asked_at:
+                return
+
+    async def _measure(self, session: aiohttp.ClientSession) -> None:
+        quickest = math.inf
+        for _ in range(_ROUND_TRIPS_PER_PROBE):
+            began = monotonic()
+            if not await self._is_ok(session, "/readyz"):
+                self._handle_silence()
+                return
+            quickest = min(quickest, monotonic() - began)
+        if self.is_down:
+            self._failed_at = monotonic()
+        self.round_trip, self.is_down = quickest, False
+        self._probe_at = monotonic() + _PROBE_UP_SECONDS
+
+    async def _is_ok(self, session: aiohttp.ClientSession, path: str) -> bool:
+        try:
+            response = await self._transmit(session, Request("GET", path), self._silence * 3 / 4)
+        except (Aborted, Unknown):
+            return False
+        return response.status == 200
+
+    def _handle_silence(self) -> None:
+        self.is_down, self._failed_at = True, monotonic()
+        self._probe_at = self._failed_at + _PROBE_DOWN_SECONDS

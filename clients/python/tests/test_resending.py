@@ -1,0 +1,102 @@
+"""The client against scripted servers: what it resends, where, and what it concludes."""
+
+import json
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+import pytest
+
+from hopwire import Aborted, Client, Unknown
+
+Answer = tuple[int, Any, dict[str, str]]
+SAVED = {"outcome": "committed", "history_id": "0a", "result": None, "hops": 1, "attempts": 1}
+COMMITTED: Answer = (200, SAVED, {})
+UNKNOWN: Answer = (504, {"outcome": "unknown", "code": "undecided"}, {})
+CONTENDED: Answer = (429, {"outcome": "aborted", "code": "contended"}, {})
+EXPIRED: Answer = (401, {"outcome": "rejected", "code": "unauthorized"}, {})
+OVERLOADED: Answer = (429, {"outcome": "aborted", "code": "overloaded"}, {"Retry-After": "1"})
+CUT_OFF: Answer = (503, {"outcome": "aborted", "code": "unreachable"}, {"Retry-After": "3600"})
+#: Nothing listens on port 1.
+DEAD = "http://127.0.0.1:1"
+
+
+@contextmanager
+def serve(*script: Answer, distance: float = 0) -> Iterator[tuple[str, list[str]]]:
+    """Gives the answers in turn, then repeats the last. Yields its URL and the keys that it saw."""
+    keys: list[str] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.answer(200, "ready", {})
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            keys.append(self.headers["Idempotency-Key"])
+            self.answer(*script[min(len(keys), len(script)) - 1])
+
+        def answer(self, status: int, body: Any, headers: dict[str, str]) -> None:
+            time.sleep(distance)
+            with suppress(ConnectionError):
+                self.send_response_only(status)
+                for name, value in headers.items():
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}", keys
+        finally:
+            server.shutdown()
+
+
+def test_a_send_passes_a_dead_node_and_keeps_its_key_until_it_commits() -> None:
+    with serve(UNKNOWN, CONTENDED, COMMITTED) as (url, keys), Client([DEAD, url], "t") as client:
+        assert [client.send("a:b", "m").key] * 3 == keys
+
+
+@pytest.mark.parametrize("later", [CONTENDED, EXPIRED, CUT_OFF])
+def test_nothing_but_a_settlement_outweighs_an_unknown(later: Answer) -> None:
+    with serve(UNKNOWN, later) as (url, keys), Client(url, "t", patience=1) as client:
+        with pytest.raises(Unknown) as unknown:
+            client.send("a:b", "m")
+        assert unknown.value.key == keys[1]
+
+
+def test_a_request_that_never_left_is_aborted() -> None:
+    with Client(DEAD, "t", patience=0) as client, pytest.raises(Aborted, match="unreachable"):
+        client.send("a:b", "m")
+
+
+def test_a_proxys_503_does_not_pass_for_an_abort() -> None:
+    proxy = serve((503, {"code": "upstream_reset"}, {}))
+    with proxy as (url, _), Client(url, "t", patience=0) as client, pytest.raises(Unknown):
+        client.send("a:b", "m")
+
+
+def test_an_overloaded_cluster_is_left_alone_for_as_long_as_it_asks() -> None:
+    with serve(OVERLOADED, COMMITTED) as (url, _), Client([url, url], "t") as client:
+        began = time.monotonic()
+        client.send("a:b", "m")
+        assert time.monotonic() - began >= 1
+
+
+def test_one_nodes_trouble_does_not_delay_a_resend_to_another() -> None:
+    with serve(CUT_OFF, COMMITTED) as (url, _), Client([url, url], "t") as client:
+        client.send("a:b", "m")
+
+
+def test_the_nearer_node_is_preferred_though_it_is_given_last() -> None:
+    with (
+        serve(COMMITTED, distance=0.3) as (far, far_keys),
+        serve(COMMITTED) as (near, _),
+        Client([far, near], "t", silence=10) as client,
+    ):
+        for _ in range(20):
+            client.send("a:b", "m")
+        assert len(far_keys) < 10
