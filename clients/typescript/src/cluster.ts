@@ -1,0 +1,107 @@
+// Choosing a node, and trying again.
+
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Aborted, HopwireError, Refused, Rejected, Unknown } from "./errors.js";
+import { headerText, type Request, success } from "./http.js";
+import { Node } from "./node.js";
+import type { Options } from "./options.js";
+
+/** Round trips that differ by less than this are equal, so noise does not reorder a region. */
+const NEAR_MS = 5;
+/** Time for a node's own `unknown` to arrive, before the client stops listening. */
+const GRACE_MS = 1_000;
+/** With no other node to turn to, hanging up on a busy one gains nothing. */
+const SILENCE_ALONE_MS = 12_000;
+const PAUSE_FIRST_MS = 10;
+const PAUSE_MAX_MS = 500;
+
+type Attempt = { body: object } | { failure: HopwireError; waitMs: number };
+
+export class Cluster {
+  readonly #nodes: Node[];
+  readonly #headers: Record<string, string>;
+  readonly #timeoutMs: number;
+  readonly #patienceMs: number;
+  #isClosed = false;
+
+  constructor(options: Options) {
+    const given = options.urls ?? variable("HOPWIRE_URL");
+    const urls = typeof given === "string" ? given.split(",") : given;
+    if (urls.length === 0) throw new TypeError("give the URL of at least one node");
+    const caPath = options.ca ?? process.env["HOPWIRE_CA"];
+    const ca = caPath ? readFileSync(caPath, "utf8") : undefined;
+    const silenceMs = options.silenceMs ?? (urls.length > 1 ? 1_000 : SILENCE_ALONE_MS);
+    this.#nodes = urls.map((url) => new Node(url.trim(), ca, silenceMs));
+    this.#timeoutMs = options.timeoutMs ?? 5_000;
+    this.#patienceMs = options.patienceMs ?? 30_000;
+    const token = options.token ?? variable("HOPWIRE_TOKEN");
+    this.#headers = {
+      authorization: `Bearer ${headerText("token", token.trim())}`,
+      "hopwire-timeout-ms": String(Math.ceil(this.#timeoutMs)),
+    };
+  }
+
+  /** Repeats a request until it has a lasting answer, or patience runs out. */
+  async ask(request: Request): Promise<object> {
+    const deadline = performance.now() + this.#patienceMs;
+    let doubt: Unknown | undefined;
+    for (let longest = PAUSE_FIRST_MS; ; longest = Math.min(longest * 2, PAUSE_MAX_MS)) {
+      const attempt = await this.#askOnce(request);
+      if ("body" in attempt) return attempt.body;
+      const { failure, waitMs } = attempt;
+      if (failure instanceof Refused) throw failure;
+      if (failure instanceof Unknown && request.method === "POST") doubt = failure;
+      if (failure instanceof Rejected || this.#isClosed || performance.now() + waitMs >= deadline) {
+        // A later abort or rejection says nothing of an earlier send that may yet commit.
+        throw doubt ?? failure;
+      }
+      // Random, so that clients that failed together do not return together.
+      await sleep(waitMs + Math.random() * Math.max(longest, waitMs / 2));
+    }
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const node of this.#nodes) node.close();
+  }
+
+  async #askOnce(request: Request): Promise<Attempt> {
+    let waitMs = 0;
+    try {
+      if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
+      if (this.#nodes.length > 1) for (const node of this.#nodes) node.probeIfDue(this.#headers);
+      const signed = { ...request, headers: { ...this.#headers, ...request.headers } };
+      const response = await this.#bestNode().exchange(signed, this.#timeoutMs + GRACE_MS);
+      // A node in trouble speaks only for itself. Overload and contention are everywhere.
+      if (response.status < 500 || this.#bestNode().standingFailure > -Infinity) {
+        waitMs = response.retryAfterMs;
+      }
+      return { body: success(response) };
+    } catch (error) {
+      const failure = error instanceof HopwireError ? error : new Unknown("no_answer", `${error}`);
+      return { failure, waitMs };
+    }
+  }
+
+  /** The first near node in good standing, or else the one that failed longest ago. */
+  #bestNode(): Node {
+    const up = least(this.#nodes, (node) => Number(node.isDown));
+    const fit = least(up, (node) => node.standingFailure);
+    return least(fit, (node) => node.roundTripMs, NEAR_MS)[0]!;
+  }
+}
+
+/** Those within `margin` of the lowest score, in their order. There is always one. */
+function least(nodes: Node[], score: (node: Node) => number, margin = 0): Node[] {
+  const scores = nodes.map(score);
+  const limit = Math.min(...scores) + margin;
+  return nodes.filter((_, place) => scores[place]! <= limit);
+}
+
+function variable(name: string): string {
+  const value = process.env[name];
+  if (!value) throw new TypeError(`give the client its urls and token, or set ${name}`);
+  return value;
+}

@@ -1,0 +1,106 @@
+// One HTTP/2 connection, which carries every request to a node until either end gives up.
+
+import { type ClientHttp2Session, connect, constants } from "node:http2";
+
+import { Aborted, Unknown } from "./errors.js";
+import type { Request, Response } from "./http.js";
+
+/** With HTTP/2's own 64 KiB, a page of the feed would take many round trips. */
+const WINDOW_BYTES = 16 << 20;
+
+export class Connection {
+  readonly #url: string;
+  readonly #session: ClientHttp2Session;
+  readonly #silenceMs: number;
+  /** Resolves once the connection is made, or has failed. */
+  readonly #dialled: Promise<void>;
+  #reason = "it was closed";
+  #openRequests = 0;
+  #watch: NodeJS.Timeout | undefined;
+  /** Counted in turns of the watch, so that a stall of this process is not blamed on the node. */
+  #silentTurns = 0;
+
+  constructor(url: string, ca: string | undefined, silenceMs: number) {
+    this.#url = url;
+    this.#silenceMs = silenceMs;
+    const settings = { initialWindowSize: WINDOW_BYTES };
+    this.#session = connect(url, ca === undefined ? { settings } : { settings, ca });
+    this.#session.once(
+      "connect",
+      () => this.isClosed || this.#session.setLocalWindowSize(WINDOW_BYTES),
+    );
+    this.#session.on("error", (error: Error) => (this.#reason = error.message));
+    this.#dialled = new Promise((resolve) => {
+      for (const event of ["connect", "error", "close"]) this.#session.once(event, () => resolve());
+    });
+  }
+
+  get isClosed(): boolean {
+    return this.#session.closed || this.#session.destroyed;
+  }
+
+  /** Throws `Aborted` if the request never left, and `Unknown` if no answer came. */
+  async exchange(request: Request, waitMs: number): Promise<Response> {
+    if (this.#openRequests++ === 0) this.#startWatching();
+    try {
+      await this.#dialled;
+      if (this.isClosed) {
+        throw new Aborted("unreachable", `cannot connect to ${this.#url}: ${this.#reason}`);
+      }
+      return await this.#transmit(request, waitMs);
+    } finally {
+      if (--this.#openRequests === 0) this.#stopWatching();
+    }
+  }
+
+  close(reason = "the client was closed"): void {
+    this.#reason = reason;
+    // An error is announced at once. A close waits for the socket, which a paused node holds up.
+    this.#session.destroy(new Error(reason));
+  }
+
+  #transmit({ method, path, headers, body }: Request, waitMs: number): Promise<Response> {
+    return new Promise((resolve, reject) => {
+      const stream = this.#session.request({ ":method": method, ":path": path, ...headers });
+      const response = { status: 0, retryAfterMs: 0, body: "" };
+      const fail = (reason: string) => {
+        clearTimeout(timer);
+        reject(new Unknown("no_answer", `no answer from ${this.#url}: ${reason}`));
+      };
+      const timer = setTimeout(() => {
+        fail(`waited ${waitMs} ms`);
+        stream.close(constants.NGHTTP2_CANCEL);
+      }, waitMs);
+      stream.on("response", (answer) => {
+        response.status = Number(answer[":status"]);
+        response.retryAfterMs = Math.max(Number(answer["retry-after"]) * 1000 || 0, 0);
+      });
+      stream.setEncoding("utf8").on("data", (text: string) => {
+        response.body += text;
+        this.#silentTurns = 0;
+      });
+      stream.on("end", () => response.status !== 0 && resolve(response));
+      stream.on("error", (error: Error) => fail(error.message));
+      stream.on("close", () => fail(this.#reason));
+      stream.end(body);
+    });
+  }
+
+  /** A paused process closes nothing, and a slow transaction looks the same. A ping tells. */
+  #startWatching(): void {
+    this.#session.ref();
+    this.#silentTurns = 0;
+    this.#watch = setInterval(() => {
+      this.#silentTurns += 1;
+      if (this.#silentTurns > 4) this.close(`it was silent for ${this.#silenceMs} ms`);
+      if (this.isClosed || this.#session.connecting) return;
+      this.#session.ping((error) => error || (this.#silentTurns = 0));
+    }, this.#silenceMs / 5);
+  }
+
+  /** An idle client does not keep its process alive. */
+  #stopWatching(): void {
+    clearInterval(this.#watch);
+    this.#session.unref();
+  }
+}

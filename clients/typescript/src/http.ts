@@ -1,0 +1,67 @@
+// Requests and responses as HTTP carries them, and what a response proves.
+
+import { Aborted, type HopwireError, Refused, Rejected, Unknown } from "./errors.js";
+import { decode } from "./json.js";
+
+export interface Request {
+  method: "GET" | "POST";
+  path: string;
+  headers?: Record<string, string>;
+  body?: string;
+}
+
+export interface Response {
+  status: number;
+  retryAfterMs: number;
+  body: string;
+}
+
+interface Problem {
+  outcome?: string;
+  code?: string;
+  message?: string;
+  object?: string;
+  controller?: number;
+  historyId?: string;
+}
+
+const FAILURES = new Map<string, typeof HopwireError>([
+  ["refused", Refused],
+  ["rejected", Rejected],
+  ["aborted", Aborted],
+]);
+
+/** The body of a success. Anything else is thrown. */
+export function success({ status, body }: Response): object {
+  const found = decodeObject(body);
+  if (status === 200 && found) return found;
+  const { outcome, code, message = "", object, controller, historyId }: Problem = found ?? {};
+  // Only a node's own word proves that nothing was applied: a proxy's 503 does not.
+  const failure =
+    outcome && code
+      ? new (FAILURES.get(outcome) ?? Unknown)(code, message)
+      : new Unknown("no_answer", `HTTP ${status}, and not from a Hopwire node`);
+  throw Object.assign(failure, { status, object, controller }, historyId && { historyId });
+}
+
+export function path(segments: string[], query: Record<string, unknown> = {}): string {
+  const given = Object.entries(query).filter(([, value]) => value !== undefined);
+  const pairs = given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`);
+  const start = `/v1/${segments.map(encodeURIComponent).join("/")}`;
+  return pairs.length > 0 ? `${start}?${pairs.join("&")}` : start;
+}
+
+export function headerText(what: string, text: string): string {
+  // HTTP would drop spaces at either end, and so make two keys into one.
+  if (/^[ -~]+$/.test(text) && text === text.trim()) return text;
+  throw new TypeError(`the ${what} must be printable ASCII, with no space at either end`);
+}
+
+function decodeObject(body: string): object | null {
+  try {
+    const found = decode(body);
+    return typeof found === "object" ? found : null;
+  } catch {
+    return null;
+  }
+}

@@ -1,0 +1,86 @@
+// One node, and what a client believes about it. A wrong belief costs time and no more.
+
+import { Connection } from "./connection.js";
+import type { Request, Response } from "./http.js";
+
+/** Other nodes are preferred for this long after one has failed, or has come back. */
+const AVOIDED_MS = 2_000;
+const PROBE_DOWN_MS = 500;
+const PROBE_UP_MS = 30_000;
+/** The first pays for the connection, and any may meet a busy moment, so the quickest counts. */
+const ROUND_TRIPS_PER_PROBE = 3;
+
+export class Node {
+  roundTripMs = Infinity;
+  /**
+   * Time alone does not clear this. Finding that a node is still silent is slow, so a probe pays
+   * for it and no request does.
+   */
+  isDown = false;
+  readonly #connect: () => Connection;
+  readonly #silenceMs: number;
+  #connection: Connection | undefined;
+  #failedAt = -Infinity;
+  #probeAt = -Infinity;
+  #isProbing = false;
+  #isClosed = false;
+
+  constructor(url: string, ca: string | undefined, silenceMs: number) {
+    if (!URL.canParse(url) || !/^https?:\/\/[^/]+\/?$/.test(url)) {
+      throw new TypeError(`"${url}" is not a node's URL: write it as https://HOST:PORT`);
+    }
+    this.#connect = () => new Connection(url, ca, silenceMs);
+    this.#silenceMs = silenceMs;
+  }
+
+  /** When it failed, if another node is to be preferred. */
+  get standingFailure(): number {
+    const stands = this.isDown || performance.now() - this.#failedAt < AVOIDED_MS;
+    return stands ? this.#failedAt : -Infinity;
+  }
+
+  async exchange(request: Request, waitMs: number): Promise<Response> {
+    if (!this.#connection || this.#connection.isClosed) this.#connection = this.#connect();
+    try {
+      const response = await this.#connection.exchange(request, waitMs);
+      if (response.status >= 500) this.#failedAt = performance.now();
+      return response;
+    } catch (failure) {
+      this.#handleSilence();
+      throw failure;
+    }
+  }
+
+  probeIfDue(headers: Record<string, string>): void {
+    if (this.#isProbing || performance.now() < this.#probeAt) return;
+    this.#isProbing = true;
+    this.#measure({ method: "GET", path: "/readyz", headers })
+      .catch(() => this.#handleSilence())
+      .finally(() => (this.#isProbing = false));
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#connection?.close();
+  }
+
+  async #measure(probe: Request): Promise<void> {
+    let quickest = Infinity;
+    for (let trip = 0; trip < ROUND_TRIPS_PER_PROBE && !this.#isClosed; trip++) {
+      const began = performance.now();
+      const { status } = await this.exchange(probe, this.#silenceMs);
+      if (status !== 200) return this.#handleSilence();
+      quickest = Math.min(quickest, performance.now() - began);
+    }
+    if (this.isDown) this.#failedAt = performance.now();
+    this.isDown = false;
+    this.roundTripMs = quickest;
+    this.#probeAt = performance.now() + PROBE_UP_MS;
+  }
+
+  #handleSilence(): void {
+    this.isDown = true;
+    this.#failedAt = performance.now();
+    this.#probeAt = this.#failedAt + PROBE_DOWN_MS;
+  }
+}

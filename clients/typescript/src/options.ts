@@ -1,0 +1,17 @@
+export interface Options {
+  /**
+   * Any node accepts any request: the nearest that works is used, and among equals the first.
+   * `HOPWIRE_URL`, separated by commas, by default.
+   */
+  urls?: string | readonly string[] | undefined;
+  /** `HOPWIRE_TOKEN` by default. */
+  token?: string | undefined;
+  /** The path of the cluster's `ca.pem`. `HOPWIRE_CA` by default, or else Node's authorities. */
+  ca?: string | undefined;
+  /** How long a node may work on one send before it answers `unknown`. 5,000 by default. */
+  timeoutMs?: number | undefined;
+  /** How long a call goes on trying again. 30,000 by default; 0 means one try. */
+  patienceMs?: number | undefined;
+  /** How long a node may answer nothing, not even a ping, before it is left. 1,000 by default. */
+  silenceMs?: number | undefined;
+}

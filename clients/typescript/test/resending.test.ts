@@ -1,0 +1,106 @@
+// The client against scripted servers: what it resends, where, and what it concludes.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client } from "@hopwire/client";
+
+type Answer = [status: number, body: string, headers?: Record<string, string>];
+
+const COMMITTED: Answer = [200, '{"history_id":"0a","result":{"a_b":[1,2.0,"3"]},"hops":1}'];
+const UNKNOWN: Answer = [504, '{"outcome":"unknown","code":"undecided"}'];
+const CONTENDED: Answer = [429, '{"outcome":"aborted","code":"contended"}'];
+const EXPIRED: Answer = [401, '{"outcome":"rejected","code":"unauthorized"}'];
+const OVERLOADED: Answer = [
+  429,
+  '{"outcome":"aborted","code":"overloaded"}',
+  { "retry-after": "1" },
+];
+const CUT_OFF: Answer = [
+  503,
+  '{"outcome":"aborted","code":"unreachable"}',
+  { "retry-after": "3600" },
+];
+/** Nothing listens on port 1. */
+const DEAD = "http://127.0.0.1:1";
+const token = "token";
+
+/** Gives the answers in turn, then repeats the last. Returns its URL and the keys that it saw. */
+async function serve(script: Answer[], distanceMs = 0): Promise<{ url: string; keys: unknown[] }> {
+  const keys: unknown[] = [];
+  const server = createServer(async (request, response) => {
+    const seen = request.method === "POST" && keys.push(request.headers["idempotency-key"]);
+    const [status, body, headers] = seen ? script[Math.min(seen, script.length) - 1] : [200, ""];
+    await sleep(distanceMs);
+    response.writeHead(status, headers).end(body);
+  });
+  server.on("session", (session) => session.unref());
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, keys };
+}
+
+test("a send passes a dead node and keeps its key until it commits", async () => {
+  const { url, keys } = await serve([UNKNOWN, CONTENDED, COMMITTED]);
+  const { key } = await new Client({ urls: [DEAD, url], token }).send("a:b", "m");
+  assert.deepEqual(keys, [key, key, key]);
+});
+
+test("nothing but a settlement outweighs an unknown", async () => {
+  for (const later of [CONTENDED, EXPIRED, CUT_OFF]) {
+    const { url, keys } = await serve([UNKNOWN, later]);
+    const sending = new Client({ urls: url, token, patienceMs: 1000 }).send("a:b", "m");
+    await assert.rejects(sending, { name: "Unknown" });
+    assert.ok(keys.length > 1);
+  }
+});
+
+test("a request that never left is aborted", async () => {
+  const sending = new Client({ urls: DEAD, token, patienceMs: 0 }).send("a:b", "m");
+  await assert.rejects(sending, { name: "Aborted", code: "unreachable" });
+});
+
+test("a proxy's 503 does not pass for an abort", async () => {
+  const { url } = await serve([[503, '{"code":"upstream_reset"}']]);
+  const sending = new Client({ urls: url, token, patienceMs: 0 }).send("a:b", "m");
+  await assert.rejects(sending, { name: "Unknown" });
+});
+
+test("an overloaded cluster is left alone for as long as it asks", async () => {
+  const { url } = await serve([OVERLOADED, COMMITTED]);
+  const began = performance.now();
+  await new Client({ urls: [url, url], token }).send("a:b", "m");
+  assert.ok(performance.now() - began >= 999);
+});
+
+test("one node's trouble does not delay a resend to another", async () => {
+  const { url } = await serve([CUT_OFF, COMMITTED]);
+  await new Client({ urls: [url, url], token }).send("a:b", "m");
+});
+
+test("the nearer node is preferred though it is given last", async () => {
+  const [far, near] = [await serve([COMMITTED], 300), await serve([COMMITTED])];
+  const client = new Client({ urls: [far.url, near.url], token, silenceMs: 10_000 });
+  for (let send = 0; send < 20; send++) await client.send("a:b", "m");
+  assert.ok(far.keys.length < 10);
+});
+
+test("a slow answer from a node that answers pings is waited for", async () => {
+  const { url, keys } = await serve([COMMITTED], 1500);
+  await new Client({ urls: url, token, silenceMs: 1000 }).send("a:b", "m");
+  assert.equal(keys.length, 1);
+});
+
+test("a program's values keep their names, and only its integers become bigints", async () => {
+  const { url } = await serve([COMMITTED]);
+  const { result, hops } = await new Client({ urls: url, token }).send("a:b", "m");
+  assert.deepEqual([result, hops], [{ a_b: [1n, 2, "3"] }, 1]);
+});
+
+test("a number that may have lost digits is not sent", async () => {
+  const sending = new Client({ urls: DEAD, token }).send("a:b", "m", { amount: 2 ** 53 });
+  await assert.rejects(sending, /give a bigint/);
+});
