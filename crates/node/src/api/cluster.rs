@@ -168,7 +168,10 @@ pub async fn node(State(api): Shared) -> Reply {
 /// This node's metrics, for Prometheus.
 #[utoipa::path(
     get, path = "/metrics", tag = "cluster",
-    responses((status = 200, body = String, description = "OpenMetrics text")),
+    responses((
+        status = 200, body = String, content_type = "application/openmetrics-text",
+        description = "OpenMetrics text",
+    )),
 )]
 pub async fn metrics(State(api): Shared) -> Reply {
     text(OPEN_METRICS, api.metrics.render(&status(&api).await?))

@@ -83,7 +83,7 @@ struct AppendView<'a> {
 
 /// Whole transactions, refusals among them, in identifier order.
 #[utoipa::path(
-    get, path = "/v1/feed", tag = "audit", params(Wanted),
+    get, path = "/v1/feed", tag = "audit", params(Wanted, Timeout),
     responses((status = 200, body = FeedPage, description = "Empty if nothing has happened")),
 )]
 pub async fn feed(

@@ -90,7 +90,7 @@ struct Now {
 
 /// An object's fields.
 #[utoipa::path(
-    get, path = "/v1/objects/{id}", tag = "objects", params(("id" = String, Path), At),
+    get, path = "/v1/objects/{id}", tag = "objects", params(("id" = String, Path), At, Timeout),
     responses(
         (status = 200, body = ObjectView, description = "The object at the cut"),
         (status = 404, body = Problem, description = "It does not exist at the cut, or is another member's"),
@@ -130,7 +130,8 @@ pub async fn object(
 
 /// A page of an object's history, oldest first.
 #[utoipa::path(
-    get, path = "/v1/objects/{id}/history", tag = "objects", params(("id" = String, Path), Page),
+    get, path = "/v1/objects/{id}/history", tag = "objects",
+    params(("id" = String, Path), Page, Timeout),
     responses((status = 200, body = HistoryView, description = "Empty beyond the last entry")),
 )]
 pub async fn history(
@@ -168,7 +169,7 @@ pub async fn history(
 /// The stored answer to one of the caller's requests.
 #[utoipa::path(
     get, path = "/v1/objects/{id}/requests/{key}", tag = "objects",
-    params(("id" = String, Path), ("key" = String, Path)),
+    params(("id" = String, Path), ("key" = String, Path), Timeout),
     responses(
         (status = 200, body = Committed, description = "It was committed"),
         (status = 422, body = Refused, description = "It was refused"),
@@ -201,7 +202,7 @@ pub async fn owner(State(api): Shared, InPath(id): InPath<String>) -> Reply {
 
 /// A cut that covers everything acknowledged before the call.
 #[utoipa::path(
-    get, path = "/v1/now", tag = "objects",
+    get, path = "/v1/now", tag = "objects", params(Timeout),
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
 pub async fn now(

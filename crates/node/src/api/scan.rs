@@ -73,7 +73,7 @@ pub struct Pages {
 /// A page of the objects of one kind that exist at a cut, in order of id.
 #[utoipa::path(
     get, path = "/v1/kinds/{kind}/objects", tag = "audit",
-    params(("kind" = String, Path), ListWanted),
+    params(("kind" = String, Path), ListWanted, Timeout),
     responses((status = 200, body = List, description = "The list ends when `next` is null")),
 )]
 pub async fn kind(
@@ -126,7 +126,7 @@ fn merge(pages: Vec<Found>, limit: usize) -> (Vec<(ObjectId, Entry)>, Option<Obj
 /// The next half megabyte of one controller's entries and records, in Hopwire's binary encoding.
 #[utoipa::path(
     get, path = "/v1/controllers/{controller}/stretch", tag = "audit",
-    params(("controller" = u16, Path), StretchWanted),
+    params(("controller" = u16, Path), StretchWanted, Timeout),
     responses((status = 200, content_type = "application/octet-stream", description = "A stretch")),
 )]
 pub async fn stretch(

@@ -63,7 +63,7 @@ struct Run<'a> {
         ("id" = String, Path, example = "account:acme-17"),
         ("message" = String, Path, example = "pay"),
         ("Idempotency-Key" = String, Header, description = "New for each request; kept for resends"),
-        ("Hopwire-Timeout-Ms" = Option<u32>, Header, description = "5000 unless given; 60000 at most"),
+        input::Timeout,
     ),
     request_body(content = Object, description = "The message's arguments, by name"),
     responses(

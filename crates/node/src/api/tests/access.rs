@@ -84,6 +84,9 @@ async fn every_route_that_is_served_or_described_has_been_given_a_rule_here() {
             assert!(decided.contains(&format!("{} {path}", method.to_uppercase())), "{path}");
         }
     }
+    for route in routes::table(true).iter().filter(|route| route.path.starts_with("/v1/")) {
+        assert!(description["paths"].get(route.path).is_some(), "{} is not described", route.path);
+    }
 }
 
 #[tokio::test]

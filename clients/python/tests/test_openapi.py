@@ -1,0 +1,200 @@
+"""The OpenAPI document, against the answers of the nodes that serve it.
+
+It is held more strictly than it is written: an answer may have no member that it does not name.
+"""
+
+import json
+import re
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from http.client import HTTPConnection
+from typing import Any
+from uuid import uuid4
+
+import pytest
+from dev_cluster import DevCluster, dev_cluster
+from jsonschema import Draft202012Validator
+from openapi_spec_validator import validate
+
+SEND = "POST /v1/objects/{id}/{message}"
+RECEIPT = "GET /v1/objects/{id}/requests/{key}"
+BODY_BYTES_MAX = 256 << 10
+
+
+class Api:
+    """Makes requests, checks each answer against the document, and notes which it has seen."""
+
+    def __init__(self, cluster: DevCluster) -> None:
+        self.cluster = cluster
+        with closing(self.connect()) as connection:
+            connection.request("GET", "/openapi.json")
+            self.document = json.load(connection.getresponse())
+        self.operations = {
+            f"{method.upper()} {path}": operation
+            for path, methods in self.document["paths"].items()
+            for method, operation in methods.items()
+        }
+        self.components = {"schemas": closed(self.document["components"]["schemas"])}
+        self.seen: set[tuple[str, str]] = set()
+        self.disagreements: set[str] = set()
+        #: What a path's parameter is, unless a call says otherwise.
+        self.usual = {"id": "account:a", "message": "statement", "key": "paid", "kind": "account"}
+        self.usual |= {"controller": "0", "name": "c0-a", "hash": "0"}
+
+    def connect(self) -> HTTPConnection:
+        return HTTPConnection(self.cluster.node("c0-a")["url"].removeprefix("http://"))
+
+    def call(
+        self, line: str, body: Any = None, headers: dict[str, str] | None = None, **given: str
+    ) -> tuple[int, Any]:
+        method, path = line.format(**self.usual | given).split()
+        headers = bearer(self.cluster.token) | {"Idempotency-Key": uuid4().hex} | (headers or {})
+        sent = body if body is None or isinstance(body, bytes) else json.dumps(body)
+        with closing(self.connect()) as connection:
+            connection.request(method, path + given.get("query", ""), sent, headers)
+            response = connection.getresponse()
+            status, answer = response.status, response.read()
+        media = response.getheader("Content-Type", "").split(";")[0]
+        answer = json.loads(answer) if media == "application/json" else answer
+        self.seen.add((line, str(status)))
+        responses = self.operations[line]["responses"]
+        described = responses.get(str(status), responses["default"])
+        self.compare(f"{line} {status}", described, media, answer)
+        for name in ("Retry-After", "WWW-Authenticate"):
+            if response.getheader(name) and name not in described.get("headers", {}):
+                self.disagreements.add(f"{line} {status}: {name} is not described")
+        if status == 200 and isinstance(body, dict):
+            self.compare(line, self.operations[line]["requestBody"], "application/json", body)
+        return status, answer
+
+    def expect(self, status: int, line: str, *arguments: Any, **given: Any) -> Any:
+        found, answer = self.call(line, *arguments, **given)
+        assert found == status, answer
+        return answer
+
+    def compare(self, what: str, described: Any, media: str, value: Any) -> None:
+        if media not in described.get("content", {}):
+            self.disagreements.add(f"{what}: {media} is not described")
+        elif media == "application/json":
+            schema = described["content"][media]["schema"] | {"components": self.components}
+            for error in Draft202012Validator(schema).iter_errors(value):
+                self.disagreements.add(f"{what} at {error.json_path}: {error.message}")
+
+    def issue(self, role: str) -> Any:
+        return self.expect(200, "POST /v1/tokens", {"role": role, "names": ["acme"]})["tokens"][0]
+
+
+def closed(schemas: dict[str, Any]) -> dict[str, Any]:
+    """A schema that is only a part of others stays open: they close it."""
+    parts = json.dumps([schema.get("allOf") for schema in schemas.values()])
+    return {
+        name: schema if f'/{name}"' in parts else schema | {"unevaluatedProperties": False}
+        for name, schema in schemas.items()
+    }
+
+
+def bearer(token: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {token}"}
+
+
+@pytest.fixture(scope="module")
+def api() -> Iterator[Api]:
+    with dev_cluster("--link-delay", "5ms") as cluster:
+        yield Api(cluster)
+
+
+def test_the_document_is_valid_and_describes_every_parameter_of_its_paths(api: Api) -> None:
+    validate(api.document)
+    for line, operation in api.operations.items():
+        described = {each["name"] for each in operation.get("parameters", [])}
+        assert described >= set(re.findall(r"{(\w+)}", line))
+
+
+def test_every_described_answer_is_given_and_every_answer_is_as_described(api: Api) -> None:
+    for stage in (transact, operate, read_everything, trespass, err, overload, fail):
+        stage(api)
+    assert not api.disagreements, "\n".join(sorted(api.disagreements))
+    described = {(line, s) for line, each in api.operations.items() for s in each["responses"]}
+    assert {each for each in described if each[1] != "default"} - api.seen == set()
+
+
+def transact(api: Api) -> None:
+    api.expect(200, SEND, {"balance": 2**63 - 1}, message="open")
+    api.expect(200, SEND, {"balance": 0}, id="account:b", message="open")
+    for status, key, amount in ((200, "paid", 1), (409, "paid", 2), (422, "refused", -1)):
+        payment = {"to": "account:b", "amount": amount}
+        api.expect(status, SEND, payment, {"Idempotency-Key": key}, message="pay")
+    api.expect(200, SEND)
+    api.expect(422, RECEIPT, key="refused")
+    api.expect(404, RECEIPT, key="never")
+    api.expect(404, "GET /v1/objects/{id}", id="account:never")
+    api.expect(200, "GET /v1/kinds/{kind}/objects", query="?limit=1")
+
+
+def operate(api: Api) -> None:
+    api.usual["hash"] = api.expect(200, "GET /v1/modules")["modules"][0]
+    api.expect(200, "POST /v1/programs", api.expect(200, "GET /v1/modules/{hash}"))
+    node = api.expect(200, "GET /v1/node")
+    api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
+    api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
+    token = api.issue("auditor")["id"]
+    api.expect(200, "PUT /v1/tokens/{id}/expiry", {"expires_in_seconds": 60}, id=token)
+    api.expect(200, "DELETE /v1/tokens/{id}", id=token)
+
+
+def read_everything(api: Api) -> None:
+    for line in api.operations:
+        if line.startswith("GET"):
+            api.expect(200, line)
+
+
+def trespass(api: Api) -> None:
+    member = bearer(api.issue("member")["token"])
+    for line, operation in api.operations.items():
+        is_public = operation.get("security") == [{}]
+        api.expect(200 if is_public else 401, line, None, {"Authorization": ""})
+        api.call(line, None, member)
+    api.expect(403, "GET /v1/cluster", None, member)
+
+
+def err(api: Api) -> None:
+    for line, operation in api.operations.items():
+        api.call(line, b"{" if "requestBody" in operation else None, query="?misspelt=1")
+        api.call(line, None, None, **dict.fromkeys(api.usual, "%ff"))
+        described = {each["name"] for each in operation.get("parameters", [])}
+        _, answer = api.call(line, None, {"Hopwire-Timeout-Ms": "soon"})
+        is_obeyed = isinstance(answer, dict) and "Timeout-Ms" in answer.get("message", "")
+        if is_obeyed != ("Hopwire-Timeout-Ms" in described):
+            api.disagreements.add(f"{line}: Hopwire-Timeout-Ms is obeyed: {is_obeyed}")
+    api.expect(400, SEND, b"{")
+    api.expect(404, SEND, message="misspelt")
+    api.expect(413, SEND, b" " * (BODY_BYTES_MAX + 1))
+
+
+def overload(api: Api) -> None:
+    """A firm fills its share of the node with bodies that it never finishes."""
+    member, body = bearer(api.issue("member")["token"]), b" " * (BODY_BYTES_MAX - 1)
+    unfinished = member | {"Content-Length": str(BODY_BYTES_MAX)}
+    with ExitStack() as hoard:
+        for _ in range(80):
+            for _ in range(10):
+                connection = hoard.enter_context(closing(api.connect()))
+                with suppress(ConnectionError):
+                    connection.request("POST", "/v1/objects/account:a/statement", body, unfinished)
+            with suppress(ConnectionError):
+                if api.call(SEND, body, member)[0] == 429:
+                    return
+
+
+def fail(api: Api) -> None:
+    api.expect(504, SEND, {"frozen": False}, {"Hopwire-Timeout-Ms": "1"}, message="freeze")
+    api.cluster.signal("c2-c", signal.SIGKILL)
+    api.expect(200, "GET /v1/cluster")
+    for name in ("dir-a", "dir-b"):
+        api.cluster.signal(name, signal.SIGKILL)
+    while api.call("GET /readyz")[0] == 200 or api.call("GET /v1/now")[0] == 200:
+        time.sleep(0.1)
+    for line in api.operations:
+        api.call(line)
