@@ -105,7 +105,8 @@ impl Gate {
         let present = match self.limit {
             Some((allowance, _)) => allowance,
             // A queue that grew by a period in a period was fed twice what could be done.
-            None if lag > LAG_TARGET => {
+            // One that appeared at once and is shrinking is what a pause left behind.
+            None if self.last_lag > LAG_TARGET && lag > self.last_lag => {
                 let growth = lag.saturating_sub(self.last_lag).div_duration_f32(PERIOD);
                 self.admitted as f32 / (periods + growth)
             }
@@ -176,6 +177,14 @@ mod tests {
         let [admitted] = server.offer([3 * CAPACITY], 200);
         assert!(admitted >= CAPACITY * 9 / 10, "{admitted}");
         assert!(server.lags[1] < 4 * LAG_TARGET, "{:?}", server.lags);
+    }
+
+    #[test]
+    fn nothing_is_refused_while_the_backlog_from_a_pause_drains() {
+        let mut server = Server::new();
+        server.offer([CAPACITY / 2], 10);
+        server.queue = 4 * CAPACITY;
+        assert_eq!(server.offer([CAPACITY / 2], 20), [CAPACITY / 2]);
     }
 
     #[test]
