@@ -25,6 +25,10 @@ pub use self::lag::Lag;
 const PERIOD: Duration = Duration::from_millis(50);
 /// The lag that an overloaded node steers toward.
 const LAG_TARGET: Duration = Duration::from_millis(40);
+/// A queue is borne until it is this long, or has lasted this many periods. A failover leaves a
+/// short one, and a request that is refused for it waits longer than it would have queued.
+const LAG_BORNE: Duration = Duration::from_millis(250);
+const PERIODS_BORNE: f32 = 20.0;
 /// Admitted in each period whatever the lag: so little cannot be the cause of it.
 const ALLOWANCE_MIN: f32 = 20.0;
 
@@ -47,6 +51,8 @@ pub struct Gate {
     /// While overloaded: how much to admit in a period, and the rank at which that is reached.
     limit: Option<(f32, Rank)>,
     last_lag: Duration,
+    /// For how many periods the lag has been above its target.
+    lagged_for: f32,
     period_began: Moment,
 }
 
@@ -82,6 +88,7 @@ impl Gate {
         if periods < 1.0 {
             return;
         }
+        self.lagged_for = if lag > LAG_TARGET { self.lagged_for + periods } else { 0.0 };
         let allowance = self.next_allowance(lag, periods);
         self.limit = allowance.and_then(|allowance| {
             let place = (allowance * periods) as usize;
@@ -99,14 +106,19 @@ impl Gate {
         });
     }
 
+    /// A queue that appeared at once and is shrinking is only what a pause left behind.
+    fn is_overloaded(&self, lag: Duration) -> bool {
+        let is_growing = self.last_lag > LAG_TARGET && lag > self.last_lag;
+        is_growing && (lag > LAG_BORNE || self.lagged_for > PERIODS_BORNE)
+    }
+
     /// Steers mostly by where the lag is heading. A change takes a few periods to show in it, and
     /// a long queue that is already draining needs no further help.
     fn next_allowance(&self, lag: Duration, periods: f32) -> Option<f32> {
         let present = match self.limit {
             Some((allowance, _)) => allowance,
             // A queue that grew by a period in a period was fed twice what could be done.
-            // One that appeared at once and is shrinking is what a pause left behind.
-            None if self.last_lag > LAG_TARGET && lag > self.last_lag => {
+            None if self.is_overloaded(lag) => {
                 let growth = lag.saturating_sub(self.last_lag).div_duration_f32(PERIOD);
                 self.admitted as f32 / (periods + growth)
             }
@@ -184,6 +196,13 @@ mod tests {
         let mut server = Server::new();
         server.offer([CAPACITY / 2], 10);
         server.queue = 4 * CAPACITY;
+        assert_eq!(server.offer([CAPACITY / 2], 20), [CAPACITY / 2]);
+    }
+
+    #[test]
+    fn a_short_burst_is_queued_and_not_refused() {
+        let mut server = Server::new();
+        assert_eq!(server.offer([CAPACITY * 3 / 2], 8), [CAPACITY * 3 / 2]);
         assert_eq!(server.offer([CAPACITY / 2], 20), [CAPACITY / 2]);
     }
 
