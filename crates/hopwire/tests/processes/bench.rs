@@ -28,6 +28,18 @@ async fn it_starts_a_cluster_of_its_own_and_leaves_nothing_behind() {
 }
 
 #[tokio::test]
+async fn it_says_what_a_paused_leader_cost_and_checks_without_it() {
+    let _turn = turn().await;
+    let flags = ["bench", "--scale=0.001", "--seconds=14", "--rate=100", "--json"];
+    let figures = run(hopwire(flags).args(["--fault", "pause-leader"])).expect_code(0).json();
+    assert_settled_and_right(&figures);
+    // An election takes at least its timeout, however quick the machine.
+    let slowest = figures["recoveries"][0]["needing_p999_ms"].as_f64();
+    assert!(slowest.is_none_or(|ms| ms > 400.0), "{figures}");
+    assert!(figures["recoveries"][0]["needing"].as_u64().unwrap() > 0, "{figures}");
+}
+
+#[tokio::test]
 async fn every_workload_is_right_on_one_running_cluster_even_with_a_repeated_seed() {
     let cluster = TestCluster::start().await;
     let url = &cluster.manifest().nodes[0].url;
