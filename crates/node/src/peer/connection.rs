@@ -12,7 +12,7 @@ use hopwire_model::NodeId;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::mpsc;
 use tokio::task::{Id, spawn_local};
 use tokio::time::{sleep, timeout};
@@ -31,6 +31,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Left to itself TCP backs off for minutes, and would stay silent long after a partition heals.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(15);
+/// Where a segment can be nearly as large as the receiver's window, TCP may wait for room for a whole
+/// one that never comes, and trickle a window every 200 ms. No Ethernet has segments this large.
+const SEGMENT_BYTES_MAX: u32 = 16_000;
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// About once a minute, at the longest backoff.
@@ -83,7 +86,7 @@ pub async fn dial<M: DeserializeOwned + 'static>(
 
 pub async fn connect(node: NodeId, purpose: Purpose, network: &Network) -> io::Result<Stream> {
     let address = network.address(node);
-    let socket = timeout(DIAL_TIMEOUT, TcpStream::connect(&*address)).await??;
+    let socket = timeout(DIAL_TIMEOUT, open_socket(&address)).await??;
     tune(&socket)?;
     let mut stream = match &network.tls {
         Some(tls) => timeout(HANDSHAKE_TIMEOUT, tls.dial(node, socket)).await??,
@@ -92,6 +95,21 @@ pub async fn connect(node: NodeId, purpose: Purpose, network: &Network) -> io::R
     let hello = Hello::new(&network.config, network.me, node, purpose);
     timeout(HANDSHAKE_TIMEOUT, handshake::greet(&mut stream, &hello, &network.config)).await??;
     Ok(stream)
+}
+
+/// The size of a segment is agreed as the connection opens, and holds for both directions.
+async fn open_socket(address: &str) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::Error::new(ErrorKind::NotFound, "the name has no address"));
+    for target in lookup_host(address).await? {
+        let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
+        let Ok(socket) = socket else { continue };
+        SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES_MAX)?;
+        outcome = socket.connect(target).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
 }
 
 pub async fn accept_all<M: DeserializeOwned + 'static>(
