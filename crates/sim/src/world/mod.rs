@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::Xxh3;
 pub use self::harm::Death;
 use self::machine::{Input, Machine, Process};
 use self::network::Network;
-pub use self::network::{Cut, Weather};
+pub use self::network::{Cut, Sent, Traffic, Weather};
 pub use self::sign::Sign;
 use crate::chance::ms;
 use crate::coverage::Coverage;
@@ -43,6 +43,8 @@ pub struct World {
     events_scheduled: u64,
     machines: Vec<Machine>,
     pub network: Network,
+    /// Counted while it is `Some`.
+    pub traffic: Option<Traffic>,
     last_arrival: Duration,
     /// Stops a node in the middle of its turn, just after it shows this sign so many more times.
     pub ambush: Option<(Sign, u32)>,
@@ -85,6 +87,7 @@ impl World {
             events_scheduled: 0,
             machines: plan.topology.nodes().map(founding).collect(),
             network: Network::new(plan.topology, plan.link_delay),
+            traffic: None,
             last_arrival: Duration::ZERO,
             ambush: None,
             notices: VecDeque::new(),

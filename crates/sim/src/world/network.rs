@@ -31,6 +31,15 @@ pub struct Cut {
     pub holds_messages: bool,
 }
 
+/// By sender and receiver.
+pub type Traffic = BTreeMap<(NodeId, NodeId), Sent>;
+
+#[derive(Default)]
+pub struct Sent {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
 pub struct Network {
     topology: Topology,
     link_delay: Duration,

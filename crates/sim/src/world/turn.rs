@@ -126,6 +126,11 @@ impl World {
         let bytes: Rc<[u8]> = encode(message).into();
         self.fingerprint.update(&self.now.as_nanos().to_le_bytes());
         self.fingerprint.update(&bytes);
+        if let Some(traffic) = &mut self.traffic {
+            let sent = traffic.entry((from, to)).or_default();
+            sent.messages += 1;
+            sent.bytes += bytes.len() as u64;
+        }
         let arrivals = self.network.arrivals((from, to), sign, self.now, &mut self.random);
         for arrival in arrivals.into_iter().flatten() {
             self.last_arrival = self.last_arrival.max(arrival);
