@@ -12,6 +12,7 @@ use crate::api::{Answer, Counter, Counters, Ticket};
 use crate::links::Links;
 use crate::message::{Errand, Message, Run};
 use crate::replica::Output;
+use crate::trace::Tracer;
 
 const OWN_TICKET: u64 = 1 << 63;
 
@@ -24,6 +25,7 @@ pub struct Context {
     pub gate: Gate,
     pub random: ChaCha8Rng,
     pub counters: Counters,
+    pub tracer: Tracer,
     pub outputs: VecDeque<Output>,
     /// What this node has sent to itself.
     pub loopback: VecDeque<Message>,
@@ -49,6 +51,7 @@ impl Context {
             links: Links::new(me, topology),
             gate: Gate::default(),
             counters: Counters::new(),
+            tracer: Tracer::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             own_answers: VecDeque::new(),
@@ -111,6 +114,9 @@ impl Context {
     }
 
     pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        if let Some(trace) = self.tracer.end(ticket, &answer, self.now) {
+            self.outputs.push_back(Output::Trace { ticket, trace });
+        }
         if ticket.0 & OWN_TICKET == 0 {
             self.outputs.push_back(Output::Answer { ticket, answer });
         } else {

@@ -22,10 +22,12 @@ mod message;
 mod owner;
 mod replica;
 mod timing;
+pub mod trace;
 
 pub use api::{
     Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Scan, Status,
     Ticket,
 };
 pub use message::{Errand, Message, Standing};
+pub use owner::Holdup;
 pub use replica::{Output, Replica, Saved, Settings};

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use crate::admission::Rank;
 use crate::api::{Failure, Found, Query, Receipt, Status};
 use crate::owner::Warmth;
+use crate::trace::Mark;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -109,6 +110,8 @@ pub struct Journey {
     pub stops: Vec<Stop>,
     /// The often rewritten objects that it read without a reservation, and how hot each was.
     pub hot: Vec<(ObjectId, Warmth)>,
+    /// Only if the transaction is traced.
+    pub marks: Option<Vec<Mark>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

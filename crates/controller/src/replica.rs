@@ -16,8 +16,9 @@ use crate::api::{Answer, Request, Status, Ticket};
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::message::Message;
-use crate::owner::Owner;
+use crate::owner::{Holdup, Owner};
 use crate::timing::TICK;
+use crate::trace::Trace;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -49,6 +50,11 @@ pub enum Output {
     Answer {
         ticket: Ticket,
         answer: Answer,
+    },
+    /// Comes just before the answer to a request that was given to [`Replica::trace`].
+    Trace {
+        ticket: Ticket,
+        trace: Box<Trace>,
     },
     /// [`Replica::catalog`] has changed, and may be saved for the next start.
     CatalogChanged,
@@ -120,6 +126,11 @@ impl<S: Store> Replica<S> {
         self.cx.now = now;
         self.gateway.handle_request(ticket, request, &mut self.cx);
         self.drain_loopback()
+    }
+
+    /// Traces the request that is about to be made with this ticket.
+    pub fn trace(&mut self, ticket: Ticket, now: Moment) {
+        self.cx.tracer.begin(ticket, now);
     }
 
     pub fn handle_message(
@@ -237,6 +248,13 @@ impl<S: Store> Replica<S> {
             remembered,
             is_idle: seat_is_clear && self.gateway.is_idle(),
             counters: self.cx.counters.clone(),
+        }
+    }
+
+    pub fn holdups(&self) -> Vec<Holdup> {
+        match &self.seat {
+            Seat::Owner(owner) => owner.holdups(),
+            Seat::Directory(..) => Vec::new(),
         }
     }
 

@@ -45,8 +45,15 @@ impl Cluster {
             let (config, data_dir) = (config.clone(), folder.path().join(node.to_string()));
             hopwire_node::found(&data_dir, &config, node).unwrap();
             let keys = KeyFolder::beside(&data_dir);
-            let options =
-                NodeOptions { config, node, data_dir, keys, listen: None, trust_disk: false };
+            let options = NodeOptions {
+                config,
+                node,
+                data_dir,
+                keys,
+                listen: None,
+                trust_disk: false,
+                traces: Default::default(),
+            };
             thread::spawn(|| drop(hopwire_node::run(options).inspect_err(|e| eprintln!("{e}"))))
         };
         let nodes = config.topology().nodes().map(start).collect();

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use hopwire_node::NodeOptions;
 use hopwire_node::config::ClusterConfig;
 use hopwire_node::tls::{self, KeyFolder};
+use hopwire_node::{NodeOptions, OtlpEndpoint, TraceOptions};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -37,6 +37,21 @@ pub struct Seat {
     /// Listen here, such as 0.0.0.0, and not on the host that the configuration names
     #[arg(long, value_name = "HOST")]
     pub listen: Option<String>,
+    /// `json` writes one object a line. HOPWIRE_LOG sets the level, such as `debug`
+    #[arg(long, env = "HOPWIRE_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// How many transactions a second to trace, besides those whose `traceparent` asks for it
+    #[arg(long, env = "HOPWIRE_TRACES_PER_SECOND", default_value_t = TraceOptions::default().per_second)]
+    traces_per_second: f64,
+    /// An OpenTelemetry collector to send traces to, such as http://localhost:4318
+    #[arg(long, env = "HOPWIRE_OTLP_ENDPOINT", value_name = "URL")]
+    otlp_endpoint: Option<OtlpEndpoint>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
 }
 
 impl Seat {
@@ -52,23 +67,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 pub fn serve(seat: Seat, config: ClusterConfig, trust_disk: bool) -> Result<ExitCode> {
     let node = config.node_named(&seat.name)?;
-    log_to_stderr();
+    log_to_stderr(seat.log_format);
     if tls::is_exposed(&seat.config) {
         let path = seat.config.display();
-        eprintln!("warning: others can read the cluster's secret in {path}; run `chmod 600` on it");
+        tracing::warn!("others can read the cluster's secret in {path}; run `chmod 600` on it");
     }
+    let traces =
+        TraceOptions { per_second: seat.traces_per_second, endpoint: seat.otlp_endpoint.clone() };
     let (keys, Seat { data_dir, listen, .. }) = (seat.keys(), seat);
-    hopwire_node::run(NodeOptions { config, node, data_dir, keys, listen, trust_disk })?;
+    hopwire_node::run(NodeOptions { config, node, data_dir, keys, listen, trust_disk, traces })?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn log_to_stderr() {
+fn log_to_stderr(format: LogFormat) {
     let filter = EnvFilter::try_from_env("HOPWIRE_LOG");
-    tracing_subscriber::fmt()
+    let log = tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("warn,hopwire=info")))
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         // The log may be on the disk that has just filled up.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => log.init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
 }

@@ -1,6 +1,7 @@
 //! The HTTP API. Handlers check what a client asks, put it to the replica, and render the answer.
 
 mod access;
+mod activity;
 mod admission;
 mod catalog;
 mod cluster;
@@ -32,6 +33,7 @@ use self::access::Enquiries;
 use self::admission::{Admission, Place};
 pub use self::crowd::CONNECTIONS_MAX;
 use self::problem::Problem;
+pub use self::problem::error_codes;
 pub use self::server::serve;
 use crate::config::ClusterConfig;
 use crate::inbox::ReplicaHandle;

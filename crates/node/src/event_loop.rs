@@ -10,23 +10,26 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use foldhash::HashMap;
-use hopwire_controller::{Answer, Message, Output, Replica, Ticket};
-use hopwire_model::{StoreError, StoreResult, WriteNumber};
+use hopwire_controller::{Answer, Output, Replica, Request, Ticket};
+use hopwire_model::{NodeId, StoreError, StoreResult, WriteNumber};
 use hopwire_store::FileStore;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::clock::{self, Alarm};
 use crate::inbox::{Inbox, Input, Touch};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
+use crate::observe::{Gatherings, Glance, Observer, Wanted};
 use crate::peer::{PeerEvent, Peers};
 use crate::progress::Progress;
+use crate::wire::Wire;
 
 /// What outlives a replica that is started again from an empty disk.
 pub struct Surroundings {
-    pub peers: Peers<Message>,
+    pub peers: Peers<Wire>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
+    pub observer: Observer,
 }
 
 pub struct EventLoop<'a> {
@@ -37,13 +40,14 @@ pub struct EventLoop<'a> {
     arrived: Arrived,
     waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     tickets_issued: u64,
+    gatherings: Gatherings,
     progress: Progress,
 }
 
 #[derive(Default)]
 struct Arrived {
     synced: Option<StoreResult<WriteNumber>>,
-    from_peers: Vec<PeerEvent<Message>>,
+    from_peers: Vec<PeerEvent<Wire>>,
     from_clients: Vec<Input>,
 }
 
@@ -61,6 +65,7 @@ impl<'a> EventLoop<'a> {
             arrived: Arrived::default(),
             waiting: HashMap::default(),
             tickets_issued: 0,
+            gatherings: Gatherings::default(),
             progress: Progress::default(),
         })
     }
@@ -69,6 +74,7 @@ impl<'a> EventLoop<'a> {
     pub async fn run(mut self) -> StoreError {
         // A replica that starts again may have an older catalog than the last one had.
         self.surroundings.inbox.touch.send_replace(None);
+        self.surroundings.observer.forget_open_traces();
         self.publish_catalog();
         loop {
             if let Err(error) = self.turn() {
@@ -127,7 +133,7 @@ impl<'a> EventLoop<'a> {
         for event in arrived.from_peers.drain(..) {
             match event {
                 PeerEvent::Message { from, message } => {
-                    self.replica.handle_message(from, message, clock::now())?;
+                    self.handle_wire(from, message)?;
                 }
                 PeerEvent::Down(node) => self.replica.handle_link_down(node, clock::now()),
             }
@@ -137,16 +143,45 @@ impl<'a> EventLoop<'a> {
         Ok(())
     }
 
+    fn handle_wire(&mut self, from: NodeId, wire: Wire) -> StoreResult<()> {
+        match wire {
+            Wire::Replica(message) => self.replica.handle_message(from, message, clock::now())?,
+            Wire::AskGlance { gathering, wanted } => {
+                let glance = Box::new(self.glance(wanted));
+                self.surroundings.peers.send(from, &Wire::Glance { gathering, glance });
+            }
+            Wire::Glance { gathering, glance } => self.gatherings.pass_on(gathering, *glance),
+        }
+        Ok(())
+    }
+
+    fn gather(&mut self, wanted: Wanted, gatherer: mpsc::Sender<Glance>) {
+        let gathering = self.gatherings.begin(gatherer);
+        self.gatherings.pass_on(gathering, self.glance(wanted));
+        self.surroundings.peers.send_to_all(&Wire::AskGlance { gathering, wanted });
+    }
+
+    fn glance(&self, wanted: Wanted) -> Glance {
+        self.surroundings.observer.glance(&self.replica, wanted, clock::now())
+    }
+
     fn handle_input(&mut self, input: Input) -> StoreResult<()> {
         match input {
-            Input::Request(request, reply) => {
+            Input::Request(request, parent, reply) => {
                 self.tickets_issued += 1;
                 let ticket = Ticket(self.tickets_issued);
                 self.waiting.insert(ticket, reply);
-                self.replica.handle_request(ticket, request, clock::now())?;
+                let now = clock::now();
+                if let Request::Send { call, .. } = &request
+                    && self.surroundings.observer.samples(ticket, call, parent, now)
+                {
+                    self.replica.trace(ticket, now);
+                }
+                self.replica.handle_request(ticket, request, now)?;
             }
             Input::Admit(caller, reply) => drop(reply.send(self.replica.admits(&caller))),
             Input::Status(reply) => drop(reply.send(self.replica.status(clock::now()))),
+            Input::Gather(wanted, gatherer) => self.gather(wanted, gatherer),
             Input::Cut(nodes) => self.surroundings.peers.cut(&nodes),
         }
         Ok(())
@@ -156,12 +191,17 @@ impl<'a> EventLoop<'a> {
         let mut writes = Vec::new();
         while let Some(output) = self.replica.poll_output() {
             match output {
-                Output::Send { to, message } => self.surroundings.peers.send(to, &message),
+                Output::Send { to, message } => {
+                    self.surroundings.peers.send(to, &Wire::Replica(message))
+                }
                 Output::Write(write) => writes.push(write),
                 Output::Answer { ticket, answer } => {
                     let reply = self.waiting.remove(&ticket).expect("a request is answered once");
                     // The client may have gone. Its receipt is there when it comes back.
                     let _ = reply.send(answer);
+                }
+                Output::Trace { ticket, trace } => {
+                    self.surroundings.observer.handle_trace(ticket, &trace)
                 }
                 Output::CatalogChanged => {
                     self.publish_catalog();

@@ -8,11 +8,15 @@ use hopwire_directory::Catalog;
 use hopwire_model::{Caller, Moment, NodeId, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::observe::{Glance, Parent, Wanted};
+
 pub enum Input {
-    Request(Request, oneshot::Sender<Answer>),
+    Request(Request, Option<Parent>, oneshot::Sender<Answer>),
     /// Whether there is room for a read by this caller.
     Admit(Caller, oneshot::Sender<bool>),
     Status(oneshot::Sender<Status>),
+    /// Asks every node for a glance.
+    Gather(Wanted, mpsc::Sender<Glance>),
     /// Replaces the set of nodes to which nothing is sent.
     Cut(Vec<NodeId>),
 }
@@ -49,8 +53,13 @@ pub fn channel() -> (ReplicaHandle, Inbox) {
 impl ReplicaHandle {
     /// A replica that stops takes its open requests with it, and their fate is unknown.
     pub async fn ask(&self, request: Request) -> Answer {
+        self.ask_under(None, request).await
+    }
+
+    /// As part of the caller's trace, if it has one.
+    pub async fn ask_under(&self, parent: Option<Parent>, request: Request) -> Answer {
         let (reply, answer) = oneshot::channel();
-        let _ = self.inputs.send(Input::Request(request, reply));
+        let _ = self.inputs.send(Input::Request(request, parent, reply));
         answer.await.unwrap_or(Answer::Failed(Failure::Unknown))
     }
 
@@ -65,6 +74,12 @@ impl ReplicaHandle {
         let (reply, status) = oneshot::channel();
         let _ = self.inputs.send(Input::Status(reply));
         status.await.ok()
+    }
+
+    pub fn gather(&self, wanted: Wanted, nodes: usize) -> mpsc::Receiver<Glance> {
+        let (gatherer, glances) = mpsc::channel(nodes);
+        let _ = self.inputs.send(Input::Gather(wanted, gatherer));
+        glances
     }
 
     pub fn cut(&self, nodes: Vec<NodeId>) {

@@ -7,6 +7,7 @@
 mod api;
 mod clock;
 pub mod config;
+pub mod console;
 mod data_dir;
 mod error;
 mod event_loop;
@@ -15,11 +16,15 @@ mod inbox;
 mod listener;
 mod log_thread;
 mod metrics;
+mod observe;
 mod peer;
 mod process;
 mod progress;
 pub mod tls;
+mod wire;
 
+pub use api::error_codes;
 pub use data_dir::found;
 pub use error::NodeError;
+pub use observe::{OtlpEndpoint, TraceOptions};
 pub use process::{NodeOptions, run};

@@ -1,13 +1,18 @@
 //! What a node measures, in Prometheus's text format.
 
+mod sends;
+
 use hopwire_controller::Status;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
+use self::sends::Sends;
+pub use self::sends::{Ending, SendCounts, send_buckets};
 use crate::clock;
 
 pub struct Metrics {
@@ -19,7 +24,10 @@ pub struct Metrics {
     pub peer_bytes_sent: Counter,
     pub link_round_trip_seconds: Histogram,
     pub log_sync_seconds: Histogram,
-    pub send_seconds: Histogram,
+    pub traces_exported: Counter,
+    pub traces_dropped: Counter,
+    send_seconds: Histogram,
+    sends: Sends,
 }
 
 impl Default for Metrics {
@@ -33,7 +41,10 @@ impl Default for Metrics {
             peer_bytes_sent: Counter::default(),
             link_round_trip_seconds: Histogram::new(round_trip_buckets()),
             log_sync_seconds: Histogram::new(exponential_buckets(50e-6, 2.0, 17)),
-            send_seconds: Histogram::new(exponential_buckets(500e-6, 1.5, 24)),
+            traces_exported: Counter::default(),
+            traces_dropped: Counter::default(),
+            send_seconds: Histogram::new(send_buckets()),
+            sends: Sends::default(),
         }
     }
 }
@@ -54,27 +65,47 @@ impl Metrics {
             ("turns", "Turns of the event loop", &self.turns),
             ("repairs", "Times damaged data was set aside", &self.repairs),
             ("peer_messages_sent", "Messages for other nodes", &self.messages_sent),
-            ("peer_messages_dropped", "Of those, too large or too many", &self.messages_dropped),
+            (
+                "peer_messages_dropped",
+                "Messages that were too large, or found their queue full",
+                &self.messages_dropped,
+            ),
             ("peer_writes", "Writes to other nodes' sockets", &self.peer_writes),
-            ("peer_bytes_sent", "Bytes in those writes", &self.peer_bytes_sent),
+            ("peer_bytes_sent", "Bytes written to other nodes", &self.peer_bytes_sent),
+            ("traces_exported", "Traces that the collector took", &self.traces_exported),
+            (
+                "traces_dropped",
+                "Traces that the collector did not take in time",
+                &self.traces_dropped,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
         for (name, help, histogram) in [
             (
                 "link_round_trip_seconds",
-                "To another region and back",
+                "Time to another region and back",
                 &self.link_round_trip_seconds,
             ),
-            ("log_sync_seconds", "To write and sync the log once", &self.log_sync_seconds),
-            ("send_seconds", "From a transaction's request to its answer", &self.send_seconds),
+            ("log_sync_seconds", "Time to write and sync the log once", &self.log_sync_seconds),
+            ("send_seconds", "Time from a transaction's request to its answer", &self.send_seconds),
         ] {
             registry.register(name, help, histogram.clone());
         }
+        let sends = Family::<[(&str, String); 1], Counter>::default();
+        for (outcome, count) in self.send_counts().outcomes {
+            sends.get_or_create(&[("outcome", outcome)]).inc_by(count);
+        }
+        registry.register("sends", "Transactions sent through this node, by their answer", sends);
     }
 }
 
 fn register_process(registry: &mut Registry) {
+    registry.register(
+        "build",
+        "The running binary",
+        Info::new([("version", env!("CARGO_PKG_VERSION"))]),
+    );
     let cpu = ConstCounter::new(clock::cpu_used().as_secs_f64());
     registry.register("process_cpu_seconds", "User and system time of all threads", cpu);
     if let Some(bytes) = resident_bytes() {
@@ -83,11 +114,29 @@ fn register_process(registry: &mut Registry) {
 }
 
 fn register_replica(registry: &mut Registry, status: &Status) {
+    let log = &status.consensus;
+    let longest_doubt = status.in_doubt.iter().map(|doubt| doubt.waited).max().unwrap_or_default();
+    registry.register(
+        "in_doubt_longest_seconds",
+        "How long the oldest overdue attempt has held its objects",
+        ConstGauge::new(longest_doubt.as_secs_f64()),
+    );
     for (name, help, value) in [
         ("ready", "Whether it has caught up and can tell the time", i64::from(status.ready)),
         ("leader", "Whether it leads its group", i64::from(status.leader == Some(status.node))),
         ("pending_votes", "Yes votes whose outcome is not known here", status.pending.into()),
         ("in_doubt", "Overdue attempts that /v1/node lists", status.in_doubt.len() as i64),
+        (
+            "has_leader",
+            "Whether it has recently heard from a leader",
+            status.leader.is_some().into(),
+        ),
+        ("disk_stalled", "Whether a write to the log is overdue", log.disk_stalled.into()),
+        ("term", "Its group's term, which rises with each election", log.term as i64),
+        ("log_committed_index", "The last entry known to be committed", log.committed as i64),
+        ("log_applied_index", "The last entry applied here", log.applied as i64),
+        ("log_checkpoint_index", "The last entry in a checkpoint", log.checkpoint as i64),
+        ("log_memory_bytes", "The part of the log that is held in memory", log.log_bytes as i64),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

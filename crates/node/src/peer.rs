@@ -146,6 +146,11 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         }
     }
 
+    pub fn send_to_all(&mut self, message: &M) {
+        let (me, nodes) = (self.network.me, self.network.config.topology().nodes());
+        nodes.filter(|&node| node != me).for_each(|node| self.send(node, message));
+    }
+
     /// Collects what has arrived, and makes one write to each node that has messages waiting.
     /// The task is woken when there is more of either to do.
     pub fn exchange(&mut self, context: &mut Context<'_>, events: &mut Vec<PeerEvent<M>>) {

@@ -19,6 +19,7 @@ use crate::event_loop::{EventLoop, Surroundings};
 use crate::listener::Listener;
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
+use crate::observe::{Observer, TraceOptions};
 use crate::peer::{self, Peers};
 use crate::tls::{KeyFolder, Tls};
 use crate::{NodeError, api, clock, inbox};
@@ -39,6 +40,7 @@ pub struct NodeOptions {
     /// The operator's word that the disk holds everything this replica ever acknowledged, so that
     /// it need not hear from both peers first. If that is false, saved transactions can be lost.
     pub trust_disk: bool,
+    pub traces: TraceOptions,
 }
 
 /// Runs one replica on this thread until SIGTERM or SIGINT, or until it cannot go on.
@@ -71,7 +73,8 @@ async fn serve(options: NodeOptions) -> Result<(), NodeError> {
     let address = config.address(options.node);
     info!(node = %options.node, peer = address.peer, url = address.url, "listening");
 
-    let mut surroundings = Surroundings { peers, inbox, metrics };
+    let observer = Observer::start(options.node, config.clone(), &options.traces, metrics.clone());
+    let mut surroundings = Surroundings { peers, inbox, observer, metrics };
     tokio::select! {
         error = run_and_repair(&options, &directory, &mut surroundings) => Err(error),
         _ = stop => {

@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::message::{Age, Contest, Ending, Errand, Homecoming, Journey, Message, Run, Standing};
 use crate::owner::Warmth;
 use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, RUN_PATIENCE, TICK};
+use crate::trace::{Event, Vote};
 
 const TRANSACTIONS_MAX: usize = 8_192;
 /// So that one caller, waiting on a contended object, cannot take every place.
@@ -118,6 +119,7 @@ impl Transactions {
             Phase::Running { first_launch, .. } if journey.launch >= first_launch => {}
             _ => return,
         }
+        cx.trace(transaction.ticket, || journey.came_home());
         match ending {
             Ending::Finished { invocation, finished } => {
                 if let Some(attempt) = transaction.prepare(journey, invocation, finished, cx) {
@@ -151,6 +153,7 @@ impl Transactions {
         };
         let transaction = self.open.get_mut(&serial).expect("an attempt has its transaction");
         let Phase::Voting { commit, .. } = &mut transaction.phase else { return };
+        cx.trace(transaction.ticket, || Event::Heard(from, Vote::of(&standing)));
         let Some(decision) = commit.count(from, standing, cx) else { return };
         self.by_attempt.remove(&attempt);
         transaction.conclude(decision, answers, cx);
@@ -219,10 +222,18 @@ impl Transaction {
         let patience = in_queues + RELAUNCH_AFTER * (1 << (self.launches - first_launch).min(4));
         self.phase = Phase::Running { first_launch, relaunch_at: cx.now + patience };
         let age = Age { began: *self.began.get_or_insert(time), serial: self.serial };
+        cx.trace(self.ticket, || Event::Launched(self.launches));
+        let marks = cx.tracer.follows(self.ticket).then(Vec::new);
         let run = Run {
             gateway: cx.me,
             invocation,
-            journey: Journey { age, launch: self.launches, stops: Vec::new(), hot: Vec::new() },
+            journey: Journey {
+                age,
+                launch: self.launches,
+                stops: Vec::new(),
+                hot: Vec::new(),
+                marks,
+            },
             contested,
             rank: if self.attempts == 0 { self.rank } else { Rank::FIRST },
             suspended: None,
@@ -267,6 +278,10 @@ impl Transaction {
             attempts: self.attempts,
             hops: journey.stops.len().saturating_sub(1) as u16,
         };
+        cx.trace(self.ticket, || {
+            let changed = claims.iter().filter(|claim| claim.appends());
+            Event::Asked { decider, changes: changed.map(|claim| claim.object.clone()).collect() }
+        });
         let insist = self.attempts >= ATTEMPTS_BEFORE_RESERVING;
         if insist {
             self.insisted_at.extend(journey.stops.iter().filter_map(|stop| stop.node.controller()));
@@ -325,6 +340,7 @@ impl Transaction {
 
     /// Waits a little before the next launch, unless it is time to tell the client.
     fn rest(&mut self, obstacle: Failure, cx: &mut Context) {
+        cx.trace(self.ticket, || Event::Rested(obstacle.clone()));
         self.obstacle = obstacle;
         if cx.now >= self.give_up_at {
             return self.give_up(cx);
@@ -341,6 +357,7 @@ impl Transaction {
         answers: &mut Answers,
         cx: &mut Context,
     ) {
+        cx.trace(self.ticket, || Event::Settled);
         let id = receipt.history_id;
         let answer = match resend::check(&self.call, &receipt.record, cx.directory.catalog()) {
             Ok(()) => Answer::Settled { receipt: Box::new(receipt), route },

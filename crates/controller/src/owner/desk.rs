@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use hopwire_model::{Archive, AttemptId, Moment, ObjectId, ReceiptKey, StoreResult, Time};
+use hopwire_model::{
+    Archive, AttemptId, Moment, ObjectId, ReceiptKey, RequestKey, StoreResult, Time,
+};
 use hopwire_vm::Machine;
 
 use super::holds::{Access, Claimant};
@@ -295,6 +297,20 @@ impl Desk {
                 self.receipts.remove(&key);
             }
         }
+    }
+
+    /// In no particular order.
+    pub fn holders(&self) -> impl Iterator<Item = &Prepare> {
+        self.pending.values().map(|pending| &pending.vote.prepare)
+    }
+
+    /// The waiting prepares, once for each object that they wait for.
+    pub fn waiters(&self) -> impl Iterator<Item = (&ObjectId, &RequestKey)> {
+        self.waiting.iter().flat_map(move |(&age, (prepare, _))| {
+            let objects = prepare.claims.iter().map(|claim| &claim.object);
+            let reserved = objects.filter(move |&o| self.table.reserved_by(o).any(|by| by == age));
+            reserved.map(|object| (object, &prepare.request))
+        })
     }
 
     pub fn is_creating_receipt(&self, key: ReceiptKey) -> bool {

@@ -31,10 +31,11 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn host(
         &mut self,
-        run: Box<Run>,
+        mut run: Box<Run>,
         until: Moment,
         cx: &mut Context,
     ) -> StoreResult<()> {
+        run.journey.mark(None, cx);
         match self.leader(cx).filter(|_| self.group.is_ready()) {
             Some(leader) if !run.needs_leader() || self.leading.is_some() => {
                 return self.admit(run, leader, until, cx);
@@ -134,9 +135,11 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    fn delay(&mut self, run: Box<Run>, obstacle: Obstacle, until: Moment, cx: &mut Context) {
+    fn delay(&mut self, mut run: Box<Run>, obstacle: Obstacle, until: Moment, cx: &mut Context) {
         if cx.now < until {
             cx.count(Counter::RunWaited);
+            let object = run.next_object().clone();
+            run.journey.mark(Some(&object), cx);
             return self.wait(obstacle, Visitor { visit: Visit::Run(run), until }, cx);
         }
         let object = run.next_object();

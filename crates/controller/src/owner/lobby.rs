@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_model::{Moment, Time};
+use hopwire_model::{Moment, ObjectId, RequestKey, Time};
 
 use super::ledger::Subject;
 use crate::message::{Read, Run};
@@ -74,6 +74,17 @@ impl Lobby {
     pub fn take_roused(&mut self) -> Vec<Visitor> {
         self.count -= self.roused.len();
         std::mem::take(&mut self.roused)
+    }
+
+    /// The programs that wait for another transaction, each with the object that it needs.
+    pub fn waiters(&self) -> impl Iterator<Item = (&ObjectId, &RequestKey)> {
+        let visitors = self.waiting.iter().flat_map(|(o, all)| all.iter().map(move |v| (o, v)));
+        visitors.filter_map(|(obstacle, visitor)| match (obstacle, &visitor.visit) {
+            (Obstacle::Subject(Subject::Object(object)), Visit::Run(run)) => {
+                Some((object, &run.invocation.call.key))
+            }
+            _ => None,
+        })
     }
 
     /// The highest time that a visitor wants the floor to reach.

@@ -14,7 +14,7 @@ use super::{Api, Reply, Shared, ok, text};
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Serialize, ToSchema)]
-struct ClusterView<'a> {
+pub struct ClusterView<'a> {
     cluster_id: String,
     controllers: u16,
     /// `spread` or `homed`.
@@ -81,6 +81,19 @@ struct Cuts {
     nodes: Vec<String>,
 }
 
+impl<'a> ClusterView<'a> {
+    pub fn new(api: &Api, statuses: &'a [Status]) -> Self {
+        let view = |node| NodeView::new(api, node, statuses.iter().find(|up| up.node == node));
+        Self {
+            cluster_id: api.config.cluster_id.to_string(),
+            controllers: api.config.controllers,
+            placement: api.config.placement,
+            link_delay_ms: api.config.link_delay.as_micros() as f64 / 1000.0,
+            nodes: api.config.topology().nodes().map(view).collect(),
+        }
+    }
+}
+
 impl<'a> NodeView<'a> {
     fn new(api: &Api, node: NodeId, status: Option<&'a Status>) -> Self {
         let (catalog, founded) = (api.replica.catalog(), api.config.address(node));
@@ -121,15 +134,7 @@ impl<'a> InDoubtView<'a> {
     responses((status = 200, body = ClusterView, description = "Every node, up or not")),
 )]
 pub async fn cluster(State(api): Shared) -> Reply {
-    let statuses = survey(&api).await?;
-    let view = |node| NodeView::new(&api, node, statuses.iter().find(|up| up.node == node));
-    ok(&ClusterView {
-        cluster_id: api.config.cluster_id.to_string(),
-        controllers: api.config.controllers,
-        placement: api.config.placement,
-        link_delay_ms: api.config.link_delay.as_micros() as f64 / 1000.0,
-        nodes: api.config.topology().nodes().map(view).collect(),
-    })
+    ok(&ClusterView::new(&api, &survey(&api).await?))
 }
 
 /// Where each controller's replicas are, and which of them follow.

@@ -12,7 +12,7 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::Timeout;
-use super::{catalog, cluster, feed, read, scan, send, tokens};
+use super::{activity, catalog, cluster, feed, read, scan, send, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -24,7 +24,7 @@ use super::{catalog, cluster, feed, read, scan, send, tokens};
         feed::feed, scan::kind, scan::stretch, cluster::controllers,
         catalog::modules, catalog::module,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
-        cluster::cut,
+        cluster::cut, activity::activity,
     ),
     security(("token" = [])),
     modifiers(&TrueOfEveryRoute),

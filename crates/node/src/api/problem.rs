@@ -9,9 +9,9 @@ use hopwire_model::ControllerId;
 use hopwire_model::schema::ArgumentError;
 use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
-use utoipa::ToSchema;
+use utoipa::{PartialSchema, ToSchema};
 
-/// Clients depend on these names: add to them, and never change one.
+/// Clients depend on these names: add to them, and never change one. `docs/errors.md` explains each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
@@ -68,6 +68,12 @@ pub struct Problem {
     /// The controller at fault, where one is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     controller: Option<u16>,
+}
+
+/// Every code that the API itself can answer with.
+pub fn error_codes() -> Vec<String> {
+    let schema = serde_json::to_value(Code::schema()).expect("it is plain data");
+    serde_json::from_value(schema["enum"].clone()).expect("the codes are names")
 }
 
 impl Code {

@@ -6,14 +6,17 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::handler::Handler;
-use axum::response::{Html, IntoResponse};
+use axum::response::IntoResponse;
 use axum::routing::{MethodFilter, MethodRouter, on};
 use http::Method;
 
 use super::access::{Authorized, Rule};
 use super::input::InPath;
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, catalog, cluster, feed, openapi, read, scan, send, tokens};
+use super::{
+    Api, Reply, Shared, activity, catalog, cluster, feed, openapi, read, scan, send, tokens,
+};
+use crate::console;
 
 pub struct Route {
     #[cfg_attr(not(test), expect(dead_code))]
@@ -49,11 +52,13 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::DELETE, "/v1/tokens/{id}", Operators, tokens::revoke),
         route(Method::GET, "/v1/node", Diagnosis, cluster::node),
         route(Method::GET, "/v1/cluster", Diagnosis, cluster::cluster),
+        route(Method::GET, "/v1/activity", Diagnosis, activity::activity),
         route(Method::GET, "/metrics", Diagnosis, cluster::metrics),
         route(Method::GET, "/healthz", Public, cluster::health),
         route(Method::GET, "/readyz", Public, cluster::readiness),
         route(Method::GET, "/openapi.json", Public, openapi::document),
-        route(Method::GET, "/", Public, Html(include_str!("index.html"))),
+        route(Method::GET, "/", Public, console::file),
+        route(Method::GET, "/console/{file}", Public, console::file),
     ];
     if rehearsal {
         routes.push(route(Method::PUT, "/v1/rehearsal/cuts", Diagnosis, cluster::cut));

@@ -18,6 +18,7 @@ use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, catalog, json, privacy};
 use crate::clock;
 use crate::config::as_text;
+use crate::observe::Parent;
 
 /// A transaction that is saved. A resend gets the same `history_id` and `result`.
 #[derive(Serialize, ToSchema)]
@@ -64,6 +65,7 @@ struct Run<'a> {
         ("message" = String, Path, example = "pay"),
         ("Idempotency-Key" = String, Header, description = "New for each request; kept for resends"),
         input::Timeout,
+        ("traceparent" = Option<String>, Header, description = "W3C Trace Context"),
     ),
     request_body(content = Object, description = "The message's arguments, by name"),
     responses(
@@ -85,14 +87,15 @@ pub async fn send(
     let mut place = api.admission.admit(&caller)?;
     let (key, timeout) =
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
+    let parent = Parent::of(request.headers());
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
     let (role, arguments) = (caller.role, input::parse_json(&body)?);
     let arguments = encode_arguments(&api, role, &object, &message, arguments).await?;
     let call = Call { object, message: message.into(), arguments, caller, key };
-    let answer = api.replica.ask(Request::Send { call, timeout }).await;
-    api.metrics.send_seconds.observe(clock::now().since(began).as_secs_f64());
+    let answer = api.replica.ask_under(parent, Request::Send { call, timeout }).await;
+    api.metrics.count_send(&answer, clock::now().since(began));
     match answer {
         Answer::Settled { receipt, .. } if role == Role::Member => Ok(settled(&receipt, &[])),
         Answer::Failed(failure) if role == Role::Member => Err(privacy::discreet(&api, failure)),

@@ -56,7 +56,7 @@ impl TestNode {
         tokio::spawn(async move {
             while let Some(input) = inputs.recv().await {
                 let (request, reply) = match input {
-                    Input::Request(request, reply) => (request, reply),
+                    Input::Request(request, _, reply) => (request, reply),
                     Input::Admit(_, reply) => {
                         let _ = reply.send(true);
                         continue;

@@ -119,6 +119,10 @@ impl Process {
                 }
                 Input::LinkDown(peer) => self.replica.handle_link_down(peer, now),
                 Input::Request(ticket, request) => {
+                    // Tracing must change nothing, so some of every seed's requests are traced.
+                    if ticket.0.is_multiple_of(4) {
+                        self.replica.trace(ticket, now);
+                    }
                     self.replica.handle_request(ticket, *request, now)?;
                 }
                 Input::Synced(number) => self.replica.handle_synced(number),

@@ -116,6 +116,11 @@ impl World {
                 assert!(process.unanswered.remove(&ticket), "{node} answered {ticket:?} twice");
                 self.notices.push_back(Notice::Answered(ticket, answer));
             }
+            Output::Trace { trace, .. } => {
+                let moments = trace.events.iter().map(|(at, _)| *at);
+                let moments = [trace.began].into_iter().chain(moments).chain([trace.ended]);
+                assert!(moments.is_sorted(), "{node} traced events out of order");
+            }
             Output::CatalogChanged => {
                 machine.disk.catalog = Some(process.replica.catalog().as_ref().clone());
             }

@@ -36,11 +36,13 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("DELETE /v1/tokens/{id}", OPERATORS),
     ("GET /v1/node", OPERATORS),
     ("GET /v1/cluster", OPERATORS),
+    ("GET /v1/activity", OPERATORS),
     ("GET /metrics", OPERATORS),
     ("GET /healthz", NO_TOKEN_NEEDED),
     ("GET /readyz", NO_TOKEN_NEEDED),
     ("GET /openapi.json", NO_TOKEN_NEEDED),
     ("GET /", NO_TOKEN_NEEDED),
+    ("GET /console/{file}", NO_TOKEN_NEEDED),
     ("PUT /v1/rehearsal/cuts", OPERATORS),
 ];
 

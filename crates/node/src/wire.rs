@@ -1,0 +1,13 @@
+//! What travels between nodes: the replicas' messages, and the console's.
+
+use hopwire_controller::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::observe::{Glance, Wanted};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Wire {
+    Replica(Message),
+    AskGlance { gathering: u64, wanted: Wanted },
+    Glance { gathering: u64, glance: Box<Glance> },
+}
