@@ -6,11 +6,14 @@ mod output;
 mod audit;
 mod build;
 mod certify;
+mod completions;
 mod connection;
+mod demo;
 mod deploy;
 mod dev;
 mod digest;
 mod exit;
+mod explain;
 mod export;
 mod get;
 mod history;
@@ -25,12 +28,11 @@ mod send;
 mod source;
 mod status;
 mod token;
-mod tour;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,8 +47,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start a temporary cluster, and watch a payment settle across its controllers
-    Tour(tour::Args),
+    /// Start a temporary cluster under load, with a console to watch it and break it from
+    Demo(demo::Args),
     /// Run a cluster on this machine, with Tallyhall deployed
     Dev(dev::Args),
     /// Send a message to an object
@@ -83,11 +85,15 @@ enum Command {
     Replace(replace::Args),
     /// Do harm to a cluster under load, and check what its clients saw against every promise
     Chaos(hopwire_chaos::Args),
+    /// Say what an error code means, and what to do about it
+    Explain(explain::Args),
+    /// Print the completions for a shell
+    Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
-        Command::Tour(args) => block_on(tour::run(args)),
+        Command::Demo(args) => block_on(demo::run(args)),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Send(args) => block_on(send::run(args)),
         Command::Get(args) => block_on(get::run(args)),
@@ -106,6 +112,8 @@ fn main() -> ExitCode {
         Command::Node(args) => node::run(args),
         Command::Replace(args) => replace::run(args),
         Command::Chaos(args) => hopwire_chaos::run(args),
+        Command::Explain(args) => explain::run(args),
+        Command::Completions(args) => completions::run(args, Cli::command()),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -9,15 +9,18 @@ use serde_json::json;
 use crate::harness::{Background, TestCluster, hopwire, run, turn};
 
 #[tokio::test]
-async fn the_tour_shows_a_payment_hopping_and_needs_no_guest_toolchain() {
+async fn the_demo_shows_a_payment_hopping_and_needs_no_guest_toolchain() {
     let _turn = turn().await;
     let (tools, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     std::os::unix::fs::symlink("/bin/sh", tools.path().join("sh")).unwrap();
-    run(hopwire(["tour"]).env("PATH", tools.path()).env("TMPDIR", scratch.path()))
-        .expect_code(0)
-        .expect_text(") -> c")
-        .expect_text("still has 750")
-        .expect_text("insufficient_funds");
+    run(hopwire(["demo", "--seconds", "2"])
+        .env("PATH", tools.path())
+        .env("TMPDIR", scratch.path()))
+    .expect_code(0)
+    .expect_text(") -> c")
+    .expect_text("at the payment      3999750")
+    .expect_text("/#token=")
+    .expect_text("still totals 1000000000");
     assert_eq!(fs::read_dir(&scratch).unwrap().count(), 0);
 }
 
