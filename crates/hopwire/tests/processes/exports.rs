@@ -7,10 +7,9 @@ use std::process::Command;
 use hopwire_model::Digest;
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, hopwire, run};
+use crate::harness::{PYTHON, TestCluster, hopwire, run};
 use crate::ledger::Ledger;
 
-const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/test-venv/bin/python");
 const ENTRIES: &str = "entries/part-000000.parquet";
 
 fn duckdb(dir: &Path, query: &str) -> Value {

@@ -16,6 +16,7 @@ use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_hopwire");
+pub const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/test-venv/bin/python");
 /// Not a measure of speed: it only turns a hang into a failure.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 

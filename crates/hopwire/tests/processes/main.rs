@@ -27,3 +27,4 @@ mod seats;
 mod tls;
 mod unreachable;
 mod upgrades;
+mod watching;
