@@ -5,7 +5,7 @@ One machine cannot lose its power, step its clock or fill its disk for just one 
 and the directory) in three sites, and a 4-core client machine in each site. The nodes measured the
 link at 60.5 to 60.7 ms a round trip (p99 72 to 74). The processors were AMD EPYC, differing by up to
 a factor of two between machines, and the network was a tunnel that uses the machines' own cores.
-Each row below is one run. Every run is listed.
+Each row below is one run, and every run with faults is listed.
 
 ## Is anything lost?
 
@@ -16,6 +16,7 @@ outside. A power cut drops whatever was not synced.
 |---|---|---|---|---|
 | A, 300 s, `1ffd26b` | Power cut of a leader, of a site, and twice of everything, once with clocks 12 hours apart. A site cut off, both ways and one way. A leader that cannot send, and one that cannot hear. A leader paused, and a site. Nine clocks stepped by +5 or −7 hours, and back. A leader's disk filled, and another's held to 20 operations a second. A leader cut off and then without power | 305,411 | 1,037,149 | 0 |
 | B, 130 s, TLS | A leader's machine destroyed, and replaced at another address. A leader and a directory replica cut off and replaced; then both come back, their successors lose power, and one of the old two restarts. A slow disk. A power cut of everything | 118,527 | 494,666 | 0 |
+| C, 300 s, TLS, all the changes below | The same faults and seed as A | 341,843 | 1,193,008 | 0 |
 | `1ffd26b` without the sync in `OpenSegment::append`, 22 s | One power cut of everything | 11,770 | 101,840 | **60,920** |
 
 The last row shows that these runs can see a missing sync. The node with the full disk exited, naming
@@ -54,14 +55,16 @@ enough. But a region that returns answers clients before it has dialled its peer
 return then cost as much as its loss (p99.9 of 2,048 ms). With 2 s of probation that is 205 to 1,212 ms.
 A client with one URL still waits: hanging up on a busy node would only add resends.
 
-**A client's timeout left holds behind.** In run A `hopwire status` listed attempts in doubt nearly all
-the time, even between faults. A gateway dropped an attempt when its client's time ran out, so the
-holds stayed for the 0.8 s until the participants inquired. It now sees the attempt through.
+**A client's timeout left holds behind.** In run A `hopwire status` listed attempts in doubt in 200 of
+300 looks, even between faults. A gateway dropped an attempt when its client's time ran out, so the
+holds stayed for the 0.8 s until the participants inquired. It now sees the attempt through, and run C
+listed doubt in 17 of 291.
 
 **A slow disk kept the lead.** Only a write that stalled for 1.5 s counted. Now a leader also steps
-down when its writes have waited over 250 ms for 1.5 s and both followers are quick. In run B that took
-12 s, not 2, so that disk must have been near the limit. A lower limit would make the lead flap,
-because it returns to any preferred seat that keeps within 500 ms. This is not finished.
+down when its writes have waited over 250 ms for 1.5 s and both followers are quick. That took 12 s in
+run B and 5 s in run C, where most of the slow syncs took 50 to 200 ms. In C the lead also went back
+while the disk was still slow, because it returns to any preferred seat that keeps within 500 ms. A
+lower limit would only make it flap more. This is not finished: the return should ask after the disk.
 
 **A replaced machine could have voted again.** We found this by reading, while planning run B. Peers
 preferred the new address but accepted the old. With its successor down, the old process would have
