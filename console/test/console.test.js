@@ -165,6 +165,19 @@ test("the total stays put while replicas are killed and regions cut off", async 
   await totalStaysPut(page);
 });
 
+test("attempts in doubt are listed, the oldest first", async (context) => {
+  // No button is sure to strand one, so two are added to a real answer.
+  const page = await visit(context, address);
+  await page.route("**/v1/activity*", async (route) => {
+    const json = await (await route.fetch()).json();
+    const doubt = (waited_ms, holds) => ({ attempt: "1", waited_ms, holds, waiting_for: [2] });
+    json.cluster.nodes[3].in_doubt = [doubt(900, ["book:gilts"]), doubt(70_000, ["account:1@acme"])];
+    await route.fulfill({ json });
+  });
+  await sees(page, "#doubt .item:first-child", /c0-a needs c2.*70.0 s.*account:1@acme/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("no page threw, broke its policy or reached for another host", () => {
   assert.deepEqual(complaints, []);
 });

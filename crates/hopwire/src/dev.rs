@@ -64,6 +64,7 @@ fn announce(cluster: &LocalCluster) {
     let trust = manifest.ca.as_ref().map(|ca| format!("\n  export HOPWIRE_CA='{}'", ca.display()));
     say!(
         "Ready: {} nodes, listed in {}, with Tallyhall deployed. Ctrl-C stops them.
+The console is at {}, and takes the token below.
 
 In another terminal:
   export HOPWIRE_URL={}
@@ -75,6 +76,7 @@ In another terminal:
   hopwire status",
         manifest.nodes.len(),
         folder.manifest_path().display(),
+        urls[0],
         urls.join(","),
         folder.token_path().display(),
         trust.unwrap_or_default(),

@@ -16,6 +16,9 @@ use crate::metrics::Ending;
 /// How many times longer a hop between regions is taken to be than one inside a region.
 const CROSSING_WEIGHT: u64 = 50;
 
+/// A bulk opening changes hundreds of objects, and every glance goes through the recent ones.
+const CHANGES_MAX: usize = 16;
+
 /// One sampled transaction.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Trace {
@@ -32,7 +35,7 @@ pub struct Trace {
     pub outcome: String,
     pub history_id: Option<String>,
     pub attempts: u16,
-    /// What its last attempt would change.
+    /// The first objects that its last attempt would change.
     pub changes: Vec<String>,
     /// By the gateway's wall clock.
     pub began_unix_us: u64,
@@ -136,7 +139,7 @@ impl Builder {
                 self.attempts += 1;
                 self.begin(Step::Attempt, format!("attempt {}", self.attempts), now);
                 (self.decider, self.last_vote_us) = (*decider, now);
-                self.changes = changes.iter().map(ObjectId::to_string).collect();
+                self.changes = changes.iter().take(CHANGES_MAX).map(ObjectId::to_string).collect();
             }
             Event::Heard(controller, vote) => self.add_vote(*controller, vote, now),
             Event::Rested(failure) => drop(self.begin(Step::Pause, pause_after(failure), now)),
