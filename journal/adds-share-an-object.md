@@ -1,0 +1,84 @@
+# Adds share an object, and nobody starves
+
+## The problem
+
+With commits down to [one round trip](one-round-trip.md), over 90% of `skewed`'s hot requests still
+missed their deadline. An object that is held across a link serves a few transactions a second, and
+the busiest account is asked for hundreds. No back-off or queue can mend that. But these transactions
+do not care what the balance is, only that their amount fits.
+
+## One rule
+
+A claim on a tally says: "I do the same for any starting value in `min..=max`, and I add `delta`."
+A leader accepts it if its range, and that of every pending claim, holds however the pending ones end
+and are ordered. This is O'Neil's escrow method (`d5d36f7`).
+
+The starting design had separate cases for an add that fitted, one that did not, one without bounds,
+and a read of the exact value. They are all ranges, the last being the narrowest. A property test
+holds the rule to its definition, by trying every subset of the pending claims.
+
+Outcomes can now arrive out of order, so a committed add gets its sequence number only when nothing
+earlier is pending. Its client does not wait for that.
+
+## Gain and cost
+
+From the alternating runs in [one-round-trip.md](one-round-trip.md). B is the step before, and C is this.
+
+| | Hot within 2 s, % | Hot p99 ms | Attempts, hot | CPU µs each |
+|---|---|---|---|---|
+| `even`, first version | 24.8, 28.4, 20.5 | never | 3.0, 3.0, 3.0 | 5,222, 5,113, 5,153 |
+| `even`, B | 99.4, 93.9, 94.4 | 1,835, 2,654, never | 2.8, 2.8, 2.9 | 5,003, 5,028, 5,075 |
+| `even`, C | 100, 100, 100 | 73, 69, 70 | 1.0, 1.0, 1.0 | 4,895, 4,793, 4,847 |
+| `skewed`, first version | 6.2, 6.0, 6.1 | never | 3.1, 3.0, 3.1 | 5,508, 5,418, 5,481 |
+| `skewed`, B | 9.5, 8.3, 8.3 | never | 3.0, 3.0, 3.0 | 5,356, 5,256, 5,376 |
+| `skewed`, C | 100, 100, 100 | 70, 69, 71 | 1.0, 1.0, 1.0 | 4,922, 4,627, 4,857 |
+| `rewrite`, B | 53.3, 53.6, 50.7 | never | 2.5, 2.4, 2.5 | 5,157, 4,854, 5,126 |
+| `rewrite`, C | 56.0, 53.6, 54.9 | never | 5.0, 5.3, 5.4 | 5,410, 5,388, 5,522 |
+
+A hot add now costs what a cold one does. The cost fell on `rewrite`, whose books have no tallies: it
+settled about as many, with twice the attempts and 7% more CPU. That was not traced, since
+[the next step](finishing-at-the-owner.md) took it away.
+
+`single` settles 8,000 bounded adds a second on one escrow with a p99 of 86 ms (`1ffd26b`, scale 0.2,
+30 ms links, 8 s), where the first version settled none. `--find-rate` put its ceiling at **18,340 a
+second** for 30 s, with a p99 of 395 ms; 20,000 failed. That is one search, just before `279de71`, with
+all 39 processes and the generator on 32 cores, so the machine may be the limit and not the object.
+
+## Nobody starves
+
+A stream of adds never leaves its object free, so whatever needs it quiet could wait for ever. On a
+conflict the older transaction waits and the younger gets No, and one that has lost twice leaves a
+reservation, which bars younger work.
+
+A reservation carries the claim, and acts as a pending add that is not there yet. The simpler
+reservation, "keep this tally quiet", was not built. By reasoning and not by measurement, it would
+cascade: every add that lost to an exact read would reserve in its turn, and they would go one by one.
+
+Two things went wrong.
+
+- **Reservations outlived their transactions.** One burst of timeouts kept a hot object stuck for good,
+  as each stale reservation stalled it for half a second. Now a transaction that ends says so (`f4ec90f`).
+- **A wide transaction starved.** We thought that age alone guaranteed progress. But a transaction over
+  200 busy objects heard only the first No of each attempt, reserved those objects, and lost others the
+  next time. The simulator had it told `contended` after 1.7 s. Now one that has lost three objects
+  reserves all that it uses, at every leader at once (`279de71`).
+
+`crates/sim/tests/sim/starvation.rs` and `reservations.rs` pin these cases in simulated time. If
+reservations bar nobody, all five tests of starvation fail. If an ended transaction's are not released,
+or its stragglers may make new ones, the sixth does. On real processes, three runs on one cluster, with nothing wrong:
+
+```sh
+hopwire bench --scale 0.2 --link-delay 30ms --seconds 20 --shared-rulebook --awkward
+```
+
+| Transaction | Sent in each run | Worst wait, ms |
+|---|---|---|
+| The exact balance of the busiest account | 15 or 16 | 606, 614, 565 |
+| A change to its credit limit | 16 to 18 | 631, 639, 397 |
+| A large debit on a nearly empty, busy account | 16 | 369, 852, 479 |
+| A write to the rulebook that everyone reads | 16 or 17 | 518, 815, 424 |
+| A sweep of 200 accounts, spread over all 12 controllers | 12 | 1,057, 1,032, 1,036 |
+
+The traffic pays for their turns. With each of the five coming nearly once a second, all of it still
+settled within 2 s, but the cold p99 was 545 to 729 ms, against 82 in a run with neither flag. The
+sweep's program crosses every controller, and its time at 60 of them has not been measured.

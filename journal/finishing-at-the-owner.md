@@ -1,0 +1,85 @@
+# Finishing at the owner
+
+## The problem
+
+[Shared adds](adds-share-an-object.md) do nothing for a book, whose plain fields are read and rewritten.
+With them, only about 55% of `rewrite`'s hot requests settled within 2 s, after five attempts.
+
+## Two designs, both built
+
+**D: queued locks** (`4a343f9`). The system notices a hot object. Its writers queue at its leader by
+age, and read it when their turn comes. A transaction whose turn cannot come in time is told
+`contended` at once. The object is still held across the link.
+
+**E: finish at the owner** (`1ffd26b`). The other participants vote first. Then the program runs again
+at the hot object's leader, on the latest value, and that vote decides. Reruns build on each other in
+the leader's log, so the object is never held across the link.
+
+From the alternating runs in [one-round-trip.md](one-round-trip.md). "Told" is settled or told
+`contended`. The cold p50 was 66 to 68 ms in every run from C on, and the cold p99 at most 78.
+
+| `rewrite`, hot | Within 2 s, % | Told in 2 s, % | p50 ms | Attempts | CPU µs each |
+|---|---|---|---|---|---|
+| First version | 26.3, 24.9, 34.8 | 26.8, 25.7, 35.3 | never | 2.7, 2.7, 2.7 | 5,245, 5,092, 5,187 |
+| C, the step before | 56.0, 53.6, 54.9 | 89.8, 92.6, 94.9 | 1,630, 1,647, 1,638 | 5.0, 5.3, 5.4 | 5,410, 5,388, 5,522 |
+| D | 65.9, 63.5, 64.5 | 100, 100, 100 | 905, 1,090, 1,008 | 2.2, 2.5, 2.4 | 5,048, 4,991, 5,121 |
+| E | 100, 100, 100 | | 195, 195, 195 | 1.0, 1.0, 1.0 | 4,856, 4,890, 4,870 |
+
+| `tangle`, hot | Settled, of about 600 | Within 2 s, % | Told in 2 s, % | CPU µs each |
+|---|---|---|---|---|
+| First version | 6, 9, 7 | 0.0, 0.0, 0.3 | 4.2, 4.2, 5.3 | 5,325, 5,316, 5,324 |
+| C | 37, 22, 34 | 4.1, 1.5, 2.7 | 79.2, 80.0, 78.2 | 5,734, 5,802, 5,978 |
+| D | 127, 116, 121 | 14.7, 12.6, 14.5 | 100, 100, 100 | 5,281, 5,339, 5,500 |
+| E | 239, 234, 242 | 28.2, 27.9, 28.3 | 100, 100, 100 | 5,203, 5,462, 5,345 |
+
+A queue makes the failure orderly, and only E removes it. So E is kept, and D's queue stays for the
+cooler of two hot objects, because only one controller can vote last. Neither costs `even` anything
+that shows: 4,793 to 4,895 µs at C, 4,803 to 4,987 at D, and 4,799 to 5,016 at E.
+
+**What E costs.** A hot transaction takes three round trips: the votes, the decision, and making the
+amended appends durable at their owners. With no link delay its median was 13 ms, against 8 in the
+first version, though its p99 fell from 92 to 22. The coordinator cannot withdraw after the handover.
+And the program runs twice.
+
+## At scale 0.2
+
+30 ms links and 8 s windows. The second figure in a cell is from just before `279de71`.
+
+| `tangle` | Hot settled, first version | Hot settled, now | Told in 2 s, % | Cold p99 ms |
+|---|---|---|---|---|
+| 8,000 a second | 56 | 1,093, 1,176 | 99.9, 100 | 96, 79 |
+| 16,000 a second | 8 | 1,103, 1,047 | 100, 99.9 | 108, 143 |
+
+The aim was no fewer when the load doubles. One pair met it and **the other fell by 11%**. It is a
+plateau and not a collapse, but not a clear pass. In two of the four runs up to 0.1% were told late.
+
+## One rewritten object
+
+`--workload rewrite --hot-objects 1 --hot-share 1`, with 30 ms links. **Its ceiling on an idle machine
+is not known:** the one search was cut off after 160 s by the script that ran it. These are runs of 6 s
+at scale 0.02 on 6 controllers, on a machine whose load average was about 90.
+
+| Offered | Within 2 s, % | p50 / p99 ms | |
+|---|---|---|---|
+| 1,200 | 100 | 194 / 228 | |
+| 3,000 | 99.1 | 324 / 1,925 | |
+| 1,200, 3,000, 6,000 | 27.9, 14.4, 1.5 | never | In turn on one cluster. The generator itself fell behind |
+
+The last row is a collapse that is not explained. The guess was that a sudden rush loses its votes
+before the object is known to be hot, and then queues in front of all who come later. The simulator
+refuted that: from cold, it settled every one of 4,000 rewrites a second.
+
+## Decisions on the way
+
+- **Each replica counts heat for itself,** from the rewrites that it applies. The leader could have
+  logged it, but programs run on followers, every replica sees every rewrite, and a disagreement costs
+  only time.
+- **Readers need more heat than writers** before they go to the owner. Otherwise a rulebook that
+  everyone reads, amended now and then, would draw all the traffic to one leader.
+- **A revision hashes the bytes written,** and not only the attempt. A handover that a new leader
+  decides afresh can write different bytes under the same attempt.
+- **A rerun may drop a shared add.** The starting design said that it must repeat them exactly. But
+  every other holder already reckons with that add aborting, and a rerun that ends in a refusal needs this.
+- **Considered and not built:** letting the hot object's owner coordinate, with votes that are
+  conditional on the writer before. That would take two round trips and not three, but one abort would
+  cascade through all that followed it, and recovery would have to follow the chain.

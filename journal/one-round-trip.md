@@ -1,0 +1,92 @@
+# One round trip
+
+## The problem
+
+In [the first version](the-first-version.md) a cold transaction took four round trips of the link,
+and 5.6 over eight controllers. Its program went from leader to leader, and two hops in three crossed
+a region. Then the prepare went to a leader, the leader to a follower and back, and the vote home.
+The longer the trip, the staler the first read.
+
+## What was built
+
+- **A: run on the nearest replica** (`f3ad668`). With a replica of each controller in each region, a
+  program never leaves its client's region. Its reads are one replication delay old, however far it
+  hops. Leaders still validate.
+- **B: the follower beside the coordinator reports the vote** (`6d057fa`). The leader syncs before it
+  replicates, so a follower that has synced too knows that a majority has.
+
+B needs one condition that the starting design left out: the follower must know of a leader. Without
+it 86 of 3,000 seeds fail; see [disks-that-lie.md](disks-that-lie.md). Taking locks while hopping was
+not built. In the models made before the project it was no faster than the first version's design.
+
+## Each step's gain and cost
+
+The steps are cumulative, so each is judged by the row above. C, D and E are in
+[adds-share-an-object.md](adds-share-an-object.md) and
+[finishing-at-the-owner.md](finishing-at-the-owner.md), from the same runs.
+
+```sh
+scripts/compare --bench '--scale 0.05 --seconds 6 --warm-up 1 --patience 3' \
+  --run even --run rewrite --run tangle --run skewed \
+  first-version f3ad668 6d057fa d5d36f7 4a343f9 1ffd26b
+```
+
+That is 12 controllers, 30 ms links and 2,000 a second, which asks as much of each hot escrow as scale
+0.2 does. The machine had 32 cores and nothing else to do. The versions ran in turn, three times, each
+on the workloads shown for it, and every run is here. Nothing was wrong in any. The round trip was 61 ms.
+
+| `even` | Cold p50 ms | Cold p99 ms | Hot within 2 s, % | CPU µs each | Messages each |
+|---|---|---|---|---|---|
+| First version | 247, 247, 247 | 311, 309, 309 | 24.8, 28.4, 20.5 | 5,222, 5,113, 5,153 | 38, 39, 38 |
+| A | 127, 127, 127 | 132, 133, 133 | 21.5, 24.8, 23.3 | 5,143, 5,129, 5,304 | 36, 37, 38 |
+| B | 67, 67, 68 | 73, 72, 71 | 99.4, 93.9, 94.4 | 5,003, 5,028, 5,075 | 35, 37, 35 |
+
+| Hot within 2 s, % | `rewrite` | `skewed` |
+|---|---|---|
+| First version | 26.3, 24.9, 34.8 | 6.2, 6.0, 6.1 |
+| A | 31.6, 34.6, 32.9 | not run |
+| B | 53.3, 53.6, 50.7 | 9.5, 8.3, 8.3 |
+
+Each step about halves the wait, at no cost that these runs can show. **A alone does nothing for hot
+objects,** though fresher reads sound as if they should. B helps, as it shortens the time that an
+object is held, but hot requests in `even` still took 2.8 to 2.9 attempts. The CPU figures are high
+because the rate is low: at 8,000 a second they are about 2,100 µs, and at 18,000 about 1,100.
+
+## All five steps together
+
+```sh
+scripts/compare --rounds 1 --bench '--scale 0.2 --seconds 8 --patience 3' 1ffd26b
+```
+
+One run each at 8,000 a second, in round trips of 61 ms, with the aim in brackets. All requests
+settled within 2 s, apart from the hot ones of `tangle`.
+
+| Workload | Cold p50 | Cold p99 | Hot p99 | Attempts, hot |
+|---|---|---|---|---|
+| `even` | 1.13 (1.25) | 1.39 (2.2) | 1.41 (2.2) | 1.00 (1.1) |
+| `skewed` | 1.13 (1.25) | 1.39 (2.2) | 1.41 (2.2) | 1.00 (1.1) |
+| `rewrite` | 1.13 (1.25) | 1.36 (2.2) | 3.52 (4.5) | 1.00 (1.2) |
+| `chain` | 1.18 (1.35) | 1.33 (2.5) | 1.31 (2.5) | 1.00 (1.1) |
+| `skewed`, homed | **3.07 (3)** | 4.33 (5) | 4.33 (5) | 1.00 (1.1) |
+| `tangle` | 1.13 (1.25) | 1.57 (2.5) | | |
+
+Homed placement **misses its median** by 4 ms. Its hops really do cross regions, so its waits come in
+whole round trips. The median transaction makes three, and any work at all puts it over.
+
+## With no link delay: a miss
+
+The aim was that nothing gets slower. Cold tails did, and so did the median of `chain`. These runs
+alternate the first version with a build of all five steps, at scale 0.2 for 6 s. The first pair met
+other load on the host.
+
+| | Cold p50 ms | Cold p99 ms | Hot p99 ms | CPU µs each |
+|---|---|---|---|---|
+| `even`, first version | 8.7, 7.4, 7.6 | 21, 16, 14 | 44, 40, 38 | 1,854, 1,825, 1,846 |
+| `even`, later | 8.6, 7.5, 8.0 | 32, 19, 17 | 34, 19, 17 | 2,021, 1,967, 1,991 |
+| `chain`, first version | 13.4, 9.2, 9.3 | 44, 15, 15 | 89, 40, 46 | 2,169, 2,204, 2,190 |
+| `chain`, later | 16.5, 10.6, 10.6 | 44, 30, 22 | 42, 31, 22 | 2,392, 2,463, 2,520 |
+
+The later build is from just before `279de71`, and has admission control and credentials too. But
+`1ffd26b`, which has neither, leaned the same way in one run: 5% more CPU on `even` and 10% on `chain`,
+whose cold p99 was 21 ms against 17. Its other four workloads were no slower. The cause has not been
+traced. A guess is that hops now wake three times as many processes, each for a smaller batch.
