@@ -176,7 +176,10 @@ impl Mix<'_> {
             steps.push(Step::Cancel(letter.clone()));
         }
         match self.random.random_range(0..10) {
-            0..2 => steps.insert(0, Step::Append(self.hot())),
+            0..2 => {
+                let hot = self.hot();
+                steps.splice(..0, [Step::Read(hot.clone()), Step::Append(hot)]);
+            }
             2..7 => steps.push(Step::Append(self.cold())),
             _ => {}
         }
