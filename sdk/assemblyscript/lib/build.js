@@ -9,7 +9,7 @@ import { ObjectTransform, entryName } from "./transform.js";
 
 const RUNTIME = fileURLToPath(new URL("../assembly", import.meta.url));
 
-// AssemblyScript 0.28.20 cuts the only element of an i64[] or u64[] to 32 bits when it joins it.
+// AssemblyScript 0.28.20 cuts the only element of an i64[] to 32 bits when it joins it.
 asc.libraryFiles["util/string"] = asc.libraryFiles["util/string"]
   .replace("itoa64(<i32>value, 10)", "itoa64(<i64>value, 10)");
 

@@ -8,7 +8,7 @@ use hopwire_model::letter::Letter;
 use hopwire_model::{Claim, Digest, HistoryId, ObjectId, Revision, Time, Write};
 use serde::{Deserialize, Serialize};
 
-/// About 300 bytes of memory each, and 180 of every checkpoint.
+/// Each is about 140 bytes of every checkpoint.
 const LETTERS_MAX: usize = 250_000;
 
 #[derive(Default, Serialize, Deserialize)]

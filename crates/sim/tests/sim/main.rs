@@ -1,4 +1,5 @@
 mod clock;
+mod letters;
 mod lost_coordinator;
 mod reservations;
 mod seeds;
