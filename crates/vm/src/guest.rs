@@ -19,6 +19,7 @@ use crate::footprint::Handle;
 use crate::host::{Host, Pause, Transaction};
 use crate::limits::{FUEL_MAX, MEMORY_BYTES_MAX, PAGE_BYTES, TABLE_ELEMENTS_MAX};
 use crate::patch::{self, Image};
+use crate::place::{self, Files};
 use crate::program::{InvalidModule, Program};
 use crate::refusal::Refusal;
 
@@ -42,6 +43,8 @@ pub(crate) struct Guest {
     /// Each mutable global, and its initial bits.
     globals: Vec<(Global, u64)>,
     image: Image,
+    place: Option<Global>,
+    files: Files,
     entries: Vec<Vec<TypedFunc<(), ()>>>,
 }
 
@@ -79,6 +82,8 @@ impl Guest {
             state: state.ok_or_else(|| missing(STATE_GLOBAL))?,
             globals: program.globals.iter().map(global).collect::<Result<_, InvalidModule>>()?,
             image: Image::of(memory.data(&store)),
+            place: instance.get_global(&store, place::GLOBAL),
+            files: program.files.clone(),
             entries: entries.collect::<Result<_, _>>()?,
             store,
         })
@@ -106,7 +111,8 @@ impl Guest {
 
     /// Lets `open` return `handle`, and runs on.
     pub fn answer(&mut self, paused: Paused, handle: Handle) -> Stop {
-        stop(paused.0.resume(&mut self.store, &[Val::I32(handle as i32)]))
+        let ended = paused.0.resume(&mut self.store, &[Val::I32(handle as i32)]);
+        self.located(stop(ended))
     }
 
     /// `None` if the module does not unwind as asyncify's modules do.
@@ -163,7 +169,16 @@ impl Guest {
     }
 
     fn call(&mut self, (kind, message): Entry) -> Stop {
-        stop(self.entries[kind][message].call_resumable(&mut self.store, ()))
+        let ended = self.entries[kind][message].call_resumable(&mut self.store, ());
+        self.located(stop(ended))
+    }
+
+    fn located(&self, stop: Stop) -> Stop {
+        let place = || self.files.spell(self.place?.get(&self.store).i32()?.cast_unsigned());
+        match stop {
+            Stop::Refused(refusal) if refusal.is_crash() => Stop::Refused(refusal.at(place())),
+            stop => stop,
+        }
     }
 
     fn set_globals(&mut self, bits: &[u64]) {

@@ -16,6 +16,7 @@ mod host;
 pub mod limits;
 mod machine;
 mod patch;
+mod place;
 mod post;
 mod program;
 mod refusal;

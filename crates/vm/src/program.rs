@@ -13,6 +13,7 @@ use wasmparser::{ExternalKind, FunctionBody, Operator, Parser, Payload, ValType}
 use crate::guest::Guest;
 use crate::host::{self, Host};
 use crate::limits::{CALL_DEPTH_MAX, GLOBALS_MAX, LOCALS_MAX, MODULE_BYTES_MAX, STACK_BYTES_MAX};
+use crate::place::{FILES_SECTION, Files};
 
 const SCHEMA_SECTION: &str = "hopwire.schema";
 
@@ -54,6 +55,7 @@ pub(crate) struct Program {
     pub linker: Linker<Host>,
     /// The names under which its mutable globals are exported.
     pub globals: Vec<String>,
+    pub files: Files,
 }
 
 impl Program {
@@ -75,6 +77,7 @@ impl Program {
             module,
             linker: host::linker(&engine).expect("the host's functions have distinct names"),
             globals: globals.ok_or(InvalidModule::Forbidden("a mutable global not exported"))?,
+            files: survey.files,
         })
     }
 }
@@ -98,6 +101,7 @@ fn engine() -> Engine {
 #[derive(Default)]
 struct Survey<'a> {
     schemas: Vec<&'a [u8]>,
+    files: Files,
     /// By index, each with the name it is exported under. None is imported: it would not link.
     mutable_globals: BTreeMap<u32, Option<String>>,
 }
@@ -117,6 +121,9 @@ impl<'a> Survey<'a> {
             Payload::CodeSectionEntry(body) => check_code(&body)?,
             Payload::CustomSection(section) if section.name() == SCHEMA_SECTION => {
                 self.schemas.push(section.data());
+            }
+            Payload::CustomSection(section) if section.name() == FILES_SECTION => {
+                self.files = Files::new(section.data());
             }
             Payload::GlobalSection(globals) => {
                 for (index, global) in (0..).zip(globals) {

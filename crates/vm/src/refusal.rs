@@ -15,6 +15,8 @@ pub(crate) enum Refusal {
     ByProgram { code: CompactString, message: String },
     #[error("{0}")]
     Trapped(String),
+    #[error("{place}: {crash}")]
+    Located { crash: Box<Self>, place: String },
     #[error("the program has no message \"{message}\" for {object}")]
     UnknownMessage { object: ObjectId, message: CompactString },
     #[error("the arguments are not those that this version of the program takes")]
@@ -78,10 +80,23 @@ impl Refusal {
         Self::Trapped(format!("the program broke the host's interface: {what}"))
     }
 
+    /// Whether the program's author needs a line number to make sense of it.
+    pub fn is_crash(&self) -> bool {
+        matches!(self.code(), "trapped" | "out_of_fuel" | "out_of_memory" | "stack_overflow")
+    }
+
+    pub fn at(self, place: Option<String>) -> Self {
+        match place {
+            Some(place) => Self::Located { crash: Box::new(self), place },
+            None => self,
+        }
+    }
+
     fn code(&self) -> &str {
         match self {
             Self::ByProgram { code, .. } => code,
             Self::Trapped(_) => "trapped",
+            Self::Located { crash, .. } => crash.code(),
             Self::UnknownMessage { .. } => "unknown_message",
             Self::BadArguments => "bad_arguments",
             Self::NotExposed | Self::ForeignHome | Self::NotCourier => "forbidden",

@@ -3,8 +3,10 @@
 import { readFile } from "node:fs/promises";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
+import { Module, TypeRef } from "assemblyscript";
 import asc from "assemblyscript/asc";
-import { START, makeMovable } from "./movable.js";
+import { FEATURES, START, makeMovable } from "./movable.js";
+import { PlaceTransform } from "./places.js";
 import { ObjectTransform, entryName } from "./transform.js";
 
 const RUNTIME = fileURLToPath(new URL("../assembly", import.meta.url));
@@ -34,9 +36,9 @@ async function programName(folder) {
 }
 
 async function compile(folder) {
-  const transform = new ObjectTransform();
+  const [transform, places] = [new ObjectTransform(), new PlaceTransform()];
   const options = [
-    ["index.ts", "--baseDir", folder, "--outFile", "program.wasm"],
+    ["index.ts", "--baseDir", folder, "--sourceMap"],
     ["--lib", RUNTIME],
     // Nothing outlives a transaction, so memory is never freed and needs no collector.
     ["--runtime", "stub", "--initialMemory", "1"],
@@ -44,15 +46,24 @@ async function compile(folder) {
     // Files with @object classes become entry files, and their exported classes are harmless.
     ["--disableWarning", "235"],
   ];
-  let binary;
   const { error, stderr } = await asc.main(options.flat(), {
-    transforms: [transform],
+    transforms: [transform, places],
     // The compiler would look for the library under the base folder, absolute though its path is.
     listFiles: () => ["prelude.ts"],
-    writeFile: (_name, contents) => void (binary = contents),
   });
-  if (error) throw new Error(stderr.toString().replace(/^FAILURE [^]*/m, "").trim() || error.message);
-  return { binary, kinds: transform.kinds, warnings: stderr.toString() };
+  const remarks = stderr.toString().replace(/^FAILURE [^]*/m, "");
+  if (!places.binary) throw new Error(remarks.trim() || error.message);
+  return { binary: optimize(places.binary), kinds: transform.kinds, warnings: remarks };
+}
+
+/** With the compiler's own passes, which suit its code better than Binaryen's usual ones. */
+function optimize(binary) {
+  const module = Module.createFrom(binary, false, TypeRef.I32);
+  module.setFeatures(FEATURES);
+  module.optimize(3, 0);
+  const { output } = module.toBinary();
+  module.dispose();
+  return output;
 }
 
 function withoutSyntax(declared) {

@@ -1,20 +1,24 @@
 // Turns a compiled program into a module that the host can suspend: see docs/guest-abi.md.
 
 import binaryen from "binaryen";
+import { PLACE } from "./places.js";
 
+const { MutableGlobals, SignExt, NontrappingFPToInt, BulkMemory, BulkMemoryOpt } = binaryen.Features;
+export const FEATURES = MutableGlobals | SignExt | NontrappingFPToInt | BulkMemory | BulkMemoryOpt;
+/** Imports from here do nothing. They are left in a module to tell the build what it uses. */
+export const MARKS = "hopwire.marks";
 export const START = "__start";
 
 /** `entries` maps each compiled function's export name to the name that the host looks for. */
 export function makeMovable(binary, entries, schema) {
   const module = binaryen.readBinary(binary);
   try {
-    const { MutableGlobals, SignExt, NontrappingFPToInt, BulkMemory, BulkMemoryOpt } =
-      binaryen.Features;
-    module.setFeatures(MutableGlobals | SignExt | NontrappingFPToInt | BulkMemory | BulkMemoryOpt);
+    module.setFeatures(FEATURES);
     binaryen.setOptimizeLevel(3);
     binaryen.setShrinkLevel(0);
     binaryen.setDebugInfo(false);
     exportOnly(module, entries);
+    dropMarks(module);
     module.optimize();
     checkImports(module);
     asyncify(module);
@@ -35,20 +39,31 @@ function exportsOf(module) {
   return list(module.getNumExports(), (i) => binaryen.getExportInfo(module.getExportByIndex(i)));
 }
 
-/** Every transaction begins on a new instance, so every entry first sets up the globals. */
+/** Every transaction begins on a new instance, so every entry first sets up any globals. */
 function exportOnly(module, entries) {
   const old = new Map(exportsOf(module).map(({ name, value }) => [name, value]));
-  for (const name of old.keys()) if (name !== "memory") module.removeExport(name);
+  for (const name of old.keys()) if (name !== "memory" && name !== PLACE) module.removeExport(name);
   for (const [compiled, name] of entries) {
-    const calls = [START, compiled].map((each) => module.call(old.get(each), [], binaryen.none));
+    const steps = [START, compiled].filter((each) => old.has(each));
+    const calls = steps.map((each) => module.call(old.get(each), [], binaryen.none));
     module.addFunction(name, binaryen.none, binaryen.none, [], module.block(null, calls));
     module.addFunctionExport(name, name);
   }
 }
 
+function functionsOf(module) {
+  return list(module.getNumFunctions(), (i) => binaryen.getFunctionInfo(module.getFunctionByIndex(i)));
+}
+
+function dropMarks(module) {
+  for (const { name } of functionsOf(module).filter((each) => each.module === MARKS)) {
+    module.removeFunction(name);
+    module.addFunction(name, binaryen.none, binaryen.none, [], module.nop());
+  }
+}
+
 function checkImports(module) {
-  const at = (index) => binaryen.getFunctionInfo(module.getFunctionByIndex(index));
-  const foreign = list(module.getNumFunctions(), at).find((f) => f.base && f.module !== "hopwire");
+  const foreign = functionsOf(module).find((f) => f.base && f.module !== "hopwire");
   if (foreign) {
     throw new Error(
       `the program uses ${foreign.module}.${foreign.base}, but a program has no clock, ` +
@@ -70,7 +85,8 @@ function asyncify(module) {
 
 function exportMutableGlobals(module) {
   const at = (index) => binaryen.getGlobalInfo(module.getGlobalByIndex(index));
+  const exported = exportsOf(module).filter(({ kind }) => kind === binaryen.ExternalGlobal);
   list(module.getNumGlobals(), at)
-    .filter(({ name, mutable }) => mutable && name !== "__asyncify_state")
+    .filter(({ name, mutable }) => mutable && !exported.some(({ value }) => value === name))
     .forEach(({ name }, index) => module.addGlobalExport(name, `g${index}`));
 }

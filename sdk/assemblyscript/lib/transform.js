@@ -42,7 +42,10 @@ export class ObjectTransform {
 function parse(text, source) {
   const parser = new Parser();
   parser.parseFile(text, source.normalizedPath, true);
-  return parser.sources[0].statements;
+  const [generated] = parser.sources;
+  // Its lines are not the file's, so neither an error nor a trap may cite them as such.
+  generated.normalizedPath = `~generated/${source.normalizedPath}`;
+  return generated.statements;
 }
 
 function complete(kind) {

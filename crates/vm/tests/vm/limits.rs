@@ -19,11 +19,26 @@ fn an_endless_loop_and_a_memory_bomb_are_refused_and_leave_the_machine_working()
 fn a_trap_says_what_happened_and_where() {
     let mut ledger = Ledger::with_accounts();
     let source = include_str!("../fixture/index.ts");
-    let line = source.lines().position(|line| line.contains("a negative divisor")).unwrap() + 1;
-    let assertion = format!("a negative divisor at index.ts:{line}");
-    for (by, message) in [(-1, assertion), (0, "integer divide by zero".into())] {
-        let verdict = ledger.send("account:a", "divide", json!({"by": by})).verdict;
-        assert_eq!(verdict, Verdict::Refused { code: "trapped".into(), message });
+    let pick = |index| json!({"other": "account:b", "index": index});
+    for (message, arguments, text, what) in [
+        ("divide", json!({"by": -1}), "assert(by", "a negative divisor"),
+        ("divide", json!({"by": 0}), "1 / by", "integer divide by zero"),
+        ("pick", pick(1), "1 / numbers", "integer divide by zero"),
+        ("pick", pick(2), "1 / numbers", "Index out of range"),
+        (
+            "burn",
+            json!({"others": [], "rounds": -1}),
+            "i != rounds",
+            "the program ran for too long",
+        ),
+        ("dive", json!({"other": "account:b", "depth": 999}), "this.dive", "the program's calls"),
+    ] {
+        let line = source.lines().position(|line| line.contains(text)).unwrap() + 1;
+        let Verdict::Refused { message, .. } = ledger.send("account:a", message, arguments).verdict
+        else {
+            panic!("{text} did not crash");
+        };
+        assert!(message.starts_with(&format!("index.ts:{line}: {what}")), "{text}: {message}");
     }
 }
 

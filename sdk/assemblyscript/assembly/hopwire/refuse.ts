@@ -13,19 +13,15 @@ import * as host from "./host";
   unreachable();
 }
 
-/** Takes the place of `abort`, which `assert`, `throw` and the standard library all call. */
+/**
+ * Takes the place of `abort`, which `assert`, `throw` and the standard library all call. The host
+ * adds the program's own line, which says more than a line of the library would.
+ */
 export function trap(
   message: string | null = null,
   file: string | null = null,
   line: u32 = 0,
   column: u32 = 0,
 ): void {
-  const what = message ? message : "assertion failed";
-  refuse("trapped", file ? what + " at " + file + ":" + decimal(line) : what);
-}
-
-/** The standard library's would add kilobytes of tables to every module. */
-function decimal(number: u32): string {
-  const digit = String.fromCharCode(48 + (number % 10));
-  return number < 10 ? digit : decimal(number / 10) + digit;
+  refuse("trapped", message ? message : "assertion failed");
 }
