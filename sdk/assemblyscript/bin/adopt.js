@@ -1,0 +1,19 @@
+#!/usr/bin/env node
+// Finishes a module that was compiled with the Rust SDK: gives it its schema, and makes it movable.
+
+import { readFileSync, writeFileSync } from "node:fs";
+import path from "node:path";
+import { adopt } from "../lib/adopt.js";
+
+const [compiled, file, ...extra] = process.argv.slice(2);
+if (!file || extra.length > 0) {
+  console.error("usage: adopt.js COMPILED.wasm NAME.wasm");
+  process.exit(2);
+}
+
+try {
+  writeFileSync(file, adopt(readFileSync(compiled), path.basename(file, ".wasm")));
+} catch (error) {
+  console.error(error.message);
+  process.exitCode = 1;
+}

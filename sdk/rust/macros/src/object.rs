@@ -1,0 +1,89 @@
+//! `#[object]`: a struct's encoding, and its fields in the schema.
+
+use proc_macro2::TokenStream;
+use quote::quote;
+use syn::ext::IdentExt;
+use syn::{Error, Fields, Ident, ItemStruct, Result};
+
+use crate::marks;
+use crate::schema::{self, Type};
+
+struct Field {
+    json: String,
+    decode: TokenStream,
+    encode: TokenStream,
+    /// Its name, if it is marked `#[owner]`.
+    owner: Option<Ident>,
+}
+
+pub fn expand(mut item: ItemStruct) -> Result<TokenStream> {
+    let name = item.ident.clone();
+    if matches!(item.fields, Fields::Unnamed(_)) || !item.generics.params.is_empty() {
+        return Err(Error::new_spanned(name, "an #[object] has named fields, and is not generic"));
+    }
+    let fields = item.fields.iter_mut().map(|field| read_field(field, &name));
+    let fields = fields.collect::<Result<Vec<_>>>()?;
+    let part = schema::part(&name, &describe(&fields)?);
+    let kind = schema::kind_name(&name);
+    let decode = fields.iter().map(|field| &field.decode);
+    let encode = fields.iter().map(|field| &field.encode);
+    Ok(quote! {
+        #item
+        #part
+        #[allow(unused_variables)]
+        impl ::hopwire::Object for #name {
+            const KIND: &'static str = #kind;
+
+            fn decode(fields: &mut ::hopwire::__private::Fields) -> Self {
+                Self { #(#decode),* }
+            }
+
+            fn encode(&self, bytes: &mut ::std::vec::Vec<u8>) {
+                #(#encode)*
+            }
+        }
+    })
+}
+
+fn describe(fields: &[Field]) -> Result<String> {
+    let mut owners = fields.iter().filter_map(|field| field.owner.as_ref());
+    let owner = schema::optional(owners.next().map(|name| name.unraw().to_string()).as_deref());
+    if let Some(second) = owners.next() {
+        return Err(Error::new_spanned(second, "an object has only one #[owner]"));
+    }
+    let fields: Vec<_> = fields.iter().map(|field| field.json.as_str()).collect();
+    Ok(format!(r#""fields":[{}],"owner":{owner}"#, fields.join(",")))
+}
+
+fn read_field(field: &mut syn::Field, own: &Ident) -> Result<Field> {
+    let name = field.ident.clone().expect("the fields are named");
+    let default = marks::take_default(&mut field.attrs)?;
+    let owner = marks::take(&mut field.attrs, "owner").map(|_| name.clone());
+    let is = |wanted| schema::parts(&field.ty).is_some_and(|(name, _)| name == wanted);
+    if owner.is_some() && !is("String") {
+        return Err(Error::new_spanned(
+            name,
+            "#[owner] marks a String, which holds a member's name",
+        ));
+    }
+    if is("Tally") {
+        if let Some(default) = default {
+            return Err(Error::new_spanned(default, "a tally starts at zero; add to it instead"));
+        }
+        // A program may keep a tally only for its clients to read.
+        field.attrs.push(syn::parse_quote!(#[allow(dead_code)]));
+        let json = schema::field(&name, r#""tally""#, None);
+        return Ok(Field { json, decode: quote!(#name: fields.tally()), encode: quote!(), owner });
+    }
+    let r#type = Type::of(&field.ty, own)?;
+    let (default, initial) = match default {
+        Some(default) => r#type.literal(&default).map(|(json, code)| (json, quote!(|| #code)))?,
+        None => (r#type.zero().into(), quote!(::std::default::Default::default)),
+    };
+    Ok(Field {
+        json: schema::field(&name, &r#type.json(), Some(&default)),
+        decode: quote!(#name: fields.plain(#initial)),
+        encode: quote!(::hopwire::__private::Value::write(&self.#name, bytes);),
+        owner,
+    })
+}
