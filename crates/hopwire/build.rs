@@ -1,14 +1,23 @@
-//! Lists the AssemblyScript SDK's files, so that `hopwire build` can carry them.
+//! Lists each SDK's files, so that `hopwire build` can carry them.
 
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-const LEFT_OUT: [&str; 3] = ["node_modules", "test", "tests"];
+const LEFT_OUT: [&str; 5] = ["example", "node_modules", "target", "test", "tests"];
 
 fn main() -> io::Result<()> {
-    let sdk = Path::new("../../sdk/assemblyscript").canonicalize()?;
+    list("assemblyscript", &[])?;
+    // A program is a workspace of its own.
+    list("rust", &["Cargo.lock", "Cargo.toml"])
+}
+
+fn list(language: &str, unwanted: &[&str]) -> io::Result<()> {
+    let sdk = Path::new("../../sdk").join(language).canonicalize()?;
     let mut listing = String::from("&[\n");
     for entry in entries(&sdk)? {
+        if unwanted.iter().any(|name| entry.ends_with(name)) {
+            continue;
+        }
         // Not the whole folder, or every `npm ci` would rebuild the binary.
         println!("cargo::rerun-if-changed={}", entry.display());
         for file in files(entry)? {
@@ -17,7 +26,7 @@ fn main() -> io::Result<()> {
         }
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").ok_or(io::ErrorKind::NotFound)?);
-    fs::write(out.join("sdk_files.rs"), listing + "]")
+    fs::write(out.join(language).with_extension("rs"), listing + "]")
 }
 
 fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {

@@ -1,5 +1,6 @@
-//! `hopwire build`: from AssemblyScript to a module that can hop.
+//! `hopwire build`: from source to a module that can hop.
 
+use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
@@ -7,7 +8,8 @@ use anyhow::{Context, Result};
 use serde_json::json;
 
 use crate::output::say_json;
-use crate::{program, sdk};
+use crate::program::{Language, Program};
+use crate::{cargo, sdk};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,15 +22,28 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let module = program::module_path(&args.dir)?;
-    let builder = sdk::installed()?.join("bin/build.js");
-    sdk::run_tool(Command::new("node").arg(builder).arg(&args.dir))
-        .context("the program did not build")?;
-    let bytes = module.metadata().context("the build left no module")?.len();
+    let program = Program::in_folder(&args.dir)?;
+    let (bytes, module) = (build(&program)?.len(), program.module_path());
     if args.json {
         say_json(&json!({"module": module.to_string_lossy(), "bytes": bytes}))?;
     } else {
         say!("Built {} ({bytes} bytes). Next: hopwire deploy", module.display());
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Writes the program's module, and returns it once it has passed the checks of a deployment.
+pub fn build(program: &Program) -> Result<Vec<u8>> {
+    let tools = sdk::installed()?.join("bin");
+    sdk::equip(&program.dir, program.language)?;
+    let mut node = Command::new("node");
+    match program.language {
+        Language::AssemblyScript => node.arg(tools.join("build.js")).arg(&program.dir),
+        Language::Rust => (node.arg(tools.join("adopt.js")))
+            .args([cargo::compile(program)?, program.module_path()]),
+    };
+    sdk::run_tool(&mut node).context("the program did not build")?;
+    let module = fs::read(program.module_path()).context("the build left no module")?;
+    hopwire_vm::inspect(&module)?;
+    Ok(module)
 }

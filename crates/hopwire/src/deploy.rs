@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 
 use crate::connection::Connection;
 use crate::output::say_json;
-use crate::program;
+use crate::program::Program;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +23,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let path = if args.path.is_dir() { program::module_path(&args.path)? } else { args.path };
+    let path =
+        if args.path.is_dir() { Program::in_folder(&args.path)?.module_path() } else { args.path };
     let module = fs::read(&path)
         .with_context(|| format!("cannot read {}; run `hopwire build` first", path.display()))?;
     let deployed = args.connection.client()?.deploy(module).await?;

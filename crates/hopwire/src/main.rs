@@ -5,6 +5,7 @@ mod output;
 
 mod audit;
 mod build;
+mod cargo;
 mod certify;
 mod completions;
 mod connection;
@@ -27,6 +28,7 @@ mod sdk;
 mod send;
 mod source;
 mod status;
+mod test;
 mod token;
 
 use std::process::ExitCode;
@@ -71,6 +73,8 @@ enum Command {
     New(new::Args),
     /// Compile the program in this folder to WebAssembly
     Build(build::Args),
+    /// Build the program in this folder, and run its tests with no cluster
+    Test(test::Args),
     /// Deploy the built program in this folder
     Deploy(deploy::Args),
     /// Issue, list, expire and revoke the tokens of members, auditors and operators
@@ -105,6 +109,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => hopwire_bench::run(*args),
         Command::New(args) => new::run(args),
         Command::Build(args) => build::run(args),
+        Command::Test(args) => test::run(args),
         Command::Deploy(args) => block_on(deploy::run(args)),
         Command::Token(args) => block_on(token::run(args)),
         Command::Init(args) => init::run(args),

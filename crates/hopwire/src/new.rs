@@ -1,4 +1,4 @@
-//! `hopwire new`: a small program to start from.
+//! `hopwire new`: a small program to start from, with its tests.
 
 use std::fs;
 use std::path::PathBuf;
@@ -6,34 +6,57 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 
-use crate::program::MANIFEST;
+use crate::program::Language;
+use crate::sdk;
 
-const SOURCE: &str = include_str!("template/index.ts");
+type Template = &'static [(&'static str, &'static str)];
+
+const SHARED: Template = &[
+    ("tests/jar.test", include_str!("template/tests/jar.test")),
+    (".gitignore", "/.sdk/\n/target/\n/*.wasm\n"),
+];
+const ASSEMBLYSCRIPT: Template = &[
+    ("index.ts", include_str!("template/assemblyscript/index.ts")),
+    ("package.json", include_str!("template/assemblyscript/package.json")),
+    ("tsconfig.json", include_str!("template/assemblyscript/tsconfig.json")),
+];
+const RUST: Template = &[
+    ("src/lib.rs", include_str!("template/rust/src/lib.rs")),
+    ("Cargo.toml", include_str!("template/rust/Cargo.toml.in")),
+];
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to make. Its name is the program's: lower-case letters, digits and '_'
     name: PathBuf,
+    /// Write it in Rust, and not AssemblyScript
+    #[arg(long)]
+    rust: bool,
 }
 
-pub fn run(Args { name: dir }: Args) -> Result<ExitCode> {
+pub fn run(Args { name: dir, rust }: Args) -> Result<ExitCode> {
     let name = dir.file_name().and_then(|name| name.to_str()).filter(|name| is_valid(name));
     let name = name.context(
         "a program's name starts with a letter, and has up to 32 lower-case letters, digits or '_'",
     )?;
+    let (language, template) =
+        if rust { (Language::Rust, RUST) } else { (Language::AssemblyScript, ASSEMBLYSCRIPT) };
     fs::create_dir(&dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
-    fs::write(
-        dir.join(MANIFEST),
-        format!("{{\n  \"name\": \"{name}\",\n  \"private\": true\n}}\n"),
-    )?;
-    fs::write(dir.join("index.ts"), SOURCE)?;
+    for (file, text) in template.iter().chain(SHARED) {
+        sdk::write_if_changed(&dir.join(file), text.replace("PROGRAM_NAME", name).as_bytes())?;
+    }
+    if let Err(error) = sdk::equip(&dir, language) {
+        eprintln!("warning: editors will have no types until `hopwire build` has run: {error:#}");
+    }
     say!(
-        "Wrote {0}/index.ts. With a cluster running (`hopwire dev`):
+        "Wrote {0}/{1} and its tests. Next:
   cd {0}
-  hopwire build
+  hopwire test
+Then, with a cluster running (`hopwire dev`):
   hopwire deploy
   hopwire send jar:mine open sweets=10",
-        dir.display()
+        dir.display(),
+        template[0].0,
     );
     Ok(ExitCode::SUCCESS)
 }

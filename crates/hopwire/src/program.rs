@@ -1,27 +1,56 @@
-//! A program's folder: `package.json`, its source, and the module built from them.
+//! A program's folder: its manifest, its source, and the module built from them.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 
-pub const MANIFEST: &str = "package.json";
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Language {
+    AssemblyScript,
+    Rust,
+}
 
-/// Where the program in `dir` has its module, once it is built.
-pub fn module_path(dir: &Path) -> Result<PathBuf> {
-    #[derive(Deserialize)]
-    struct Package {
-        name: String,
+pub struct Program {
+    pub dir: PathBuf,
+    pub name: String,
+    pub language: Language,
+}
+
+#[derive(Deserialize)]
+struct Package {
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct CargoManifest {
+    package: Package,
+}
+
+impl Program {
+    pub fn in_folder(dir: &Path) -> Result<Self> {
+        let read = |file| fs::read_to_string(dir.join(file));
+        let (language, package) = if let Ok(text) = read("package.json") {
+            let package = serde_json::from_str(&text);
+            (Language::AssemblyScript, package.context("package.json gives the program no name")?)
+        } else if let Ok(text) = read("Cargo.toml") {
+            let manifest = toml::from_str::<CargoManifest>(&text);
+            (Language::Rust, manifest.context("Cargo.toml is not a program's")?.package)
+        } else {
+            bail!(
+                "there is no package.json or Cargo.toml in {}; run this in a program's folder, \
+                 or make one with `hopwire new NAME`",
+                dir.display()
+            );
+        };
+        // A package may have a scope, as in `@acme/ledger`.
+        let name = package.name.rsplit('/').next().unwrap_or_default().into();
+        Ok(Self { dir: dir.into(), name, language })
     }
-    let path = dir.join(MANIFEST);
-    let text = fs::read(&path).with_context(|| {
-        format!(
-            "cannot read {}; run this in a program's folder, or make one with `hopwire new NAME`",
-            path.display()
-        )
-    })?;
-    let package: Package = serde_json::from_slice(&text)
-        .with_context(|| format!("{} does not give the program's name", path.display()))?;
-    Ok(dir.join(format!("{}.wasm", package.name)))
+
+    /// Where its module is, once it is built.
+    pub fn module_path(&self) -> PathBuf {
+        self.dir.join(format!("{}.wasm", self.name))
+    }
 }

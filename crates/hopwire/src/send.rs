@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use hopwire_client::{Outcome, fresh_key};
+use hopwire_tester::parse_value;
 use serde_json::{Map, Value};
 
 use crate::connection::Connection;
@@ -72,6 +73,5 @@ fn parse_argument(text: &str) -> Result<Map<String, Value>> {
         return Ok(serde_json::from_str(text)?);
     }
     let (name, value) = text.split_once('=').context("write NAME=VALUE, or one JSON object")?;
-    let value = serde_json::from_str(value).unwrap_or_else(|_| value.into());
-    Ok(Map::from_iter([(name.to_owned(), value)]))
+    Ok(Map::from_iter([(name.to_owned(), parse_value(value))]))
 }

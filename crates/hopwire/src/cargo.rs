@@ -1,0 +1,61 @@
+//! Compiles a program in Rust, with the settings that make it fit to hop.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use crate::program::Program;
+
+const TARGET: &str = "wasm32-unknown-unknown";
+
+/// An amount that wraps is money made or lost, so arithmetic is checked.
+const PROFILE: [&str; 5] =
+    ["overflow-checks=true", "panic='abort'", "lto=true", "codegen-units=1", "strip=true"];
+
+/// The usual stack is a megabyte, and every transaction resets all of memory and every hop scans
+/// it. This leaves most of one page for the rest. It comes first, so that overflowing it traps.
+const LINKER: [&str; 2] = ["-Clink-arg=-zstack-size=16384", "-Clink-arg=--stack-first"];
+
+/// One of Cargo's messages, if it is about something that was made.
+#[derive(Deserialize)]
+struct Artifact {
+    filenames: Vec<PathBuf>,
+}
+
+/// Returns the path of a module that still needs its schema, and to be made movable.
+pub fn compile(program: &Program) -> Result<PathBuf> {
+    check_target(&program.dir)?;
+    let output = Command::new("cargo")
+        .args(["rustc", "--quiet", "--lib", "--crate-type=cdylib", "--release", "--target", TARGET])
+        .arg("--message-format=json-render-diagnostics")
+        .args(PROFILE.map(|setting| format!("--config=profile.release.{setting}")))
+        .arg("--")
+        .args(LINKER)
+        .current_dir(&program.dir)
+        .stderr(Stdio::inherit())
+        .output()
+        .context("cannot run cargo; a program in Rust needs Rust 1.85 or later")?;
+    ensure!(output.status.success(), "the program did not build; see Cargo's messages above");
+    let messages = output.stdout.split(|&byte| byte == b'\n').rev();
+    let artifacts = messages.filter_map(|line| serde_json::from_slice::<Artifact>(line).ok());
+    let mut files = artifacts.flat_map(|artifact| artifact.filenames);
+    files.find(|file| file.extension() == Some("wasm".as_ref())).context("Cargo made no module")
+}
+
+/// Without the target, Cargo's advice is lost among hundreds of errors.
+fn check_target(dir: &Path) -> Result<()> {
+    let output = Command::new(env::var_os("RUSTC").unwrap_or("rustc".into()))
+        .args(["--print", "target-libdir", "--target", TARGET])
+        .current_dir(dir)
+        .output()
+        .context("cannot run rustc; a program in Rust needs Rust 1.85 or later")?;
+    let library = String::from_utf8_lossy(&output.stdout);
+    ensure!(
+        Path::new(library.trim()).is_dir(),
+        "Rust cannot compile for WebAssembly yet; run `rustup target add {TARGET}`"
+    );
+    Ok(())
+}

@@ -1,0 +1,194 @@
+//! Writing a program in either language: starting it, testing it, and being told where it failed.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+use hopwire_client::Outcome;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::{Ran, TestCluster, eventually, hopwire, run};
+
+const EXAMPLE: &str = "../../sdk/rust/example";
+
+fn hopwire_in(dir: &Path, command: &str) -> Ran {
+    static RUSTC: LazyLock<String> = LazyLock::new(|| {
+        run(&mut Command::new("../../scripts/wasm32-rustc")).expect_code(0).stdout.trim().into()
+    });
+    // Shared, so that the macros' dependencies are compiled once.
+    let target = Path::new(env!("CARGO_TARGET_TMPDIR")).join("rust-programs");
+    run(hopwire([command]).current_dir(dir).env("RUSTC", &*RUSTC).env("CARGO_TARGET_DIR", target))
+}
+
+/// What `hopwire new` makes.
+struct Program {
+    dir: PathBuf,
+    _parent: TempDir,
+}
+
+impl Program {
+    /// Rust programs share a target folder, so each needs a name of its own.
+    fn new(name: &str, flags: &[&str]) -> Self {
+        let parent = tempfile::tempdir().unwrap();
+        run(hopwire(["new", name]).args(flags).current_dir(&parent)).expect_code(0);
+        Self { dir: parent.path().join(name), _parent: parent }
+    }
+
+    fn write(&self, file: &str, text: &str) {
+        fs::write(self.dir.join(file), text).unwrap();
+    }
+
+    fn hopwire(&self, command: &str) -> Ran {
+        hopwire_in(&self.dir, command)
+    }
+
+    async fn deploy(&self, file: &str, source: &str, cluster: &TestCluster) {
+        self.write(file, source);
+        self.hopwire("build").expect_code(0);
+        run(cluster.hopwire(["deploy"]).current_dir(&self.dir)).expect_code(0);
+    }
+}
+
+async fn refusal(cluster: &TestCluster, object: &str, message: &str, arguments: Value) -> String {
+    match cluster.client.send(object, message, &arguments).await {
+        Outcome::Refused(refusal) => format!("{}: {}", refusal.code, refusal.message),
+        other => panic!("expected a refusal, but it ended {other}"),
+    }
+}
+
+#[test]
+fn a_new_program_passes_its_tests_until_it_is_broken() {
+    for (flags, source, sdk) in [
+        (&[][..], "index.ts", ".sdk/hopwire.d.ts"),
+        (&["--rust"][..], "src/lib.rs", ".sdk/hopwire/Cargo.toml"),
+    ] {
+        let program = Program::new("fresh", flags);
+        assert!(program.dir.join(sdk).exists());
+        program.hopwire("test").expect_code(0).expect_text("3 passed, 0 failed");
+
+        let text = fs::read_to_string(program.dir.join(source)).unwrap();
+        program.write(source, &text.replace("get().sweets.add(sweets)", "get().sweets.add(1)"));
+        let ran = program.hopwire("test").expect_code(1).expect_text("2 passed, 1 failed");
+        ran.expect_text("tests/jar.test:8:").expect_text("but got sweets=1");
+
+        fs::remove_dir_all(program.dir.join("tests")).unwrap();
+        program.hopwire("test").expect_code(1).expect_text("no test was run");
+    }
+}
+
+const CRASHING_ASSEMBLYSCRIPT: &str = "\
+@object class Ts {
+  @create pick(other: Ref<Ts>, index: i32): i64 {
+    other.exists();
+    const numbers = [1, 0];
+    return <i64>60 / numbers[index];
+  }
+}";
+
+const CRASHING_RUST: &str = "\
+#[hopwire::object] struct Rs {}
+#[hopwire::messages] impl Rs {
+    #[create] fn pick(&self, other: hopwire::Ref<Self>, index: i32) -> i64 {
+        other.exists();
+        60 / [1, 0][(index * 2 / 2) as usize]
+    }
+}";
+
+#[tokio::test]
+async fn a_cluster_says_on_which_line_a_program_trapped_after_a_hop() {
+    let cluster = TestCluster::start().await;
+    Program::new("crashing_ts", &[]).deploy("index.ts", CRASHING_ASSEMBLYSCRIPT, &cluster).await;
+    Program::new("crashing_rs", &["--rust"]).deploy("src/lib.rs", CRASHING_RUST, &cluster).await;
+    for (prefix, index, expected) in [
+        ("ts:a", 1, "index.ts:5: integer divide by zero"),
+        ("ts:a", 2, "index.ts:5: Index out of range"),
+        ("rs:a", 1, "src/lib.rs:5: attempt to divide by zero"),
+        ("rs:a", 2, "src/lib.rs:5: index out of bounds: the len is 2 but the index is 2"),
+        ("rs:a", i32::MAX, "src/lib.rs:5: attempt to multiply with overflow"),
+    ] {
+        let (here, there) = (cluster.id_on(0, prefix).await, cluster.id_on(1, prefix).await);
+        let got = refusal(&cluster, &here, "pick", json!({"other": there, "index": index})).await;
+        assert_eq!(got, format!("trapped: {expected}"));
+    }
+}
+
+#[tokio::test]
+async fn the_rust_example_holds_an_auction_across_three_controllers() {
+    hopwire_in(EXAMPLE.as_ref(), "test").expect_code(0);
+    let cluster = TestCluster::start().await;
+    run(&mut cluster.hopwire(["deploy", EXAMPLE])).expect_code(0);
+    let (ann, bob) = (cluster.id_on(1, "purse:ann").await, cluster.id_on(2, "purse:bob").await);
+    let (vase, urn) = (cluster.id_on(0, "lot:vase").await, cluster.id_on(0, "lot:urn").await);
+    for purse in [&ann, &bob] {
+        cluster.commit(purse, "open", json!({"member": "someone", "coins": 100})).await;
+    }
+    cluster.commit(&vase, "offer", json!({"seller": ann, "seconds": 3600})).await;
+    cluster.commit(&vase, "bid", json!({"from": ann, "coins": 50})).await;
+    let outbid = cluster.commit(&vase, "bid", json!({"from": bob, "coins": 60})).await;
+    assert_eq!(outbid.route.len(), 3, "{:?}", outbid.route);
+    assert_eq!([cluster.field(&ann, "coins").await, cluster.field(&bob, "coins").await], [100, 40]);
+
+    // One lot is closed early by the operator, and the other by its timer.
+    cluster.commit(&vase, "close", json!({})).await;
+    cluster.commit(&urn, "offer", json!({"seller": ann, "seconds": 0})).await;
+    eventually("the letters", async || {
+        let fields = cluster.client.get(&bob, None).await.unwrap()?.fields;
+        let is_closed = cluster.client.get(&urn, None).await.unwrap().is_none();
+        (is_closed && fields["won"] == json!([vase])).then_some(())
+    })
+    .await;
+    assert_eq!(cluster.field(&ann, "coins").await, 160);
+    run(&mut cluster.hopwire(["audit"])).expect_code(0);
+}
+
+const NOTE_IN_ASSEMBLYSCRIPT: &str = "
+@object class Note {
+  text: string = \"\";
+  numbers: i64[] = [];
+  @create open(text: string, numbers: i64[]): void { this.text = text; this.numbers = numbers; }
+}";
+
+const NOTE_IN_RUST: &str = r#"
+use hopwire::*;
+#[object] struct Note { text: String, numbers: Vec<i64>, #[default(["a\"b"])] tags: Vec<String> }
+#[messages] impl Note {
+    #[message] fn tags(&self) -> Vec<String> { self.tags.clone() }
+    #[message] fn copy(&mut self, from: Ref<Note>) { self.text += &from.get().text; self.numbers.reverse() }
+}"#;
+
+#[tokio::test]
+async fn a_rust_version_takes_over_the_objects_of_an_assemblyscript_one() {
+    let cluster = TestCluster::start().await;
+    Program::new("notes", &[]).deploy("index.ts", NOTE_IN_ASSEMBLYSCRIPT, &cluster).await;
+    for note in ["note:a", "note:b"] {
+        cluster.commit(note, "open", json!({"text": "é", "numbers": [i64::MIN, i64::MAX]})).await;
+    }
+    Program::new("notes", &["--rust"]).deploy("src/lib.rs", NOTE_IN_RUST, &cluster).await;
+    assert_eq!(cluster.commit("note:b", "tags", json!({})).await.result, json!(["a\"b"]));
+    cluster.commit("note:a", "copy", json!({"from": "note:b"})).await;
+
+    let get = async |note| cluster.client.get(note, None).await.unwrap().unwrap();
+    let changed = json!({"text": "éé", "numbers": [i64::MAX, i64::MIN], "tags": ["a\"b"]});
+    assert_eq!(get("note:a").await.fields, changed);
+    assert_eq!(get("note:b").await.seq, 1, "reading an older object must not rewrite it");
+    let aliased = refusal(&cluster, "note:a", "copy", json!({"from": "note:a"})).await;
+    assert!(aliased.starts_with("same_object"), "{aliased}");
+}
+
+#[test]
+fn a_mistake_in_who_owns_or_may_send_does_not_build_in_rust() {
+    let program = Program::new("mistaken", &["--rust"]);
+    for (fields, message, advice) in [
+        ("", "#[message(anyone)] fn m(&self) {}", "owner or members"),
+        ("", "#[message(owner)] fn m(&self) {}", "for the owner, but no field is"),
+        ("#[owner] n: i64", "", "#[owner] marks a String"),
+        ("", "#[message] fn m(&self, t: Timer) {}", "another's Timer"),
+        ("n: u64", "", "cannot be stored or sent"),
+    ] {
+        let items = format!("#[object] struct A {{ {fields} }} #[messages] impl A {{ {message} }}");
+        program.write("src/lib.rs", &format!("use hopwire::*; {items}"));
+        program.hopwire("build").expect_code(1).expect_text(advice);
+    }
+}

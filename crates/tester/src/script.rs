@@ -1,0 +1,170 @@
+//! A file of tests, read into steps.
+
+use std::time::Duration;
+
+use hopwire_model::{Caller, ObjectId, Role};
+use serde_json::{Map, Value as Json};
+
+use crate::words::{self, parse_value};
+
+const ARROW: &str = "=>";
+
+#[derive(Debug, Default)]
+pub struct Script {
+    /// What comes before the first test, and is played at the start of each.
+    pub(crate) setup: Vec<Step>,
+    pub tests: Vec<Test>,
+}
+
+#[derive(Debug)]
+pub struct Test {
+    pub name: String,
+    pub(crate) steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    pub number: usize,
+    pub text: String,
+}
+
+#[derive(Debug)]
+pub(crate) struct Step {
+    pub line: Line,
+    pub action: Action,
+}
+
+pub(crate) type Pairs = Map<String, Json>;
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    Send {
+        object: ObjectId,
+        message: String,
+        arguments: Pairs,
+        expected: Expected,
+    },
+    /// With no fields, the object must not exist.
+    Get {
+        object: ObjectId,
+        fields: Option<Pairs>,
+    },
+    As(Caller),
+    Wait(Duration),
+    Mark(String),
+    /// A letter that the step before led to was refused, with this code.
+    Bounced(String),
+}
+
+#[derive(Debug)]
+pub(crate) enum Expected {
+    Commit,
+    Result(Json),
+    /// The message must contain `text`.
+    Refusal {
+        code: String,
+        text: String,
+    },
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {advice}\n  {}", line.number, line.text)]
+pub struct SyntaxError {
+    pub line: Line,
+    pub advice: String,
+}
+
+impl Script {
+    pub fn parse(text: &str) -> Result<Self, SyntaxError> {
+        let mut script = Self::default();
+        for (number, text) in (1..).zip(text.lines().map(str::trim)) {
+            if let Some(name) = text.strip_prefix("test ") {
+                script.tests.push(Test { name: name.trim().into(), steps: Vec::new() });
+            } else if !text.is_empty() && !text.starts_with('#') {
+                let steps = script.tests.last_mut().map_or(&mut script.setup, |t| &mut t.steps);
+                steps.push(Step::parse(Line { number, text: text.into() })?);
+            }
+        }
+        Ok(script)
+    }
+}
+
+impl Step {
+    fn parse(line: Line) -> Result<Self, SyntaxError> {
+        match action(&line.text) {
+            Ok(action) => Ok(Self { line, action }),
+            Err(advice) => Err(SyntaxError { line, advice }),
+        }
+    }
+}
+
+fn action(text: &str) -> Result<Action, String> {
+    let words = words::split(text).ok_or("a quote or a bracket is not matched")?;
+    let arrow = words.iter().position(|word| *word == ARROW).unwrap_or(words.len());
+    Ok(match words.split_at(arrow) {
+        (["send", object, message, arguments @ ..], outcome) => Action::Send {
+            object: id(object)?,
+            message: (*message).into(),
+            arguments: pairs(arguments)?,
+            expected: expected(outcome)?,
+        },
+        (["get", object], [_, "absent"]) => Action::Get { object: id(object)?, fields: None },
+        (["get", object], [_, fields @ ..]) => {
+            Action::Get { object: id(object)?, fields: Some(pairs(fields)?) }
+        }
+        (["as", "operator"], []) => Action::As(operator()),
+        (["as", member], []) => Action::As(Caller { role: Role::Member, name: (*member).into() }),
+        (["wait", duration], []) => Action::Wait(
+            humantime::parse_duration(duration).map_err(|_| "write a duration, such as 90s")?,
+        ),
+        (["mark", name], []) => Action::Mark(format!("${name}")),
+        (["bounced", code], []) => Action::Bounced((*code).into()),
+        (words, _) => return Err(usage(words.first().copied()).into()),
+    })
+}
+
+pub(crate) fn operator() -> Caller {
+    Caller { role: Role::Operator, name: "operator".into() }
+}
+
+fn usage(verb: Option<&str>) -> &'static str {
+    match verb {
+        Some("send") => "write `send OBJECT MESSAGE NAME=VALUE ...`",
+        Some("get") => "write `get OBJECT => NAME=VALUE ...`, or `get OBJECT => absent`",
+        Some("as") => "write `as MEMBER`, or `as operator`",
+        Some("wait") => "write `wait DURATION`, such as `wait 90s`",
+        Some("mark") => "write `mark NAME`",
+        Some("bounced") => "write `bounced CODE`",
+        Some("test") => "say what the test shows: `test a jar starts empty`",
+        _ => "a line starts with test, send, get, as, wait, mark or bounced",
+    }
+}
+
+fn expected(outcome: &[&str]) -> Result<Expected, String> {
+    let refusal = |code: &str, text: &str| Expected::Refusal {
+        code: code.into(),
+        text: serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+    };
+    match outcome {
+        [] => Ok(Expected::Commit),
+        [_, "refused", code] => Ok(refusal(code, "")),
+        [_, "refused", code, text] => Ok(refusal(code, text)),
+        [_, result] if *result != "refused" => Ok(Expected::Result(parse_value(result))),
+        _ => Err("after `=>` comes one value, or `refused CODE` and perhaps \"some text\"".into()),
+    }
+}
+
+fn id(word: &str) -> Result<ObjectId, String> {
+    word.parse::<ObjectId>().map_err(|error| error.to_string())
+}
+
+fn pairs(words: &[&str]) -> Result<Pairs, String> {
+    let mut pairs = Pairs::new();
+    for word in words {
+        let (name, value) = word.split_once('=').ok_or(format!("write NAME=VALUE, not {word}"))?;
+        if pairs.insert(name.into(), parse_value(value)).is_some() {
+            return Err(format!("{name} is given twice"));
+        }
+    }
+    Ok(pairs)
+}
