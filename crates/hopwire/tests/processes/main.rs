@@ -6,6 +6,7 @@ mod harness;
 mod ledger;
 
 mod audits;
+mod authors;
 mod bad_input;
 mod bad_setup;
 mod bench;
@@ -25,6 +26,7 @@ mod objects;
 mod payments;
 mod seats;
 mod tls;
+mod tutorial;
 mod unreachable;
 mod upgrades;
 mod watching;
