@@ -1,0 +1,92 @@
+"""Once the load has stopped, reads all that it left: every history and receipt, at one last cut."""
+
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+from . import record
+from .client import insist
+from .load import PROCESSES, clients_of_this_process
+from .readers import Follower
+from .stage import request
+
+THREADS_PER_PROCESS = 12
+
+
+def collect(stage, client, processes):
+    """Gives the last cut."""
+    folder = client.recorder.folder
+    events = record.load(folder)
+    sends = [event for event in events if event["op"] == "send"]
+    objects = sorted({*stage.purses, *stage.pots, *stage.dials, *(object for send in sends for object in named(send))})
+    with ProcessPoolExecutor(processes, PROCESSES) as pool:
+
+        def share(task, items):
+            shares = [pool.submit(work, stage, folder, task, items[n::processes]) for n in range(processes)]
+            for finished in shares:
+                finished.result()
+
+        share(touch, objects)
+        cut = insist(client.now)["body"]["history_id"]
+        share(read_history, [(object, cut) for object in objects])
+        share(read_receipt, requests_in(record.load(folder)))
+        share(read_again, past_reads(stage, client, sends, cut))
+    finish_feed(stage, client, events, cut)
+    client.recorder.write({"op": "last_cut", "cut": cut})
+    return cut
+
+
+def requests_in(events):
+    sends = (event for event in events if event["op"] == "send" and event["caller"] != "auditor")
+    identities = {(send["caller"], send["object"], send["key"]) for send in sends}
+    return [{"caller": caller, "object": object, "key": key} for caller, object, key in sorted(identities)]
+
+
+def named(send):
+    arguments = send["arguments"]
+    return [send["object"], *arguments.get("cells", []), *([arguments["child"]] if "child" in arguments else [])]
+
+
+def work(stage, folder, task, items):
+    client = clients_of_this_process(stage, folder, task.__name__)
+
+    def do_share(number):
+        own = client(number)
+        for item in items[number::THREADS_PER_PROCESS]:
+            task(own, item)
+
+    with ThreadPoolExecutor(THREADS_PER_PROCESS) as threads:
+        list(threads.map(do_share, range(THREADS_PER_PROCESS)))
+
+
+def touch(client, object):
+    """An object that is still held for a lost transaction could not be rewritten."""
+    insist(lambda: client.send({**request("operator", object, "touch", "last"), "final": True}), (200, 422))
+
+
+def read_history(client, item):
+    object, cut = item
+    after = 0
+    while entries := insist(lambda: client.history(object, after, at=cut, final=True))["body"]["entries"]:
+        after += len(entries)
+
+
+def read_receipt(client, sent):
+    insist(lambda: client.receipt(sent, final=True), (200, 404, 422))
+
+
+def past_reads(stage, client, sends, cut):
+    """Every node is asked about the past, including those that have since lost their disks."""
+    past = [send["body"]["history_id"] for send in sends if send["status"] == 200]
+    cuts = [cut, *client.random.sample(past, 5)]
+    return [(url, object, at) for url in client.nodes.urls for object in stage.pots + stage.dials for at in cuts]
+
+
+def read_again(client, item):
+    url, object, at = item
+    client.get(object, at, node=url, timeout=1.0)
+
+
+def finish_feed(stage, client, events, cut):
+    pages = [event["body"] for event in events if event["op"] == "feed" and event["status"] == 200]
+    follower = Follower(client, pages[-1]["next"] if pages else stage.first_cut)
+    while not insist(lambda: follower.step(cut))["body"]["caught_up"]:
+        pass

@@ -1,0 +1,105 @@
+"""A cluster from `hopwire dev`, and the handles by which its nodes can be harmed."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .client import PATIENCE_SECONDS, Unanswered, ask_once
+
+
+class Node:
+    def __init__(self, description, token, logs):
+        self.name, self.url, self.region = description["name"], description["url"], description["region"]
+        self.group, self.disk = description["controller"], Path(description["data_dir"])
+        self._pid, self._command = description["pid"], description["command"]
+        self._token, self._log, self._child = token, logs / f"{self.name}.log", None
+
+    def alive(self):
+        if self._child:
+            return self._child.poll() is None
+        try:  # A zombie has no command line, and a stranger that inherited the pid has another.
+            return os.fsencode(self.disk) in Path(f"/proc/{self._pid}/cmdline").read_bytes()
+        except OSError:
+            return False
+
+    def signal(self, number):
+        if self.alive():
+            os.kill(self._pid, number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        # Its files and ports are free only when the last of its threads has gone.
+        while self.alive() or self._threads() > 1:
+            time.sleep(0.01)
+
+    def pause(self):
+        self.signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.signal(signal.SIGCONT)
+
+    def start(self):
+        with self._log.open("a") as log:
+            self._child = subprocess.Popen(self._command, stdout=log, stderr=log)
+        self._pid = self._child.pid
+
+    def ready(self):
+        return ask_once(self.url, "GET", "/readyz", self._token)[0] == 200
+
+    def leads(self):
+        return ask_once(self.url, "GET", "/v1/node", self._token)[1].get("leader", False)
+
+    def drop_messages_to(self, others):
+        cuts = {"nodes": [other.name for other in others]}
+        for _ in range(50):
+            status, answer = ask_once(self.url, "PUT", "/v1/rehearsal/cuts", self._token, cuts)
+            if status == 200 or not self.alive():
+                return
+            time.sleep(0.1)
+        raise Unanswered(f"{self.name} would not take its cuts: {status} {answer}")
+
+    def last_words(self):
+        return self._log.read_text(errors="replace")[-600:]
+
+    def _threads(self):
+        try:
+            return len(os.listdir(f"/proc/{self._pid}/task"))
+        except OSError:
+            return 0
+
+
+class DevCluster:
+    def __init__(self, hopwire, folder, controllers, link_delay):
+        self.folder, self.nodes = folder, []
+        self._command = [hopwire, "dev", "--dir", folder, "--controllers", str(controllers)]
+        self._command += ["--link-delay", link_delay] if link_delay else []
+
+    def __enter__(self):
+        with self.folder.with_suffix(".log").open("w") as log:
+            self._dev = subprocess.Popen(self._command, stdout=log, stderr=log)
+        described, deadline = self.folder / "dev.json", time.monotonic() + PATIENCE_SECONDS
+        while not described.exists():
+            if self._dev.poll() is not None or time.monotonic() > deadline:
+                self._dev.terminate()
+                raise Unanswered(f"the cluster did not start; read {self.folder.with_suffix('.log')}")
+            time.sleep(0.1)
+        description = json.loads(described.read_text())
+        self.token = description["token"]
+        self.nodes = [Node(node, self.token, self.folder / "logs") for node in description["nodes"]]
+        return self
+
+    def __exit__(self, *_):
+        for node in self.nodes:
+            node.kill()
+        self._dev.terminate()
+        self._dev.wait()
+
+    def group(self, group):
+        """The leader first. The directory is the group None."""
+        return sorted((node for node in self.nodes if node.group == group), key=lambda node: not node.leads())
+
+    def controllers(self):
+        return sorted({node.group for node in self.nodes} - {None})

@@ -1,0 +1,127 @@
+"""A member's client: it sends transactions, resends them well and badly, and reads its writes."""
+
+import itertools
+import threading
+import time
+
+from .client import Client
+from .stage import request
+
+SETTLED = (200, 422)
+
+
+class Sender:
+    """`cuts` and `answered` are shared by the threads of a process, and only ever grow."""
+
+    def __init__(self, name, stage, client, cuts, answered):
+        self.stage, self.client, self.random = stage, client, client.random
+        self.cuts, self.answered = cuts, answered
+        self._keys = (f"{name}-{number}" for number in itertools.count())
+        self._purses = list(stage.purses)
+        self._twin = Client(client.nodes, client.tokens, client.recorder, client.random)
+        self._mix = {
+            self.pay: 20, self.use_pots: 25, self.stir: 14, self.copy: 8, self.look: 8,
+            self.recall: 7, self.spawn: 5, self.absorb: 4,
+        }  # fmt: skip
+
+    def step(self):
+        if self.answered and self.random.random() < 0.12:
+            self.random.choice([self.resend, self.resend, self.reuse_key, self.borrow_key])()
+            return
+        purse = self.random.choice(self._purses)
+        (draw,) = self.random.choices(list(self._mix), list(self._mix.values()))
+        message, arguments = draw(purse)
+        self.settle(request(self.stage.purses[purse], purse, message, next(self._keys), **arguments))
+
+    def settle(self, sent):
+        """Some requests are given up, so that what an abort or silence left behind is not covered over."""
+        for _ in range(self.random.choice([1, 1, 3, 8])):
+            event = self.send_rudely(sent)
+            if event["status"] in SETTLED:
+                self.cuts.append(event["body"]["history_id"])
+                self.answered.append(sent)
+                return self.read_back(sent)
+            time.sleep(0.02)
+
+    def send_rudely(self, sent):
+        manner = self.random.random()
+        if manner < 0.03:
+            return self.client.send(sent, timeout=self.random.uniform(0.001, 0.05))
+        if manner < 0.08:
+            return self.client.send(sent, deadline_ms=self.random.choice([1, 5, 20, 80, 200]))
+        if manner < 0.14:
+            twin = threading.Thread(target=self._twin.send, args=[sent])
+            twin.start()
+            event = self.client.send(sent)
+            twin.join()
+            return event
+        return self.client.send(sent, deadline_ms=self.random.choice([600, 2000, 2500]))
+
+    def read_back(self, sent):
+        """The moment after an answer is when another node is most likely to be behind."""
+        arguments, manner = sent["arguments"], self.random.random()
+        if "child" in arguments:
+            self.client.get(arguments["child"])
+        elif manner < 0.2:
+            self.client.get(self.random.choice(arguments["cells"]))
+        elif manner < 0.3:
+            self.client.get(sent["object"], caller=sent["caller"])
+        elif manner < 0.35:
+            self.client.receipt(sent)
+
+    def pay(self, purse):
+        payees = self.others(purse, self.random.randint(1, 4))
+        amounts = [self.random.randint(1, 9) for _ in payees]
+        return "move", {"cells": [*payees, purse], "amounts": [*amounts, -sum(amounts)]}
+
+    def use_pots(self, purse):
+        pots = self.random.sample(self.stage.pots, self.random.choice([1, 1, 2]))
+        amounts = [self.random.choice([-1, 1]) * self.random.randint(1, 6) for _ in pots]
+        legs = [(cell, amount) for cell, amount in zip([*pots, purse], [*amounts, -sum(amounts)]) if amount]
+        self.random.shuffle(legs)
+        return "move", {"cells": [cell for cell, _ in legs], "amounts": [amount for _, amount in legs]}
+
+    def stir(self, purse):
+        hot = self.stage.pots if self.random.random() < 0.1 else self.stage.dials
+        cells = self.random.sample(hot, self.random.choice([1, 1, 2])) + self.others(purse, self.random.randint(0, 2))
+        if self.random.random() < 0.3:
+            self.random.shuffle(cells)
+        return "stir", {"cells": cells, "salt": self.random.randrange(10**9)}
+
+    def copy(self, purse):
+        return "copy", {"cells": self.others(purse, 3) + self.lively(self.random.randint(0, 1))}
+
+    def look(self, purse):
+        return "look", {"cells": self.others(purse, 2) + self.lively(2)}
+
+    def recall(self, purse):
+        return "recall", {"cells": [purse] + self.lively(3), "at": recent_or_old(self.cuts, self.random)}
+
+    def spawn(self, _purse):
+        return "spawn", {"child": self.stage.slip(self.random), "amount": self.random.randint(1, 5)}
+
+    def absorb(self, _purse):
+        return "absorb", {"child": self.stage.slip(self.random)}
+
+    def resend(self):
+        self.client.send(recent_or_old(self.answered, self.random))
+
+    def reuse_key(self):
+        sent = recent_or_old(self.answered, self.random)
+        other = {"message": "copy", "arguments": {"cells": [sent["object"]]}, "misuse": "reused_key"}
+        self.client.send({**sent, **other})
+
+    def borrow_key(self):
+        """Another caller's key is only a string: the same one must start a transaction of its own."""
+        sent = recent_or_old(self.answered, self.random)
+        self.client.send(request("operator", sent["object"], "touch", sent["key"]))
+
+    def others(self, purse, count):
+        return [other for other in self.random.sample(self._purses, count + 1) if other != purse][:count]
+
+    def lively(self, count):
+        return self.random.sample([*self.stage.pots, *self.stage.dials, self.stage.slip(self.random)], count)
+
+
+def recent_or_old(items, random):
+    return random.choice(items[-5:] if random.random() < 0.6 else items)

@@ -1,0 +1,105 @@
+"""Sets the stage: the program, the callers and the objects that a run begins with."""
+
+import secrets
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .client import insist
+
+MODULE = Path(__file__).parent.parent / "witness" / "witness.wasm"
+FIRMS = 4
+PURSES_PER_FIRM = 12
+HOT_OBJECTS = 3
+SLIPS_PER_SECOND = 6
+
+
+@dataclass
+class Stage:
+    """Purses are cold. Pots are tallies that stay near both bounds. Dials are rewritten.
+
+    Every name holds the run's, so that one cluster can be checked many times.
+    """
+
+    urls: list
+    tokens: dict
+    run: str = field(default_factory=lambda: "r" + secrets.token_hex(4))
+    firms: list = field(default_factory=list)
+    purses: dict = field(default_factory=dict)  # Each purse's firm.
+    pots: list = field(default_factory=list)
+    dials: list = field(default_factory=list)
+    first_cut: str = ""
+    began: float = 0.0
+
+    def id(self, name):
+        return f"cell:{self.run}-{name}"
+
+    def slip(self, random):
+        """A short-lived object. All clients draw from the same few ids, so they race for them."""
+        newest = int((time.monotonic() - self.began) * SLIPS_PER_SECOND)
+        return self.id(f"slip-{max(0, newest - random.randrange(5))}")
+
+
+def request(caller, object, message, key, **arguments):
+    return {"caller": caller, "object": object, "message": message, "key": key, "arguments": arguments}
+
+
+def operate(client, method, path, body=None, headers=None):
+    return insist(lambda: client.call({"caller": "operator"}, method, path, body, headers, timeout=20))["body"]
+
+
+def prepare(stage, client):
+    client.nodes.learn(insist(lambda: client.now(caller="operator"))["node"], stage.tokens["operator"])
+    stage.urls = client.nodes.urls
+    operate(client, "POST", "/v1/programs", MODULE.read_bytes(), {"Content-Type": "application/wasm"})
+    issue_tokens(stage, client)
+    wait_until_nodes_know_the_cast(stage, client)
+    stage.first_cut = insist(client.now)["body"]["history_id"]
+    money = open_objects(stage, client)
+    stage.began = time.monotonic()
+    client.recorder.write(
+        {"op": "stage", "prefix": stage.id(""), "firms": stage.firms, "money": money, "first_cut": stage.first_cut}
+    )
+
+
+def issue_tokens(stage, client):
+    stage.firms = [f"{stage.run}-firm{number}" for number in range(FIRMS)]
+    for issued in operate(client, "POST", "/v1/tokens", {"role": "member", "names": stage.firms})["tokens"]:
+        stage.tokens[issued["name"]] = issued["token"]
+    auditors = operate(client, "POST", "/v1/tokens", {"role": "auditor", "names": ["auditor"]})
+    stage.tokens["auditor"] = auditors["tokens"][0]["token"]
+    stage.tokens["forger"] = "hopwire_" + secrets.token_hex(24)
+
+
+def wait_until_nodes_know_the_cast(stage, client):
+    """After this, a node that calls the program or a token unknown has forgotten it."""
+    deadline = time.monotonic() + 15
+    for url in stage.urls:
+        while time.monotonic() < deadline:
+            answer = client.call({"caller": "auditor"}, "GET", "/v1/programs", node=url)
+            if answer["status"] < 0 or any(each["name"] == "witness" for each in answer["body"].get("programs", [])):
+                break
+            time.sleep(0.1)
+
+
+def open_objects(stage, client):
+    stage.purses = {stage.id(f"purse-{n}"): stage.firms[n % FIRMS] for n in range(FIRMS * PURSES_PER_FIRM)}
+    stage.pots = on_different_controllers(stage, client, "pot")
+    stage.dials = on_different_controllers(stage, client, "dial")
+    openings = [(purse, firm, 10**9, 30) for purse, firm in stage.purses.items()]
+    openings += [(hot, "house", 16, 8) for hot in stage.pots + stage.dials]
+    for object, firm, cap, balance in openings:
+        opening = request("operator", object, "open", "open", firm=firm, cap=cap, balance=balance)
+        insist(lambda: client.send(opening))
+    return sum(balance for *_, balance in openings)
+
+
+def on_different_controllers(stage, client, name):
+    by_controller = {}
+    for number in range(40):
+        object = stage.id(f"{name}-{number}")
+        by_controller.setdefault(operate(client, "GET", f"/v1/objects/{object}/owner")["controller"], object)
+        if len(by_controller) == HOT_OBJECTS:
+            break
+    chosen = list(by_controller.values())
+    return chosen + [stage.id(f"{name}-spare-{number}") for number in range(HOT_OBJECTS - len(chosen))]

@@ -1,0 +1,265 @@
+"""The judge's own test: each corruption makes a sound record tell one lie, which its promise must catch."""
+
+import gc
+import pickle
+
+from . import access, reads, service, transactions
+from .evidence import Evidence
+from .promises import PROMISES, judge
+
+CORRUPTIONS = []
+
+
+def breaks(check):
+    def register(corrupt):
+        CORRUPTIONS.append((check, corrupt))
+        return corrupt
+
+    return register
+
+
+def escapes(events):
+    """Yields each corruption that went unnoticed, and each promise that has none."""
+    original = pickle.dumps(events)
+    gc.disable()  # Copies hold no cycles, and searching them for some takes most of the time.
+    for promise in PROMISES:
+        own = [corrupt for check, corrupt in CORRUPTIONS if check is promise.check]
+        if not own:
+            yield f"nothing corrupts \"{promise.name}\""
+        for corrupt in own:
+            copy = pickle.loads(original)
+            try:
+                corrupt(Evidence(copy))
+            except IndexError:
+                yield f"{corrupt.__name__} found nothing to corrupt; record a longer run"
+                continue
+            if not judge(promise, Evidence(copy)).violations:
+                yield f"\"{promise.name}\" did not catch {corrupt.__name__}"
+
+
+def last(items, wanted=lambda _: True):
+    return [item for item in items if wanted(item)][-1]
+
+
+def acknowledged(record, message, outcome="committed"):
+    return last(
+        record.transactions,
+        lambda each: each.message == message and each.acknowledgments and each.answer["outcome"] == outcome,
+    )
+
+
+def misused(record, misuse, op, status):
+    return last(record.all(op), lambda call: call.get("misuse") == misuse and call["status"] == status)
+
+
+def final_pages(record):
+    return [page["body"]["entries"] for page in record.proper("history") if page.get("final")]
+
+
+def long_page(record):
+    return max(final_pages(record), key=len)
+
+
+def erase(record, entries):
+    for page in final_pages(record):
+        page[:] = [entry for entry in page if entry not in entries]
+
+
+def entries_of(record, request):
+    return list(record.appends[request.history_id].values())
+
+
+def rewrite_answers(request, **changes):
+    for event in request.answers:
+        event["body"].update(changes)
+
+
+def feed_page(record):
+    return last(page["body"]["transactions"] for page in record.proper("feed") if page["body"]["transactions"])
+
+
+@breaks(transactions.saved)
+def a_commit_vanishes(record):
+    erase(record, entries_of(record, acknowledged(record, "move")))
+
+
+@breaks(transactions.saved)
+def a_receipt_vanishes(record):
+    acknowledged(record, "look").receipts[-1].update(status=404, body={})
+
+
+@breaks(transactions.all_or_nothing)
+def one_leg_vanishes(record):
+    erase(record, entries_of(record, acknowledged(record, "move"))[:1])
+
+
+@breaks(transactions.all_or_nothing)
+def a_reader_sees_half_a_payment(record):
+    last(record.proper("list"), lambda read: not read["at"])["body"]["objects"][0]["fields"]["balance"] += 1
+
+
+@breaks(transactions.serial_order)
+def an_update_is_lost(record):
+    entries_of(record, acknowledged(record, "stir"))[0]["fields"]["value"] += 1
+
+
+@breaks(transactions.serial_order)
+def a_read_only_transaction_sees_another_state(record):
+    request = acknowledged(record, "look")
+    rewrite_answers(request, result=[value + 1 for value in request.answer["result"]])
+
+
+@breaks(transactions.real_time_order)
+def an_early_transaction_was_sent_late(record):
+    for send in record.transactions[0].sends:
+        send["began"] = record.events[-1]["ended"]
+
+
+@breaks(reads.whole_histories)
+def an_entry_is_missing(record):
+    del long_page(record)[1]
+
+
+@breaks(reads.whole_histories)
+def an_object_is_created_twice(record):
+    long_page(record)[2]["change"] = "created"
+
+
+@breaks(reads.whole_histories)
+def an_object_outlives_its_destruction(record):
+    long_page(record)[2].update(change="destroyed", fields=None)
+
+
+@breaks(reads.consistent_cuts)
+def a_cut_shows_an_older_entry(record):
+    read = last(record.proper("get"), lambda read: read["at"] and read["body"]["seq"] > 1)
+    read["body"].update(record.histories[read["object"]].entries[read["body"]["seq"] - 2])
+
+
+@breaks(reads.consistent_cuts)
+def a_hash_changes_later(record):
+    read = last(record.proper("history"), lambda read: read["body"]["entries"] and not read.get("final"))
+    read["body"]["entries"][0]["hash"] = "0" * 64
+
+
+@breaks(reads.fresh_reads)
+def a_read_is_stale(record):
+    last(record.proper("get"), lambda read: not read["at"])["body"]["at"] = record.stage["first_cut"]
+
+
+@breaks(reads.fresh_reads)
+def a_live_object_is_not_found(record):
+    last(record.proper("get"), lambda read: not read["at"] and "purse" in read["object"]).update(status=404, body={})
+
+
+@breaks(transactions.pinned_reads)
+def a_program_reads_at_another_cut(record):
+    request = last(record.transactions, lambda each: each.message == "recall" and each.answer["result"][0] >= 0)
+    for send in request.sends:
+        send["arguments"]["at"] = record.stage["first_cut"]
+
+
+@breaks(transactions.exactly_once)
+def a_resend_gets_another_identifier(record):
+    last(record.transactions, lambda each: each.acknowledgments[1:]).answers[1]["body"]["history_id"] += "0"
+
+
+@breaks(transactions.exactly_once)
+def a_request_is_applied_twice(record):
+    page = long_page(record)
+    page.append({**page[-1], "seq": page[-1]["seq"] + 1, "history_id": page[-1]["history_id"] + "0"})
+
+
+@breaks(transactions.exactly_once)
+def a_reused_key_is_accepted(record):
+    misused(record, "reused_key", "send", 409)["status"] = 200
+
+
+@breaks(transactions.true_refusals)
+def a_payment_that_fits_is_refused(record):
+    request = acknowledged(record, "move")
+    erase(record, entries_of(record, request))
+    rewrite_answers(request, outcome="refused", code="out_of_bounds", message=request.object)
+
+
+@breaks(transactions.true_refusals)
+def a_refusal_comes_of_a_torn_read(record):
+    rewrite_answers(acknowledged(record, "stir", "refused"), code="unlucky", message="11")
+
+
+@breaks(access.firms_apart)
+def a_rival_reads_an_object(record):
+    misused(record, "rival", "get", 404).update(status=200, body={"fields": {}})
+
+
+@breaks(access.firms_apart)
+def a_forged_token_works(record):
+    misused(record, "forged", "get", 401)["status"] = 200
+
+
+@breaks(access.firms_apart)
+def a_program_is_told_another_caller(record):
+    rewrite_answers(acknowledged(record, "move"), result="operator")
+
+
+@breaks(access.revocation)
+def a_revoked_token_works_after_eleven_seconds(record):
+    call = last(record.all("leaver"))
+    call.update(status=200, began=last(record.proper("revoke"), lambda it: it["name"] == call["caller"])["ended"] + 11)
+
+
+@breaks(transactions.aborts_change_nothing)
+def an_aborted_send_commits(record):
+    for send in acknowledged(record, "move").sends:
+        send.update(status=503, body={"outcome": "aborted", "code": "unreachable"})
+
+
+@breaks(service.clear_answers)
+def an_abort_gives_no_reason(record):
+    last(record.all("send")).update(status=503, body={"outcome": "aborted"})
+
+
+@breaks(service.good_requests_are_not_rejected)
+def a_node_forgets_a_token(record):
+    last(record.proper("get")).update(status=401, body={"outcome": "rejected", "code": "unauthorized"})
+
+
+@breaks(reads.feed)
+def the_feed_skips(record):
+    feed_page(record).pop()
+
+
+@breaks(reads.feed)
+def the_feed_repeats(record):
+    feed_page(record).append(feed_page(record)[-1])
+
+
+@breaks(reads.feed)
+def the_feed_gives_half_a_transaction(record):
+    items = (item for page in record.proper("feed") for item in page["body"]["transactions"])
+    last(items, lambda item: item["entries"][1:])["entries"].pop()
+
+
+@breaks(reads.listings)
+def a_listing_leaves_one_out(record):
+    last(record.proper("list"), lambda read: not read["at"])["body"]["objects"].pop(0)
+
+
+@breaks(service.audits)
+def a_replica_has_another_digest(record):
+    last(record.all("command"), lambda command: command["purpose"] == "replica_digest")["body"]["digest"] += "0"
+
+
+@breaks(service.audits)
+def the_audit_misses_a_transaction(record):
+    last(record.all("command"), lambda command: command["purpose"] == "audit")["body"]["transactions"] -= 1
+
+
+@breaks(service.recovery)
+def a_node_never_catches_up(record):
+    last(record.all("fault"))["unready"] = ["c0-a"]
+
+
+@breaks(service.recovery)
+def an_object_stays_held(record):
+    last(record.all("send"), lambda send: send.get("final")).update(status=503, body={"code": "contended"})

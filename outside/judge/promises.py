@@ -1,0 +1,138 @@
+"""Every promise that a record can be held against. outside/README.md lists those that it cannot."""
+
+from dataclasses import dataclass
+from typing import Callable
+
+from . import access, reads, service, transactions
+
+
+@dataclass(frozen=True)
+class Promise:
+    name: str
+    source: str
+    method: str
+    check: Callable
+
+
+@dataclass
+class Verdict:
+    promise: Promise
+    facts: int
+    violations: list
+
+    @property
+    def result(self):
+        if self.violations:
+            return f"VIOLATED {len(self.violations):,} times"
+        return "held" if self.facts else "not checked"
+
+
+PROMISES = [
+    Promise(
+        "Saved means saved", "promise 1",
+        "After all faults, each acknowledged request still has its receipt, and each commit its entries",
+        transactions.saved,
+    ),
+    Promise(
+        "All or nothing", "promise 2",
+        "Each transaction has exactly the entries that a model gives it. Every listing sums to the opening money",
+        transactions.all_or_nothing,
+    ),
+    Promise(
+        "Serializable in identifier order", "promise 3",
+        "The model runs each commit alone at its identifier, and gets the same result and the same fields",
+        transactions.serial_order,
+    ),
+    Promise(
+        "In real-time order", "promise 3",
+        "Each identifier is above all that any client had been given before the request was sent",
+        transactions.real_time_order,
+    ),
+    Promise(
+        "Histories are whole", "promise 4",
+        "Numbers, order, one creation, nothing after a destroy, while clients race to create and destroy the same ids",
+        reads.whole_histories,
+    ),
+    Promise(
+        "A cut is consistent, and stays so", "promise 5",
+        "Every state and page of history, from any node at any time, equals the final histories at its cut",
+        reads.consistent_cuts,
+    ),
+    Promise(
+        "A read sees all that was acknowledged", "promise 5",
+        "Reads without a cut, 404s, receipts and `/v1/now`, against what had been acknowledged when they began",
+        reads.fresh_reads,
+    ),
+    Promise(
+        "A program reads the past truly", "promise 5",
+        "What a program read at an identifier, its own object included, equals the histories there",
+        transactions.pinned_reads,
+    ),
+    Promise(
+        "Exactly once", "promise 6",
+        "Resends, even to two nodes at once, get one answer. Each entry has one request. A reused key gets 409",
+        transactions.exactly_once,
+    ),
+    Promise(
+        "Refusals are true", "promise 7",
+        "The model, run at the identifier of each refusal or trap, refuses for the same reason. Nothing is written",
+        transactions.true_refusals,
+    ),
+    Promise(
+        "Firms are kept apart", "promise 8, threat model",
+        "Rivals get what an unused id gets. Wrong roles and forged tokens are turned away. `caller()` is true",
+        access.firms_apart,
+    ),
+    Promise(
+        "A revoked token stops within 10 s", "promise 8",
+        "Tokens are revoked throughout, and tried on every node, cut off or restored, from 10 s later",
+        access.revocation,
+    ),
+    Promise(
+        "Aborted and rejected change nothing", "table of outcomes",
+        "A request whose every send ended so has no receipt and no entry",
+        transactions.aborts_change_nothing,
+    ),
+    Promise(
+        "Answers are clear", "table of outcomes",
+        "Each status has its outcome, and each abort a known code and a message",
+        service.clear_answers,
+    ),
+    Promise(
+        "Only bad requests are rejected", "table of outcomes",
+        "No node, whatever its disk, rejects a good token, a deployed program or a cut that the cluster gave out",
+        service.good_requests_are_not_rejected,
+    ),
+    Promise(
+        "The feed has no gap and no repeat", "audit.md",
+        "Followed across nodes and faults, it gives exactly the clients' transactions, whole and in order",
+        reads.feed,
+    ),
+    Promise(
+        "A listing shows a cut", "audit.md",
+        "It has exactly the objects that exist at its cut, in order, with their fields",
+        reads.listings,
+    ),
+    Promise(
+        "Audits and digests agree", "audit.md",
+        "The audit is sound against a digest from before the faults, and counts what clients counted. "
+        "Replicas and an export give one digest",
+        service.audits,
+    ),
+    Promise(
+        "Nodes catch up, and holds drain", "README, operating.md",
+        "After each fault every node is ready within 2 minutes and none exits. In the end every object can be written",
+        service.recovery,
+    ),
+]  # fmt: skip
+
+
+def judge(promise, evidence):
+    verdict = Verdict(promise, 0, [])
+    # Without the final histories, all that can be said is that the cluster did not give them.
+    if evidence.complete or promise.check is service.recovery:
+        for held, *details in promise.check(evidence):
+            verdict.facts += 1
+            if not held:
+                verdict.violations.append(details)
+    return verdict

@@ -1,0 +1,56 @@
+"""The promises about the form of answers, about audits, and about coming back from faults."""
+
+OUTCOMES = {200: "committed", 422: "refused", 429: "aborted", 503: "aborted", 504: "unknown"}
+OUTCOMES |= dict.fromkeys([400, 401, 403, 404, 409, 413], "rejected")
+ABORT_CODES = ("contended", "unreachable", "overloaded", "not_ready")
+
+
+def clear_answers(evidence):
+    for send in evidence.all("send"):
+        body = send["body"]
+        if send["status"] > 0:
+            yield body.get("outcome", "") == OUTCOMES.get(send["status"]), "status and outcome disagree", send
+        if body.get("outcome") == "aborted":
+            yield body.get("code") in ABORT_CODES and bool(body.get("message")), "an abort gives no reason", send
+
+
+def good_requests_are_not_rejected(evidence):
+    """A node that answered before it had caught up would call a token, a kind or a cut unknown."""
+    for call in evidence.calls:
+        if call["status"] > 0 and "misuse" not in call:
+            code = call["body"].get("code")
+            absent = code == "not_found" and call["op"] in ("get", "receipt")
+            excused = absent or (code == "future_identifier" and call.get("made_up", False))
+            yield call["status"] in OUTCOMES and (OUTCOMES[call["status"]] != "rejected" or excused), "rejected", call
+
+
+def audits(evidence):
+    commands = evidence.all("command")
+    for command in commands:
+        yield command["exit"] == 0 and command["body"].get("sound", True), "the command failed", command
+    digests = [
+        (command["purpose"], command["body"].get("digest"))
+        for command in commands
+        if command["purpose"] in ("audit", "replica_digest", "export_audit")
+    ]
+    for purpose, digest in digests[1:]:
+        yield digest == digests[0][1], "digests of one cut differ", digests[0], purpose, digest
+    for command in commands:
+        if command["purpose"] == "audit" and command["exit"] == 0 and evidence.run["own_cluster"]:
+            report, entries = command["body"], sum(map(len, evidence.appends.values()))
+            counted = report["transactions"], report["replayed"], report["entries"], report["sums"][0]["total"]
+            due = len(evidence.transactions), len(evidence.transactions), entries, evidence.stage["money"]
+            yield counted == due, "the audit's counts and sum are not the clients'", counted, due
+
+
+def recovery(evidence):
+    for event in evidence.all("gave_up"):
+        yield False, "the cluster did not come back", event["reason"]
+    for fault in evidence.all("fault"):
+        yield not fault["unready"], "a node did not catch up", fault
+    for event in evidence.all("fault") + evidence.all("survivors"):
+        yield not event["exits"], "a node exited by itself", event
+    last = [send for send in evidence.all("send") if send.get("final")]
+    freed = {send["object"] for send in last if send["status"] in (200, 422)}
+    for object in {send["object"] for send in last}:
+        yield object in freed, "an object is still held", object

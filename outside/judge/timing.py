@@ -1,0 +1,38 @@
+"""How long things took. A busy machine stretches all of it, so it is reported and never judged."""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+
+def observations(evidence):
+    sends = [send for send in evidence.all("send") if "misuse" not in send and not send.get("final")]
+    endings = Counter(ending(send) for send in sends)
+    yield "sends: " + ", ".join(f"{count:,} {name}" for name, count in endings.most_common())
+    commits = [send for send in sends if send["status"] == 200]
+    if waits := sorted(send["ended"] - send["began"] for send in commits):
+        yield f"a committed send took {waits[len(waits) // 2]:.3f} s at the median, {waits[-1]:.3f} s at most"
+    unreachable = [send["body"] for send in sends if send["body"].get("code") == "unreachable"]
+    named = sum(body.get("controller") is not None for body in unreachable)
+    yield f"{named:,} of {len(unreachable):,} `unreachable` answers named a controller"
+    revoked = {event["name"]: event["ended"] for event in evidence.proper("revoke")}
+    lags = [call["began"] - revoked[call["caller"]] for call in evidence.all("leaver") if call["status"] == 200]
+    yield f"a revoked token last worked {max(lags, default=0):.1f} s after its revocation"
+    yield from costs_of_faults(evidence, [send["ended"] for send in commits])
+
+
+def ending(send):
+    if send["status"] <= 0:
+        return "not sent" if send["status"] < 0 else "unanswered"
+    outcome = send["body"].get("outcome")
+    return send["body"].get("code") if outcome == "aborted" else outcome
+
+
+def costs_of_faults(evidence, commits):
+    by_name = defaultdict(list)
+    for fault in evidence.all("fault"):
+        during = [fault["began"], *(at for at in commits if fault["began"] < at < fault["ended"]), fault["ended"]]
+        silence = max(later - earlier for earlier, later in pairwise(during))
+        by_name[fault["fault"]].append((silence, fault["ended"] - fault["mended"]))
+    for name, costs in sorted(by_name.items()):
+        silence, recovery = map(max, zip(*costs))
+        yield f"{name} x{len(costs)}: at worst {silence:.1f} s with no commit, all ready {recovery:.1f} s after mending"

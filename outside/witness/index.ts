@@ -1,0 +1,99 @@
+// A program whose every answer and every write depends on all that it read, so that a wrong read
+// leaves a mark. outside/judge/model.py is the same program in Python.
+
+const MODULUS: i64 = 1_000_000_007;
+
+function mix(value: i64, other: i64): i64 {
+  return (value * 31 + other + 1) % MODULUS;
+}
+
+@object class Cell {
+  @owner firm: string = "";
+  cap: i64 = 0;
+  value: i64 = 0;
+  writes: i64 = 0;
+  balance: Tally = new Tally();
+
+  @create open(firm: string, cap: i64, balance: i64): void {
+    this.firm = firm;
+    this.cap = cap;
+    this.balance.add(balance);
+  }
+
+  // Bounded adds that sum to zero. A late leg that does not fit must undo the earlier ones.
+  @message("owner") move(cells: Ref<Cell>[], amounts: i64[]): string {
+    for (let leg = 0; leg < cells.length; leg++) {
+      const cell = cells[leg].get();
+      if (!cell.balance.tryAdd(amounts[leg], 0, cell.cap)) refuse("out_of_bounds", cells[leg].id);
+    }
+    return caller().name;
+  }
+
+  // Rewrites each cell from those before it. Some values refuse or trap, after the writes.
+  @message("owner") stir(cells: Ref<Cell>[], salt: i64): i64 {
+    let carried = salt;
+    for (let index = 0; index < cells.length; index++) {
+      const cell = cells[index].get();
+      carried = mix(carried, cell.value);
+      cell.write(carried);
+    }
+    this.write(mix(carried, this.value));
+    if (carried % 11 == 0) refuse("unlucky", carried.toString());
+    assert(carried % 13 != 0);
+    return carried;
+  }
+
+  // Writes only here from what it reads elsewhere: the shape of write skew.
+  @message("owner") copy(cells: Ref<Cell>[]): i64[] {
+    return this.keep(this.look(cells));
+  }
+
+  // Changes nothing, so only its answer can be wrong.
+  @message("owner") look(cells: Ref<Cell>[]): i64[] {
+    const seen: i64[] = [];
+    for (let index = 0; index < cells.length; index++) note(seen, cells[index].find());
+    return seen;
+  }
+
+  @message("owner") recall(cells: Ref<Cell>[], at: string): i64[] {
+    const seen: i64[] = [];
+    for (let index = 0; index < cells.length; index++) note(seen, cells[index].at(at));
+    return this.keep(seen);
+  }
+
+  @message("owner") spawn(child: Ref<Cell>, amount: i64): void {
+    const cell = child.create();
+    cell.open(this.firm, this.cap, amount);
+    if (!this.balance.tryAdd(-amount, 0, this.cap)) refuse("out_of_bounds");
+  }
+
+  @message("owner") absorb(child: Ref<Cell>): i64 {
+    const amount = child.get().balance.value;
+    child.destroy();
+    this.balance.add(amount);
+    return amount;
+  }
+
+  // For operators only.
+  @message touch(): string {
+    this.write(this.value);
+    return caller().name;
+  }
+
+  write(value: i64): void {
+    this.value = value;
+    this.writes++;
+  }
+
+  keep(seen: i64[]): i64[] {
+    let value = this.value;
+    for (let index = 0; index < seen.length; index++) value = mix(value, seen[index]);
+    this.write(value);
+    return seen;
+  }
+}
+
+function note(seen: i64[], cell: Cell | null): void {
+  seen.push(cell ? cell.value : -1);
+  seen.push(cell ? cell.balance.value : -1);
+}
