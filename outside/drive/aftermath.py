@@ -1,9 +1,10 @@
 """Once the load has stopped, reads all that it left: every history and receipt, at one last cut."""
 
+import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 from . import record
-from .client import insist
+from .client import PATIENCE_SECONDS, insist
 from .load import PROCESSES, clients_of_this_process
 from .readers import Follower
 from .stage import request
@@ -25,9 +26,12 @@ def collect(stage, client, processes):
                 finished.result()
 
         share(touch, objects)
+        began = time.monotonic()
+        share(await_letter, [(letter, began + PATIENCE_SECONDS) for letter in letters_in(events)])
+        client.recorder.write({"op": "awaited_letters", "began": began})
         cut = insist(client.now)["body"]["history_id"]
-        share(read_history, [(object, cut) for object in objects])
         share(read_receipt, requests_in(record.load(folder)))
+        share(read_history, [(object, cut) for object in objects + letters_in(record.load(folder))])
         share(read_again, past_reads(stage, client, sends, cut))
     finish_feed(stage, client, events, cut)
     client.recorder.write({"op": "last_cut", "cut": cut})
@@ -42,7 +46,13 @@ def requests_in(events):
 
 def named(send):
     arguments = send["arguments"]
-    return [send["object"], *arguments.get("cells", []), *([arguments["child"]] if "child" in arguments else [])]
+    single = [arguments[name] for name in ("child", "to") if name in arguments]
+    return [send["object"], *arguments.get("cells", []), *single]
+
+
+def letters_in(events):
+    results = (event["body"].get("result") for event in events if event["op"] in ("send", "receipt"))
+    return sorted({each for result in results if isinstance(result, list) for each in result if isinstance(each, str)})
 
 
 def work(stage, folder, task, items):
@@ -60,6 +70,15 @@ def work(stage, folder, task, items):
 def touch(client, object):
     """An object that is still held for a lost transaction could not be rewritten."""
     insist(lambda: client.send({**request("operator", object, "touch", "last"), "final": True}), (200, 422))
+
+
+def await_letter(client, item):
+    letter, deadline = item
+    while time.monotonic() < deadline:
+        read = client.get(letter)
+        if read["status"] == 404 or read["body"].get("fields", {}).get("refused"):
+            return
+        time.sleep(0.1)
 
 
 def read_history(client, item):

@@ -28,7 +28,9 @@ class Disks:
 
     def damaged(self, node):
         """Larger files are hit more often, and only where they hold something."""
-        contents = {path: path.read_bytes() for path in sorted(node.disk.rglob("*")) if path.is_file()}
+        files = (path for path in sorted(node.disk.rglob("*")) if path.is_file())
+        # What a node has set aside after earlier damage, it no longer reads.
+        contents = {path: path.read_bytes() for path in files if "/damaged-" not in str(path)}
         used = {path: length for path, data in contents.items() if (length := len(data.rstrip(b"\0")))}
         (path,) = self._random.choices(list(used), [length**0.3 for length in used.values()])
         data, place = bytearray(contents[path]), self._random.randrange(used[path])

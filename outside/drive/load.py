@@ -10,6 +10,7 @@ from .intruders import Intruder, Leaver, Revoker
 from .readers import Follower, Reader
 from .record import Recorder
 from .sender import Sender
+from .versions import Deployer
 
 SENDERS_PER_PROCESS = 12
 READERS_PER_PROCESS = 3
@@ -55,6 +56,7 @@ def watchers(_name, stage, client):
     return [
         Follower(client("follower"), stage.first_cut),
         Intruder(stage, client("intruder")),
+        Deployer(client("deployer")),
         Revoker(stage, client("revoker"), revoked),
         Leaver(client("leaver"), revoked),
     ]

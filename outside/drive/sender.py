@@ -21,7 +21,7 @@ class Sender:
         self._twin = Client(client.nodes, client.tokens, client.recorder, client.random)
         self._mix = {
             self.pay: 20, self.use_pots: 25, self.stir: 14, self.copy: 8, self.look: 8,
-            self.recall: 7, self.spawn: 5, self.absorb: 4,
+            self.recall: 7, self.spawn: 5, self.absorb: 4, self.post: 6, self.cancel: 4, self.sign: 3,
         }  # fmt: skip
 
     def step(self):
@@ -63,7 +63,7 @@ class Sender:
         if "child" in arguments:
             self.client.get(arguments["child"])
         elif manner < 0.2:
-            self.client.get(self.random.choice(arguments["cells"]))
+            self.client.get(self.random.choice(arguments.get("cells", [sent["object"]])))
         elif manner < 0.3:
             self.client.get(sent["object"], caller=sent["caller"])
         elif manner < 0.35:
@@ -102,6 +102,19 @@ class Sender:
 
     def absorb(self, _purse):
         return "absorb", {"child": self.stage.slip(self.random)}
+
+    def post(self, purse):
+        """Most letters go to the sender's one neighbour, so that they queue behind each other."""
+        neighbour = self._purses[self._purses.index(purse) - 1]
+        to = self.lively(1)[0] if self.random.random() < 0.3 else neighbour
+        salts = [self.random.randrange(10**9) for _ in range(self.random.randint(1, 3))]
+        return "post", {"to": to, "salts": salts, "delay": self.random.choice([0, 0, 0, 50, 500, 2000])}
+
+    def cancel(self, _purse):
+        return "cancel", {}
+
+    def sign(self, purse):
+        return "sign", {"cells": self.others(purse, 4)}
 
     def resend(self):
         self.client.send(recent_or_old(self.answered, self.random))

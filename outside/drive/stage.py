@@ -3,11 +3,10 @@
 import secrets
 import time
 from dataclasses import dataclass, field
-from pathlib import Path
 
 from .client import insist
+from .versions import Deployer
 
-MODULE = Path(__file__).parent.parent / "witness" / "witness.wasm"
 FIRMS = 4
 PURSES_PER_FIRM = 12
 HOT_OBJECTS = 3
@@ -44,14 +43,14 @@ def request(caller, object, message, key, **arguments):
     return {"caller": caller, "object": object, "message": message, "key": key, "arguments": arguments}
 
 
-def operate(client, method, path, body=None, headers=None):
-    return insist(lambda: client.call({"caller": "operator"}, method, path, body, headers, timeout=20))["body"]
+def operate(client, method, path, body=None):
+    return insist(lambda: client.call({"caller": "operator"}, method, path, body, timeout=20))["body"]
 
 
 def prepare(stage, client):
     client.nodes.learn(insist(lambda: client.now(caller="operator"))["node"], stage.tokens["operator"])
     stage.urls = client.nodes.urls
-    operate(client, "POST", "/v1/programs", MODULE.read_bytes(), {"Content-Type": "application/wasm"})
+    insist(Deployer(client).deploy)
     issue_tokens(stage, client)
     wait_until_nodes_know_the_cast(stage, client)
     stage.first_cut = insist(client.now)["body"]["history_id"]

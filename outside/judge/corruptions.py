@@ -3,7 +3,7 @@
 import gc
 import pickle
 
-from . import access, reads, service, transactions
+from . import access, letters, reads, service, transactions
 from .evidence import Evidence
 from .promises import PROMISES, judge
 
@@ -187,6 +187,49 @@ def a_refusal_comes_of_a_torn_read(record):
     rewrite_answers(acknowledged(record, "stir", "refused"), code="unlucky", message="11")
 
 
+def delivered(record):
+    return last(record.deliveries.items(), lambda each: len(record.appends[each[0]]) == 2)
+
+
+@breaks(letters.arrive_once)
+def a_letter_is_lost(record):
+    letter = record.letters[0]
+    erase(record, list(record.appends[record.histories[letter.id].entries[1]["history_id"]].values()))
+
+
+@breaks(letters.arrive_once)
+def a_letter_arrives_twice(record):
+    page = long_page(record)
+    page.append({**page[-1], "history_id": page[-1]["history_id"] + "0", "request": delivered(record)[1].id})
+
+
+@breaks(letters.arrive_once)
+def a_timer_is_early(record):
+    history_id, letter = delivered(record)
+    posted, ended = record.histories[letter.id].entries
+    erase(record, [record.appends[history_id][letter.post.arguments["to"]]])
+    ended.update(change="rewritten", fields={**posted["fields"], "refused": "early"})
+
+
+@breaks(letters.arrive_in_order)
+def two_letters_change_places(record):
+    immediate = (letter.post for letter in record.deliveries.values() if not letter.post.arguments["delay"])
+    post = [post for post in immediate if post.answer["result"][1:]][0]
+    rewrite_answers(post, result=post.answer["result"][::-1])
+
+
+@breaks(letters.one_version)
+def a_program_changes_version_on_a_hop(record):
+    acknowledged(record, "sign").answer["result"][1] += 1
+
+
+@breaks(letters.one_version)
+def an_older_version_delivers_a_letter(record):
+    history_id, _ = delivered(record)
+    item = last(record.feed, lambda item: item["history_id"] == history_id)
+    item["program"] = record.proper("deploy")[0]["body"]["hash"]
+
+
 @breaks(access.firms_apart)
 def a_rival_reads_an_object(record):
     misused(record, "rival", "get", 404).update(status=200, body={"fields": {}})
@@ -236,8 +279,7 @@ def the_feed_repeats(record):
 
 @breaks(reads.feed)
 def the_feed_gives_half_a_transaction(record):
-    items = (item for page in record.proper("feed") for item in page["body"]["transactions"])
-    last(items, lambda item: item["entries"][1:])["entries"].pop()
+    last(record.feed, lambda item: item["entries"][1:])["entries"].pop()
 
 
 @breaks(reads.listings)

@@ -80,6 +80,13 @@ class Request:
         return self.answer["history_id"]
 
 
+@dataclass
+class Letter:
+    id: str
+    salt: int
+    post: Request
+
+
 class Evidence:
     def __init__(self, events):
         self.events = events
@@ -140,6 +147,30 @@ class Evidence:
     @cached_property
     def replays(self):
         return [(each, model.run(each, each.history_id, self.histories)) for each in self.transactions]
+
+    @cached_property
+    def letters(self):
+        """In the order of their transactions, and of sending within one."""
+        posts = (each for each in self.transactions if each.message == "post" and "result" in each.answer)
+        return [Letter(*sent, post) for post in posts for sent in zip(post.answer["result"], post.arguments["salts"])]
+
+    @cached_property
+    def deliveries(self):
+        """The letters that were not cancelled, by the identifier of the transaction that ended them."""
+        return {
+            entry["history_id"]: letter
+            for letter in self.letters
+            for entry in self.histories[letter.id].entries[1:2]
+            if entry["request"] == letter.id
+        }
+
+    @cached_property
+    def feed(self):
+        return [item for page in self.proper("feed") for item in page["body"]["transactions"]]
+
+    def writes(self, history_id):
+        entries = self.appends.get(history_id, {})
+        return {object: model.foreseeable(object, entry["fields"]) for object, entry in entries.items()}
 
     @cached_property
     def first_sent(self):

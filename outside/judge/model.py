@@ -1,6 +1,8 @@
 """What witness/index.ts does when it runs alone, against one state."""
 
+import json
 from dataclasses import dataclass, field
+from itertools import chain, repeat
 
 MODULUS = 1_000_000_007
 
@@ -33,7 +35,7 @@ def mix(value, other):
 
 def run(request, history_id, histories):
     """Runs the request against the state just before `history_id`."""
-    transaction = Transaction(request, history_id, histories)
+    transaction = Transaction(request.object, request, history_id, histories)
     try:
         if request.message != "open":
             firm = transaction.get(request.object)["firm"]
@@ -45,9 +47,28 @@ def run(request, history_id, histories):
     return Ending("committed", result, writes=transaction.writes)
 
 
+def deliver(letter, history_id, histories):
+    """Gives what delivering the letter at `history_id` writes."""
+    transaction = Transaction(letter.post.arguments["to"], letter.post, history_id, histories)
+    try:
+        transaction.write_or_refuse(letter.salt)
+    except Refusal as refusal:
+        return {letter.id: {**transaction.get(letter.id), "refused": refusal.args[0]}}
+    return {**transaction.writes, letter.id: None}
+
+
+def foreseeable(object, fields):
+    """The fields, less those of a letter that depend on the time and on the version."""
+    if fields is None or not object.startswith("letter:"):
+        return fields
+    kept = {name: fields[name] for name in ("member", "sender", "target", "refused")}
+    return {**kept, "salt": json.loads(fields["arguments"])["salt"]}
+
+
 class Transaction:
-    def __init__(self, request, history_id, histories):
-        self.this, self.caller = request.object, request.caller
+    def __init__(self, this, request, history_id, histories):
+        self.this, self.caller = this, request.caller
+        self.reported = request.answer.get("result")  # For letters' ids and versions, which are the host's choice.
         self.history_id, self.histories, self.writes = history_id, histories, {}
 
     def open(self, firm, cap, balance):
@@ -90,6 +111,33 @@ class Transaction:
         self.change(self.this, balance=self.get(self.this)["balance"] + amount)
         return amount
 
+    def sign(self, cells):
+        return self.reported
+
+    def post(self, to, salts, delay):
+        self.write_or_refuse(salts[0])
+        letters = [letter for _, letter in zip(salts, chain(self.reported or [], repeat("letter:missing")))]
+        for letter, salt in zip(letters, salts):
+            fields = {"member": self.caller, "sender": self.this, "target": to, "refused": "", "salt": salt}
+            self.writes[letter] = fields
+            if delay:
+                self.change(self.this, timer=letter)
+        return letters
+
+    def cancel(self):
+        timer = self.get(self.this)["timer"]
+        letter = timer and self.find(timer)
+        if not letter or letter["refused"]:
+            return False
+        self.writes[timer] = None
+        return True
+
+    def write_or_refuse(self, salt):
+        value = mix(self.get(self.this)["value"], salt)
+        self.write(self.this, value)
+        if value % 11 == 0:
+            raise Refusal("unlucky", str(value))
+
     def touch(self):
         self.write(self.this, self.get(self.this)["value"])
         return self.caller
@@ -105,7 +153,7 @@ class Transaction:
         if cell in self.writes:
             return self.writes[cell]
         entry = self.histories[cell].entry_before(self.history_id)
-        return entry and entry["fields"]
+        return entry and foreseeable(cell, entry["fields"])
 
     def get(self, cell):
         if (fields := self.find(cell)) is None:
@@ -115,7 +163,7 @@ class Transaction:
     def create(self, cell, firm, cap, balance):
         if entry := self.histories[cell].entry_before(self.history_id):
             raise Refusal("already_exists" if entry["fields"] else "destroyed", None)
-        self.writes[cell] = {"firm": firm, "cap": cap, "value": 0, "writes": 0, "balance": balance}
+        self.writes[cell] = {"firm": firm, "cap": cap, "value": 0, "writes": 0, "balance": balance, "timer": None}
 
     def change(self, cell, **fields):
         self.writes[cell] = {**self.get(cell), **fields}

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Callable
 
-from . import access, reads, service, transactions
+from . import access, letters, reads, service, transactions
 
 
 @dataclass(frozen=True)
@@ -79,12 +79,28 @@ PROMISES = [
         transactions.true_refusals,
     ),
     Promise(
-        "Firms are kept apart", "promise 8, threat model",
+        "Letters arrive once, and never early", "promise 8",
+        "Each saved letter is cancelled or delivered once, as the model delivers it. The target checks a timer's time",
+        letters.arrive_once,
+    ),
+    Promise(
+        "Letters arrive in order", "promise 8",
+        "Immediate letters between two objects are delivered in the order in which they were saved",
+        letters.arrive_in_order,
+    ),
+    Promise(
+        "One version at a time", "promise 9",
+        "With a deployment every 3 s, a program gives its record's version before and after its hops. "
+        "No older version delivers a letter",
+        letters.one_version,
+    ),
+    Promise(
+        "Firms are kept apart", "promise 10, threat model",
         "Rivals get what an unused id gets. Wrong roles and forged tokens are turned away. `caller()` is true",
         access.firms_apart,
     ),
     Promise(
-        "A revoked token stops within 10 s", "promise 8",
+        "A revoked token stops within 10 s", "promise 10",
         "Tokens are revoked throughout, and tried on every node, cut off or restored, from 10 s later",
         access.revocation,
     ),

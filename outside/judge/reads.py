@@ -66,7 +66,7 @@ def could_be_absent(evidence, read):
 
 
 def listings(evidence):
-    objects = sorted(evidence.histories)
+    objects = sorted(object for object in evidence.histories if object.startswith("cell:"))
     for read in evidence.proper("list"):
         page, cut = read["body"], cut_of(read)
         found = [each for each in page["objects"] if each["id"].startswith(evidence.stage["prefix"])]
@@ -80,10 +80,13 @@ def listings(evidence):
 
 
 def feed(evidence):
-    items = [item for page in evidence.proper("feed") for item in page["body"]["transactions"]]
-    for earlier, later in pairwise(items):
+    for earlier, later in pairwise(evidence.feed):
         yield earlier["history_id"] < later["history_id"], "a repeat, or out of order", earlier, later
-    ours = {item["history_id"]: item for item in items if item["object"].startswith(evidence.stage["prefix"])}
+    prefix, letters = evidence.stage["prefix"], {letter.id for letter in evidence.letters}
+    ours = {it["history_id"]: it for it in evidence.feed if it["object"].startswith(prefix) or it["object"] in letters}
+    for history_id, letter in evidence.deliveries.items():
+        item = ours.pop(history_id, None)
+        yield item is not None and is_whole(evidence, item), "a delivery is missing or wrong", letter, item
     for request in evidence.transactions:
         item = ours.pop(request.history_id, None)
         yield item is not None and tells_of(evidence, item, request), "missing or wrong", request, request.answer, item
@@ -92,12 +95,16 @@ def feed(evidence):
 
 def tells_of(evidence, item, request):
     told = (item["caller"]["name"], item["object"], item["request"], item["message"], item["arguments"])
-    appended = evidence.appends.get(request.history_id, {})
-    parts = ("seq", "change", "fields", "hash")
     return (
         told[1:] == (request.object, request.key, request.message, request.arguments)
         and request.caller in (told[0], item["caller"]["role"])
         and all(item.get(name) == request.answer.get(name) for name in ("outcome", "result", "code"))
-        and sorted((entry["object"], *map(entry.get, parts)) for entry in item["entries"])
-        == sorted((object, *map(entry.get, parts)) for object, entry in appended.items())
+        and is_whole(evidence, item)
     )
+
+
+def is_whole(evidence, item):
+    parts = ("seq", "change", "fields", "hash")
+    told = [(entry["object"], *map(entry.get, parts)) for entry in sorted(item["entries"], key=lambda it: it["object"])]
+    appended = sorted(evidence.appends.get(item["history_id"], {}).items())
+    return told == [(object, *map(entry.get, parts)) for object, entry in appended]

@@ -39,7 +39,8 @@ def audits(evidence):
         if command["purpose"] == "audit" and command["exit"] == 0 and evidence.run["own_cluster"]:
             report, entries = command["body"], sum(map(len, evidence.appends.values()))
             counted = report["transactions"], report["replayed"], report["entries"], report["sums"][0]["total"]
-            due = len(evidence.transactions), len(evidence.transactions), entries, evidence.stage["money"]
+            transactions = len(evidence.transactions) + len(evidence.deliveries)
+            due = transactions, transactions, entries, evidence.stage["money"]
             yield counted == due, "the audit's counts and sum are not the clients'", counted, due
 
 

@@ -16,8 +16,12 @@ def saved(evidence):
         answer = request.acknowledgments[0]["body"]
         kept = [each["body"] for each in request.receipts if each.get("final") and each["status"] in (*SETTLED, 404)]
         yield list(map(essence, kept)) == [essence(answer)], "its receipt is lost or changed", request, answer, kept
-        if answer["outcome"] == "committed" and request.message != "look":
+        if answer["outcome"] == "committed" and not changes_nothing(request, answer):
             yield answer["history_id"] in evidence.appends, "an acknowledged commit left no entry", request, answer
+
+
+def changes_nothing(request, answer):
+    return request.message in ("look", "sign") or (request.message == "cancel" and not answer["result"])
 
 
 def all_or_nothing(evidence):
@@ -34,6 +38,7 @@ def all_or_nothing(evidence):
 
 def serial_order(evidence):
     uses = Counter(request.history_id for request in evidence.transactions)
+    uses.update(evidence.deliveries.keys())
     for request, expected in evidence.replays:
         yield uses[request.history_id] == 1, "two transactions share an identifier", request, request.answer
         if request.answer["outcome"] == "committed":
@@ -41,7 +46,7 @@ def serial_order(evidence):
 
 
 def replayed(evidence, request, expected):
-    found = {object: entry["fields"] for object, entry in evidence.appends.get(request.history_id, {}).items()}
+    found = evidence.writes(request.history_id)
     same = expected.matches(request.answer) and found == expected.writes
     yield same, "run alone at its identifier, it ends otherwise", request, request.answer, found, expected
 
@@ -71,6 +76,7 @@ def exactly_once(evidence):
             same = essence(again["body"]) == essence(request.answer)
             yield same, "one key got two answers", request, request.answer, again
     keys = {request.history_id: request.key for request in evidence.transactions}
+    keys |= {history_id: letter.id for history_id, letter in evidence.deliveries.items()}
     for history_id, entries in evidence.appends.items():
         for object, entry in entries.items():
             yield keys.get(history_id) == entry["request"], "no request's answer accounts for an entry", object, entry

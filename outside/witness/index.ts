@@ -3,6 +3,11 @@
 
 const MODULUS: i64 = 1_000_000_007;
 
+// The check makes each new version by overwriting both numbers in the module with one of its own.
+// They differ here so that the compiler keeps one on each side of a hop.
+const VERSION_BEFORE_HOPS: i64 = 4_000_000_001;
+const VERSION_AFTER_HOPS: i64 = 4_000_000_002;
+
 function mix(value: i64, other: i64): i64 {
   return (value * 31 + other + 1) % MODULUS;
 }
@@ -13,6 +18,7 @@ function mix(value: i64, other: i64): i64 {
   value: i64 = 0;
   writes: i64 = 0;
   balance: Tally = new Tally();
+  timer: Timer = new Timer();
 
   @create open(firm: string, cap: i64, balance: i64): void {
     this.firm = firm;
@@ -72,6 +78,40 @@ function mix(value: i64, other: i64): i64 {
     child.destroy();
     this.balance.add(amount);
     return amount;
+  }
+
+  @message("owner") sign(cells: Ref<Cell>[]): i64[] {
+    const versions: i64[] = [];
+    versions.push(VERSION_BEFORE_HOPS);
+    this.look(cells);
+    versions.push(VERSION_AFTER_HOPS);
+    return versions;
+  }
+
+  // One letter for each salt: at once, or as timers if there is a delay. Some then refuse.
+  @message("owner") post(to: Ref<Cell>, salts: i64[], delay: i64): string[] {
+    const letters: string[] = [];
+    const version = this.sign([])[0]; // A constant would be encoded by the compiler, out of reach.
+    for (let index = 0; index < salts.length; index++) {
+      const due = delay ? now() + delay : 0;
+      if (delay) this.timer = sendAt(to, due).hear(salts[index], due, version);
+      letters.push(delay ? this.timer.id : send(to).hear(salts[index], due, version).id);
+    }
+    this.write(mix(this.value, salts[0]));
+    if (this.value % 11 == 0) refuse("unlucky", this.value.toString());
+    return letters;
+  }
+
+  @message("owner") cancel(): bool {
+    return this.timer.cancel();
+  }
+
+  @message hear(salt: i64, due: i64, sentBy: i64): string {
+    if (now() < due) refuse("early");
+    if (VERSION_AFTER_HOPS < sentBy) refuse("older_version");
+    this.write(mix(this.value, salt));
+    if (this.value % 11 == 0) refuse("unlucky", this.value.toString());
+    return caller().name;
   }
 
   // For operators only.
