@@ -282,6 +282,19 @@ def the_feed_gives_half_a_transaction(record):
     last(record.feed, lambda item: item["entries"][1:])["entries"].pop()
 
 
+@breaks(reads.feed)
+def the_feed_calls_a_waiting_letter_missing(record):
+    letter = delivered(record)[1]
+    page = last(page["body"]["transactions"] for page in record.proper("feed") if posts(page, letter))
+    place = [item["history_id"] for item in page].index(letter.post.history_id)
+    refusal = {"history_id": letter.post.history_id + "0", "object": letter.id, "outcome": "refused", "entries": []}
+    page.insert(place + 1, {**page[place], **refusal})
+
+
+def posts(page, letter):
+    return any(item["history_id"] == letter.post.history_id for item in page["body"]["transactions"])
+
+
 @breaks(reads.listings)
 def a_listing_leaves_one_out(record):
     last(record.proper("list"), lambda read: not read["at"])["body"]["objects"].pop(0)

@@ -168,13 +168,22 @@ class Evidence:
     def feed(self):
         return [item for page in self.proper("feed") for item in page["body"]["transactions"]]
 
+    @cached_property
+    def late_couriers(self):
+        """Attempts to deliver a letter that had ended. Only the feed shows them, as refusals."""
+        letters = {letter.id for letter in self.letters}
+        return [item for item in self.feed if item["object"] in letters and item["outcome"] == "refused"]
+
     def writes(self, history_id):
         entries = self.appends.get(history_id, {})
         return {object: model.foreseeable(object, entry["fields"]) for object, entry in entries.items()}
 
     @cached_property
     def first_sent(self):
-        return {each.history_id: min(send["began"] for send in each.sends) for each in self.transactions}
+        """When the request that led to each transaction was first sent."""
+        causes = {each.history_id: each for each in self.transactions}
+        causes |= {history_id: letter.post for history_id, letter in self.deliveries.items()}
+        return {history_id: min(send["began"] for send in cause.sends) for history_id, cause in causes.items()}
 
     def floor(self, moment):
         """The latest history identifier that had been acknowledged to anyone before the moment."""

@@ -87,6 +87,10 @@ def feed(evidence):
     for history_id, letter in evidence.deliveries.items():
         item = ours.pop(history_id, None)
         yield item is not None and is_whole(evidence, item), "a delivery is missing or wrong", letter, item
+    for item in evidence.late_couriers:
+        ended = evidence.histories[item["object"]].length_at(item["history_id"]) == 2
+        harmless = ours.pop(item["history_id"], None) and not item["entries"] and is_whole(evidence, item)
+        yield ended and harmless, "the delivery of a waiting letter was refused", item
     for request in evidence.transactions:
         item = ours.pop(request.history_id, None)
         yield item is not None and tells_of(evidence, item, request), "missing or wrong", request, request.answer, item

@@ -39,7 +39,7 @@ def audits(evidence):
         if command["purpose"] == "audit" and command["exit"] == 0 and evidence.run["own_cluster"]:
             report, entries = command["body"], sum(map(len, evidence.appends.values()))
             counted = report["transactions"], report["replayed"], report["entries"], report["sums"][0]["total"]
-            transactions = len(evidence.transactions) + len(evidence.deliveries)
+            transactions = len(evidence.transactions) + len(evidence.deliveries) + len(evidence.late_couriers)
             due = transactions, transactions, entries, evidence.stage["money"]
             yield counted == due, "the audit's counts and sum are not the clients'", counted, due
 
