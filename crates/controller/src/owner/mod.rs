@@ -7,6 +7,7 @@
 mod appends;
 mod courier;
 mod desk;
+mod entries;
 mod escrow;
 mod heat;
 mod holds;
@@ -26,7 +27,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hopwire_consensus::{Event, Group};
-use hopwire_model::encoding::{decode, encode_into};
+use hopwire_model::encoding::decode;
 use hopwire_model::{
     AttemptId, Checkpoint, ControllerId, Moment, NodeId, SavedLog, Store, StoreError, StoreResult,
 };
@@ -258,7 +259,7 @@ impl<S: Store> Owner<S> {
         courier.set_out(&self.ledger, cx)
     }
 
-    /// Proposes everything ruled since the last call, as one entry.
+    /// Proposes everything ruled since the last call, as a rule in one entry.
     fn advance_desk(&mut self, cx: &mut Context) -> StoreResult<()> {
         let Some(Leading { desk, proposed, .. }) = &mut self.leading else { return Ok(()) };
         let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
@@ -269,11 +270,7 @@ impl<S: Store> Owner<S> {
         if let Some(passed) = cx.passed_time() {
             desk.raise_floor(passed);
         }
-        let rulings = desk.take_rulings();
-        if !rulings.is_empty() {
-            let mut entry = Vec::with_capacity(256 * rulings.len());
-            encode_into(&rulings, &mut entry);
-            let entry = Bytes::from(entry);
+        for (entry, rulings) in entries::pack(desk.take_rulings()) {
             proposed.push_back((entry.clone(), rulings));
             self.group.propose(entry);
         }

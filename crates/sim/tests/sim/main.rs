@@ -1,4 +1,5 @@
 mod clock;
+mod large;
 mod letters;
 mod lost_coordinator;
 mod reservations;

@@ -1,0 +1,28 @@
+//! Packs rulings into entries of the log.
+//!
+//! An entry travels whole, and a peer takes no message above a limit. One that was too large would
+//! stop its controller for as long as its leader led. Rulings are independent of each other, so a
+//! batch can be divided anywhere.
+
+use bytes::Bytes;
+use hopwire_model::encoding::encode_into;
+
+use super::ledger::Ruling;
+
+/// A single ruling may be larger, as far as the limits on one transaction allow.
+const ENTRY_BYTES_MAX: usize = 1 << 20;
+
+/// Each entry with the rulings in it, in their order.
+pub fn pack(mut rulings: Vec<Ruling>) -> Vec<(Bytes, Vec<Ruling>)> {
+    if rulings.is_empty() {
+        return Vec::new();
+    }
+    let mut entry = Vec::with_capacity(256 * rulings.len());
+    encode_into(&rulings, &mut entry);
+    if entry.len() <= ENTRY_BYTES_MAX || rulings.len() == 1 {
+        return vec![(entry.into(), rulings)];
+    }
+    drop(entry);
+    let later = rulings.split_off(rulings.len() / 2);
+    [rulings, later].into_iter().flat_map(pack).collect()
+}
