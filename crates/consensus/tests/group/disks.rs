@@ -67,6 +67,25 @@ fn a_replica_elects_nobody_who_lacks_what_it_forgot() {
 }
 
 #[test]
+fn what_only_a_follower_knew_to_be_committed_outlives_its_leaders_disk() {
+    let mut world = settled();
+    let old = world.machine(0).disk.clone();
+    world.set_link(0, 2, Link::Cut);
+    world.set_link(1, 0, Link::Cut);
+    world.propose(0);
+    world.run_until(200, |world| world.applied(1) == 1).unwrap();
+    assert_eq!(world.applied(0), 0);
+    world.crash(0);
+    world.open_links();
+    world.restart_with(0, old);
+    world.run_until(500, has_rejoined(0)).unwrap();
+    world.isolate(1);
+    world.run(5000);
+    assert_eq!(world.leader(), None, "seats 0 and 2 both lack the entry");
+    assert_heals(&mut world);
+}
+
+#[test]
 fn a_forgotten_vote_is_not_cast_again() {
     let mut world = settled();
     let old = world.machine(0).disk.clone();

@@ -1,8 +1,10 @@
 //! A coordinator dies in the middle of thousands of commits, and never comes back.
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Found, Request};
-use hopwire_sim::world::{Death, Notice, Sign, World};
+use hopwire_controller::{Answer, Errand, Found, Message, Request, Standing};
+use hopwire_model::ControllerId;
+use hopwire_model::encoding::{decode, encode};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 
 use crate::stage::*;
 
@@ -73,4 +75,34 @@ fn amid_its_prepares_those_that_reached_every_participant_commit_and_the_rest_ab
 #[test]
 fn amid_its_outcomes_all_commit() {
     assert_eq!(lose_coordinator_after(Sign::Outcome, 2 * 500 + 1), TRANSACTIONS);
+}
+
+/// A node that coordinated an attempt in one life may be in doubt about it in the next, and only
+/// then receive a Yes that it has since had withdrawn. Both stragglers are put in by hand.
+#[test]
+fn a_yes_that_was_withdrawn_does_not_count_when_it_reaches_a_participant_in_doubt() {
+    let mut world = stage();
+    let [first, second, _] = open_cells(&mut world);
+    let (in_doubt, withdrawn) = (leader(&world, 0), leader(&world, 1));
+    world.request(GATEWAY, append(&[&first, &second], "withdrawn"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    let attempt = world.in_flight().find_map(|(.., bytes)| match decode(bytes) {
+        Ok(Message::ForLeader { errand: Errand::Prepare(prepare), .. }) => Some(prepare.attempt),
+        _ => None,
+    });
+    let attempt = attempt.expect("its prepares are on their way");
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    let cut = Cut { until: world.now() + ms(1_500), holds_messages: false };
+    world.cut(&ControllerId(1).replicas(), &[in_doubt], cut);
+
+    world.run_for(ms(600));
+    let withdrawal = Message::ForLeader { sender: in_doubt, errand: Errand::Withdraw(attempt) };
+    world.forge(in_doubt, withdrawn, &encode(&withdrawal));
+    world.run_for(ms(600));
+    assert_eq!((pending(&world, 0), pending(&world, 1)), (1, 0));
+    let yes = Message::Report { attempt, standing: Standing::Yes(attempt.time) };
+    world.forge(withdrawn, in_doubt, &encode(&yes));
+
+    world.run_for(ms(2_000));
+    assert_eq!([history(&mut world, &first), history(&mut world, &second)], [["open"], ["open"]]);
 }

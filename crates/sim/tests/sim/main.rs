@@ -1,4 +1,6 @@
+mod adds;
 mod clock;
+mod deciding;
 mod large;
 mod letters;
 mod lost_coordinator;

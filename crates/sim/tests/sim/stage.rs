@@ -97,3 +97,8 @@ pub fn pending(world: &World, controller: u16) -> u32 {
     let statuses = ControllerId(controller).replicas().map(|node| world.status(node).unwrap());
     statuses.iter().map(|status| status.pending).max().unwrap()
 }
+
+pub fn leader(world: &World, controller: u16) -> NodeId {
+    let statuses = ControllerId(controller).replicas().map(|node| world.status(node));
+    statuses.into_iter().flatten().find_map(|status| status.leader).expect("it has a leader")
+}

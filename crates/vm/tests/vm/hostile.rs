@@ -154,6 +154,23 @@ fn a_continuation_resumes_only_its_own_invocation() {
     assert!(matches!(resumed, Err(InvalidContinuation::ProgramNotLoaded(_))));
 }
 
+/// It would end with two claims on one object, and a leader would take its hold twice.
+#[test]
+fn a_continuation_that_has_read_one_object_twice_is_not_resumed() {
+    let ledger = Ledger::with_accounts();
+    let script = json!({
+        "steps": ["add", "add", "add"],
+        "targets": ["account:a", "account:b", "account:c"],
+        "amounts": [1, 1, 1],
+    });
+    let invocation = invocation("account:a", "obey", script);
+    let mut bytes = encode(&continuation(machine().start(&invocation, &mut ledger.visit(2))));
+    let second = bytes.windows(9).position(|id| id == b"account:b").unwrap();
+    bytes[second..][..9].copy_from_slice(b"account:a");
+    let resumed = machine().resume(&invocation, decode(&bytes).unwrap(), &mut ledger.visit(9));
+    assert_eq!(resumed, Err(InvalidContinuation::Damaged));
+}
+
 /// What controllers take for granted in the claims they are given.
 fn assert_claims_fit_reads(finished: Finished) {
     let mut as_read = Ledger::default();

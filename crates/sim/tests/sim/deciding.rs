@@ -1,0 +1,91 @@
+//! A transaction finishes at the owner of a hot cell, and the world changes between its two runs.
+
+use hopwire_check::probe;
+use hopwire_controller::{Answer, Counter, Found, Request};
+use hopwire_model::{Entry, Verdict, value};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use serde_json::Value;
+
+use crate::stage::*;
+
+/// One cell on each controller, of which the first is hot.
+fn stage_with_hot_cell() -> (World, [String; 3]) {
+    let mut world = stage();
+    let cells = open_cells(&mut world);
+    for key in 0..8 {
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&cells[0]], &format!("warm {key}")))));
+    }
+    world.run_for(ms(100));
+    (world, cells)
+}
+
+/// Lets `request` make its first run, and holds back its far prepares while `rival` commits.
+fn overtake(world: &mut World, request: Request, rival: Request) {
+    let cut = Cut { until: world.now() + ms(300), holds_messages: true };
+    world.cut(&[GATEWAY], &[leader(world, 0), leader(world, 2)], cut);
+    world.request(GATEWAY, request);
+    world.run_for(ms(10));
+    assert!(is_committed(&world.ask(OTHER_GATEWAY, rival)));
+}
+
+fn await_commit(world: &mut World) {
+    let notices = world.run_for(ms(2_000));
+    assert!(matches!(&notices[..], [Notice::Answered(_, a)] if is_committed(a)), "{notices:?}");
+}
+
+fn latest(world: &mut World, cell: &str) -> Entry {
+    match world.ask(OTHER_GATEWAY, get(cell)) {
+        Answer::Found { found: Found::Object(Some(entry)), .. } => entry,
+        other => panic!("no {cell}: {other:?}"),
+    }
+}
+
+/// The first run finds too little to pay, and only reads the payee. The second finds enough.
+#[test]
+fn a_second_run_that_would_change_what_was_only_read_starts_over() {
+    let (mut world, [hot, payee, donor]) = stage_with_hot_cell();
+    let steps =
+        [format!("append {hot}"), format!("read {payee}"), format!("offer {hot} {payee} 150")];
+    let gift = send(&donor, probe::RUN, &[format!("force {donor} {hot} 100")], "gift");
+    overtake(&mut world, send(&hot, probe::RUN, &steps, "offer"), gift);
+    await_commit(&mut world);
+
+    let balances = [hot, payee, donor].map(|cell| latest(&mut world, &cell).version.tally(0));
+    assert_eq!(balances, [-50, 150, -100]);
+    assert_eq!(world.coverage().times(Counter::RerunDiverged), 1);
+}
+
+#[test]
+fn a_decider_commits_above_every_other_proposal() {
+    let (mut world, [hot, payee, payer]) = stage_with_hot_cell();
+    let steps = [format!("append {hot}"), format!("force {payer} {payee} 1")];
+    let rival = send(&payer, probe::RUN, &steps[1..], "rival");
+    overtake(&mut world, send(&hot, probe::RUN, &steps, "overtaken"), rival);
+    await_commit(&mut world);
+    assert_eq!(history(&mut world, &payer), ["open", "rival", "overtaken"]);
+}
+
+#[test]
+fn an_amendment_outlives_its_decider_and_its_gateway() {
+    let (mut world, [hot, copy, _]) = stage_with_hot_cell();
+    let request =
+        || send(&hot, probe::RUN, &[format!("append {hot}"), format!("copy {hot} {copy}")], "copy");
+    overtake(&mut world, request(), append(&[&hot], "rival"));
+    run_until_shown(&mut world, Sign::Decision, 1);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    world.crash(leader(&world, 0), Death::PowerCut, FOR_GOOD);
+    world.run_for(ms(3_000));
+
+    let resent = world.ask(OTHER_GATEWAY, request());
+    let read = world.ask(OTHER_GATEWAY, send(&copy, probe::RUN, &[format!("read {copy}")], "read"));
+    assert_eq!(observations(&read)[1], observations(&resent)[2]);
+    assert!(
+        matches!(resent, Answer::Settled { receipt, .. } if !receipt.record.amended.is_empty())
+    );
+}
+
+fn observations(answer: &Answer) -> Value {
+    let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
+    let Verdict::Returned(result) = &receipt.record.verdict else { panic!("{answer:?}") };
+    value::render(result)
+}
