@@ -1,7 +1,7 @@
 //! Reads pinned to a cut. Any replica answers one, from its ledger alone, once nothing at or
 //! below the cut can still change.
 
-use hopwire_model::{HistoryId, Moment, Store, StoreResult};
+use hopwire_model::{Entry, HistoryId, Moment, Seq, Store, StoreResult};
 
 use super::ledger::{Ledger, Subject};
 use super::lobby::{Obstacle, Visit, Visitor};
@@ -13,6 +13,8 @@ use crate::timing::RUN_PATIENCE;
 
 /// Keeps a page of history within a peer message.
 const PAGE_BYTES_MAX: usize = 4 << 20;
+/// A page that is read whole could be 256 MB before it is cut short, and stall the replica.
+const ENTRIES_PER_FETCH: usize = 64;
 
 /// What keeps `subject` at `cut` from being final, if anything.
 pub fn obstacle(ledger: &Ledger, subject: Subject, cut: HistoryId) -> Option<Obstacle> {
@@ -61,13 +63,8 @@ impl<S: Store> Owner<S> {
         Ok(match query {
             Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
             Query::History { object, after, limit } => {
-                let mut entries = self.store.entries(object, *after, *limit as usize)?;
-                let mut bytes = 0;
-                entries.retain(|entry| {
-                    bytes += entry.version.state.as_ref().map_or(0, |state| state.plain.len());
-                    entry.history_id <= cut && bytes <= PAGE_BYTES_MAX
-                });
-                Found::History(entries)
+                let fetch = |after, count| self.store.entries(object, after, count);
+                Found::History(page(fetch, *after, *limit as usize, cut)?)
             }
             Query::Receipt { key, .. } => {
                 let receipt = self.store.receipt(*key)?.filter(|(id, _)| *id <= cut);
@@ -77,5 +74,67 @@ impl<S: Store> Owner<S> {
             }
             Query::Scan(_, wanted) => scan::find(wanted, cut, replica, &mut self.store)?,
         })
+    }
+}
+
+/// Up to `limit` entries of one history, none of them above `cut`.
+fn page(
+    mut fetch: impl FnMut(Seq, usize) -> StoreResult<Vec<Entry>>,
+    after: Seq,
+    limit: usize,
+    cut: HistoryId,
+) -> StoreResult<Vec<Entry>> {
+    let (mut page, mut bytes) = (Vec::<Entry>::new(), 0);
+    loop {
+        let (had, wanted) = (page.len(), ENTRIES_PER_FETCH.min(limit - page.len()));
+        let fetched = fetch(page.last().map_or(after, |last| last.seq), wanted)?;
+        page.extend(fetched.into_iter().take_while(|entry| {
+            bytes += entry.version.state.as_ref().map_or(0, |state| state.plain.len());
+            entry.history_id <= cut && bytes <= PAGE_BYTES_MAX
+        }));
+        if page.len() == limit || page.len() < had + wanted {
+            return Ok(page);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use hopwire_model::{Change, Digest, State, Time, Version};
+
+    use super::*;
+
+    /// The numbers on a page of a history of 1,000 entries, and how many were fetched for it.
+    fn read(entry_bytes: usize, after: u64, limit: usize, cut: u64) -> (Vec<u64>, usize) {
+        let state = State { plain: Bytes::from(vec![0; entry_bytes]), ..State::default() };
+        let entry = |seq| Entry {
+            seq: Seq(seq),
+            history_id: HistoryId::cut_at(Time(seq)),
+            request: "key".into(),
+            change: Change::Rewritten,
+            version: Version { state: Some(state.clone()), ..Version::default() },
+            hash: Digest::of(b""),
+        };
+        let mut fetched = 0;
+        let fetch = |after: Seq, count| {
+            Ok((after.0 + 1..=1_000).take(count).map(entry).inspect(|_| fetched += 1).collect())
+        };
+        let page = page(fetch, Seq(after), limit, HistoryId::cut_at(Time(cut))).unwrap();
+        (page.iter().map(|entry| entry.seq.0).collect(), fetched)
+    }
+
+    #[test]
+    fn a_page_ends_at_its_limit_or_the_cut_or_the_end_of_the_history() {
+        assert_eq!(read(1, 10, 200, 2_000).0, Vec::from_iter(11..=210));
+        assert_eq!(read(1, 10, 200, 138).0, Vec::from_iter(11..=138));
+        assert_eq!(read(1, 900, 200, 2_000).0, Vec::from_iter(901..=1_000));
+    }
+
+    #[test]
+    fn a_page_of_large_entries_costs_little_more_than_it_holds() {
+        let (page, fetched) = read(256 << 10, 0, 1_000, 2_000);
+        assert_eq!(page.len(), 16);
+        assert!(fetched < 100, "{fetched} entries were read");
     }
 }
