@@ -77,3 +77,6 @@ from its future. The file seeds never touched a link, and 600 HTTP inputs were t
 | `unwrap` on the timeout header | caught | the run died of `SIGPIPE`, since fixed; not repeated |
 | An assertion on a tally's range | the run failed first on a forged log entry; not repeated | caught in 1,328 inputs |
 | A continuation's footprint not checked | **missed** | **missed** in 95,000 inputs, until the false alarm |
+
+The last is not left to the fuzzer: with that check removed, two tests in `vm/tests/vm/hostile.rs`
+fail every time ([the review](a-hostile-review.md)).

@@ -61,20 +61,20 @@ One at a time, against seeds 0..400. The number is how many seeds failed.
 | No fence on a late prepare | 11 | Not serializable; an acknowledged commit lost |
 | The coordinator counts a Yes after withdrawing | 70 | The same |
 | A withdrawal ignores the seal | 4 | Not serializable; an abort that applied |
-| Recovery counts an unsealed Yes | 1, later 0 | Not serializable |
+| Recovery counts an unsealed Yes | 1, later 0 | Not serializable. Now scripted |
 | A commit is forgotten early | 70 | Not serializable; money created |
 | A closed attempt can get a vote | 110 | An audit that never ends |
 | `Forgotten` is taken for an abort | 5 | Real-time order; an abort that applied |
 | A vote from an old disk | 28 | Raft messages that make no sense; not serializable |
 | A restart waits for one peer only | 3 | An acknowledged commit lost |
 | A follower acknowledges before its sync | 0, then 227 | See below |
-| No fence on a replica's earlier lives | **0** | **Not caught.** Scripted races in `crates/consensus` aim at it |
+| No fence on a replica's earlier lives | **0** | Not caught here. Three tests in `crates/consensus` fail |
 | An add may endanger a pending one | 27 | Not serializable |
 | A pending credit can be spent | 15 | Not serializable |
 | Adds are numbered as they arrive | 192 | Identifiers that fall |
-| A decider ignores the others' proposals | 3 | Identifiers that fall; a wrong cut |
+| A decider ignores the others' proposals | 3 | Identifiers that fall; a wrong cut. Now scripted |
 | A withdrawal after the handover | 75 | Not serializable |
-| A second run may exceed its holds | 1, later 0 | A wrongful refusal |
+| A second run may exceed its holds | 1, later 0 | A wrongful refusal. Now scripted |
 | An answer before its amendment is durable | 0, then 87 | See below |
 
 **A wrong guess:** that clients would notice whatever was told too early. They did not, in 400 seeds.
@@ -84,7 +84,8 @@ checks both directly (`world/durability.rs`). The "later" figures are from after
 also let more sorts of message straggle at once.
 
 Bugs caught by 5 seeds or fewer can slip through the few hundred of an ordinary test run. Make a long
-run after any change to the protocol.
+run after any change to the protocol. [A review](a-hostile-review.md) gave the three rarest a script
+each, and lists the tests that fail every time.
 
 ## A damaged chunk from a peer
 A replica that cannot import a chunk reports damage, sets its own data aside, and starts empty, though

@@ -1,0 +1,61 @@
+# A hostile review
+
+Someone who had written none of it read `controller`, `consensus` and the order of syncs in `store`,
+looking for what the simulator and the model do not cover. It was one pass of reading, not a proof.
+
+## Found
+Both are about size, which the simulator's small transactions never test. Neither gave a wrong answer.
+
+| What | How it was seen | Fix |
+|---|---|---|
+| All of a turn's rulings became one log entry. Above the 64 MB frame limit no follower could get it, and the leader would lead on with nothing committed. One ruling can be 4 MB | 100 requests of 60 KB made one message of 6,022,667 bytes. The stall itself is reasoned: simulated links have no limit | A batch above 1 MB is halved until it fits (`owner/entries.rs`) |
+| A page of history was read whole and then cut to 4 MB: up to 256 MB on the replica's thread, for one GET | 1,000 entries fetched for a page of 16 | Fetched 64 at a time (`owner/pin.rs`) |
+
+## Suspected, and sound on reading
+- **A follower's report, then its leader on an old disk.** The follower fences the old life before it
+  reports its log, and that report covers unsynced entries. So an entry is either under the bar or refused.
+- **Adds near the limits of `i64`.** Every add narrows its range so as not to overflow, and the vote
+  checks that range in 128 bits for every order. That covers the order of arrival, which a backlog uses.
+- **A retry after `Forgotten`** meets the receipt at the vote, and can end only as settled or `unknown`.
+  A receipt outlives the longest timeout: the least retention allowed is 60 s.
+- **A checkpoint** skips only the fields that are rebuilt from the pending votes, or hold no state.
+- **`launches` and `attempts`** cannot reach 65,535: retries end after 1.5 s, but for `Forgotten`,
+  which needs an attempt 5 s old.
+
+## Left as it is
+- Waiting programs and stranded prepares are bounded by count (16,384) and by time, not by bytes.
+- A log entry or checkpoint that does not decode counts as damage. A release that changed `Ruling` or
+  `Ledger` without raising the store's `FORMAT` would have every replica set its data aside at once.
+
+## Planted bugs, and the tests that fail every time
+Each was planted alone. A star marks a test written for this review.
+
+| Planted | Fails |
+|---|---|
+| No fence on earlier lives | `an_append_from_an_earlier_life_is_not_taken`, and two more |
+| Recovery counts an unsealed Yes | \*`a_yes_that_was_withdrawn_does_not_count_when_it_reaches_a_participant_in_doubt` |
+| A second run exceeds its holds | \*`a_second_run_that_would_change_what_was_only_read_starts_over` |
+| A decider ignores the others' proposals | \*`a_decider_commits_above_every_other_proposal` |
+| Recovery drops a dead decider's amendment | \*`an_amendment_outlives_its_decider_and_its_gateway` |
+| An add may endanger a pending one | \*`an_unbounded_debit_waits_for_a_payment_that_it_could_make_untrue` |
+| A pending credit can be spent | `a_claim_is_accepted_exactly_when_every_order_is_safe` |
+| Adds are numbered as they arrive | \*`an_add_that_commits_late_takes_the_place_that_its_identifier_gives_it` |
+| A vote from an old disk | \*`what_only_a_follower_knew_to_be_committed_outlives_its_leaders_disk`, and four more |
+| A leader replicates before it syncs | `a_leader_syncs_before_it_replicates`, and two more |
+| A follower commits an entry of an earlier term | `nothing_applied_is_lost_or_changed_and_the_group_heals`, on its fixed seeds |
+| A continuation's footprint is not checked | \*`a_continuation_that_has_read_one_object_twice_is_not_resumed`, and one more |
+
+## Changes to fault tests
+Every change to an existing line of the simulator, the checker, `chaos`, the process tests and the
+probe was read, up to 6578f21. None needed restoring.
+
+| Commit | Change | As strict? |
+|---|---|---|
+| 3c93375 | The probe spells its lists by hand | Yes. The guest's library was wrong, and the checker's model is unchanged |
+| 9dd4640 | A scenario's limit went from 2 s to 5 s | **No**, but 30b0be8 fixed the system and put the lines back exactly |
+| a08f491 | The audit makes 8 calls a client at once, not 256 | Yes. That is 256 by default, with the same patience and the same checks |
+| e657189 | `Shed` need not be reached | Yes: the counter was new. But no seed tries shedding together with faults |
+| b7bd754, 45515bb | More faults, more sorts of straggler, smaller chunks | Stricter. They changed what each seed does, and each old failure has a script |
+| d897541 | Reads take their client's timeout, not 5 s | Yes. Healing still allows 5 s |
+| e7601f9, 41eedd3 | Letters join the workload | Yes. A third of the seeds run without them |
+| 3625fd9 | Revocation is tested on another route | Yes. It demands the same statuses in the same time |
