@@ -33,8 +33,9 @@ def collect(stage, client, processes):
         share(read_receipt, requests_in(record.load(folder)))
         share(read_history, [(object, cut) for object in objects + letters_in(record.load(folder))])
         share(read_again, past_reads(stage, client, sends, cut))
-    finish_feed(stage, client, events, cut)
+    # From here the record can be judged, even if the feed never answers.
     client.recorder.write({"op": "last_cut", "cut": cut})
+    finish_feed(stage, client, events, cut)
     return cut
 
 
