@@ -1,0 +1,67 @@
+# Checked from outside
+
+## The problem
+
+The simulator, the model check and `hopwire chaos` were written with the implementation in view. If
+their authors misread a promise, the code and its tests can be wrong together. So
+[outside/](../outside/README.md) was written from the documents and the running system alone, in
+another language, with its own client, program and judge.
+
+## How to judge
+
+**Searching for a serial order** is what a checker must do when the system does not name one, and it
+is slow. It was not tried. Hopwire promises the order of its identifiers, so it is enough to run each
+transaction there. That is also stricter: a history that is serializable only in another order fails.
+
+**One replay from the start** would turn a single lost entry into a mismatch in all that follows.
+Instead each transaction runs against the *recorded* entries just before it, and every entry must
+come from such a run. By induction that proves the same, and a finding names the transaction at fault.
+
+**Resending until every request settles** would make the record tidy, and hide what an abort left
+behind. So half the requests are sent once only, and their fate is read from receipts at the end.
+
+## Can it fail?
+
+`--self-test` makes a real record tell each of 42 lies, and the promise concerned must catch each. But
+those lies come from the judge's own author. So the real server was also made to lose commits. In a
+scratch copy of the check, nodes were restarted with `--trust-disk-and-risk-losing-commits`, and
+`lose_the_only_other_copy` always restored an old disk. With two such faults and 3,347 transactions,
+12 of the 22 promises were reported violated: "Saved means saved" 69 times, and "All or nothing" 175.
+Without the flag, that fault has violated nothing.
+
+The first try at this found a flaw in the check. The feed rightly refused to pass a half transaction,
+the check gave up on it, and so reported only that the cluster had not come back. Histories are now
+judged even if the feed never finishes.
+
+## Results
+
+[The table](../docs/checked-from-outside.md) has the runs. No promise was violated. All were on one
+machine of 32 cores, with a load average of 35 to 70 from other work, so they say nothing of speed,
+nor of power cuts. Two smaller things turned up, at b05b22c:
+
+- A node that answers before a request's body has arrived closes the connection without saying so.
+  The client's next send on it gets no answer, and must count as `unknown`. One restart of the whole
+  cluster left 5,094 sends unanswered, most likely for this reason.
+- The feed can show a refused `deliver` for a letter that had already ended. It changes nothing, but
+  no document mentioned it.
+
+A cluster that was killed whole served again after 6.6 to 7.7 s, as documented. A revoked token last
+worked 1.3 s after its revocation, against a limit of 10.
+
+## False alarms
+
+Each was the check's own mistake.
+
+- 134 "lost" receipts had never been asked for: the list of requests was made before the last were sent.
+- "An older version delivered a letter", 219 times. New versions are made by overwriting a number in
+  the module, and the compiler had already encoded that number into the letter's arguments.
+- A 404 for a delivered letter was called stale, because the judge knew of no request that destroyed
+  it. It now takes the request that posted the letter.
+- The refused `deliver` above was called a transaction that nobody sent. The judge now allows one
+  only if it has no entries and the letter had ended before it, and a corruption pins that.
+
+## What is weak
+
+Clients wait for their answers, so the load falls just when a fault bites, and with links of 30 ms it
+is under 50 transactions a second. Faults come one round at a time, so recovery from one is seldom
+interrupted by the next. Runs last minutes, and so histories stay small.
