@@ -40,6 +40,8 @@ struct Share {
     controller: ControllerId,
     prepare: Prepare,
     proposal: Option<Time>,
+    /// Who passes errands on to the leader, except those that are sent again.
+    relay: Option<NodeId>,
 }
 
 pub enum Decision {
@@ -59,6 +61,8 @@ pub struct Plan {
     pub claims: Vec<Claim>,
     pub stops: Vec<Stop>,
     pub insist: bool,
+    /// Whether the gateway has enough traffic for relaying to pay.
+    pub is_busy: bool,
     /// With all that the program read, for the second run.
     pub decider: Option<(ControllerId, Vec<(Need, Version)>)>,
 }
@@ -70,7 +74,7 @@ impl Commit {
         let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
         let mut commit = Self { record, shares, stage, resend_at: cx.now + RESEND_AFTER };
         for share in commit.shares.iter().filter(|share| share.is_awaited()) {
-            cx.tell_leader(share.controller, share.errand());
+            cx.relay_to_leader(share.controller, share.relay, share.errand());
         }
         commit.hand_over_if_due(cx);
         commit
@@ -171,13 +175,11 @@ impl Commit {
 
     /// Sent once. A participant that misses it asks the others.
     fn announce(&self, outcome: &Outcome, to_confirm: &[ControllerId], cx: &mut Context) {
-        for Share { controller, prepare, .. } in &self.shares {
+        for Share { controller, prepare, relay, .. } in &self.shares {
             let asker = to_confirm.contains(controller).then_some(prepare.coordinator);
             let outcome = outcome.clone();
-            cx.tell_leader(
-                *controller,
-                Errand::Outcome { attempt: self.attempt(), outcome, asker },
-            );
+            let errand = Errand::Outcome { attempt: self.attempt(), outcome, asker };
+            cx.relay_to_leader(*controller, *relay, errand);
         }
     }
 }
@@ -195,7 +197,7 @@ impl Share {
 
 /// Gives each participant its share of the claims.
 fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
-    let Plan { age, record, claims, stops, insist, decider } = plan;
+    let Plan { age, record, claims, stops, insist, is_busy, decider } = plan;
     // Every controller it read from votes, even if it read only at a past identifier.
     let mut participants = Participants::new();
     for stop in &stops {
@@ -205,6 +207,7 @@ fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
     let share = |&controller| Share {
         controller,
         proposal: None,
+        relay: reporter(controller, &stops, cx).filter(|_| is_busy),
         prepare: Prepare {
             attempt: record.attempt,
             age,
