@@ -1,8 +1,8 @@
 //! Feeds the replica and obeys it.
 //!
 //! Each turn hands over everything that has arrived, advances the replica once, and then makes
-//! one write to each peer and one to the log. Nothing waits for a batch to fill: an idle node
-//! answers at once, and a busy one finds more waiting at each turn.
+//! one write to each peer and one to the log. An idle node answers at once. A busy one rests
+//! between turns (see [`crate::pace`]), and finds more waiting at each.
 
 use std::future::poll_fn;
 use std::io;

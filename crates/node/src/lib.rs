@@ -17,6 +17,7 @@ mod listener;
 mod log_thread;
 mod metrics;
 mod observe;
+mod pace;
 mod peer;
 mod process;
 mod progress;

@@ -9,7 +9,6 @@ use hopwire_controller::{Replica, Saved, Settings};
 use hopwire_model::{NodeId, StoreError};
 use hopwire_store::Opened;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tokio::runtime::LocalRuntime;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{error, info, warn};
 
@@ -22,7 +21,7 @@ use crate::metrics::Metrics;
 use crate::observe::{Observer, TraceOptions};
 use crate::peer::{self, Peers};
 use crate::tls::{KeyFolder, Tls};
-use crate::{NodeError, api, clock, inbox};
+use crate::{NodeError, api, clock, inbox, pace};
 
 /// A disk that needs more repairs than this within the window is not worth another.
 const REPAIRS_MAX: usize = 5;
@@ -49,21 +48,21 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
     options.config.node_named(&options.node.to_string())?;
     options.listen.iter().try_for_each(|host| options.config.check_host(host))?;
     raise_open_files_limit();
-    let runtime = LocalRuntime::new().map_err(NodeError::System)?;
+    let metrics = Arc::new(Metrics::default());
+    let runtime = pace::paced_runtime(metrics.messages_sent.clone()).map_err(NodeError::System)?;
     // As a task it takes its turn in the queue. The future given to `block_on` would jump it.
-    let node = runtime.spawn_local(serve(options));
+    let node = runtime.spawn_local(serve(options, metrics));
     let ended = runtime.block_on(node);
     // A name lookup that hangs must not hold up the exit.
     runtime.shutdown_background();
     ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
-async fn serve(options: NodeOptions) -> Result<(), NodeError> {
+async fn serve(options: NodeOptions, metrics: Arc<Metrics>) -> Result<(), NodeError> {
     let stop = tokio::spawn(stop_signal().map_err(NodeError::System)?);
     let tls = Tls::load(&options.keys, &options.config, options.node)?;
     let (directory, peer_listener, http_listener) = claim_directory_and_ports(&options)?;
     let config = Arc::new(options.config.clone());
-    let metrics = Arc::new(Metrics::default());
     let (replica, inbox) = inbox::channel();
     let peers =
         Peers::start(options.node, config.clone(), tls.clone(), peer_listener, metrics.clone())

@@ -1,0 +1,98 @@
+//! Makes a busy node take its work in batches.
+//!
+//! Waking costs far more than a message does: the sender interrupts another core, the caches are
+//! cold, and every turn ends in writes and a sync of its own. So a busy node rests between turns,
+//! deaf to its sockets, and whatever arrives meanwhile shares the next. A quiet node never rests,
+//! and a saturated one has no time left to.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use hopwire_model::Moment;
+use prometheus_client::metrics::counter::Counter;
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+
+use crate::clock;
+
+/// The longest time from one waking to the next. A transaction waits about ten times the period.
+const PERIOD_MAX: Duration = Duration::from_millis(4);
+/// The messages sent a second at which the period is longest. It grows with the square of the
+/// rate, because at a moderate one a rest would cost as much time and gather little.
+const BUSY_RATE: f64 = 12_000.0;
+/// A shorter rest saves less than its own timer costs.
+const REST_MIN: Duration = Duration::from_micros(100);
+/// The rate is taken over at least this long.
+const WINDOW: Duration = Duration::from_millis(50);
+
+/// A runtime on this thread that rests, whenever it has nothing left to run, before it looks for
+/// more. The rest blocks the thread on purpose: waiting on the sockets would end it early.
+pub fn paced_runtime(messages_sent: Counter) -> io::Result<LocalRuntime> {
+    let pace = Arc::new(Mutex::new(Pace::default()));
+    let waking = pace.clone();
+    let wake = move || waking.lock().expect("one thread").wake(clock::now(), messages_sent.get());
+    let rest = move || {
+        if let Some(rest) = pace.lock().expect("one thread").rest(clock::now()) {
+            std::thread::sleep(rest);
+        }
+    };
+    Builder::new_current_thread()
+        .enable_all()
+        .on_thread_unpark(wake)
+        .on_thread_park(rest)
+        .build_local(LocalOptions::default())
+}
+
+#[derive(Default)]
+struct Pace {
+    woke_at: Moment,
+    period: Duration,
+    window_began: Moment,
+    sent_before_window: u64,
+}
+
+impl Pace {
+    fn wake(&mut self, now: Moment, sent: u64) {
+        self.woke_at = now;
+        let window = now.since(self.window_began);
+        if window >= WINDOW {
+            let rate = (sent - self.sent_before_window) as f64 / window.as_secs_f64();
+            self.period = PERIOD_MAX.mul_f64((rate / BUSY_RATE).min(1.0).powi(2));
+            (self.window_began, self.sent_before_window) = (now, sent);
+        }
+    }
+
+    /// What is left of the period, if it is worth resting for.
+    fn rest(&self, now: Moment) -> Option<Duration> {
+        Some((self.woke_at + self.period).since(now)).filter(|&rest| rest >= REST_MIN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Wakes after another second, in which `messages` were sent.
+    fn pass_a_second(pace: &mut Pace, messages: u64) {
+        pace.wake(pace.woke_at + SECOND, pace.sent_before_window + messages);
+    }
+
+    #[test]
+    fn a_node_rests_only_while_it_is_busy() {
+        let mut pace = Pace::default();
+        for (messages, rest) in [(1_000, None), (1_000_000, Some(PERIOD_MAX)), (1_000, None)] {
+            pass_a_second(&mut pace, messages);
+            assert_eq!(pace.rest(pace.woke_at), rest);
+        }
+    }
+
+    #[test]
+    fn time_spent_working_comes_out_of_the_rest() {
+        let mut pace = Pace::default();
+        pass_a_second(&mut pace, 1_000_000);
+        assert_eq!(pace.rest(pace.woke_at + PERIOD_MAX / 4), Some(PERIOD_MAX * 3 / 4));
+        assert_eq!(pace.rest(pace.woke_at + PERIOD_MAX), None);
+    }
+}
