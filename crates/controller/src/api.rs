@@ -179,7 +179,6 @@ pub enum Counter {
     VotedYes,
     VotedNo,
     FollowerReported,
-    Relayed,
     FinishedAtOwner,
     Amended,
     AmendmentAskedAfter,

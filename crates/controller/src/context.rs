@@ -149,22 +149,6 @@ impl Context {
         to
     }
 
-    /// As [`Self::tell_leader`], but through `neighbour` if the leader is in another region. That
-    /// is one more message, over two links that a busy node writes to on every turn anyway.
-    pub fn relay_to_leader(
-        &mut self,
-        controller: ControllerId,
-        neighbour: Option<NodeId>,
-        errand: Errand,
-    ) {
-        let region = |node| self.topology.region(node);
-        let is_distant = region(self.links.leader(controller)) != region(self.me);
-        match neighbour.filter(|&node| is_distant && !self.links.is_suspect(node)) {
-            Some(neighbour) => self.send(neighbour, Message::Relay(errand)),
-            None => drop(self.tell_leader(controller, errand)),
-        }
-    }
-
     /// As [`Self::tell_leader`], when something has already gone unanswered.
     pub fn press_leader(&mut self, controller: ControllerId, errand: Errand) {
         let to = self.tell_leader(controller, errand);

@@ -26,8 +26,6 @@ pub enum Message {
         sender: NodeId,
         errand: Errand,
     },
-    /// The same, sent to a follower on purpose: see [`crate::context::Context::relay_to_leader`].
-    Relay(Errand),
     /// Where an attempt stands at the sender's controller. Always drawn from the committed log.
     Report {
         attempt: AttemptId,

@@ -273,7 +273,6 @@ impl<S: Store> Replica<S> {
             (Message::ForLeader { sender, errand }, Seat::Owner(owner)) => {
                 owner.handle_errand(sender, errand, from, cx)?;
             }
-            (Message::Relay(errand), Seat::Owner(owner)) => owner.handle_relay(from, errand, cx)?,
             (Message::Report { attempt, standing }, seat) => {
                 let Some(controller) = from.controller() else { return Ok(()) };
                 if let Seat::Owner(owner) = seat {

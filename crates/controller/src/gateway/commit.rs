@@ -40,8 +40,6 @@ struct Share {
     controller: ControllerId,
     prepare: Prepare,
     proposal: Option<Time>,
-    /// Who passes errands on to the leader, except those that are sent again.
-    relay: Option<NodeId>,
 }
 
 pub enum Decision {
@@ -61,8 +59,6 @@ pub struct Plan {
     pub claims: Vec<Claim>,
     pub stops: Vec<Stop>,
     pub insist: bool,
-    /// Whether the gateway has enough traffic for relaying to pay.
-    pub is_busy: bool,
     /// With all that the program read, for the second run.
     pub decider: Option<(ControllerId, Vec<(Need, Version)>)>,
 }
@@ -74,7 +70,7 @@ impl Commit {
         let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
         let mut commit = Self { record, shares, stage, resend_at: cx.now + RESEND_AFTER };
         for share in commit.shares.iter().filter(|share| share.is_awaited()) {
-            cx.relay_to_leader(share.controller, share.relay, share.errand());
+            cx.tell_leader(share.controller, share.errand());
         }
         commit.hand_over_if_due(cx);
         commit
@@ -175,11 +171,13 @@ impl Commit {
 
     /// Sent once. A participant that misses it asks the others.
     fn announce(&self, outcome: &Outcome, to_confirm: &[ControllerId], cx: &mut Context) {
-        for Share { controller, prepare, relay, .. } in &self.shares {
+        for Share { controller, prepare, .. } in &self.shares {
             let asker = to_confirm.contains(controller).then_some(prepare.coordinator);
             let outcome = outcome.clone();
-            let errand = Errand::Outcome { attempt: self.attempt(), outcome, asker };
-            cx.relay_to_leader(*controller, *relay, errand);
+            cx.tell_leader(
+                *controller,
+                Errand::Outcome { attempt: self.attempt(), outcome, asker },
+            );
         }
     }
 }
@@ -197,7 +195,7 @@ impl Share {
 
 /// Gives each participant its share of the claims.
 fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
-    let Plan { age, record, claims, stops, insist, is_busy, decider } = plan;
+    let Plan { age, record, claims, stops, insist, decider } = plan;
     // Every controller it read from votes, even if it read only at a past identifier.
     let mut participants = Participants::new();
     for stop in &stops {
@@ -207,7 +205,6 @@ fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
     let share = |&controller| Share {
         controller,
         proposal: None,
-        relay: reporter(controller, &stops, cx).filter(|_| is_busy),
         prepare: Prepare {
             attempt: record.attempt,
             age,

@@ -28,9 +28,6 @@ const TRANSACTIONS_MAX: usize = 8_192;
 const TRANSACTIONS_PER_CALLER_MAX: usize = TRANSACTIONS_MAX / 2;
 /// Failed attempts after which a transaction reserves what it could not have.
 const ATTEMPTS_BEFORE_RESERVING: u16 = 2;
-/// With this many transactions open for each controller in the cluster, most turns have something
-/// for every neighbour. With fewer, a relayed errand would cost two writes in place of one.
-const BUSY_PER_CONTROLLER: usize = 4;
 /// Objects that a transaction must have lost before it reserves all that it uses. One over many
 /// objects loses different ones each time, and would never win them one by one.
 const LOSSES_BEFORE_RESERVING_ALL: usize = 3;
@@ -117,7 +114,6 @@ impl Transactions {
     pub fn handle_homecoming(&mut self, home: Homecoming, answers: &mut Answers, cx: &mut Context) {
         let Homecoming { journey, ending } = home;
         let serial = journey.age.serial;
-        let is_busy = self.open.len() >= BUSY_PER_CONTROLLER * usize::from(cx.topology.controllers);
         let Some(transaction) = self.open.get_mut(&serial) else { return };
         match transaction.phase {
             Phase::Running { first_launch, .. } if journey.launch >= first_launch => {}
@@ -126,9 +122,7 @@ impl Transactions {
         cx.trace(transaction.ticket, || journey.came_home());
         match ending {
             Ending::Finished { invocation, finished } => {
-                if let Some(attempt) =
-                    transaction.prepare(journey, invocation, finished, is_busy, cx)
-                {
+                if let Some(attempt) = transaction.prepare(journey, invocation, finished, cx) {
                     self.by_attempt.insert(attempt, serial);
                 }
             }
@@ -258,7 +252,6 @@ impl Transaction {
         journey: Journey,
         invocation: Invocation,
         finished: Finished,
-        is_busy: bool,
         cx: &mut Context,
     ) -> Option<AttemptId> {
         let (decider, cooler) = arrange(&journey.hot, &finished.claims, cx);
@@ -295,15 +288,7 @@ impl Transaction {
         }
         let route = journey.stops.iter().map(|stop| stop.node).collect();
         let decider = decider.map(|decider| (decider, reads));
-        let plan = Plan {
-            age: journey.age,
-            record,
-            claims,
-            stops: journey.stops,
-            insist,
-            is_busy,
-            decider,
-        };
+        let plan = Plan { age: journey.age, record, claims, stops: journey.stops, insist, decider };
         self.phase = Phase::Voting { commit: Box::new(Commit::begin(plan, cx)), route };
         Some(attempt)
     }

@@ -46,16 +46,10 @@ impl Sign {
             Message::Run(_) | Message::Home(_) => Self::Hop,
             Message::Report { standing: Standing::Committed(_), .. } => Self::Decision,
             Message::Report { .. } => Self::Report,
-            Message::ForLeader { errand: Errand::Prepare(prepare), .. }
-            | Message::Relay(Errand::Prepare(prepare)) => {
-                if prepare.handover.is_some() {
-                    Self::Handover
-                } else {
-                    Self::Prepare
-                }
+            Message::ForLeader { errand: Errand::Prepare(prepare), .. } => {
+                if prepare.handover.is_some() { Self::Handover } else { Self::Prepare }
             }
-            Message::ForLeader { errand: Errand::Outcome { .. }, .. }
-            | Message::Relay(Errand::Outcome { .. }) => Self::Outcome,
+            Message::ForLeader { errand: Errand::Outcome { .. }, .. } => Self::Outcome,
             Message::ForLeader { errand: Errand::Withdraw(_), .. } => Self::Withdrawal,
             Message::ForLeader { errand: Errand::Inquire(_), .. } => Self::Inquiry,
             _ => return None,
