@@ -19,7 +19,7 @@ use crate::clock;
 const PERIOD_MAX: Duration = Duration::from_millis(4);
 /// The messages sent a second at which the period is longest. It grows with the square of the
 /// rate, because at a moderate one a rest would cost as much time and gather little.
-const BUSY_RATE: f64 = 12_000.0;
+const BUSY_RATE: f64 = 18_000.0;
 /// A shorter rest saves less than its own timer costs.
 const REST_MIN: Duration = Duration::from_micros(100);
 /// The rate is taken over at least this long.
