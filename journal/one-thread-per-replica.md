@@ -10,7 +10,7 @@ its size. So the budget goes on wake-ups and system calls, and the node is built
 - **One thread** runs the peer sockets, the HTTP server and the replica. There are already more
   processes than cores, so a second busy thread adds no capacity, and each hand-off adds a wake-up.
 - **A turn** takes everything that has arrived, advances the replica once, and makes one write to
-  each peer. No timer waits for a batch to fill.
+  each peer. No timer waited for a batch to fill; [a busy node now rests](cpu-per-transaction.md).
 - **One more thread** syncs the log, taking all that was queued during its last sync.
 - **One connection per pair**, used both ways. A replacement machine is answered on the connection
   it dialled, so it can rejoin before the directory has its address, even in a directory seat.

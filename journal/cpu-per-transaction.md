@@ -1,0 +1,119 @@
+# CPU per transaction
+
+**The aim** was 40,000 a second on one 32-core machine, at 300 µs of server CPU each.
+**It is missed.** The machine below kept up with 30,000, only just, at about 720 µs. Before this
+work's one large change, pacing, it kept up with 20,000 and not with 30,000.
+
+Unless said, figures are from a 32-vCPU AMD EPYC VM (512 KB of L2 a core) that ran nothing else:
+
+    hopwire bench --scale 0.2 --link-delay 30ms --rate RATE --seconds 5 --warm-up 3
+
+Each row is **one run** of 5 to 8 s, so none is a sustained rate in the benchmark's sense, and the
+host had other tenants. The same setting twice gave 669 and 685 µs, and kept up once. Read
+differences under 5% as none. Waits are for cold transactions. Every run was checked, and none was wrong.
+
+## First bottleneck: waking
+
+At 8,000 a second a transaction cost 2,139 µs and 17.5 writes for its 18.7 messages. Nearly every
+message had a turn to itself, and with it a write, an interrupt to another core, and cold caches.
+
+So a busy node now **rests** between turns (`crates/node/src/pace.rs`). The rest blocks the thread.
+Waiting on the sockets with a timer would not do, since every message would still wake it.
+
+| Offered | Longest period, and messages a second at which it is reached | CPU µs | Writes | p50 / p99 ms | Kept up |
+|---|---|---|---|---|---|
+| 8,000 | No rest | 2,139 | 17.5 | 69 / 79 | yes |
+| 8,000 | 4 ms at 16,000 | 2,047 | 17.1 | 71 / 81 | yes |
+| 8,000 | 4 ms at 12,000 | 1,708 | 16.6 | 73 / 83 | yes |
+| 8,000 `chain` | No rest | 2,535 | 27.6 | 78 / 105 | yes |
+| 8,000 `chain` | **4 ms at 18,000** | 2,223 | 26.8 | 80 / 98 | yes |
+| 8,000 `chain` | 4 ms at 12,000 | 1,831 | 23.2 | 88 / 101 | yes |
+| 8,000, no delay | No rest | 1,966 | 15.7 | 14 / 32 | yes |
+| 8,000, no delay | **4 ms at 18,000** | 1,968 | 16.3 | 12 / 38 | yes |
+| 20,000 | No rest | 1,059 | 10.1 | 92 / 453 | yes |
+| 20,000 | **4 ms at 18,000** | 989 | 10.2 | 85 / 108 | yes |
+| 30,000 | No rest | 944 | 6.6 | 446 / 8,978 | no: 21,601 |
+| 30,000 | **4 ms at 18,000** | 723 | 6.3 | 111 / 393 | yes |
+| 30,000 | 4 ms at 12,000, twice | 669, 685 | 5.1, 4.9 | 119 / 326, 134 / 1,401 | yes, no |
+| 40,000 | No rest | 1,339 | 5.8 | 8,258 / none | no: 15,185 |
+| 40,000 | 2 ms at 12,000 | 729 | 5.0 | 293 / none | no: 29,908 |
+| 40,000 | 4 ms at 12,000, while profiled | 797 | 4.7 | 434 / none | no: 26,766 |
+| 40,000 | 8 ms at 12,000 | 545 | 2.9 | 156 / 6,324 | no: 37,110 |
+| 70,000 | 4 ms at 16,000 | 2,460 | 8.2 | none | no: 8,344 |
+
+Where it did not keep up, clients sent again after `overloaded`, and the CPU includes that.
+
+A transaction waits about ten periods, so this is a trade, and the setting in bold is the cautious
+end of it. At 12,000 the CPU is lower, but `chain` takes 1.38 round trips where 1.35 are allowed.
+Longer periods are cheaper still, but admission takes a rest for a queue: it steers toward 40 ms of
+lag, and a probe meets up to four rests. On a busy machine a 10 ms period had requests refused.
+
+My first rule was to rest three times as long as the node had worked. I dropped it by reasoning:
+where a write is dear and peers are many, a node is busy at a low rate, and would pay the whole wait
+and gather nothing. Counting messages has a fault too: `chain` looks busier than it is.
+
+**Rests lengthen the measured link**, since the probe shares the thread: 62 ms at 8,000 a second, 66
+to 70 at 30,000. That flatters waits given in round trips. The injected delay also ends only at a
+turn, which a real link would not, and that counts against us.
+
+## Second bottleneck: one leader, and a flat profile
+
+The largest firm's controller has a leader that does 5.7% of all the servers' work, where an even
+share is 2.8%. It has one thread, so it is full when the cluster uses about 18 cores. At 30,000 a
+second the cluster used about 20. To reach 40,000 the cost must fall to about 440 µs, or that
+leader must get a second thread or shed its share of programs.
+
+Its profile, taken on a busy Intel machine at 16,000 a second, has no peak:
+
+| Part | Share |
+|---|---|
+| Running programs, with their reads | 20% |
+| Applying the log: ledger, histories, hashes | 17% |
+| HTTP/2, JSON and tokens, with their system calls | 15% |
+| Judging prepares and outcomes | 15% |
+| Reading and decoding peers' messages | 10% |
+| Writing to peers | 4% |
+
+Running a program costs 46 µs in a loop of its own, and about twice that here. The functions at the
+top are the allocator's free list, `memmove`, `memcmp` and hash lookups. That suggests cache misses,
+but these machines have no hardware counters to show it. The 300 µs came from adding up prototypes
+that each ran alone with warm caches. I had guessed that pacing alone would come near it, because a
+busy machine with 4 controllers fell from 630 to 344 µs. With 12 there are more hops and more links.
+
+## What else was tried
+
+All at 30,000 a second and 4 ms at 12,000, and all but the first with relaying.
+
+| Variant | CPU µs | Writes | p50 / p99 ms | Kept up |
+|---|---|---|---|---|
+| Without relaying | 669 | 5.1 | 119 / 326 | yes |
+| Relaying by region | 649 | 4.0 | 117 / 418 | yes |
+| Fat LTO, one codegen unit | 605 | 4.3 | 106 / 139 | yes |
+| jemalloc for mimalloc | 624 | 3.8 | 115 / 2,310 | no |
+| Each node pinned to 4 cores | 646 | 4.0 | 115 / 1,229 | no |
+| Each node pinned to 1 core | 826 | 5.2 | 146 / none | no |
+| 6 generator threads for 15 | 643 | 4.1 | 110 / 438 | yes |
+| Full rests from 8,000 messages, more relaying | 604 | 3.7 | 111 / 860 | yes |
+| The same with fat LTO, at 40,000 | 552 | 2.9 | 136 / 3,604 | no: 37,422 |
+
+- **Relaying by region** sent prepares and outcomes through the follower beside the gateway, so a
+  node writes to 13 peers and not 21. A first run in overload looked like a large gain (587 µs
+  against 797). Below overload it was 3%, for one more node that can lose an outcome. It is in the
+  commit "Relay a busy gateway's prepares and outcomes through the follower beside it".
+- **Fat LTO** gave 7%, and took the build from one minute to four. So it is not the default, but
+  `cargo build --profile dist` has it.
+- **Several replicas in one process** was not built. It would save sockets and syncs, and the kernel
+  was only 20% of the profile at 40,000, the log's thread 1.4%. It would not help the one full thread.
+- **A batched client protocol** was not built. It could save at most HTTP's 15%.
+
+These were kept on the strength of the profile, where each was 1 to 3%. None was timed alone, and
+all the figures above include them:
+
+- A module's initial zeros are no longer stored, copied and compared at each hop.
+- A read decodes an entry only as far as its version, and a leader does not decode its own entries.
+- Holds and proposals need no allocation unless shared, and messages are encoded in one buffer.
+- The leader's notice of each commit is gone: a follower knows from its own sync.
+
+## Next
+Give HTTP, or programs, a thread of their own on a node that is full. Keep heads and holds in one
+table, so that a claim misses the cache once. Let admission discount a node's own rests.
