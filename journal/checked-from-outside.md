@@ -35,7 +35,7 @@ judged even if the feed never finishes.
 
 ## Results
 
-[The table](../docs/checked-from-outside.md) has the runs. No promise was violated. All were on one
+[The table](../docs/checked-from-outside.md) has the latest runs. No promise was violated. All were on one
 machine of 32 cores, with a load average of 35 to 70 from other work, so they say nothing of speed,
 nor of power cuts. Two smaller things turned up, at b05b22c:
 
@@ -45,8 +45,8 @@ nor of power cuts. Two smaller things turned up, at b05b22c:
 - The feed can show a refused `deliver` for a letter that had already ended. It changes nothing, but
   no document mentioned it.
 
-A cluster that was killed whole served again after 6.6 to 7.7 s, as documented. A revoked token last
-worked 1.3 s after its revocation, against a limit of 10.
+A cluster that was killed whole served again after 6.4 to 7.9 s, as documented. A revoked token last
+worked 1.8 s after its revocation, against a limit of 10.
 
 ## False alarms
 
