@@ -27,7 +27,7 @@ const RUST: Template = &[
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder to make. Its name is the program's: lower-case letters, digits and '_'
+    /// The folder to make. Its name is the program's: lower-case letters, digits, '_' and '-'
     name: PathBuf,
     /// Write it in Rust, and not AssemblyScript
     #[arg(long)]
@@ -37,7 +37,7 @@ pub struct Args {
 pub fn run(Args { name: dir, rust }: Args) -> Result<ExitCode> {
     let name = dir.file_name().and_then(|name| name.to_str()).filter(|name| is_valid(name));
     let name = name.context(
-        "a program's name starts with a letter, and has up to 32 lower-case letters, digits or '_'",
+        "a program's name starts with a letter, and has up to 32 lower-case letters, digits, '_' or '-'",
     )?;
     let (language, template) =
         if rust { (Language::Rust, RUST) } else { (Language::AssemblyScript, ASSEMBLYSCRIPT) };
@@ -64,5 +64,5 @@ Then, with a cluster running (`hopwire dev`):
 fn is_valid(name: &str) -> bool {
     name.len() <= 32
         && name.starts_with(|first: char| first.is_ascii_lowercase())
-        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-'))
 }

@@ -25,7 +25,8 @@ struct Package {
 
 #[derive(Deserialize)]
 struct CargoManifest {
-    package: Package,
+    /// A workspace has none.
+    package: Option<Package>,
 }
 
 impl Program {
@@ -34,12 +35,13 @@ impl Program {
         let (language, package) = if let Ok(text) = read("package.json") {
             let package = serde_json::from_str(&text);
             (Language::AssemblyScript, package.context("package.json gives the program no name")?)
-        } else if let Ok(text) = read("Cargo.toml") {
-            let manifest = toml::from_str::<CargoManifest>(&text);
-            (Language::Rust, manifest.context("Cargo.toml is not a program's")?.package)
+        } else if let Ok(text) = read("Cargo.toml")
+            && let CargoManifest { package: Some(package) } = toml::from_str(&text)?
+        {
+            (Language::Rust, package)
         } else {
             bail!(
-                "there is no package.json or Cargo.toml in {}; run this in a program's folder, \
+                "{} has no package.json or Cargo.toml that names a program; run this in a program's folder, \
                  or make one with `hopwire new NAME`",
                 dir.display()
             );

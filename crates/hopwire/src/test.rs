@@ -20,9 +20,6 @@ pub struct Args {
     /// Run only the tests whose names contain this
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     only: String,
-    /// Test the module as it was last built
-    #[arg(long)]
-    no_build: bool,
 }
 
 const LANGUAGE: &str = "\
@@ -39,12 +36,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let program = Program::in_folder(&args.dir)?;
     let scripts = scripts(&args.dir)?;
     let began = Instant::now();
-    let module = match args.no_build {
-        true => {
-            fs::read(program.module_path()).context("there is no module; run `hopwire build`")?
-        }
-        false => build(&program)?,
-    };
+    let module = build(&program)?;
     let built = began.elapsed();
     let mut tester = Tester::new(&module)?;
     let (mut passed, mut failed) = (0, 0);
@@ -56,8 +48,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     ensure!(passed + failed > 0, "no test was run; see `hopwire test --help` for how to write one");
-    let ran = began.elapsed() - built;
-    say!("\n{passed} passed, {failed} failed in {ran:.0?}, after building for {built:.1?}");
+    let (ran, built) = (began.elapsed() - built, built.as_secs_f32());
+    say!("\n{passed} passed, {failed} failed in {ran:.0?}, after building for {built:.1}s");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -3,7 +3,7 @@
 
 import { readFileSync, writeFileSync } from "node:fs";
 import path from "node:path";
-import { adopt } from "../lib/adopt.js";
+import { Stamp } from "../lib/stamp.js";
 
 const [compiled, file, ...extra] = process.argv.slice(2);
 if (!file || extra.length > 0) {
@@ -11,8 +11,15 @@ if (!file || extra.length > 0) {
   process.exit(2);
 }
 
+const stamp = new Stamp(path.dirname(file));
+stamp.note(compiled);
+if (stamp.isCurrent()) process.exit(0);
+
 try {
+  const { adopt } = await import("../lib/adopt.js");
   writeFileSync(file, adopt(readFileSync(compiled), path.basename(file, ".wasm")));
+  stamp.note(file);
+  stamp.save();
 } catch (error) {
   console.error(error.message);
   process.exitCode = 1;

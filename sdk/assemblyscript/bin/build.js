@@ -2,7 +2,7 @@
 // Builds the program in a folder, and writes NAME.wasm beside its source.
 
 import { writeFile } from "node:fs/promises";
-import { build } from "../lib/build.js";
+import { Stamp } from "../lib/stamp.js";
 
 const [folder = ".", ...extra] = process.argv.slice(2);
 if (extra.length > 0 || folder.startsWith("-")) {
@@ -10,9 +10,15 @@ if (extra.length > 0 || folder.startsWith("-")) {
   process.exit(2);
 }
 
+const stamp = new Stamp(folder);
+if (stamp.isCurrent()) process.exit(0);
+
 try {
-  const { module, file, warnings } = await build(folder);
+  const { build } = await import("../lib/build.js");
+  const { module, file, warnings } = await build(folder, (input) => stamp.note(input));
   await writeFile(file, module);
+  stamp.note(file);
+  stamp.save();
   process.stderr.write(warnings);
   console.log(`${file}: ${module.length} bytes`);
 } catch (error) {

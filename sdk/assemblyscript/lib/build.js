@@ -15,10 +15,14 @@ const RUNTIME = fileURLToPath(new URL("../assembly", import.meta.url));
 asc.libraryFiles["util/string"] = asc.libraryFiles["util/string"]
   .replace("itoa64(<i32>value, 10)", "itoa64(<i64>value, 10)");
 
-/** Returns the module, the file that it belongs in, and the compiler's warnings. */
-export async function build(folder) {
+/**
+ * Returns the module, the file that it belongs in, and the compiler's warnings.
+ * `beforeReading` is told of each file that the result depends on.
+ */
+export async function build(folder, beforeReading = () => {}) {
+  beforeReading(path.join(folder, "package.json"));
   const name = await programName(folder);
-  const { binary, kinds, warnings } = await compile(path.resolve(folder));
+  const { binary, kinds, warnings } = await compile(path.resolve(folder), beforeReading);
   if (kinds.length === 0) throw new Error("the program has no @object class");
   const entries = kinds.flatMap((kind) =>
     kind.messages.map((message) => [entryName(kind, message), `${kind.name}.${message.name}`]),
@@ -35,7 +39,7 @@ async function programName(folder) {
   throw new Error(`${file} must give the program a "name" of letters, digits, '_' or '-'`);
 }
 
-async function compile(folder) {
+async function compile(folder, beforeReading) {
   const [transform, places] = [new ObjectTransform(), new PlaceTransform()];
   const options = [
     ["index.ts", "--baseDir", folder, "--sourceMap"],
@@ -50,6 +54,11 @@ async function compile(folder) {
     transforms: [transform, places],
     // The compiler would look for the library under the base folder, absolute though its path is.
     listFiles: () => ["prelude.ts"],
+    readFile: (name, base) => {
+      const file = path.resolve(base, name);
+      beforeReading(file);
+      return readFile(file, "utf8").catch(() => null);
+    },
   });
   const remarks = stderr.toString().replace(/^FAILURE [^]*/m, "");
   if (!places.binary) throw new Error(remarks.trim() || error.message);

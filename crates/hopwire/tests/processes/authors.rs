@@ -64,9 +64,17 @@ fn a_new_program_passes_its_tests_until_it_is_broken() {
         (&[][..], "index.ts", ".sdk/hopwire.d.ts"),
         (&["--rust"][..], "src/lib.rs", ".sdk/hopwire/Cargo.toml"),
     ] {
-        let program = Program::new("fresh", flags);
+        let program = Program::new("fresh-one", flags);
         assert!(program.dir.join(sdk).exists());
         program.hopwire("test").expect_code(0).expect_text("3 passed, 0 failed");
+
+        // The module is built again if anything has changed, even the module, and only then.
+        let module = program.dir.join("fresh-one.wasm");
+        program.write("fresh-one.wasm", "damaged");
+        program.hopwire("test").expect_code(0);
+        let written = module.metadata().unwrap().modified().unwrap();
+        program.hopwire("test").expect_code(0);
+        assert_eq!(module.metadata().unwrap().modified().unwrap(), written);
 
         let text = fs::read_to_string(program.dir.join(source)).unwrap();
         program.write(source, &text.replace("get().sweets.add(sweets)", "get().sweets.add(1)"));
