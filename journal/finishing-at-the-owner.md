@@ -38,7 +38,7 @@ that shows: 4,793 to 4,895 µs at C, 4,803 to 4,987 at D, and 4,799 to 5,016 at 
 
 **What E costs.** A hot transaction takes three round trips: the votes, the decision, and making the
 amended appends durable at their owners. With no link delay its median was 13 ms, against 8 in the
-first version, though its p99 fell from 92 to 22. The coordinator cannot withdraw after the handover.
+first version, though its p99 fell from 92 to 22. The coordinator cannot withdraw after the referral.
 And the program runs twice.
 
 ## At scale 0.2
@@ -76,7 +76,7 @@ refuted that: from cold, it settled every one of 4,000 rewrites a second.
   only time.
 - **Readers need more heat than writers** before they go to the owner. Otherwise a rulebook that
   everyone reads, amended now and then, would draw all the traffic to one leader.
-- **A revision hashes the bytes written,** and not only the attempt. A handover that a new leader
+- **A revision hashes the bytes written,** and not only the attempt. A referral that a new leader
   decides afresh can write different bytes under the same attempt.
 - **A rerun may drop a shared add.** The starting design said that it must repeat them exactly. But
   every other holder already reckons with that add aborting, and a rerun that ends in a refusal needs this.

@@ -1,6 +1,6 @@
 # How programs move
 
-**The problem.** The brief has a running program hop to the controller of each object it needs,
+**The problem.** The requirements have a running program hop to the controller of each object it needs,
 3 to 5 controllers a transaction, 40,000 transactions a second. Auditors later run the same program
 in one place. So a hop must be cheap, and it must be invisible: the same verdict and the same
 claims with hops and without, even when the verdict is "out of fuel".
@@ -17,7 +17,7 @@ These are prototypes before the project: 12 reads, 3 hops, 4 writes, about ±20%
 | QuickJS inside WebAssembly | 95 | 1,725 / 2,219 / 2,680 |
 
 We took asyncify on wasmi. Running again from a log is simpler and smaller, but it repeats every
-step at every hop, and the brief asks that the running program move. wasmtime is faster, but took
+step at every hop, and the requirement is that the running program move. wasmtime is faster, but took
 207 s to build against 29 s, and a packet costs more than the difference.
 
 ## What it costs now

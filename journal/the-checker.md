@@ -4,7 +4,7 @@
 
 Hopwire's promises are about what clients see, and most can be broken without any error being
 raised. A check built from the server's own types would repeat the server's mistakes. So the checker
-was written from the brief and the HTTP interface, by someone who had not read the server, and
+was written from the requirements and the HTTP interface, by someone who had not read the server, and
 depends on none of its crates: it sees JSON values, and identifiers as strings.
 
 ## Verify the order, or search for one?

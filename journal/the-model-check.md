@@ -58,8 +58,8 @@ decider.
 | `Forgotten` is No to a participant | holds can always drain | 2, and a round of recovery |
 | `Forgotten` is nothing to a coordinator | the answer | 19 |
 | **Finishing at the owner** | | |
-| Hand over only with every Yes | agreement | 7 |
-| No withdrawal after the handover | agreement | 8 |
+| Refer only with every Yes | agreement | 7 |
+| No withdrawal after the referral | agreement | 8 |
 | Decide at or above every proposal | the identifier | 5 |
 | Recovery carries the amendment | agreement on what is appended | 7 |
 | An answer waits for the amended | saved when answered | 6 |
@@ -104,7 +104,7 @@ decider.
   on just two disks. A test keeps this limit in view.
 - **`aborted` is about one send.** A resend can be told so while the first send goes on to commit.
   Only the client knows of both, so it is the client that must remember its doubt.
-- **A handover gives up the withdrawal.** If the decider then loses its majority, the others keep
+- **A referral gives up the withdrawal.** If the decider then loses its majority, the others keep
   their holds until it returns, even with the coordinator alive. Without a decider that takes the
   loss of both.
 

@@ -73,7 +73,7 @@ One at a time, against seeds 0..400. The number is how many seeds failed.
 | A pending credit can be spent | 15 | Not serializable |
 | Adds are numbered as they arrive | 192 | Identifiers that fall |
 | A decider ignores the others' proposals | 3 | Identifiers that fall; a wrong cut. Now scripted |
-| A withdrawal after the handover | 75 | Not serializable |
+| A withdrawal after the referral | 75 | Not serializable |
 | A second run may exceed its holds | 1, later 0 | A wrongful refusal. Now scripted |
 | An answer before its amendment is durable | 0, then 87 | See below |
 

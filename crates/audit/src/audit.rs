@@ -10,7 +10,7 @@ use crate::digest::Fingerprint;
 use crate::past::Past;
 use crate::replay::Case;
 use crate::source::Pass;
-use crate::workspace::{Standing, Workspace};
+use crate::workspace::{Progress, Workspace};
 use crate::{
     Check, ClusterDigest, Error, Finding, KeptDigest, Programs, Result, Source, Sum, Total,
     Watcher, Window, chain,
@@ -59,22 +59,22 @@ impl Audit {
         }
         let (mut workspace, saved) = Workspace::open(&self.workspace, self.memory_bytes)?;
         let resumed_at = saved.as_ref().map(|saved| saved.digest.at);
-        let mut standing = match saved {
+        let mut progress = match saved {
             Some(saved) => self.resume(saved, source)?,
-            None => Standing { from: self.from, totals: self.zeros(), ..Standing::default() },
+            None => Progress { from: self.from, totals: self.zeros(), ..Progress::default() },
         };
         let mut pass = Pass::new(end, watcher);
-        if let Some(kept) = self.unchecked_digest(&standing) {
-            self.advance(kept.at, source, &mut pass, &mut workspace, &mut standing)?;
-            if standing.digest.at == kept.at {
-                standing.findings.extend(kept.check(&standing.digest, source)?);
-                standing.held_against.push(kept.root());
+        if let Some(kept) = self.unchecked_digest(&progress) {
+            self.advance(kept.at, source, &mut pass, &mut workspace, &mut progress)?;
+            if progress.digest.at == kept.at {
+                progress.findings.extend(kept.check(&progress.digest, source)?);
+                progress.held_against.push(kept.root());
             }
         }
-        self.advance(end, source, &mut pass, &mut workspace, &mut standing)?;
-        workspace.save(&standing)?;
+        self.advance(end, source, &mut pass, &mut workspace, &mut progress)?;
+        workspace.save(&progress)?;
 
-        let Standing { digest, entries, replayed, totals, mut findings, .. } = standing;
+        let Progress { digest, entries, replayed, totals, mut findings, .. } = progress;
         if digest.at == end {
             findings.extend(self.sums.iter().zip(&totals).filter_map(|(sum, at)| sum.check(at)));
         }
@@ -85,11 +85,11 @@ impl Audit {
         self.sums.iter().map(Sum::zero).collect()
     }
 
-    fn unchecked_digest(&self, standing: &Standing) -> Option<&KeptDigest> {
-        self.against.as_ref().filter(|kept| !standing.held_against.contains(&kept.root()))
+    fn unchecked_digest(&self, progress: &Progress) -> Option<&KeptDigest> {
+        self.against.as_ref().filter(|kept| !progress.held_against.contains(&kept.root()))
     }
 
-    fn resume(&self, saved: Standing, source: &mut dyn Source) -> Result<Standing> {
+    fn resume(&self, saved: Progress, source: &mut dyn Source) -> Result<Progress> {
         let names = |totals: &[Total]| totals.iter().map(|t| t.sum.clone()).collect::<Vec<_>>();
         let reason = if saved.from != self.from || names(&saved.totals) != names(&self.zeros()) {
             "it was begun with another start or other sums"
@@ -111,19 +111,19 @@ impl Audit {
         source: &mut dyn Source,
         pass: &mut Pass,
         workspace: &mut Workspace,
-        standing: &mut Standing,
+        progress: &mut Progress,
     ) -> Result<()> {
         let programs = source.programs().clone();
-        let streamed = pass.stream(source, (standing.digest.at, through), |window| {
-            if standing.findings.len() >= FINDINGS_MAX {
+        let streamed = pass.stream(source, (progress.digest.at, through), |window| {
+            if progress.findings.len() >= FINDINGS_MAX {
                 return Ok(ControlFlow::Break(()));
             }
-            self.take(window, &workspace.past, &programs, standing)?;
-            workspace.save_if_due(standing).map(ControlFlow::Continue)
+            self.take(window, &workspace.past, &programs, progress)?;
+            workspace.save_if_due(progress).map(ControlFlow::Continue)
         });
-        // These come between windows, when the past and the standing agree.
+        // These come between windows, when the past and the progress agree.
         if let Err(Error::Interrupted | Error::Cluster(_)) = streamed {
-            workspace.save(standing)?;
+            workspace.save(progress)?;
         }
         streamed
     }
@@ -133,23 +133,23 @@ impl Audit {
         window: Window,
         past: &Past,
         programs: &Programs,
-        standing: &mut Standing,
+        progress: &mut Progress,
     ) -> Result<()> {
-        standing.entries += past.add(&window.transactions)?;
+        progress.entries += past.add(&window.transactions)?;
         let examine = |transaction| self.examine(&transaction, past, programs);
         let examined: Vec<_> =
             window.transactions.into_par_iter().map(examine).collect::<Result<_>>()?;
-        window.findings.into_iter().for_each(|finding| note(&mut standing.findings, finding));
+        window.findings.into_iter().for_each(|finding| note(&mut progress.findings, finding));
         for Examined { fingerprint, findings, changes } in examined {
-            standing.digest.add(&fingerprint);
-            standing.last = Some((fingerprint.id, fingerprint.hash));
-            standing.replayed += u64::from(fingerprint.id > self.from);
-            findings.into_iter().for_each(|finding| note(&mut standing.findings, finding));
+            progress.digest.add(&fingerprint);
+            progress.last = Some((fingerprint.id, fingerprint.hash));
+            progress.replayed += u64::from(fingerprint.id > self.from);
+            findings.into_iter().for_each(|finding| note(&mut progress.findings, finding));
             for (place, message, amount) in changes {
-                standing.totals[place].add(message, amount);
+                progress.totals[place].add(message, amount);
             }
         }
-        standing.digest.at = window.through;
+        progress.digest.at = window.through;
         Ok(())
     }
 
@@ -180,7 +180,7 @@ impl Audit {
     }
 }
 
-fn ends_alike(saved: &Standing, source: &mut dyn Source) -> Result<bool> {
+fn ends_alike(saved: &Progress, source: &mut dyn Source) -> Result<bool> {
     let Some((id, hash)) = saved.last else { return Ok(true) };
     let window = source.read(id.previous(), id)?;
     Ok(window.transactions.first().is_some_and(|last| Fingerprint::of(last).hash == hash))

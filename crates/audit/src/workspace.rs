@@ -18,7 +18,7 @@ const UNSAVED_ENTRY_BYTES: usize = 256;
 
 /// All that an audit has concluded so far. `digest.at` is how far that is.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct Progress {
     pub from: HistoryId,
     pub digest: ClusterDigest,
     /// The last transaction and its hash, by which to know the same record again.
@@ -40,45 +40,45 @@ pub(crate) struct Workspace {
 }
 
 impl Workspace {
-    /// Returns the standing of the audit that last worked here, if any did.
-    pub fn open(dir: &Path, memory_bytes: usize) -> Result<(Self, Option<Standing>)> {
+    /// Returns the progress of the audit that last worked here, if any did.
+    pub fn open(dir: &Path, memory_bytes: usize) -> Result<(Self, Option<Progress>)> {
         let (path, past) = (dir.join("standing"), Past::open(dir, memory_bytes)?);
-        let standing = match fs::read(&path) {
+        let progress = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             read => Some(decode(&read.at(&path)?).filter(|saved| past.reaches(saved.digest.at))),
         };
-        let standing = standing.map(|saved| saved.ok_or(Error::CannotResume("it is damaged")));
-        let standing = standing.transpose()?;
+        let progress = progress.map(|saved| saved.ok_or(Error::CannotResume("it is damaged")));
+        let progress = progress.transpose()?;
         let workspace = Self {
             path,
             past,
             unsaved_entries_max: (memory_bytes / UNSAVED_ENTRY_BYTES) as u64,
-            saved_entries: standing.as_ref().map_or(0, |saved| saved.entries),
+            saved_entries: progress.as_ref().map_or(0, |saved| saved.entries),
             saved_at: Instant::now(),
         };
-        Ok((workspace, standing))
+        Ok((workspace, progress))
     }
 
-    pub fn save_if_due(&mut self, standing: &Standing) -> Result<()> {
-        let is_due = standing.entries - self.saved_entries >= self.unsaved_entries_max
+    pub fn save_if_due(&mut self, progress: &Progress) -> Result<()> {
+        let is_due = progress.entries - self.saved_entries >= self.unsaved_entries_max
             || self.saved_at.elapsed() >= SAVE_EVERY;
-        if is_due { self.save(standing) } else { Ok(()) }
+        if is_due { self.save(progress) } else { Ok(()) }
     }
 
-    /// The past goes first, so that it is never behind the standing.
-    pub fn save(&mut self, standing: &Standing) -> Result<()> {
-        self.past.save(standing.digest.at)?;
-        let body = encoding::encode(standing);
+    /// The past goes first, so that it is never behind the progress.
+    pub fn save(&mut self, progress: &Progress) -> Result<()> {
+        self.past.save(progress.digest.at)?;
+        let body = encoding::encode(progress);
         let draft = self.path.with_extension("new");
         let mut file = File::create(&draft).at(&draft)?;
         file.write_all(&[&Digest::of(&body).0[..], &body].concat()).at(&draft)?;
         file.sync_all().and_then(|()| fs::rename(&draft, &self.path)).at(&draft)?;
-        (self.saved_entries, self.saved_at) = (standing.entries, Instant::now());
+        (self.saved_entries, self.saved_at) = (progress.entries, Instant::now());
         Ok(())
     }
 }
 
-fn decode(bytes: &[u8]) -> Option<Standing> {
+fn decode(bytes: &[u8]) -> Option<Progress> {
     let (hash, body) = bytes.split_first_chunk()?;
     encoding::decode(body).ok().filter(|_| Digest::of(body) == Digest(*hash))
 }

@@ -12,7 +12,7 @@
 //! a witness, and that witness's time lies between the two.
 //!
 //! **Restarts.** A witness shows only times below a *ceiling* that it has reserved in the
-//! directory's log, the [`Ledger`], at most [`LEASE`] ahead. A reading expires when its upper bound
+//! directory's log, the [`Roster`], at most [`LEASE`] ahead. A reading expires when its upper bound
 //! reaches that ceiling. So a witness that has reached its ceiling, or has been silent for a whole
 //! lease, is bound by no reading anywhere. It may then set itself to any time above the ceiling,
 //! and it picks the time that the others show. That is how a witness starts, restarts, and mends
@@ -21,8 +21,8 @@
 mod bounds;
 mod clock;
 mod dial;
-mod ledger;
 mod peers;
+mod roster;
 mod walls;
 mod witness;
 
@@ -30,7 +30,7 @@ use std::time::Duration;
 
 pub use bounds::Reading;
 pub use clock::{Clock, PollId};
-pub use ledger::{Ledger, Motion};
+pub use roster::{Motion, Roster};
 pub use witness::{Report, Witness, WitnessEvent};
 
 /// How far from true time a monotonic clock may run, in parts per million.

@@ -15,10 +15,10 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::dial::Dial;
-use crate::ledger::{Life, Reservation};
 use crate::peers::Peers;
+use crate::roster::{Life, Reservation};
 use crate::walls::Walls;
-use crate::{Clock, LEASE, Ledger, Motion, POLL_INTERVAL, PollId, Reading};
+use crate::{Clock, LEASE, Motion, POLL_INTERVAL, PollId, Reading, Roster};
 
 /// Outlasts any lease of an earlier holder, by more than two clocks can drift apart meanwhile.
 const SILENCE: Duration = LEASE.saturating_add(Duration::from_millis(20));
@@ -74,7 +74,7 @@ pub struct Witness {
     reservations: u64,
     peers: Clock,
     walls: Walls,
-    /// The peers' ceilings as last seen in the ledger, and when they changed.
+    /// The peers' ceilings as last seen in the roster, and when they changed.
     peer_ceilings: [Time; 2],
     peer_expected_until: Moment,
     next_poll: Moment,
@@ -126,12 +126,12 @@ impl Witness {
         }
     }
 
-    /// `ledger` holds committed motions only, and is `None` until the replica has caught up.
-    pub fn advance(&mut self, now: Moment, wall: Time, ledger: Option<&Ledger>) {
+    /// `roster` holds committed motions only, and is `None` until the replica has caught up.
+    pub fn advance(&mut self, now: Moment, wall: Time, roster: Option<&Roster>) {
         self.walls.record(self.seat, wall, now);
-        if let Some(ledger) = ledger {
-            self.watch_peers(ledger, now);
-            self.phase = self.next_phase(ledger, now);
+        if let Some(roster) = roster {
+            self.watch_peers(roster, now);
+            self.phase = self.next_phase(roster, now);
             self.propose(now);
         }
         if now >= self.next_poll {
@@ -150,8 +150,8 @@ impl Witness {
         self.events.pop_front()
     }
 
-    fn next_phase(&mut self, ledger: &Ledger, now: Moment) -> Phase {
-        let seat = ledger.seats[usize::from(self.seat)];
+    fn next_phase(&mut self, roster: &Roster, now: Moment) -> Phase {
+        let seat = roster.seats[usize::from(self.seat)];
         if seat.holder != self.life {
             self.life.generation = seat.holder.generation + 1;
             return Phase::Joining;
@@ -166,13 +166,13 @@ impl Witness {
             }
             Phase::Silent { free_at } if now < free_at => self.phase,
             Phase::Silent { free_at } => {
-                self.try_to_start(ledger, now.since(free_at), now).unwrap_or(self.phase)
+                self.try_to_start(roster, now.since(free_at), now).unwrap_or(self.phase)
             }
             Phase::Starting { dial, reservation } if seat.granted == reservation.number => {
                 Phase::Speaking { dial, ceiling: reservation.ceiling, renewal: None }
             }
             Phase::Starting { dial, reservation } => {
-                let is_beaten = reservation.if_grants.is_some_and(|grants| grants != ledger.grants);
+                let is_beaten = reservation.if_grants.is_some_and(|grants| grants != roster.grants);
                 let is_stale = dial.shows(now) >= reservation.ceiling;
                 if is_beaten || is_stale { Phase::Silent { free_at: now } } else { self.phase }
             }
@@ -188,7 +188,7 @@ impl Witness {
                 Phase::Silent { free_at: now }
             }
             Phase::Speaking { dial, ceiling, renewal: None }
-                if dial.shows(now) >= ledger.cold_start =>
+                if dial.shows(now) >= roster.cold_start =>
             {
                 let renewal = self.renew(dial.shows(now), ceiling, now);
                 Phase::Speaking { dial, ceiling, renewal }
@@ -197,11 +197,11 @@ impl Witness {
         }
     }
 
-    fn try_to_start(&mut self, ledger: &Ledger, waited: Duration, now: Moment) -> Option<Phase> {
-        self.floor = self.floor.max(ledger.cold_start);
+    fn try_to_start(&mut self, roster: &Roster, waited: Duration, now: Moment) -> Option<Phase> {
+        self.floor = self.floor.max(roster.cold_start);
         let peers = Peers::heard_by(&self.peers, now);
         let (time, if_grants) = if peers.are_silent() {
-            (self.cold_starting_time(ledger, waited, now)?, Some(ledger.grants))
+            (self.cold_starting_time(roster, waited, now)?, Some(roster.grants))
         } else {
             (peers.starting_time(self.floor)?, None)
         };
@@ -209,14 +209,14 @@ impl Witness {
         Some(Phase::Starting { dial: Dial::set_to(time, now), reservation })
     }
 
-    fn cold_starting_time(&self, ledger: &Ledger, waited: Duration, now: Moment) -> Option<Time> {
+    fn cold_starting_time(&self, roster: &Roster, waited: Duration, now: Moment) -> Option<Time> {
         if now < self.peer_expected_until {
             return None;
         }
         let time = match self.last_dial {
             Some(dial) => dial.shows(now),
             // Above the others' ceilings too, so that they can follow at once.
-            None => self.walls.agreed(waited, now)?.max(ledger.highest_ceiling()),
+            None => self.walls.agreed(waited, now)?.max(roster.highest_ceiling()),
         };
         Some(time.max(self.floor))
     }
@@ -247,9 +247,9 @@ impl Witness {
         }
     }
 
-    fn watch_peers(&mut self, ledger: &Ledger, now: Moment) {
-        let peer = |step| (usize::from(self.seat) + step) % ledger.seats.len();
-        let ceilings = [1, 2].map(|step| ledger.seats[peer(step)].ceiling);
+    fn watch_peers(&mut self, roster: &Roster, now: Moment) {
+        let peer = |step| (usize::from(self.seat) + step) % roster.seats.len();
+        let ceilings = [1, 2].map(|step| roster.seats[peer(step)].ceiling);
         if ceilings != self.peer_ceilings {
             self.peer_ceilings = ceilings;
             self.peer_expected_until = now + PEER_EXPECTED_FOR;

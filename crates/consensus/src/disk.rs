@@ -10,18 +10,22 @@ use serde::{Deserialize, Serialize};
 /// The first write of each founding disk. Its one entry is what sets it apart from an empty disk.
 pub fn founding_log() -> LogWrite {
     let entry = LogEntry { position: LogPosition { term: 1, index: 1 }, data: Bytes::new() };
-    let standing = Standing { term: 1, vote: 0 };
-    LogWrite { entries: vec![entry], standing: Some(standing.encode()), ..LogWrite::default() }
+    let term_and_vote = TermAndVote { term: 1, vote: 0 };
+    LogWrite {
+        entries: vec![entry],
+        term_and_vote: Some(term_and_vote.encode()),
+        ..LogWrite::default()
+    }
 }
 
 /// The commit index is left out: a leader supplies it again, and saving it would cost writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct TermAndVote {
     pub term: u64,
     pub vote: u64,
 }
 
-impl Standing {
+impl TermAndVote {
     /// One that is missing or unreadable is just an old one, which rejoining makes good.
     pub fn decode(saved: Option<&[u8]>) -> Self {
         saved.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
@@ -56,20 +60,20 @@ struct InFlight {
 pub(crate) struct Disk {
     /// Gathers the changes for the next write.
     next: LogWrite,
-    standing: Standing,
+    term_and_vote: TermAndVote,
     last_write: WriteNumber,
-    last_standing_write: WriteNumber,
+    last_term_and_vote_write: WriteNumber,
     synced: Synced,
     in_flight: VecDeque<AfterSync<InFlight>>,
 }
 
 impl Disk {
-    pub fn new(standing: Standing) -> Self {
+    pub fn new(term_and_vote: TermAndVote) -> Self {
         Self {
             next: LogWrite::default(),
-            standing,
+            term_and_vote,
             last_write: WriteNumber(0),
-            last_standing_write: WriteNumber(0),
+            last_term_and_vote_write: WriteNumber(0),
             synced: Synced(WriteNumber(0)),
             in_flight: VecDeque::new(),
         }
@@ -88,7 +92,7 @@ impl Disk {
     pub fn write(
         &mut self,
         entries: Vec<LogEntry>,
-        standing: Standing,
+        term_and_vote: TermAndVote,
         now: Moment,
     ) -> Option<LogWrite> {
         let mut write = mem::take(&mut self.next);
@@ -97,12 +101,12 @@ impl Disk {
             write.entries.retain(|entry| entry.position.index < first.position.index);
             write.entries.extend(entries);
         }
-        if mem::replace(&mut self.standing, standing) != standing {
-            write.standing = Some(standing.encode());
-            self.last_standing_write = write.number;
+        if mem::replace(&mut self.term_and_vote, term_and_vote) != term_and_vote {
+            write.term_and_vote = Some(term_and_vote.encode());
+            self.last_term_and_vote_write = write.number;
         }
         let changes_log = write.clear || write.trim_below.is_some() || !write.entries.is_empty();
-        if !changes_log && write.standing.is_none() {
+        if !changes_log && write.term_and_vote.is_none() {
             return None;
         }
         self.last_write = write.number;
@@ -137,7 +141,7 @@ impl Disk {
     }
 
     /// Holds `value` until the term and vote are durable.
-    pub fn after_standing<T>(&self, value: T) -> AfterSync<T> {
-        AfterSync { write: self.last_standing_write, value }
+    pub fn after_term_and_vote<T>(&self, value: T) -> AfterSync<T> {
+        AfterSync { write: self.last_term_and_vote_write, value }
     }
 }

@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use self::catching_up::Snapshots;
 use self::checkpointing::CheckpointSchedule;
 use self::leading::Leadership;
-use crate::disk::{Disk, Standing};
+use crate::disk::{Disk, TermAndVote};
 use crate::election::ElectionTimer;
 use crate::fence::Fences;
 use crate::library::{self, Raft};
@@ -68,15 +68,15 @@ impl Group {
         let mut random = ChaCha8Rng::seed_from_u64(settings.seed);
         random.set_stream(now.0.wrapping_mul(SEATS as u64).wrapping_add(settings.replica.into()));
 
-        let standing = Standing::decode(saved.standing.as_deref());
-        let mut disk = Disk::new(standing);
+        let term_and_vote = TermAndVote::decode(saved.term_and_vote.as_deref());
+        let mut disk = Disk::new(term_and_vote);
         let log = Log::reconcile(&saved.entries, checkpoint);
         let is_repaired = !log.is_all_of(&saved.entries);
         if is_repaired {
             disk.replace_log(log.entries_after(0).cloned().collect());
         }
         Self {
-            raft: library::start(&settings, log, standing, checkpoint.index),
+            raft: library::start(&settings, log, term_and_vote, checkpoint.index),
             disk,
             outbox: Outbox::default(),
             events: VecDeque::new(),
@@ -229,7 +229,7 @@ impl Group {
 
     fn write(&mut self) {
         let entries = library::take_new_entries(&mut self.raft);
-        let write = self.disk.write(entries, self.standing(), self.now);
+        let write = self.disk.write(entries, self.term_and_vote(), self.now);
         self.events.extend(write.map(Event::Write));
     }
 
@@ -251,9 +251,9 @@ impl Group {
 
     /// Lets the library act, and keeps in step with what it did.
     fn step(&mut self, message: raft::eraftpb::Message) {
-        let before = self.standing();
+        let before = self.term_and_vote();
         self.raft.step(message).expect("the library refuses only proposals");
-        if self.standing() != before {
+        if self.term_and_vote() != before {
             self.election.forget_leader();
             self.election.restart(self.now, &mut self.random);
             self.snapshots.drop_import();
@@ -292,8 +292,8 @@ impl Group {
         self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
     }
 
-    fn standing(&self) -> Standing {
-        Standing { term: self.raft.term, vote: self.raft.vote }
+    fn term_and_vote(&self) -> TermAndVote {
+        TermAndVote { term: self.raft.term, vote: self.raft.vote }
     }
 
     /// The last entry accepted, whether or not it has been written.

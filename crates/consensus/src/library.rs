@@ -7,7 +7,7 @@ use hopwire_model::{LogEntry, LogPosition};
 use raft::eraftpb::{ConfState, Entry, Message, MessageType, Snapshot};
 use raft::{Config, GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::disk::Standing;
+use crate::disk::TermAndVote;
 use crate::log::{Log, weight};
 use crate::message::{Append, Ballot, Rpc};
 use crate::{SEATS, Settings};
@@ -27,7 +27,12 @@ pub(crate) fn seat_of(id: u64) -> u8 {
 }
 
 /// A follower with this log, which is committed and applied up to `applied`.
-pub(crate) fn start(settings: &Settings, log: Log, standing: Standing, applied: u64) -> Raft {
+pub(crate) fn start(
+    settings: &Settings,
+    log: Log,
+    term_and_vote: TermAndVote,
+    applied: u64,
+) -> Raft {
     let config = Config {
         pre_vote: true,
         skip_bcast_commit: true,
@@ -38,8 +43,8 @@ pub(crate) fn start(settings: &Settings, log: Log, standing: Standing, applied: 
     let silence = slog::Logger::root(slog::Discard, slog::o!());
     let last_term = log.last().term;
     let mut raft = Raft::new(&config, log, &silence).expect("the configuration is valid");
-    raft.term = standing.term.max(last_term);
-    raft.vote = standing.vote;
+    raft.term = term_and_vote.term.max(last_term);
+    raft.vote = term_and_vote.vote;
     raft.raft_log.committed = applied;
     raft.raft_log.applied = applied;
     raft

@@ -17,7 +17,7 @@ pub(crate) struct Outgoing {
 
 enum RestsOn {
     Nothing,
-    Standing,
+    TermAndVote,
     Log,
 }
 
@@ -34,7 +34,7 @@ fn rests_on(body: &Body) -> RestsOn {
         | Rpc::Vote { .. }
         | Rpc::TakeOver => RestsOn::Log,
         Rpc::Heartbeat { .. } | Rpc::HeartbeatReply | Rpc::Piece(_) | Rpc::PiecesTaken { .. } => {
-            RestsOn::Standing
+            RestsOn::TermAndVote
         }
     }
 }
@@ -43,7 +43,7 @@ fn rests_on(body: &Body) -> RestsOn {
 pub(crate) struct Outbox {
     /// Composed since the last write, so what they rest on may not even have been written.
     drafts: Vec<Outgoing>,
-    after_standing: VecDeque<AfterSync<Outgoing>>,
+    after_term_and_vote: VecDeque<AfterSync<Outgoing>>,
     after_log: VecDeque<AfterSync<Outgoing>>,
 }
 
@@ -58,11 +58,13 @@ impl Outbox {
         for draft in self.drafts.drain(..) {
             match rests_on(&draft.message.body) {
                 RestsOn::Nothing => released.push(draft),
-                RestsOn::Standing => self.after_standing.push_back(disk.after_standing(draft)),
+                RestsOn::TermAndVote => {
+                    self.after_term_and_vote.push_back(disk.after_term_and_vote(draft))
+                }
                 RestsOn::Log => self.after_log.push_back(disk.after_log(draft)),
             }
         }
-        for queue in [&mut self.after_log, &mut self.after_standing] {
+        for queue in [&mut self.after_log, &mut self.after_term_and_vote] {
             while let Some(mut next) = AfterSync::take_front(queue, disk.synced()) {
                 let earlier = released.iter_mut().rfind(|earlier| earlier.to == next.to);
                 if !earlier.is_some_and(|e| absorb(&mut e.message, &mut next.message, append_bytes))

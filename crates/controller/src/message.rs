@@ -193,12 +193,12 @@ pub struct Prepare {
     /// If the vote is No, reserve the objects that were in the way.
     pub insist: bool,
     /// Only for the decider, and only once every other participant has voted Yes.
-    pub handover: Option<Box<Handover>>,
+    pub referral: Option<Box<Referral>>,
 }
 
 /// What the owner of a hot object needs to run a program again, and to decide its attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Handover {
+pub struct Referral {
     pub record: Record,
     pub reads: Vec<(Need, Version)>,
     /// The claims that the other participants hold.

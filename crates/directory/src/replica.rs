@@ -96,7 +96,7 @@ impl Directory {
         store: &mut impl Checkpoints,
     ) -> StoreResult<()> {
         self.advance_group(now, store)?;
-        self.witness.advance(now, wall, self.group.is_ready().then_some(&self.state.ledger));
+        self.witness.advance(now, wall, self.group.is_ready().then_some(&self.state.roster));
         while let Some(event) = self.witness.poll_event() {
             match event {
                 WitnessEvent::Poll(poll) => self.poll_siblings(poll),

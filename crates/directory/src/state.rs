@@ -1,6 +1,6 @@
 //! The directory's log entries, and the state that they add up to.
 
-use hopwire_clock::{Ledger, Motion};
+use hopwire_clock::{Motion, Roster};
 use hopwire_model::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -25,14 +25,14 @@ pub(crate) struct Origin {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub catalog: Catalog,
-    pub ledger: Ledger,
+    pub roster: Roster,
 }
 
 impl State {
     pub fn apply(&mut self, entry: Entry) -> Option<(Origin, Answer)> {
         match entry {
             Entry::Motion(motion) => {
-                self.ledger.apply(motion);
+                self.roster.apply(motion);
                 None
             }
             Entry::Request { origin, change } => {

@@ -9,9 +9,9 @@ use hopwire_model::{ControllerId, Moment, NodeId, REPLICAS, Time, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::errands::Errands;
 use crate::message::{Body, Bulletin, Query, Reply};
 use crate::mirror::Mirror;
+use crate::petitions::Petitions;
 use crate::{Catalog, CatalogVersion, Command, DirectoryError, Message};
 
 /// A node that cannot tell the time can do nothing else either, so it asks more often.
@@ -33,7 +33,7 @@ pub struct Subscriber {
     nearest: u8,
     clock: Clock,
     mirror: Mirror,
-    errands: Errands,
+    petitions: Petitions,
     /// By controller.
     settled: Vec<Time>,
     takes_requests_until: [Moment; REPLICAS as usize],
@@ -57,7 +57,7 @@ impl Subscriber {
             nearest: topology.region(me).0,
             clock: Clock::new(random.random()),
             mirror: Mirror::new(cached.unwrap_or_default(), now),
-            errands: Errands::new(random.random()),
+            petitions: Petitions::new(random.random()),
             settled: vec![Time(0); usize::from(topology.controllers)],
             takes_requests_until: [now; REPLICAS as usize],
             next_poll: now,
@@ -88,14 +88,14 @@ impl Subscriber {
     /// Answered exactly once, within [`crate::REQUEST_TIMEOUT`]; with success only after this
     /// node's catalog shows the change.
     pub fn submit(&mut self, ticket: u64, command: Command, now: Moment) {
-        self.errands.add(ticket, Some(command), now);
-        self.run_errands(now);
+        self.petitions.add(ticket, Some(command), now);
+        self.run_petitions(now);
     }
 
     /// Answered like a command, once this node's catalog has every change acknowledged by now.
     pub fn refresh(&mut self, ticket: u64, now: Moment) {
-        self.errands.add(ticket, None, now);
-        self.run_errands(now);
+        self.petitions.add(ticket, None, now);
+        self.run_petitions(now);
     }
 
     /// Raises the mark of this node's controller. The polls carry it to every other node.
@@ -123,27 +123,27 @@ impl Subscriber {
                 version
             }
             Reply::Answer { id, answer } => {
-                self.errands.handle_answer(id, &answer, now);
+                self.petitions.handle_answer(id, &answer, now);
                 answer.version
             }
         };
         if let Some(held) = self.mirror.begin_fetch(offered, now) {
             self.send(from, Query::Fetch(held));
         }
-        self.run_errands(now);
+        self.run_petitions(now);
     }
 
     pub fn advance(&mut self, now: Moment) {
         if now >= self.next_poll {
             self.poll(now);
         }
-        if now >= self.errands.next_wakeup() {
-            self.run_errands(now);
+        if now >= self.petitions.next_wakeup() {
+            self.run_petitions(now);
         }
     }
 
     pub fn next_wakeup(&self) -> Moment {
-        self.next_poll.min(self.errands.next_wakeup())
+        self.next_poll.min(self.petitions.next_wakeup())
     }
 
     pub fn poll_event(&mut self) -> Option<SubscriberEvent> {
@@ -173,11 +173,11 @@ impl Subscriber {
         bulletin.version
     }
 
-    fn run_errands(&mut self, now: Moment) {
-        for (ticket, result) in self.errands.take_finished(self.catalog().version(), now) {
+    fn run_petitions(&mut self, now: Moment) {
+        for (ticket, result) in self.petitions.take_finished(self.catalog().version(), now) {
             self.events.push_back(SubscriberEvent::Done { ticket, result });
         }
-        for request in self.errands.take_due(now) {
+        for request in self.petitions.take_due(now) {
             let to = self.replica_to_ask(request.times_sent, now);
             self.send(to, Query::Request { id: request.id, order: request.order });
         }

@@ -50,7 +50,7 @@ fn fill(folder: &Path) -> FileStore {
             let entries = vec![LogEntry { position, data: "rulings".into() }];
             log.write(&[LogWrite {
                 entries,
-                standing: Some("vote".into()),
+                term_and_vote: Some("vote".into()),
                 ..LogWrite::default()
             }])
             .unwrap();

@@ -31,15 +31,15 @@ pub struct LogWrite {
     pub trim_below: Option<u64>,
     /// Consecutive entries. They replace every saved entry at or above the first one's index.
     pub entries: Vec<LogEntry>,
-    /// Replaces the saved standing: term, vote and fences, in an encoding of consensus's own.
-    pub standing: Option<Bytes>,
+    /// Replaces the saved term and vote, in an encoding of consensus's own.
+    pub term_and_vote: Option<Bytes>,
 }
 
 /// What a replica finds in its log when it starts. The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SavedLog {
     pub entries: Vec<LogEntry>,
-    pub standing: Option<Bytes>,
+    pub term_and_vote: Option<Bytes>,
 }
 
 impl SavedLog {
@@ -56,8 +56,8 @@ impl SavedLog {
             self.entries.truncate(kept);
             self.entries.extend_from_slice(&write.entries);
         }
-        if let Some(standing) = &write.standing {
-            self.standing = Some(standing.clone());
+        if let Some(term_and_vote) = &write.term_and_vote {
+            self.term_and_vote = Some(term_and_vote.clone());
         }
     }
 }

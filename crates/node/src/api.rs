@@ -2,13 +2,13 @@
 
 mod access;
 mod activity;
-mod admission;
 mod catalog;
 mod cluster;
 mod crowd;
 mod feed;
 mod input;
 mod openapi;
+mod places;
 mod privacy;
 mod problem;
 mod read;
@@ -30,8 +30,8 @@ use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 
 use self::access::Enquiries;
-use self::admission::{Admission, Place};
 pub use self::crowd::CONNECTIONS_MAX;
+use self::places::{Place, Places};
 use self::problem::Problem;
 pub use self::problem::error_codes;
 pub use self::server::serve;
@@ -45,7 +45,7 @@ pub struct Api {
     replica: ReplicaHandle,
     metrics: Arc<Metrics>,
     /// For transactions and reads only: an overloaded node must still obey its operator.
-    admission: Admission,
+    places: Places,
     enquiries: Enquiries,
 }
 
@@ -59,8 +59,8 @@ impl Api {
         replica: ReplicaHandle,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
-        let (admission, enquiries) = Default::default();
-        Arc::new(Self { me, config, replica, metrics, admission, enquiries })
+        let (places, enquiries) = Default::default();
+        Arc::new(Self { me, config, replica, metrics, places, enquiries })
     }
 }
 

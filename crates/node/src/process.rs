@@ -135,7 +135,7 @@ fn start_replica<'a>(
     surroundings: &'a mut Surroundings,
 ) -> Result<EventLoop<'a>, NodeError> {
     let Opened { log, saved_log, store, checkpoint } = directory.open()?;
-    let is_empty = saved_log.standing.is_none();
+    let is_empty = saved_log.term_and_vote.is_none();
     info!(
         entries = saved_log.entries.len(),
         checkpoint = checkpoint.as_ref().map(|checkpoint| checkpoint.position.index),

@@ -1,4 +1,4 @@
-//! Tells the operator's log when a replica's standing changes.
+//! Tells the operator's log when a replica's role or readiness changes.
 
 use std::time::Duration;
 

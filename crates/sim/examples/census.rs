@@ -1,4 +1,4 @@
-//! Counts what nodes say to each other as a cluster grows, idle and under the brief's load.
+//! Counts what nodes say to each other as a cluster grows, idle and under Tallyhall's load.
 //!
 //! `cargo run --profile sim -p hopwire-sim --example census -- 12 60 300`
 

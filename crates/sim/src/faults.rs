@@ -61,7 +61,7 @@ impl Fault {
         Self::Relocation,
         Self::Ambush(Sign::Hop),
         Self::Ambush(Sign::Prepare),
-        Self::Ambush(Sign::Handover),
+        Self::Ambush(Sign::Referral),
         Self::Ambush(Sign::Report),
         Self::Ambush(Sign::Decision),
         Self::Ambush(Sign::Outcome),

@@ -155,9 +155,10 @@ impl Group {
         if checkpoint.position != position {
             return Err(StoreError::Damaged("a peer's checkpoint is not the one it named".into()));
         }
-        let (standing, leader) = (self.standing(), self.raft.leader_id);
-        self.raft = library::start(&self.settings, Log::after(position), standing, position.index);
-        self.raft.become_follower(standing.term, leader);
+        let (term_and_vote, leader) = (self.term_and_vote(), self.raft.leader_id);
+        self.raft =
+            library::start(&self.settings, Log::after(position), term_and_vote, position.index);
+        self.raft.become_follower(term_and_vote.term, leader);
         self.disk.replace_log(Vec::new());
         self.applied = position;
         self.checkpoints.note_imported(position);

@@ -173,7 +173,7 @@ impl Group {
         } else {
             return;
         }
-        self.raft.become_follower(self.standing().term, raft::INVALID_ID);
+        self.raft.become_follower(self.term_and_vote().term, raft::INVALID_ID);
         self.note_role();
     }
 

@@ -12,7 +12,7 @@ use hopwire_vm::Need;
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::message::{
-    Age, Asker, Commitment, Contest, Errand, Handover, Outcome, Participants, Prepare, Standing,
+    Age, Asker, Commitment, Contest, Errand, Outcome, Participants, Prepare, Referral, Standing,
     Stop,
 };
 use crate::timing::{RESEND_AFTER, WITHDRAW_AFTER};
@@ -29,7 +29,7 @@ enum Stage {
         withdraw_at: Moment,
     },
     /// The decider may commit at any moment, so there is no withdrawing.
-    HandedOver,
+    Referred,
     /// An unsealed Yes may turn into a No, and no longer counts.
     Withdrawn {
         over: ControllerId,
@@ -72,7 +72,7 @@ impl Commit {
         for share in commit.shares.iter().filter(|share| share.is_awaited()) {
             cx.tell_leader(share.controller, share.errand());
         }
-        commit.hand_over_if_due(cx);
+        commit.refer_if_due(cx);
         commit
     }
 
@@ -95,22 +95,22 @@ impl Commit {
             Standing::Forgotten => return Some(Decision::Forgotten),
         };
         self.shares.iter_mut().find(|share| share.controller == from)?.proposal = Some(proposal);
-        self.hand_over_if_due(cx);
+        self.refer_if_due(cx);
         let highest = self.shares.iter().try_fold(Time(0), |t, s| Some(t.max(s.proposal?)))?;
         Some(self.commit(Commitment::as_voted(self.attempt().committed_at(highest)), cx))
     }
 
-    fn hand_over_if_due(&mut self, cx: &mut Context) {
+    fn refer_if_due(&mut self, cx: &mut Context) {
         if !matches!(self.stage, Stage::Voting { .. }) || self.shares.iter().any(Share::is_awaited)
         {
             return;
         }
         let highest = self.shares.iter().filter_map(|share| share.proposal).max();
         for share in &mut self.shares {
-            if let Some(handover) = &mut share.prepare.handover {
-                handover.highest_proposal = highest.unwrap_or_default();
+            if let Some(referral) = &mut share.prepare.referral {
+                referral.highest_proposal = highest.unwrap_or_default();
                 cx.tell_leader(share.controller, share.errand());
-                self.stage = Stage::HandedOver;
+                self.stage = Stage::Referred;
                 self.resend_at = cx.now + RESEND_AFTER;
             }
         }
@@ -127,7 +127,7 @@ impl Commit {
         for share in &self.shares {
             let errand = match self.stage {
                 Stage::Voting { .. } if share.is_awaited() => share.errand(),
-                Stage::HandedOver if share.prepare.handover.is_some() => share.errand(),
+                Stage::Referred if share.prepare.referral.is_some() => share.errand(),
                 Stage::Withdrawn { .. } => Errand::Withdraw(self.attempt()),
                 _ => continue,
             };
@@ -185,7 +185,7 @@ impl Commit {
 impl Share {
     /// Whether its vote is wanted before anything else can happen.
     fn is_awaited(&self) -> bool {
-        self.proposal.is_none() && self.prepare.handover.is_none()
+        self.proposal.is_none() && self.prepare.referral.is_none()
     }
 
     fn errand(&self) -> Errand {
@@ -215,7 +215,7 @@ fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
             receipt: (controller == home)
                 .then(|| (record.call.receipt_key(), Box::new(record.clone()))),
             insist,
-            handover: None,
+            referral: None,
         },
     };
     let mut shares: Vec<Share> = participants.iter().map(share).collect();
@@ -224,8 +224,8 @@ fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
     if let Some((decider, reads)) = decider {
         let voted = claims.iter().filter(|claim| cx.topology.owner(&claim.object) != decider);
         let (record, voted) = (record.clone(), voted.cloned().collect());
-        let handover = Handover { record, reads, voted, highest_proposal: Time::default() };
-        shares[place(decider)].prepare.handover = Some(Box::new(handover));
+        let referral = Referral { record, reads, voted, highest_proposal: Time::default() };
+        shares[place(decider)].prepare.referral = Some(Box::new(referral));
     }
     for claim in claims {
         shares[place(cx.topology.owner(&claim.object))].prepare.claims.push(claim);

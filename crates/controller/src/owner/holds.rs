@@ -57,7 +57,7 @@ pub enum Claimant {
 
 impl Claimant {
     pub fn of(prepare: &Prepare) -> Self {
-        if prepare.handover.is_some() {
+        if prepare.referral.is_some() {
             Self::Decider(prepare.age)
         } else {
             Self::Voter(prepare.age)

@@ -14,7 +14,7 @@ use super::hop::load_program;
 use super::ledger::Books;
 use super::table::Table;
 use crate::context::Context;
-use crate::message::{Amendment, Handover};
+use crate::message::{Amendment, Referral};
 
 /// What the second run asks for.
 pub struct Rerun {
@@ -25,39 +25,39 @@ pub struct Rerun {
 
 /// `None` if the second run went beyond what was voted on.
 pub fn run(
-    handover: &Handover,
+    referral: &Referral,
     machine: &mut Machine,
     table: &Table,
     books: &mut Books<impl Archive>,
     cx: &Context,
 ) -> StoreResult<Option<Rerun>> {
-    let Record { call, program, time, .. } = &handover.record;
+    let Record { call, program, time, .. } = &referral.record;
     if !load_program(machine, *program, cx) {
         return Ok(None);
     }
     let invocation = Invocation { call: call.clone(), program: *program, time: *time };
-    let mut world = Replay { handover, table, books, cx, error: None };
+    let mut world = Replay { referral, table, books, cx, error: None };
     match machine.start(&invocation, &mut world) {
-        Step::Finished(finished) => Ok(reconcile(handover, finished, cx)),
+        Step::Finished(finished) => Ok(reconcile(referral, finished, cx)),
         Step::Suspended { .. } => world.error.map_or(Ok(None), Err),
     }
 }
 
-fn reconcile(handover: &Handover, finished: Finished, cx: &Context) -> Option<Rerun> {
+fn reconcile(referral: &Referral, finished: Finished, cx: &Context) -> Option<Rerun> {
     let mut record = Record {
         verdict: finished.verdict,
         appended: Claim::appended(&finished.claims),
-        ..handover.record.clone()
+        ..referral.record.clone()
     };
     let (claims, elsewhere): (Vec<_>, Vec<_>) =
         finished.claims.into_iter().partition(|claim| cx.owns(&claim.object));
     // A letter is sent without being read, so nothing has stopped the run from sending a new one.
-    let was_voted_on = |claim: &Claim| handover.voted.iter().any(|v| v.object == claim.object);
+    let was_voted_on = |claim: &Claim| referral.voted.iter().any(|v| v.object == claim.object);
     if elsewhere.iter().any(|claim| claim.appends() && !was_voted_on(claim)) {
         return None;
     }
     let mut changed = Vec::new();
-    for voted in &handover.voted {
+    for voted in &referral.voted {
         let untouched = || Claim { tallies: Default::default(), write: None, ..voted.clone() };
         let wanted = elsewhere.iter().find(|claim| claim.object == voted.object);
         let wanted = wanted.cloned().unwrap_or_else(untouched);
@@ -70,7 +70,7 @@ fn reconcile(handover: &Handover, finished: Finished, cx: &Context) -> Option<Re
     }
     let mut amended: Vec<ControllerId> =
         changed.iter().map(|claim| cx.topology.owner(&claim.object)).collect();
-    if !changed.is_empty() || record != handover.record {
+    if !changed.is_empty() || record != referral.record {
         amended.push(cx.topology.owner(&record.call.object));
     }
     amended.retain(|&controller| Some(controller) != cx.me.controller());
@@ -100,7 +100,7 @@ fn adds(claim: &Claim) -> impl Iterator<Item = (u8, i64)> {
 }
 
 struct Replay<'a, 'b, A> {
-    handover: &'a Handover,
+    referral: &'a Referral,
     table: &'a Table,
     books: &'a mut Books<'b, A>,
     cx: &'a Context,
@@ -113,7 +113,7 @@ impl<A: Archive> World for Replay<'_, '_, A> {
             let latest = self.table.latest(&need.object, self.books);
             return latest.map_err(|error| self.error = Some(error)).ok();
         }
-        let (_, version) = self.handover.reads.iter().find(|(read, _)| read == need)?;
+        let (_, version) = self.referral.reads.iter().find(|(read, _)| read == need)?;
         Some(version.clone())
     }
 }

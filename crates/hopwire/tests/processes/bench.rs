@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, hopwire, run, turn};
 
-const BRIEF: [&str; 9] =
+const SHORT_RUN: [&str; 9] =
     ["bench", "--scale", "0.001", "--seconds", "2", "--rate", "100", "--json", "--seed=1"];
 
 #[track_caller]
@@ -21,7 +21,7 @@ fn assert_settled_and_right(figures: &Value) {
 async fn it_starts_a_cluster_of_its_own_and_leaves_nothing_behind() {
     let _turn = turn().await;
     let dir = tempfile::tempdir().unwrap();
-    let figures = run(hopwire(BRIEF).env("TMPDIR", dir.path())).expect_code(0).json();
+    let figures = run(hopwire(SHORT_RUN).env("TMPDIR", dir.path())).expect_code(0).json();
     assert_settled_and_right(&figures);
     assert!(figures["rss_mb_max"].as_f64().unwrap() > 0.0);
     assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
@@ -43,7 +43,7 @@ async fn it_says_what_a_paused_leader_cost_and_checks_without_it() {
 async fn every_workload_is_right_on_one_running_cluster_even_with_a_repeated_seed() {
     let cluster = TestCluster::start().await;
     let url = &cluster.manifest().nodes[0].url;
-    let bench = |more: &[&str]| run(cluster.hopwire(BRIEF).args(["--url", url]).args(more));
+    let bench = |more: &[&str]| run(cluster.hopwire(SHORT_RUN).args(["--url", url]).args(more));
     bench(&["--skip-load"]).expect_code(1).expect_text("load this scale first");
     bench(&["--load-only"]).expect_code(0);
     for workload in ["even", "skewed", "rewrite", "tangle", "chain", "single"] {
@@ -56,7 +56,7 @@ async fn every_workload_is_right_on_one_running_cluster_even_with_a_repeated_see
 async fn it_fails_when_the_cluster_moves_other_amounts_than_it_should() {
     let cluster = TestCluster::start().await;
     let url = &cluster.manifest().nodes[0].url;
-    let bench = |more: &[&str]| run(cluster.hopwire(BRIEF).args(["--url", url]).args(more));
+    let bench = |more: &[&str]| run(cluster.hopwire(SHORT_RUN).args(["--url", url]).args(more));
     bench(&["--load-only", "--shared-rulebook"]).expect_code(0);
     let mut candidates = (0..).map(|number| format!("rulebook:0@bench{number}"));
     let rulebook = loop {

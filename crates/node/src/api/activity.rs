@@ -56,7 +56,7 @@ struct Gateway<'a> {
     responses((status = 200, body = Activity, description = "As of now")),
 )]
 pub async fn activity(State(api): Shared, InQuery(lately): InQuery<Lately>) -> Reply {
-    let _place = api.admission.admit_scan()?;
+    let _place = api.places.take_for_scan()?;
     let glances = gather(&api, Duration::from_secs(lately.seconds.unwrap_or(60).into())).await;
     let statuses: Vec<_> = glances.iter().map(|glance| glance.status.clone()).collect();
     ok(&Activity {

@@ -143,7 +143,7 @@ pub async fn cluster(State(api): Shared) -> Reply {
     responses((status = 200, body = Controllers, description = "Every replica, up or not")),
 )]
 pub async fn controllers(State(api): Shared) -> Reply {
-    let _place = api.admission.admit_scan()?;
+    let _place = api.places.take_for_scan()?;
     let statuses = survey(&api).await?;
     let view = |node| {
         let status = statuses.iter().find(|up| up.node == node);

@@ -91,7 +91,7 @@ pub async fn feed(
     Timeout(timeout): Timeout,
     InQuery(wanted): InQuery<Wanted>,
 ) -> Reply {
-    let _place = api.admission.admit_scan()?;
+    let _place = api.places.take_for_scan()?;
     let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
     let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
     let share = limit * TRANSACTION_BYTES / u32::from(api.config.topology().controllers);

@@ -12,7 +12,7 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 
 use super::Api;
-use super::admission::Place;
+use super::places::Place;
 use super::problem::{Code, Problem};
 
 pub const JSON_BYTES_MAX: usize = 256 << 10;

@@ -104,7 +104,7 @@ pub async fn object(
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let place = api.admission.admit(&caller)?;
+    let place = api.places.take(&caller)?;
     let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?, timeout).await?;
     let entry = match entry {
         Some(entry) if entry.version.state.is_some() => entry,
@@ -142,7 +142,7 @@ pub async fn history(
     InQuery(page): InQuery<Page>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let place = api.admission.admit(&caller)?;
+    let place = api.places.take(&caller)?;
     let after = Seq(page.after.unwrap_or(0));
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
     let at = input::cut(page.at.as_deref())?;
@@ -184,7 +184,7 @@ pub async fn receipt(
 ) -> Reply {
     let object = input::object_id(&id)?;
     let key = ReceiptKey::new(&object, &caller, &input::key(&key)?);
-    let _place = api.admission.admit(&caller)?;
+    let _place = api.places.take(&caller)?;
     let (_, found) = read(&api, Query::Receipt { object, key }, None, timeout).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
@@ -210,7 +210,7 @@ pub async fn now(
     Timeout(timeout): Timeout,
     Authorized(caller): Authorized,
 ) -> Reply {
-    let _place = api.admission.admit(&caller)?;
+    let _place = api.places.take(&caller)?;
     match api.replica.ask(Request::Now { timeout }).await {
         Answer::Now(cut) => ok(&Now { history_id: cut.to_string() }),
         other => Err(Problem::instead_of(other)),

@@ -82,7 +82,7 @@ pub async fn kind(
     InPath(kind): InPath<String>,
     InQuery(wanted): InQuery<ListWanted>,
 ) -> Reply {
-    let _place = api.admission.admit_scan()?;
+    let _place = api.places.take_for_scan()?;
     let example = input::object_id(&format!("{kind}:any"))?;
     if catalog::kind_of(&api.replica.catalog(), &example).is_err() {
         catalog::kind_of(&*catalog::refreshed(&api).await?, &example)?;
@@ -135,7 +135,7 @@ pub async fn stretch(
     InPath(controller): InPath<u16>,
     InQuery(wanted): InQuery<StretchWanted>,
 ) -> Reply {
-    let _place = api.admission.admit_scan()?;
+    let _place = api.places.take_for_scan()?;
     if controller >= api.config.topology().controllers {
         return Err(
             Code::InvalidParameter.because("no such controller; /v1/controllers lists them")

@@ -84,7 +84,7 @@ pub async fn send(
     request: HttpRequest,
 ) -> Reply {
     let began = clock::now();
-    let mut place = api.admission.admit(&caller)?;
+    let mut place = api.places.take(&caller)?;
     let (key, timeout) =
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
     let parent = Parent::of(request.headers());

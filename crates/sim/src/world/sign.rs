@@ -7,7 +7,7 @@ pub enum Sign {
     Hop,
     Prepare,
     /// The last prepare of an attempt, which asks the owner of a hot object to decide it.
-    Handover,
+    Referral,
     Report,
     /// A report of a commit, as a decider makes.
     Decision,
@@ -24,7 +24,7 @@ impl Sign {
     pub const MESSAGES: [Self; 8] = [
         Self::Hop,
         Self::Prepare,
-        Self::Handover,
+        Self::Referral,
         Self::Report,
         Self::Decision,
         Self::Outcome,
@@ -47,7 +47,7 @@ impl Sign {
             Message::Report { standing: Standing::Committed(_), .. } => Self::Decision,
             Message::Report { .. } => Self::Report,
             Message::ForLeader { errand: Errand::Prepare(prepare), .. } => {
-                if prepare.handover.is_some() { Self::Handover } else { Self::Prepare }
+                if prepare.referral.is_some() { Self::Referral } else { Self::Prepare }
             }
             Message::ForLeader { errand: Errand::Outcome { .. }, .. } => Self::Outcome,
             Message::ForLeader { errand: Errand::Withdraw(_), .. } => Self::Withdrawal,

@@ -1,4 +1,4 @@
-//! Counting votes, handing over and withdrawing.
+//! Counting votes, referring and withdrawing.
 
 use super::participant::{Commitment, Count, Outcome, Standing, Time};
 use super::{Commit, Rule};
@@ -8,7 +8,7 @@ pub struct Coordinator {
     count: Count,
     pub has_withdrawn: bool,
     /// Sent to the decider, with the highest proposal.
-    pub handover: Option<Time>,
+    pub referral: Option<Time>,
     /// Announced to the participants, and told to the client.
     pub outcome: Option<Outcome>,
 }
@@ -30,20 +30,20 @@ impl Commit {
     }
 
     fn count_yes(&self, me: &mut Coordinator, from: usize, proposal: Time) -> Option<Commitment> {
-        let needed = if self.keeps(Rule::HandOverOnlyWithEveryYes) { self.voters } else { 1 };
+        let needed = if self.keeps(Rule::ReferOnlyWithEveryYes) { self.voters } else { 1 };
         let highest = me.count.add(from, proposal, needed)?;
         if !self.has_decider {
             return Some(Commitment::as_voted(highest));
         }
         if !me.has_withdrawn {
-            me.handover.get_or_insert(highest);
+            me.referral.get_or_insert(highest);
         }
         None
     }
 
     pub(super) fn withdraw(&self, me: &mut Coordinator) {
         if me.has_withdrawn
-            || (me.handover.is_some() && self.keeps(Rule::NoWithdrawalAfterHandover))
+            || (me.referral.is_some() && self.keeps(Rule::NoWithdrawalAfterReferral))
         {
             return;
         }

@@ -39,8 +39,8 @@ pub enum Rule {
     ForgottenIsNoToAParticipant,
     ForgottenIsNothingToACoordinator,
 
-    HandOverOnlyWithEveryYes,
-    NoWithdrawalAfterHandover,
+    ReferOnlyWithEveryYes,
+    NoWithdrawalAfterReferral,
     DecideAtOrAboveEveryProposal,
     RecoveryCarriesTheAmendment,
     AnswerWaitsForTheAmended,
@@ -96,7 +96,7 @@ impl Commit {
     fn votes(&self, state: &State, me: usize, steps: &mut Vec<Step>) {
         if me < self.voters {
             steps.extend([Step::VoteYes(me, 1), Step::VoteYes(me, 2), Step::VoteNo(me)]);
-        } else if let Some(highest) = state.coordinator.handover {
+        } else if let Some(highest) = state.coordinator.referral {
             let lowest = if self.keeps(Rule::DecideAtOrAboveEveryProposal) { highest } else { 1 };
             steps.push(Step::Decide(me, Commitment::as_voted(lowest)));
             steps.push(Step::Decide(me, Commitment { id: 3, is_amended: true }));

@@ -26,7 +26,7 @@ pub struct Log {
     open: OpenSegment,
     spares: Vec<Segment>,
     next_batch: u64,
-    standing: Option<Bytes>,
+    term_and_vote: Option<Bytes>,
     _lock: Arc<File>,
 }
 
@@ -62,7 +62,7 @@ impl Log {
             open,
             spares,
             next_batch: 0,
-            standing: None,
+            term_and_vote: None,
             _lock: lock,
         };
         let saved = log.replay(contents)?;
@@ -77,9 +77,11 @@ impl Log {
         if self.open.end >= self.segment_bytes {
             self.start_segment()?;
         }
-        // Each segment repeats the standing, so that no old one is kept for its sake.
-        let repeated = (self.open.end == 0)
-            .then(|| StoredWrite { standing: self.standing.clone(), ..StoredWrite::default() });
+        // Each segment repeats the term and vote, so that no old one is kept for their sake.
+        let repeated = (self.open.end == 0).then(|| StoredWrite {
+            term_and_vote: self.term_and_vote.clone(),
+            ..StoredWrite::default()
+        });
         writes.iter().for_each(|write| self.note(write));
         while self.needed.len() > 1 && self.needed[0].highest.is_none() {
             self.spares.extend(self.needed.pop_front().map(|needed| needed.segment));
@@ -122,8 +124,8 @@ impl Log {
         }
         let newest = self.needed.back_mut().expect("the open segment is always needed");
         newest.highest = newest.highest.max(write.entries.last().map(|last| last.position.index));
-        if write.standing.is_some() {
-            self.standing.clone_from(&write.standing);
+        if write.term_and_vote.is_some() {
+            self.term_and_vote.clone_from(&write.term_and_vote);
         }
     }
 

@@ -39,20 +39,26 @@ pub(super) struct StoredWrite<'a> {
     pub clear: bool,
     pub trim_below: Option<u64>,
     pub entries: Cow<'a, [LogEntry]>,
-    pub standing: Option<Bytes>,
+    pub term_and_vote: Option<Bytes>,
 }
 
 impl<'a> From<&'a LogWrite> for StoredWrite<'a> {
     fn from(write: &'a LogWrite) -> Self {
-        let LogWrite { number: _, clear, trim_below, entries, standing } = write;
-        let (clear, trim_below, standing) = (*clear, *trim_below, standing.clone());
-        Self { clear, trim_below, entries: entries.into(), standing }
+        let LogWrite { number: _, clear, trim_below, entries, term_and_vote } = write;
+        let (clear, trim_below, term_and_vote) = (*clear, *trim_below, term_and_vote.clone());
+        Self { clear, trim_below, entries: entries.into(), term_and_vote }
     }
 }
 
 impl From<StoredWrite<'_>> for LogWrite {
-    fn from(StoredWrite { clear, trim_below, entries, standing }: StoredWrite) -> Self {
-        Self { number: WriteNumber(0), clear, trim_below, entries: entries.into_owned(), standing }
+    fn from(StoredWrite { clear, trim_below, entries, term_and_vote }: StoredWrite) -> Self {
+        Self {
+            number: WriteNumber(0),
+            clear,
+            trim_below,
+            entries: entries.into_owned(),
+            term_and_vote,
+        }
     }
 }
 

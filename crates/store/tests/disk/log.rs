@@ -20,7 +20,7 @@ fn random_write(log: &SavedLog, rng: &mut impl Rng) -> LogWrite {
         entries: entries.collect(),
         clear: rng.random_ratio(1, 100),
         trim_below: rng.random_ratio(1, 25).then(|| rng.random_range(first..=next)),
-        standing: rng.random_ratio(1, 80).then(|| vec![rng.random(); 9].into()),
+        term_and_vote: rng.random_ratio(1, 80).then(|| vec![rng.random(); 9].into()),
         ..LogWrite::default()
     }
 }

@@ -7,7 +7,7 @@ use crate::{LEASE, WITNESSES};
 
 /// Who sits in each witness's seat, and how high a time may have been shown from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct Roster {
     pub(crate) seats: [Seat; WITNESSES],
     /// Counts the reservations granted to anyone.
     pub(crate) grants: u64,
@@ -50,7 +50,7 @@ pub(crate) struct Reservation {
     pub if_grants: Option<u64>,
 }
 
-impl Ledger {
+impl Roster {
     pub fn apply(&mut self, motion: Motion) {
         let Some(seat) = self.seats.get_mut(usize::from(motion.seat)) else { return };
         match motion.reservation {

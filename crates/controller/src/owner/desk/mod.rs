@@ -99,8 +99,8 @@ impl Desk {
             self.cancel_reservations(&prepare);
             return Ok(());
         }
-        let rerun = match &prepare.handover {
-            Some(handover) => rerun::run(handover, &mut self.machine, &self.table, books, cx)?,
+        let rerun = match &prepare.referral {
+            Some(referral) => rerun::run(referral, &mut self.machine, &self.table, books, cx)?,
             None => None,
         };
         let claims = rerun.as_ref().map_or(&prepare.claims, |rerun| &rerun.claims);
@@ -113,7 +113,7 @@ impl Desk {
             access = access.max(claim_access);
         }
         match (access, rerun) {
-            (_, None) if prepare.handover.is_some() => {
+            (_, None) if prepare.referral.is_some() => {
                 cx.count(Counter::RerunDiverged);
                 self.vote_no(&prepare, contested, cx);
             }
@@ -168,12 +168,12 @@ impl Desk {
         cx: &mut Context,
     ) -> StoreResult<()> {
         cx.count(Counter::FinishedAtOwner);
-        let handover = prepare.handover.take().expect("only a handover is run again");
+        let referral = prepare.referral.take().expect("only a referral is run again");
         self.cancel_reservations(&prepare);
         prepare.claims = claims;
         self.cancel_reservations(&prepare);
-        let proposal = handover.highest_proposal.max(prepare.attempt.time).max(self.floor.next());
-        let is_amended = amendment.record != handover.record || !amendment.claims.is_empty();
+        let proposal = referral.highest_proposal.max(prepare.attempt.time).max(self.floor.next());
+        let is_amended = amendment.record != referral.record || !amendment.claims.is_empty();
         if is_amended {
             cx.count(Counter::Amended);
         }

@@ -20,7 +20,7 @@ const BYTES_PER_PLACE: usize = 4 << 10;
 /// A scan holds megabytes, and takes its turns on the replica's thread from payments.
 const SCANS: usize = 8;
 
-pub struct Admission {
+pub struct Places {
     taken: Arc<Mutex<Taken>>,
     scans: Semaphore,
 }
@@ -43,20 +43,20 @@ struct Unsent {
     _place: Place,
 }
 
-impl Default for Admission {
+impl Default for Places {
     fn default() -> Self {
         Self { taken: Arc::default(), scans: Semaphore::new(SCANS) }
     }
 }
 
-impl Admission {
-    pub fn admit(&self, caller: &Caller) -> Result<Place, Problem> {
+impl Places {
+    pub fn take(&self, caller: &Caller) -> Result<Place, Problem> {
         let member = (caller.role == Role::Member).then(|| caller.name.clone());
         let mut place = Place { taken: self.taken.clone(), member, count: 0 };
         place.make_room_for(0).map(|()| place)
     }
 
-    pub fn admit_scan(&self) -> Result<SemaphorePermit<'_>, Problem> {
+    pub fn take_for_scan(&self) -> Result<SemaphorePermit<'_>, Problem> {
         self.scans.try_acquire().map_err(|_| full())
     }
 }
@@ -123,25 +123,25 @@ mod tests {
 
     #[test]
     fn large_bodies_and_unread_answers_leave_no_room_until_they_are_done_with() {
-        let (admission, operator) = (Admission::default(), caller(Role::Operator, "olga"));
-        let mut place = admission.admit(&operator).unwrap();
+        let (places, operator) = (Places::default(), caller(Role::Operator, "olga"));
+        let mut place = places.take(&operator).unwrap();
         place.make_room_for((PLACES - 1) * BYTES_PER_PLACE).unwrap();
-        assert!(admission.admit(&operator).is_err());
+        assert!(places.take(&operator).is_err());
         let answer = place.hold_until_sent(b"{}".into()).unwrap();
-        assert!(admission.admit(&operator).is_err());
+        assert!(places.take(&operator).is_err());
         drop(answer);
-        assert!(admission.admit(&operator).is_ok());
+        assert!(places.take(&operator).is_ok());
     }
 
     #[test]
     fn firms_that_take_all_they_can_leave_room_for_another() {
-        let admission = Admission::default();
+        let places = Places::default();
         let hoard = |firm: &str| -> Vec<Place> {
-            std::iter::from_fn(|| admission.admit(&caller(Role::Member, firm)).ok()).collect()
+            std::iter::from_fn(|| places.take(&caller(Role::Member, firm)).ok()).collect()
         };
         let hoards = ["bolt", "crux", "dyne"].map(hoard);
         assert_eq!(hoards.each_ref().map(Vec::len), [PLACES / 2, PLACES / 4, PLACES / 8]);
-        assert!(admission.admit(&caller(Role::Member, "acme")).is_ok());
+        assert!(places.take(&caller(Role::Member, "acme")).is_ok());
         drop(hoards);
         assert_eq!(hoard("bolt").len(), PLACES / 2);
     }

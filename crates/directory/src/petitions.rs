@@ -18,7 +18,7 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const RESEND_AFTER: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
-struct Errand {
+struct Petition {
     ticket: u64,
     deadline: Moment,
     stage: Stage,
@@ -42,27 +42,27 @@ pub(crate) struct Request {
 }
 
 #[derive(Debug)]
-pub(crate) struct Errands {
+pub(crate) struct Petitions {
     /// Oldest first.
-    errands: Vec<Errand>,
+    petitions: Vec<Petition>,
     look: Option<Request>,
     random: ChaCha8Rng,
 }
 
-impl Errands {
+impl Petitions {
     pub fn new(seed: u64) -> Self {
-        Self { errands: Vec::new(), look: None, random: ChaCha8Rng::seed_from_u64(seed) }
+        Self { petitions: Vec::new(), look: None, random: ChaCha8Rng::seed_from_u64(seed) }
     }
 
     pub fn add(&mut self, ticket: u64, command: Option<Command>, now: Moment) {
         let deadline = now + REQUEST_TIMEOUT;
-        self.errands.push(Errand { ticket, deadline, stage: Stage::Queued(command) });
+        self.petitions.push(Petition { ticket, deadline, stage: Stage::Queued(command) });
     }
 
     pub fn handle_answer(&mut self, id: RequestId, answer: &Answer, now: Moment) {
         let ends_look = self.look.take_if(|look| look.id == id).is_some();
-        for errand in &mut self.errands {
-            errand.stage = match &mut errand.stage {
+        for petition in &mut self.petitions {
+            petition.stage = match &mut petition.stage {
                 Stage::Looking(command) if ends_look => match command.take() {
                     Some(command) => {
                         let order = Order { command, seen: answer.version };
@@ -76,24 +76,24 @@ impl Errands {
         }
     }
 
-    /// Removes the errands that are over, given the version of this node's catalog.
+    /// Removes the petitions that are over, given the version of this node's catalog.
     pub fn take_finished(
         &mut self,
         version: CatalogVersion,
         now: Moment,
     ) -> Vec<(u64, Result<(), DirectoryError>)> {
         let mut finished = Vec::new();
-        self.errands.retain(|errand| {
-            let result = match &errand.stage {
+        self.petitions.retain(|petition| {
+            let result = match &petition.stage {
                 Stage::Answered(Answer { result: Err(why), .. }) => Err(why.clone().into()),
                 Stage::Answered(answer) if answer.version <= version => Ok(()),
-                _ if now >= errand.deadline => Err(DirectoryError::Unavailable),
+                _ if now >= petition.deadline => Err(DirectoryError::Unavailable),
                 _ => return true,
             };
-            finished.push((errand.ticket, result));
+            finished.push((petition.ticket, result));
             false
         });
-        if !self.errands.iter().any(|errand| matches!(errand.stage, Stage::Looking(_))) {
+        if !self.petitions.iter().any(|petition| matches!(petition.stage, Stage::Looking(_))) {
             self.look = None;
         }
         finished
@@ -104,7 +104,7 @@ impl Errands {
         if self.look.is_none() {
             self.begin_look(now);
         }
-        let orders = self.errands.iter_mut().filter_map(|errand| match &mut errand.stage {
+        let orders = self.petitions.iter_mut().filter_map(|petition| match &mut petition.stage {
             Stage::Ordering(request) => Some(request),
             _ => None,
         });
@@ -113,17 +113,17 @@ impl Errands {
     }
 
     pub fn next_wakeup(&self) -> Moment {
-        let wakeups = self.errands.iter().map(|errand| match &errand.stage {
-            Stage::Ordering(request) => request.send_at.min(errand.deadline),
-            _ => errand.deadline,
+        let wakeups = self.petitions.iter().map(|petition| match &petition.stage {
+            Stage::Ordering(request) => request.send_at.min(petition.deadline),
+            _ => petition.deadline,
         });
         wakeups.chain(self.look.iter().map(|look| look.send_at)).min().unwrap_or(Moment::MAX)
     }
 
     fn begin_look(&mut self, now: Moment) {
-        for errand in &mut self.errands {
-            if let Stage::Queued(command) = &mut errand.stage {
-                errand.stage = Stage::Looking(command.take());
+        for petition in &mut self.petitions {
+            if let Stage::Queued(command) = &mut petition.stage {
+                petition.stage = Stage::Looking(command.take());
                 self.look.get_or_insert_with(|| Request::new(None, &mut self.random, now));
             }
         }
@@ -151,21 +151,21 @@ mod tests {
 
     #[test]
     fn refreshes_share_a_look_but_never_one_that_left_before_they_were_asked_for() {
-        let mut errands = Errands::new(0);
-        errands.add(1, None, NOW);
-        let first = errands.take_due(NOW).remove(0);
-        errands.add(2, None, NOW);
-        errands.add(3, None, NOW);
-        assert!(errands.take_due(NOW).is_empty());
+        let mut petitions = Petitions::new(0);
+        petitions.add(1, None, NOW);
+        let first = petitions.take_due(NOW).remove(0);
+        petitions.add(2, None, NOW);
+        petitions.add(3, None, NOW);
+        assert!(petitions.take_due(NOW).is_empty());
 
         let answer = |version| Answer { result: Ok(()), version: CatalogVersion(version) };
-        errands.handle_answer(first.id, &answer(0), NOW);
-        assert_eq!(errands.take_finished(CatalogVersion(0), NOW), [(1, Ok(()))]);
+        petitions.handle_answer(first.id, &answer(0), NOW);
+        assert_eq!(petitions.take_finished(CatalogVersion(0), NOW), [(1, Ok(()))]);
 
-        let [second] = &errands.take_due(NOW)[..] else { panic!("one look serves both") };
-        errands.handle_answer(first.id, &answer(0), NOW);
-        errands.handle_answer(second.id, &answer(1), NOW);
-        assert_eq!(errands.take_finished(CatalogVersion(0), NOW), []);
-        assert_eq!(errands.take_finished(CatalogVersion(1), NOW), [(2, Ok(())), (3, Ok(()))]);
+        let [second] = &petitions.take_due(NOW)[..] else { panic!("one look serves both") };
+        petitions.handle_answer(first.id, &answer(0), NOW);
+        petitions.handle_answer(second.id, &answer(1), NOW);
+        assert_eq!(petitions.take_finished(CatalogVersion(0), NOW), []);
+        assert_eq!(petitions.take_finished(CatalogVersion(1), NOW), [(2, Ok(())), (3, Ok(()))]);
     }
 }
