@@ -16,6 +16,7 @@
 mod admission;
 mod api;
 mod context;
+mod duty;
 mod gateway;
 mod links;
 mod message;

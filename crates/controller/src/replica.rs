@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_consensus::Group;
-use hopwire_directory::{Catalog, Directory, DirectoryEvent, SubscriberEvent};
+use hopwire_directory::{Catalog, Directory, SubscriberEvent};
 use hopwire_model::{
     Caller, Checkpoint, LogWrite, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult, Time,
     Topology, WriteNumber,
@@ -14,6 +13,7 @@ use rand::Rng;
 use crate::admission::Lag;
 use crate::api::{Answer, Request, Status, Ticket};
 use crate::context::Context;
+use crate::duty::Duty;
 use crate::gateway::Gateway;
 use crate::message::Message;
 use crate::owner::{Holdup, Owner};
@@ -63,27 +63,13 @@ pub enum Output {
 pub struct Replica<S> {
     cx: Context,
     gateway: Gateway,
-    seat: Seat<S>,
+    duty: Duty<S>,
     lag: Lag,
     /// Tells this process's probes from an earlier one's.
     life: u64,
     next_tick: Moment,
     /// No tick was wanted after the last turn, so the next cannot be late.
     was_idle: bool,
-}
-
-enum Seat<S> {
-    Owner(Box<Owner<S>>),
-    Directory(Box<Directory>, S),
-}
-
-impl<S: Store> Seat<S> {
-    fn group(&self) -> &Group {
-        match self {
-            Self::Owner(owner) => owner.group(),
-            Self::Directory(directory, _) => directory.group(),
-        }
-    }
 }
 
 impl<S: Store> Replica<S> {
@@ -98,17 +84,17 @@ impl<S: Store> Replica<S> {
             trust_disk,
             tuning,
         };
-        let seat = if me.controller().is_some() {
-            Seat::Owner(Box::new(Owner::start(group, log, checkpoint, store, now)?))
+        let duty = if me.controller().is_some() {
+            Duty::Owner(Box::new(Owner::start(group, log, checkpoint, store, now)?))
         } else {
             let directory = Directory::new(me, topology, group, log, checkpoint, now)?;
-            Seat::Directory(Box::new(directory), store)
+            Duty::Directory(Box::new(directory), store)
         };
         let life = cx.serial();
         Ok(Self {
             cx,
             gateway: Gateway::default(),
-            seat,
+            duty,
             lag: Lag::default(),
             life,
             next_tick: now,
@@ -158,19 +144,13 @@ impl<S: Store> Replica<S> {
     pub fn handle_link_down(&mut self, peer: NodeId, now: Moment) {
         self.cx.links.lost(peer, now);
         if peer.controller() == self.cx.me.controller() {
-            match &mut self.seat {
-                Seat::Owner(owner) => owner.group_mut().handle_link_down(peer.replica(), now),
-                Seat::Directory(directory, _) => directory.handle_link_down(peer, now),
-            }
+            self.duty.handle_link_down(peer, now);
         }
     }
 
     /// Every write up to `number` is durable.
     pub fn handle_synced(&mut self, number: WriteNumber) {
-        match &mut self.seat {
-            Seat::Owner(owner) => owner.group_mut().handle_synced(number),
-            Seat::Directory(directory, _) => directory.handle_synced(number),
-        }
+        self.duty.handle_synced(number);
     }
 
     /// Does all that is due. Call it after each batch of inputs, and at [`Self::next_wakeup`].
@@ -189,7 +169,7 @@ impl<S: Store> Replica<S> {
         loop {
             self.drain_loopback()?;
             self.advance_subscriber();
-            self.advance_seat(wall)?;
+            self.duty.advance(wall, &mut self.cx)?;
             self.gateway.advance(&mut self.cx);
             self.deliver_letters();
             if self.cx.loopback.is_empty() && self.cx.own_answers.is_empty() {
@@ -204,20 +184,17 @@ impl<S: Store> Replica<S> {
     }
 
     pub fn next_wakeup(&self) -> Moment {
-        let seat_wakeup = match &self.seat {
-            Seat::Owner(owner) => owner.next_wakeup(&self.cx),
-            Seat::Directory(directory, _) => directory.next_wakeup(),
-        };
         let tick = if self.is_idle() { Moment::MAX } else { self.next_tick };
-        tick.min(seat_wakeup)
+        tick.min(self.duty.next_wakeup(&self.cx))
             .min(self.gateway.next_wakeup(&self.cx))
             .min(self.cx.directory.next_wakeup())
     }
 
     /// Whether nothing is waiting for a tick.
     fn is_idle(&self) -> bool {
-        let is_owner_busy = matches!(&self.seat, Seat::Owner(owner) if !owner.is_idle());
-        !is_owner_busy && self.gateway.is_idle() && self.cx.links.is_idle()
+        self.duty.owner().is_none_or(Owner::is_idle)
+            && self.gateway.is_idle()
+            && self.cx.links.is_idle()
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -230,32 +207,22 @@ impl<S: Store> Replica<S> {
     }
 
     pub fn status(&self, now: Moment) -> Status {
-        let (group, pending, in_doubt) = match &self.seat {
-            Seat::Owner(owner) => (owner.group(), owner.pending(), owner.in_doubt(now)),
-            Seat::Directory(directory, _) => (directory.group(), 0, Vec::new()),
-        };
-        let (remembered, seat_is_clear) = match &self.seat {
-            Seat::Owner(owner) => (owner.remembered(), owner.is_clear()),
-            Seat::Directory(..) => (0, true),
-        };
+        let (group, owner) = (self.duty.group(), self.duty.owner());
         Status {
             node: self.cx.me,
             ready: group.is_ready() && self.cx.directory.clock().upper(now).is_some(),
             leader: group.leader(now).map(|replica| self.cx.me.sibling(replica)),
             consensus: group.status(now),
-            pending,
-            in_doubt,
-            remembered,
-            is_idle: seat_is_clear && self.gateway.is_idle(),
+            pending: owner.map_or(0, Owner::pending),
+            in_doubt: owner.map_or(Vec::new(), |owner| owner.in_doubt(now)),
+            remembered: owner.map_or(0, Owner::remembered),
+            is_idle: owner.is_none_or(Owner::is_clear) && self.gateway.is_idle(),
             counters: self.cx.counters.clone(),
         }
     }
 
     pub fn holdups(&self) -> Vec<Holdup> {
-        match &self.seat {
-            Seat::Owner(owner) => owner.holdups(),
-            Seat::Directory(..) => Vec::new(),
-        }
+        self.duty.owner().map_or(Vec::new(), Owner::holdups)
     }
 
     fn drain_loopback(&mut self) -> StoreResult<()> {
@@ -267,20 +234,20 @@ impl<S: Store> Replica<S> {
 
     fn dispatch(&mut self, from: NodeId, message: Message) -> StoreResult<()> {
         let cx = &mut self.cx;
-        match (message, &mut self.seat) {
-            (Message::Run(run), Seat::Owner(owner)) => owner.handle_run(run, from, cx)?,
+        match (message, &mut self.duty) {
+            (Message::Run(run), Duty::Owner(owner)) => owner.handle_run(run, from, cx)?,
             (Message::Home(homecoming), _) => self.gateway.handle_homecoming(*homecoming, cx),
-            (Message::ForLeader { sender, errand }, Seat::Owner(owner)) => {
+            (Message::ForLeader { sender, errand }, Duty::Owner(owner)) => {
                 owner.handle_errand(sender, errand, from, cx)?;
             }
-            (Message::Report { attempt, standing }, seat) => {
+            (Message::Report { attempt, standing }, duty) => {
                 let Some(controller) = from.controller() else { return Ok(()) };
-                if let Seat::Owner(owner) = seat {
+                if let Duty::Owner(owner) = duty {
                     owner.handle_report(controller, attempt, &standing, cx)?;
                 }
                 self.gateway.handle_report(controller, attempt, standing, cx);
             }
-            (Message::Read(read), Seat::Owner(owner)) => owner.handle_read(read, cx)?,
+            (Message::Read(read), Duty::Owner(owner)) => owner.handle_read(read, cx)?,
             (Message::Found { read, found }, _) => self.gateway.handle_found(read, *found),
             (Message::LeaderIs(leader), _) => cx.links.learn_leader(leader),
             (Message::Ping, _) => cx.send(from, Message::Pong),
@@ -297,7 +264,7 @@ impl<S: Store> Replica<S> {
             (Message::Status { survey, status }, _) => {
                 self.gateway.handle_status(survey, *status, cx);
             }
-            (Message::Consensus(message), Seat::Owner(owner)) => {
+            (Message::Consensus(message), Duty::Owner(owner)) => {
                 if from.controller() == cx.me.controller() {
                     owner.handle_consensus(from.replica(), message, cx)?;
                 }
@@ -305,11 +272,11 @@ impl<S: Store> Replica<S> {
             (Message::Directory(message), _) if message.is_for_subscriber() => {
                 cx.directory.handle_message(from, message, cx.now);
             }
-            (Message::Directory(message), Seat::Directory(directory, store)) => {
+            (Message::Directory(message), Duty::Directory(directory, store)) => {
                 directory.handle_message(from, message, cx.now, store)?;
             }
             // A pong has done its work by arriving. The rest were sent to the wrong sort of node.
-            (Message::Pong | Message::Directory(_), _) | (_, Seat::Directory(..)) => {}
+            (Message::Pong | Message::Directory(_), _) | (_, Duty::Directory(..)) => {}
         }
         Ok(())
     }
@@ -320,14 +287,14 @@ impl<S: Store> Replica<S> {
         }
         self.watch_lag();
         self.gateway.tick(&mut self.cx);
-        match &mut self.seat {
-            Seat::Owner(owner) => owner.tick(&mut self.cx),
-            Seat::Directory(..) => Ok(()),
+        match &mut self.duty {
+            Duty::Owner(owner) => owner.tick(&mut self.cx),
+            Duty::Directory(..) => Ok(()),
         }
     }
 
     fn watch_lag(&mut self) {
-        let leader = self.seat.group().leader(self.cx.now);
+        let leader = self.duty.group().leader(self.cx.now);
         let cx = &mut self.cx;
         if let Some(leader) = leader
             && self.lag.probe_is_due(cx.gate.is_busy(), cx.now)
@@ -360,26 +327,10 @@ impl<S: Store> Replica<S> {
     }
 
     fn deliver_letters(&mut self) {
-        if let Seat::Owner(owner) = &mut self.seat {
+        if let Duty::Owner(owner) = &mut self.duty {
             for (ticket, request) in owner.deliveries(&mut self.cx) {
                 self.gateway.handle_request(ticket, request, &mut self.cx);
             }
         }
-    }
-
-    fn advance_seat(&mut self, wall: Time) -> StoreResult<()> {
-        let cx = &mut self.cx;
-        let (directory, store) = match &mut self.seat {
-            Seat::Owner(owner) => return owner.advance(cx),
-            Seat::Directory(directory, store) => (directory, store),
-        };
-        directory.advance(cx.now, wall, store)?;
-        while let Some(event) = directory.poll_event() {
-            match event {
-                DirectoryEvent::Send { to, message } => cx.send(to, Message::Directory(message)),
-                DirectoryEvent::Write(write) => cx.outputs.push_back(Output::Write(write)),
-            }
-        }
-        Ok(())
     }
 }

@@ -11,13 +11,14 @@ mod read;
 mod resend;
 mod survey;
 mod transaction;
+mod transactions;
 
 use hopwire_model::{AttemptId, ControllerId, Moment};
 
 use self::answers::Answers;
 use self::read::Reads;
 use self::survey::Surveys;
-use self::transaction::Transactions;
+use self::transactions::Transactions;
 use crate::api::{Found, Request, Status, Ticket};
 use crate::context::Context;
 use crate::message::{Homecoming, Standing};

@@ -1,19 +1,16 @@
 //! One client request, from its arrival to its answer: launch the program, commit what it brings
 //! home, and try again if that aborts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use compact_str::CompactString;
-use foldhash::HashMap;
 use hopwire_model::{AttemptId, Call, Claim, ControllerId, Moment, NodeId, ObjectId, Record, Time};
 use hopwire_vm::{Finished, Invocation};
 use rand::Rng;
 
 use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
-use super::leftovers::Leftovers;
 use super::resend;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
@@ -23,25 +20,13 @@ use crate::owner::Warmth;
 use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, RUN_PATIENCE, TICK};
 use crate::trace::{Event, Vote};
 
-const TRANSACTIONS_MAX: usize = 8_192;
-/// So that one caller, waiting on a contended object, cannot take every place.
-const TRANSACTIONS_PER_CALLER_MAX: usize = TRANSACTIONS_MAX / 2;
 /// Failed attempts after which a transaction reserves what it could not have.
 const ATTEMPTS_BEFORE_RESERVING: u16 = 2;
 /// Objects that a transaction must have lost before it reserves all that it uses. One over many
 /// objects loses different ones each time, and would never win them one by one.
 const LOSSES_BEFORE_RESERVING_ALL: usize = 3;
 
-#[derive(Default)]
-pub struct Transactions {
-    open: BTreeMap<u64, Box<Transaction>>,
-    by_attempt: HashMap<AttemptId, u64>,
-    /// Each open transaction has a clone of its caller's, so the count is theirs plus one.
-    places: HashMap<CompactString, Arc<()>>,
-    leftovers: Leftovers,
-}
-
-struct Transaction {
+pub struct Transaction {
     ticket: Ticket,
     call: Call,
     rank: Rank,
@@ -79,20 +64,20 @@ enum Phase {
     Answered,
 }
 
-impl Transactions {
-    pub fn begin(&mut self, ticket: Ticket, call: Call, timeout: Duration, cx: &mut Context) {
-        let rank = cx.gate.rank(&call.caller.name, &mut cx.random);
-        let place = self.places.entry(call.caller.name.clone()).or_default();
-        let is_full = self.open.len() + self.leftovers.count() >= TRANSACTIONS_MAX
-            || Arc::strong_count(place) > TRANSACTIONS_PER_CALLER_MAX;
-        if !cx.admits(rank) || is_full {
-            return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
-        }
-        let mut transaction = Box::new(Transaction {
+impl Transaction {
+    pub fn new(
+        ticket: Ticket,
+        call: Call,
+        rank: Rank,
+        place: Arc<()>,
+        timeout: Duration,
+        cx: &mut Context,
+    ) -> Self {
+        Self {
             ticket,
             call,
             rank,
-            _place: place.clone(),
+            _place: place,
             serial: cx.serial(),
             began: None,
             phase: Phase::Resting { until: cx.now },
@@ -104,90 +89,69 @@ impl Transactions {
             may_have_committed: false,
             give_up_at: cx.now + GIVE_UP_AFTER,
             deadline: cx.now + timeout,
-        });
-        transaction.launch(cx);
-        if !transaction.is_answered() {
-            self.open.insert(transaction.serial, transaction);
         }
     }
 
-    pub fn handle_homecoming(&mut self, home: Homecoming, answers: &mut Answers, cx: &mut Context) {
-        let Homecoming { journey, ending } = home;
-        let serial = journey.age.serial;
-        let Some(transaction) = self.open.get_mut(&serial) else { return };
-        match transaction.phase {
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    /// Returns the attempt that this begins, if any.
+    pub fn handle_homecoming(
+        &mut self,
+        Homecoming { journey, ending }: Homecoming,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) -> Option<AttemptId> {
+        match self.phase {
             Phase::Running { first_launch, .. } if journey.launch >= first_launch => {}
-            _ => return,
+            _ => return None,
         }
-        cx.trace(transaction.ticket, || journey.came_home());
+        cx.trace(self.ticket, || journey.came_home());
         match ending {
             Ending::Finished { invocation, finished } => {
-                if let Some(attempt) = transaction.prepare(journey, invocation, finished, cx) {
-                    self.by_attempt.insert(attempt, serial);
-                }
+                return self.prepare(journey, invocation, finished, cx);
             }
             Ending::Receipt(receipt) => {
                 cx.count(Counter::AnsweredFromReceipt);
-                transaction.settle(receipt, Vec::new(), answers, cx);
+                self.settle(receipt, Vec::new(), answers, cx);
             }
             // A later launch may yet find a way.
-            Ending::Stopped(_) if journey.launch < transaction.launches => {}
-            Ending::Stopped(failure) => transaction.rest(failure, cx),
-            Ending::TurnedAway(failure) => transaction.fail(failure, cx),
+            Ending::Stopped(_) if journey.launch < self.launches => {}
+            Ending::Stopped(failure) => self.rest(failure, cx),
+            Ending::TurnedAway(failure) => self.fail(failure, cx),
         }
-        if transaction.is_answered() {
-            self.open.remove(&serial);
-        }
+        None
     }
 
-    pub fn handle_report(
+    /// Counts a report on the current attempt, which may decide it.
+    pub fn count(
         &mut self,
         from: ControllerId,
-        attempt: AttemptId,
         standing: Standing,
-        answers: &mut Answers,
         cx: &mut Context,
-    ) {
-        let Some(&serial) = self.by_attempt.get(&attempt) else {
-            return self.leftovers.handle_report(from, attempt, standing, cx);
+    ) -> Option<Decision> {
+        let Phase::Voting { commit, .. } = &mut self.phase else { return None };
+        cx.trace(self.ticket, || Event::Heard(from, Vote::of(&standing)));
+        commit.count(from, standing, cx)
+    }
+
+    pub fn is_overdue(&self, now: Moment) -> bool {
+        now >= self.deadline
+    }
+
+    /// Answers the client now. An attempt that is being voted on goes on without it.
+    pub fn abandon(&mut self, cx: &mut Context) -> Option<Box<Commit>> {
+        let commit = match std::mem::replace(&mut self.phase, Phase::Answered) {
+            Phase::Voting { commit, .. } => Some(commit),
+            _ => None,
         };
-        let transaction = self.open.get_mut(&serial).expect("an attempt has its transaction");
-        let Phase::Voting { commit, .. } = &mut transaction.phase else { return };
-        cx.trace(transaction.ticket, || Event::Heard(from, Vote::of(&standing)));
-        let Some(decision) = commit.count(from, standing, cx) else { return };
-        self.by_attempt.remove(&attempt);
-        transaction.conclude(decision, answers, cx);
-        if transaction.is_answered() {
-            self.open.remove(&serial);
-        }
+        self.may_have_committed |= commit.is_some();
+        self.give_up(cx);
+        commit
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.leftovers.tick(cx);
-        self.open.retain(|_, transaction| {
-            if cx.now < transaction.deadline {
-                transaction.tick(cx);
-            } else {
-                let phase = std::mem::replace(&mut transaction.phase, Phase::Answered);
-                if let Phase::Voting { commit, .. } = phase {
-                    self.by_attempt.remove(&commit.attempt());
-                    self.leftovers.adopt(commit, cx.now);
-                    transaction.may_have_committed = true;
-                }
-                transaction.give_up(cx);
-            }
-            !transaction.is_answered()
-        });
-        self.places.retain(|_, place| Arc::strong_count(place) > 1);
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.open.is_empty() && self.leftovers.count() == 0
-    }
-}
-
-impl Transaction {
-    fn tick(&mut self, cx: &mut Context) {
         match &mut self.phase {
             Phase::Resting { until } if cx.now >= *until => self.launch(cx),
             Phase::Running { relaunch_at, .. } if cx.now >= *relaunch_at => {
@@ -199,7 +163,7 @@ impl Transaction {
         }
     }
 
-    fn launch(&mut self, cx: &mut Context) {
+    pub fn launch(&mut self, cx: &mut Context) {
         let Some(time) = cx.fresh_time() else { return self.rest(Failure::NoClock, cx) };
         if let Failure::Unreachable(needed) = self.obstacle
             && cx.links.alive_from(cx.links.leader(needed)).is_none()
@@ -293,7 +257,7 @@ impl Transaction {
         Some(attempt)
     }
 
-    fn conclude(&mut self, decision: Decision, answers: &mut Answers, cx: &mut Context) {
+    pub fn conclude(&mut self, decision: Decision, answers: &mut Answers, cx: &mut Context) {
         let resting = Phase::Resting { until: cx.now };
         let Phase::Voting { route, commit } = std::mem::replace(&mut self.phase, resting) else {
             unreachable!("only a vote is decided");
@@ -385,7 +349,7 @@ impl Transaction {
         }
     }
 
-    fn is_answered(&self) -> bool {
+    pub fn is_answered(&self) -> bool {
         matches!(self.phase, Phase::Answered)
     }
 }

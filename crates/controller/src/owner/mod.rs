@@ -1,13 +1,15 @@
 //! One replica of a controller: the owner of a share of the objects.
 //!
 //! Every replica keeps the [`ledger`], which follows the committed log. The leader also has a
-//! [`desk`], where it judges attempts and rules on them. A ruling goes through the log into the
-//! ledger, and only then is it reported.
+//! [`desk`], where it judges attempts and rules on them. [`errands`] brings them there. A ruling
+//! goes through the log into the ledger, and only then is it reported, by [`applying`].
 
 mod appends;
+mod applying;
 mod courier;
 mod desk;
 mod entries;
+mod errands;
 mod escrow;
 mod heat;
 mod holds;
@@ -26,10 +28,9 @@ mod table;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hopwire_consensus::{Event, Group};
-use hopwire_model::encoding::decode;
+use hopwire_consensus::Group;
 use hopwire_model::{
-    AttemptId, Checkpoint, ControllerId, Moment, NodeId, SavedLog, Store, StoreError, StoreResult,
+    AttemptId, Checkpoint, ControllerId, Moment, NodeId, SavedLog, Store, StoreResult,
 };
 use hopwire_vm::Machine;
 
@@ -41,13 +42,10 @@ pub use self::holdups::Holdup;
 use self::ledger::{Books, Ledger, Ruling, Subject};
 use self::lobby::{Lobby, Obstacle, Visit, Visitor};
 use self::recover::Recovery;
-use crate::api::{Counter, InDoubt, Request, Ticket};
+use crate::api::{InDoubt, Request, Ticket};
 use crate::context::Context;
-use crate::message::{Asker, Errand, Message, Standing};
-use crate::replica::Output;
-use crate::timing::{FORGET_EVERY, RESEND_AFTER, RUN_PATIENCE};
-
-const STRANDED_MAX: usize = 16_384;
+use crate::message::{Errand, Standing};
+use crate::timing::{FORGET_EVERY, RESEND_AFTER};
 
 pub struct Owner<S> {
     group: Group,
@@ -136,70 +134,6 @@ impl<S: Store> Owner<S> {
         self.drain_group(cx)
     }
 
-    pub fn handle_errand(
-        &mut self,
-        sender: NodeId,
-        errand: Errand,
-        from: NodeId,
-        cx: &mut Context,
-    ) -> StoreResult<()> {
-        if !self.answer_from_ledger(sender, &errand, cx) {
-            match self.leader(cx) {
-                _ if self.leading.is_some() => return self.rule(sender, errand, cx),
-                Some(leader) if leader != cx.me && from == sender => {
-                    cx.send(sender, Message::LeaderIs(leader));
-                    cx.send(leader, Message::ForLeader { sender, errand });
-                }
-                _ if self.stranded.len() < STRANDED_MAX => {
-                    self.stranded.push_back((cx.now, sender, errand));
-                }
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// Deals with an errand that the committed log has already dealt with, as any replica can.
-    fn answer_from_ledger(&self, sender: NodeId, errand: &Errand, cx: &mut Context) -> bool {
-        let attempt = match errand {
-            Errand::Prepare(prepare) => prepare.attempt,
-            Errand::Outcome { attempt, .. }
-            | Errand::Withdraw(attempt)
-            | Errand::Inquire(attempt) => *attempt,
-            Errand::Reserve(..) | Errand::Release(..) | Errand::RaiseFloor(_) => return false,
-        };
-        match (errand, self.ledger.standing(attempt)) {
-            (_, None)
-            | (Errand::Outcome { .. }, Some(Standing::Yes(_) | Standing::Sealed(_)))
-            | (Errand::Withdraw(_) | Errand::Inquire(_), Some(Standing::Yes(_))) => return false,
-            (Errand::Outcome { asker: None, .. }, Some(_)) => {}
-            (_, Some(standing)) => {
-                if let (Errand::Prepare(_), Standing::Aborted(_)) = (errand, &standing) {
-                    cx.count(Counter::LatePrepareFenced);
-                }
-                cx.send(sender, Message::Report { attempt, standing });
-            }
-        }
-        true
-    }
-
-    fn rule(&mut self, sender: NodeId, errand: Errand, cx: &mut Context) -> StoreResult<()> {
-        let desk = &mut self.leading.as_mut().expect("only a leader rules").desk;
-        let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
-        match errand {
-            Errand::Prepare(prepare) => desk.handle_prepare(*prepare, books, cx)?,
-            Errand::Outcome { attempt, outcome, asker } => {
-                desk.handle_outcome(attempt, outcome, asker, books)?;
-            }
-            Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
-            Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),
-            Errand::Reserve(age, wanted) => desk.reserve_ahead(age, wanted, books, cx.now)?,
-            Errand::Release(age) => desk.table.end(age, cx.now + 2 * RUN_PATIENCE),
-            Errand::RaiseFloor(time) => desk.want_floor(time),
-        }
-        Ok(())
-    }
-
     pub fn handle_report(
         &mut self,
         from: ControllerId,
@@ -273,104 +207,6 @@ impl<S: Store> Owner<S> {
         for (entry, rulings) in entries::pack(desk.take_rulings()) {
             proposed.push_back((entry.clone(), rulings));
             self.group.propose(entry);
-        }
-        Ok(())
-    }
-
-    fn send_errands(&mut self, leader: NodeId, cx: &mut Context) {
-        if leader == cx.me && self.leading.is_none() {
-            return;
-        }
-        for (_, sender, errand) in self.stranded.drain(..) {
-            cx.send(leader, Message::ForLeader { sender, errand });
-        }
-        if cx.now >= self.ask_floor_at
-            && let Some(time) = self.lobby.highest_floor()
-        {
-            self.ask_floor_at = cx.now + RESEND_AFTER;
-            cx.send(leader, Message::ForLeader { sender: cx.me, errand: Errand::RaiseFloor(time) });
-        }
-    }
-
-    fn drain_group(&mut self, cx: &mut Context) -> StoreResult<()> {
-        while let Some(event) = self.group.poll_event() {
-            match event {
-                Event::Send { to, message } => {
-                    cx.send(cx.me.sibling(to), Message::Consensus(message));
-                }
-                Event::Write(write) => cx.outputs.push_back(Output::Write(write)),
-                Event::Apply(entry) => {
-                    let rulings = self.rulings_in(&entry)?;
-                    rulings.into_iter().try_for_each(|ruling| self.apply(ruling, cx))?;
-                    self.lobby.rouse_at_floor(self.ledger.floor());
-                }
-                Event::Lead => {
-                    let desk = Desk::new(&self.ledger);
-                    self.leading = Some(Leading {
-                        desk,
-                        recovery: Recovery::default(),
-                        courier: Courier::new(self.ledger.mailbag(), cx),
-                        proposed: VecDeque::new(),
-                    });
-                    self.lobby.rouse_all();
-                }
-                Event::Follow => {
-                    self.leading = None;
-                    self.lobby.rouse_all();
-                }
-                Event::Restore(checkpoint) => {
-                    cx.count(Counter::Restored);
-                    self.ledger = Ledger::restore(&checkpoint.memory, cx.now)?;
-                    self.lobby.rouse_all();
-                }
-                Event::Checkpoint(position) => {
-                    self.store
-                        .begin_checkpoint(Checkpoint { position, memory: self.ledger.save() })?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn rulings_in(&mut self, entry: &Bytes) -> StoreResult<Vec<Ruling>> {
-        let proposed = self.leading.as_mut().map(|leading| &mut leading.proposed);
-        match proposed.and_then(|proposed| proposed.pop_front_if(|(own, _)| own == entry)) {
-            Some((_, rulings)) => Ok(rulings),
-            None => {
-                decode(entry).map_err(|error| StoreError::Damaged(format!("log entry: {error}")))
-            }
-        }
-    }
-
-    /// Enters a committed ruling in the ledger, and tells whoever is waiting for it.
-    fn apply(&mut self, ruling: Ruling, cx: &mut Context) -> StoreResult<()> {
-        let resolved = self.ledger.apply(&ruling, &mut self.store, cx.now)?;
-        if let Some(vote) = resolved.as_ref().filter(|_| !self.lobby.is_empty()) {
-            vote.changes().for_each(|subject| self.lobby.rouse(&Obstacle::Subject(subject)));
-        }
-        if let (Some(_), Some(vote)) = (ruling.commitment(), &resolved) {
-            let rewrites = vote.prepare.claims.iter().filter(|claim| claim.rewrites());
-            rewrites.for_each(|claim| self.heat.note_rewrite(&claim.object));
-        }
-        let letters = self.ledger.take_letter_news();
-        if let Some(leading) = &mut self.leading {
-            leading.desk.handle_applied(&ruling, resolved.as_deref());
-            for (letter, waiting) in &letters {
-                leading.courier.handle_news(letter, waiting, self.ledger.mailbag(), cx);
-            }
-        }
-        let Some((asker, attempt)) = ruling.asker() else { return Ok(()) };
-        let is_reporter = asker.reporter.map_or(self.leading.is_some(), |node| node == cx.me);
-        // A replica that is replaying its log has no news for anyone.
-        if is_reporter && self.group.is_ready() {
-            if self.leading.is_none() {
-                cx.count(Counter::FollowerReported);
-            }
-            let standing = match ruling {
-                Ruling::Abort { contested, .. } => Standing::Aborted(contested),
-                _ => self.ledger.standing(attempt).expect("just ruled on"),
-            };
-            cx.send(asker.node, Message::Report { attempt, standing });
         }
         Ok(())
     }

@@ -4,13 +4,14 @@
 //! the leader inherited. Nothing on it is ever told to anyone. What it rules goes into the log,
 //! and is reported from the ledger if it commits. So a deposed leader's desk does no harm.
 
+mod floor;
+mod waiting;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use hopwire_model::{
-    Archive, AttemptId, Moment, ObjectId, ReceiptKey, RequestKey, StoreResult, Time,
-};
+use hopwire_model::{Archive, AttemptId, Moment, ReceiptKey, StoreResult, Time};
 use hopwire_vm::Machine;
 
 use super::holds::{Access, Claimant};
@@ -20,10 +21,7 @@ use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Age, Asker, Commitment, Contest, Outcome, Prepare};
-use crate::timing::{CLOSE_AFTER, FLOOR_EVERY, FUTURE_SLACK, PREPARE_PATIENCE, RESERVATION_LIFE};
-
-/// Enough to fill a long link. When the log is slow, more would only queue in front of votes.
-const FLOORS_IN_FLIGHT_MAX: u32 = 64;
+use crate::timing::{CLOSE_AFTER, FUTURE_SLACK, PREPARE_PATIENCE};
 
 #[derive(Default)]
 pub struct Desk {
@@ -304,79 +302,8 @@ impl Desk {
         self.pending.values().map(|pending| &pending.vote.prepare)
     }
 
-    /// The waiting prepares, once for each object that they wait for.
-    pub fn waiters(&self) -> impl Iterator<Item = (&ObjectId, &RequestKey)> {
-        self.waiting.iter().flat_map(move |(&age, (prepare, _))| {
-            let objects = prepare.claims.iter().map(|claim| &claim.object);
-            let reserved = objects.filter(move |&o| self.table.reserved_by(o).any(|by| by == age));
-            reserved.map(|object| (object, &prepare.request))
-        })
-    }
-
     pub fn is_creating_receipt(&self, key: ReceiptKey) -> bool {
         self.receipts.contains(&key)
-    }
-
-    pub fn reserve(&mut self, age: Age, contested: &[Contest], now: Moment) {
-        if self.table.has_ended(age) {
-            return;
-        }
-        for contest in contested {
-            self.table.reserve(contest, age, now + RESERVATION_LIFE);
-        }
-    }
-
-    /// Reserves objects as they are now, for a program that has yet to read them again.
-    pub fn reserve_ahead(
-        &mut self,
-        age: Age,
-        mut wanted: Vec<Contest>,
-        books: &mut Books<impl Archive>,
-        now: Moment,
-    ) -> StoreResult<()> {
-        for contest in &mut wanted {
-            contest.mode = contest.mode.moved_to(&self.table.latest(&contest.object, books)?);
-        }
-        self.reserve(age, &wanted, now);
-        Ok(())
-    }
-
-    fn cancel_reservations(&mut self, prepare: &Prepare) {
-        for claim in &prepare.claims {
-            self.table.cancel_reservation(&claim.object, prepare.age);
-        }
-    }
-
-    fn stop_waiting(&mut self, age: Age) {
-        if let Some((waiter, _)) = self.waiting.remove(&age)
-            && !waiter.insist
-        {
-            self.cancel_reservations(&waiter);
-        }
-    }
-
-    /// Judges again, oldest first, the prepares that wait for an object whose holders changed.
-    pub fn judge_waiters(
-        &mut self,
-        object: &ObjectId,
-        books: &mut Books<impl Archive>,
-        cx: &mut Context,
-    ) -> StoreResult<()> {
-        let mut ages: Vec<Age> = self.table.reserved_by(object).collect();
-        ages.sort_unstable();
-        for age in ages {
-            if let Some((prepare, patience)) = self.waiting.remove(&age) {
-                self.judge(prepare, patience, books, cx)?;
-            }
-        }
-        Ok(())
-    }
-
-    pub fn tick(&mut self, books: &mut Books<impl Archive>, cx: &mut Context) -> StoreResult<()> {
-        let now = cx.now;
-        self.table.expire_reservations(now);
-        let overdue: Vec<_> = self.waiting.extract_if(.., |_, (_, until)| now >= *until).collect();
-        overdue.into_iter().try_for_each(|(_, (prepare, _))| self.judge(prepare, now, books, cx))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -386,31 +313,5 @@ impl Desk {
     pub fn close_old_attempts(&mut self, passed: Time) {
         self.closed = self.closed.max(passed - CLOSE_AFTER);
         self.rulings.push(Ruling::Close(self.closed));
-    }
-
-    pub fn want_floor(&mut self, time: Time) {
-        if time > self.floor {
-            let (lowest, highest) = self.floor_wanted.unwrap_or((time, time));
-            self.floor_wanted = Some((lowest.min(time), highest.max(time)));
-        }
-    }
-
-    /// The time that must pass before the floor is next raised.
-    pub fn next_floor(&self) -> Option<Time> {
-        let has_room = self.floors_in_flight < FLOORS_IN_FLIGHT_MAX;
-        self.floor_wanted.filter(|_| has_room).map(|(lowest, _)| lowest)
-    }
-
-    /// The floor rises only to a time that has passed, so that readers never push a writer's
-    /// identifier into the future, where it would have to wait.
-    pub fn raise_floor(&mut self, passed: Time) {
-        let is_due = self.next_floor().is_some_and(|lowest| lowest <= passed);
-        if let Some((_, highest)) = self.floor_wanted.take_if(|_| is_due) {
-            self.floors_in_flight += 1;
-            self.floor = self.floor.max(passed);
-            self.rulings.push(Ruling::Floor(passed));
-            self.floor_wanted =
-                (highest > passed).then(|| (highest.min(passed + FLOOR_EVERY), highest));
-        }
     }
 }

@@ -1,0 +1,67 @@
+//! What a node's Raft group is for: owning a share of the objects, or keeping the directory.
+
+use hopwire_consensus::Group;
+use hopwire_directory::{Directory, DirectoryEvent};
+use hopwire_model::{Moment, NodeId, Store, StoreResult, Time, WriteNumber};
+
+use crate::context::Context;
+use crate::message::Message;
+use crate::owner::Owner;
+use crate::replica::Output;
+
+pub enum Duty<S> {
+    Owner(Box<Owner<S>>),
+    Directory(Box<Directory>, S),
+}
+
+impl<S: Store> Duty<S> {
+    pub fn owner(&self) -> Option<&Owner<S>> {
+        match self {
+            Self::Owner(owner) => Some(owner),
+            Self::Directory(..) => None,
+        }
+    }
+
+    pub fn group(&self) -> &Group {
+        match self {
+            Self::Owner(owner) => owner.group(),
+            Self::Directory(directory, _) => directory.group(),
+        }
+    }
+
+    pub fn handle_link_down(&mut self, sibling: NodeId, now: Moment) {
+        match self {
+            Self::Owner(owner) => owner.group_mut().handle_link_down(sibling.replica(), now),
+            Self::Directory(directory, _) => directory.handle_link_down(sibling, now),
+        }
+    }
+
+    pub fn handle_synced(&mut self, number: WriteNumber) {
+        match self {
+            Self::Owner(owner) => owner.group_mut().handle_synced(number),
+            Self::Directory(directory, _) => directory.handle_synced(number),
+        }
+    }
+
+    pub fn advance(&mut self, wall: Time, cx: &mut Context) -> StoreResult<()> {
+        let (directory, store) = match self {
+            Self::Owner(owner) => return owner.advance(cx),
+            Self::Directory(directory, store) => (directory, store),
+        };
+        directory.advance(cx.now, wall, store)?;
+        while let Some(event) = directory.poll_event() {
+            match event {
+                DirectoryEvent::Send { to, message } => cx.send(to, Message::Directory(message)),
+                DirectoryEvent::Write(write) => cx.outputs.push_back(Output::Write(write)),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn next_wakeup(&self, cx: &Context) -> Moment {
+        match self {
+            Self::Owner(owner) => owner.next_wakeup(cx),
+            Self::Directory(directory, _) => directory.next_wakeup(),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! A gateway's open transactions: whether there is room for another, and which of them a
+//! homecoming or a report is for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use compact_str::CompactString;
+use foldhash::HashMap;
+use hopwire_model::{AttemptId, Call, ControllerId};
+
+use super::answers::Answers;
+use super::leftovers::Leftovers;
+use super::transaction::Transaction;
+use crate::api::{Answer, Failure, Ticket};
+use crate::context::Context;
+use crate::message::{Homecoming, Standing};
+
+const TRANSACTIONS_MAX: usize = 8_192;
+/// So that one caller, waiting on a contended object, cannot take every place.
+const TRANSACTIONS_PER_CALLER_MAX: usize = TRANSACTIONS_MAX / 2;
+
+#[derive(Default)]
+pub struct Transactions {
+    open: BTreeMap<u64, Box<Transaction>>,
+    by_attempt: HashMap<AttemptId, u64>,
+    /// Each open transaction has a clone of its caller's, so the count is theirs plus one.
+    places: HashMap<CompactString, Arc<()>>,
+    leftovers: Leftovers,
+}
+
+impl Transactions {
+    pub fn begin(&mut self, ticket: Ticket, call: Call, timeout: Duration, cx: &mut Context) {
+        let rank = cx.gate.rank(&call.caller.name, &mut cx.random);
+        let place = self.places.entry(call.caller.name.clone()).or_default();
+        let is_full = self.open.len() + self.leftovers.count() >= TRANSACTIONS_MAX
+            || Arc::strong_count(place) > TRANSACTIONS_PER_CALLER_MAX;
+        if !cx.admits(rank) || is_full {
+            return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
+        }
+        let mut transaction =
+            Box::new(Transaction::new(ticket, call, rank, place.clone(), timeout, cx));
+        transaction.launch(cx);
+        if !transaction.is_answered() {
+            self.open.insert(transaction.serial(), transaction);
+        }
+    }
+
+    pub fn handle_homecoming(&mut self, home: Homecoming, answers: &mut Answers, cx: &mut Context) {
+        let serial = home.journey.age.serial;
+        let Some(transaction) = self.open.get_mut(&serial) else { return };
+        if let Some(attempt) = transaction.handle_homecoming(home, answers, cx) {
+            self.by_attempt.insert(attempt, serial);
+        }
+        if transaction.is_answered() {
+            self.open.remove(&serial);
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        from: ControllerId,
+        attempt: AttemptId,
+        standing: Standing,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) {
+        let Some(&serial) = self.by_attempt.get(&attempt) else {
+            return self.leftovers.handle_report(from, attempt, standing, cx);
+        };
+        let transaction = self.open.get_mut(&serial).expect("an attempt has its transaction");
+        let Some(decision) = transaction.count(from, standing, cx) else { return };
+        self.by_attempt.remove(&attempt);
+        transaction.conclude(decision, answers, cx);
+        if transaction.is_answered() {
+            self.open.remove(&serial);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.leftovers.tick(cx);
+        self.open.retain(|_, transaction| {
+            if !transaction.is_overdue(cx.now) {
+                transaction.tick(cx);
+            } else if let Some(commit) = transaction.abandon(cx) {
+                self.by_attempt.remove(&commit.attempt());
+                self.leftovers.adopt(commit, cx.now);
+            }
+            !transaction.is_answered()
+        });
+        self.places.retain(|_, place| Arc::strong_count(place) > 1);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty() && self.leftovers.count() == 0
+    }
+}

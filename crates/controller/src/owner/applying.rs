@@ -1,0 +1,104 @@
+//! Obeying the Raft group: applying what it has committed, and taking up or leaving the lead.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hopwire_consensus::Event;
+use hopwire_model::encoding::decode;
+use hopwire_model::{Checkpoint, Store, StoreError, StoreResult};
+
+use super::courier::Courier;
+use super::desk::Desk;
+use super::ledger::{Ledger, Ruling};
+use super::lobby::Obstacle;
+use super::recover::Recovery;
+use super::{Leading, Owner};
+use crate::api::Counter;
+use crate::context::Context;
+use crate::message::{Message, Standing};
+use crate::replica::Output;
+
+impl<S: Store> Owner<S> {
+    pub(super) fn drain_group(&mut self, cx: &mut Context) -> StoreResult<()> {
+        while let Some(event) = self.group.poll_event() {
+            match event {
+                Event::Send { to, message } => {
+                    cx.send(cx.me.sibling(to), Message::Consensus(message));
+                }
+                Event::Write(write) => cx.outputs.push_back(Output::Write(write)),
+                Event::Apply(entry) => {
+                    let rulings = self.rulings_in(&entry)?;
+                    rulings.into_iter().try_for_each(|ruling| self.apply(ruling, cx))?;
+                    self.lobby.rouse_at_floor(self.ledger.floor());
+                }
+                Event::Lead => {
+                    let desk = Desk::new(&self.ledger);
+                    self.leading = Some(Leading {
+                        desk,
+                        recovery: Recovery::default(),
+                        courier: Courier::new(self.ledger.mailbag(), cx),
+                        proposed: VecDeque::new(),
+                    });
+                    self.lobby.rouse_all();
+                }
+                Event::Follow => {
+                    self.leading = None;
+                    self.lobby.rouse_all();
+                }
+                Event::Restore(checkpoint) => {
+                    cx.count(Counter::Restored);
+                    self.ledger = Ledger::restore(&checkpoint.memory, cx.now)?;
+                    self.lobby.rouse_all();
+                }
+                Event::Checkpoint(position) => {
+                    self.store
+                        .begin_checkpoint(Checkpoint { position, memory: self.ledger.save() })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn rulings_in(&mut self, entry: &Bytes) -> StoreResult<Vec<Ruling>> {
+        let proposed = self.leading.as_mut().map(|leading| &mut leading.proposed);
+        match proposed.and_then(|proposed| proposed.pop_front_if(|(own, _)| own == entry)) {
+            Some((_, rulings)) => Ok(rulings),
+            None => {
+                decode(entry).map_err(|error| StoreError::Damaged(format!("log entry: {error}")))
+            }
+        }
+    }
+
+    /// Enters a committed ruling in the ledger, and tells whoever is waiting for it.
+    fn apply(&mut self, ruling: Ruling, cx: &mut Context) -> StoreResult<()> {
+        let resolved = self.ledger.apply(&ruling, &mut self.store, cx.now)?;
+        if let Some(vote) = resolved.as_ref().filter(|_| !self.lobby.is_empty()) {
+            vote.changes().for_each(|subject| self.lobby.rouse(&Obstacle::Subject(subject)));
+        }
+        if let (Some(_), Some(vote)) = (ruling.commitment(), &resolved) {
+            let rewrites = vote.prepare.claims.iter().filter(|claim| claim.rewrites());
+            rewrites.for_each(|claim| self.heat.note_rewrite(&claim.object));
+        }
+        let letters = self.ledger.take_letter_news();
+        if let Some(leading) = &mut self.leading {
+            leading.desk.handle_applied(&ruling, resolved.as_deref());
+            for (letter, waiting) in &letters {
+                leading.courier.handle_news(letter, waiting, self.ledger.mailbag(), cx);
+            }
+        }
+        let Some((asker, attempt)) = ruling.asker() else { return Ok(()) };
+        let is_reporter = asker.reporter.map_or(self.leading.is_some(), |node| node == cx.me);
+        // A replica that is replaying its log has no news for anyone.
+        if is_reporter && self.group.is_ready() {
+            if self.leading.is_none() {
+                cx.count(Counter::FollowerReported);
+            }
+            let standing = match ruling {
+                Ruling::Abort { contested, .. } => Standing::Aborted(contested),
+                _ => self.ledger.standing(attempt).expect("just ruled on"),
+            };
+            cx.send(asker.node, Message::Report { attempt, standing });
+        }
+        Ok(())
+    }
+}

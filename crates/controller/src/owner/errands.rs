@@ -1,0 +1,94 @@
+//! Getting an errand to where it can be dealt with: the ledger if the log has already answered it,
+//! and otherwise the leader's desk.
+
+use hopwire_model::{NodeId, Store, StoreResult};
+
+use super::Owner;
+use super::ledger::Books;
+use crate::api::Counter;
+use crate::context::Context;
+use crate::message::{Asker, Errand, Message, Standing};
+use crate::timing::{RESEND_AFTER, RUN_PATIENCE};
+
+const STRANDED_MAX: usize = 16_384;
+
+impl<S: Store> Owner<S> {
+    pub fn handle_errand(
+        &mut self,
+        sender: NodeId,
+        errand: Errand,
+        from: NodeId,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        if !self.answer_from_ledger(sender, &errand, cx) {
+            match self.leader(cx) {
+                _ if self.leading.is_some() => return self.rule(sender, errand, cx),
+                Some(leader) if leader != cx.me && from == sender => {
+                    cx.send(sender, Message::LeaderIs(leader));
+                    cx.send(leader, Message::ForLeader { sender, errand });
+                }
+                _ if self.stranded.len() < STRANDED_MAX => {
+                    self.stranded.push_back((cx.now, sender, errand));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Deals with an errand that the committed log has already dealt with, as any replica can.
+    fn answer_from_ledger(&self, sender: NodeId, errand: &Errand, cx: &mut Context) -> bool {
+        let attempt = match errand {
+            Errand::Prepare(prepare) => prepare.attempt,
+            Errand::Outcome { attempt, .. }
+            | Errand::Withdraw(attempt)
+            | Errand::Inquire(attempt) => *attempt,
+            Errand::Reserve(..) | Errand::Release(..) | Errand::RaiseFloor(_) => return false,
+        };
+        match (errand, self.ledger.standing(attempt)) {
+            (_, None)
+            | (Errand::Outcome { .. }, Some(Standing::Yes(_) | Standing::Sealed(_)))
+            | (Errand::Withdraw(_) | Errand::Inquire(_), Some(Standing::Yes(_))) => return false,
+            (Errand::Outcome { asker: None, .. }, Some(_)) => {}
+            (_, Some(standing)) => {
+                if let (Errand::Prepare(_), Standing::Aborted(_)) = (errand, &standing) {
+                    cx.count(Counter::LatePrepareFenced);
+                }
+                cx.send(sender, Message::Report { attempt, standing });
+            }
+        }
+        true
+    }
+
+    fn rule(&mut self, sender: NodeId, errand: Errand, cx: &mut Context) -> StoreResult<()> {
+        let desk = &mut self.leading.as_mut().expect("only a leader rules").desk;
+        let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
+        match errand {
+            Errand::Prepare(prepare) => desk.handle_prepare(*prepare, books, cx)?,
+            Errand::Outcome { attempt, outcome, asker } => {
+                desk.handle_outcome(attempt, outcome, asker, books)?;
+            }
+            Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
+            Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),
+            Errand::Reserve(age, wanted) => desk.reserve_ahead(age, wanted, books, cx.now)?,
+            Errand::Release(age) => desk.table.end(age, cx.now + 2 * RUN_PATIENCE),
+            Errand::RaiseFloor(time) => desk.want_floor(time),
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_errands(&mut self, leader: NodeId, cx: &mut Context) {
+        if leader == cx.me && self.leading.is_none() {
+            return;
+        }
+        for (_, sender, errand) in self.stranded.drain(..) {
+            cx.send(leader, Message::ForLeader { sender, errand });
+        }
+        if cx.now >= self.ask_floor_at
+            && let Some(time) = self.lobby.highest_floor()
+        {
+            self.ask_floor_at = cx.now + RESEND_AFTER;
+            cx.send(leader, Message::ForLeader { sender: cx.me, errand: Errand::RaiseFloor(time) });
+        }
+    }
+}
