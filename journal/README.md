@@ -1,0 +1,57 @@
+# The journal
+
+Why Hopwire is as it is. Each entry takes one decision: the problem, the options, the numbers, and what
+went wrong. Figures are true of the commit and the machine that the entry names, and many were taken on
+a busy one. For the present design, read [the tour](../docs/architecture.md).
+
+## From the first version to this one
+
+Read these in order.
+
+| Entry | Decided | What failed |
+|---|---|---|
+| [The main job](the-main-job.md) | Measure the rate at which 99.9% of hot *and* of cold transactions settle in 2 s | Throughput hid the problem: 97% settled while not one hot transaction was in time |
+| [The first version](the-first-version.md) | Build the whole idea plainly, and measure everything against it | A hot object served three a second, and more load settled less |
+| [One round trip](one-round-trip.md) | Run on the nearest replica, and let a follower report the vote | Fresher reads did nothing for hot objects. With no link delay, cold tails got slower |
+| [Adds share an object](adds-share-an-object.md) | A claim on a tally is a range, so adds do not conflict | Age alone did not guarantee progress: a transaction over 200 objects starved |
+| [Finishing at the owner](finishing-at-the-owner.md) | Run a rewrite again at the hot object's leader | Queued locks, built first, only made the failure orderly. Two hot objects still queue |
+| [Overload](overload.md) | Watch queueing delay, and refuse the same requests on every node | The first control law oscillated, and a starved node read its lag as zero |
+| [CPU per transaction](cpu-per-transaction.md) | A busy node rests between turns | The aim of 300 µs is missed. Relaying looked like a large gain in overload, and was 3% |
+| [Sixty controllers](sixty-controllers.md) | The job at its full size, on separate machines | |
+| [Against PostgreSQL](against-postgresql.md) | Compare with the sharded PostgreSQL that its own experts would write | Its CPU went on flushes, not on messages as guessed. Its hot rows cap `skewed` on any hardware |
+
+## Foundations
+
+| Entry | Decided | What failed |
+|---|---|---|
+| [How programs move](how-programs-move.md) | Asyncify on wasmi, with a hop that a program cannot detect | A fresh instance for each hop cost nearly three times as much as resetting one |
+| [The commit protocol](the-commit-protocol.md) | Committed when every vote is a durable Yes; the gateway coordinates, with no log | Coordinating where the program ends, as first designed, would make every timeout `unknown` |
+| [Consensus is a library](consensus-is-a-library.md) | Take Raft and the index from libraries, and write the transactions | The thin wrapper came to 2,400 lines, and the one safety bug was in them |
+| [Disks that lie](disks-that-lie.md) | Every start is suspect until both peers have answered | 20,000 clean seeds missed a bug that lost data |
+| [Time](time.md) | Three witnesses and bounds from round trips, with no trust in wall clocks | Steering toward the median left one clock to make up more drift than it could |
+| [Storage](storage.md) | One append-only file of histories, and a log of our own | `raft-engine` was not slower, as guessed. It lost because it panics when a sync fails |
+| [One thread per replica](one-thread-per-replica.md) | Sockets, HTTP and the replica share a thread, and work in turns | A busy machine makes this design look cheap |
+
+## What users touch
+
+| Entry | Decided | What failed |
+|---|---|---|
+| [Writing programs](writing-programs.md) | Tests are transcripts, traps know their line, and Rust is a second language | The same source built different bytes the second time |
+| [Letters](letters.md) | A letter is an object, and its delivery destroys it | A second run at the owner could have dropped one in silence |
+| [Access](access.md) | Hashes of tokens on every node, and ownership as a field | Read as a rival would read it, Tallyhall let a buyer take from the seller |
+| [The clients](the-client.md) | Never say `aborted` without proof | A proxy's 503 could pass for an abort |
+| [The audit](the-audit.md) | Replay each transaction against the recorded past, so in parallel | An acknowledged deployment is not yet in force everywhere |
+| [The console](the-console.md) | The gateway makes the whole trace, sampled by rate | The demo's first traffic was an abort storm |
+
+## How we know
+
+| Entry | Decided | What failed |
+|---|---|---|
+| [The simulator](the-simulator.md) | Run the real replicas from a seed, and demand that they heal | Clients did not notice an acknowledgement sent before its sync, so the world checks that itself |
+| [The model check](the-model-check.md) | Four small models, with each rule taken out in turn | No hole, but a limit: two old disks in one group can lose a commit |
+| [The checker](the-checker.md) | Verify the order that identifiers claim, with none of the server's code | Its first 193 violations were a bug in AssemblyScript's `join` |
+| [Tests on real processes](tests-on-real-processes.md) | Wait for states, never for times, and plant bugs to see the tests fail | With reads not validated at all, money was still conserved |
+| [Faults on real machines](faults-on-real-machines.md) | Cut power, step clocks and fill disks on 18 machines | Admission control turned failovers into overloads |
+| [Fuzzing](fuzzing.md) | Follow each input past its decoder | The first mutation tests caught none of four planted bugs |
+| [A hostile review](a-hostile-review.md) | Read for what the simulator and the models cannot see | One large batch could have stalled a controller |
+| [Checked from outside](checked-from-outside.md) | A second client and judge, from the documents alone | Shown a cluster that really lost commits, it first reported only that it had not come back |
