@@ -19,6 +19,7 @@ mod server;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod unread;
 
 use std::sync::Arc;
 

@@ -1,5 +1,6 @@
 //! Serves HTTP/1.1 and HTTP/2 on one port, with TLS or without, and gives up on clients that stall.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::crowd::{Crowd, Visit};
+use super::unread::LentBody;
 use crate::listener::Listener;
 use crate::tls::{Stream, Tls};
 
@@ -63,18 +65,12 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let (stream, is_http2) = timeout(HEADER_TIMEOUT, open(socket, tls)).await??;
     let (stream, router) = (TokioIo::new(stream), TowerToHyperService::new(router));
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(visit.clone());
-        let (answer, visit) = (router.call(request), visit.clone());
-        async move {
-            let answer = answer.await;
-            if is_http2 {
-                visit.count_answer();
-            }
-            answer
-        }
-    });
     let served = if is_http2 {
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(visit.clone());
+            let (answer, visit) = (router.call(request), visit.clone());
+            async move { answer.await.inspect(|_| visit.count_answer()) }
+        });
         http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_AFTER)
@@ -86,6 +82,16 @@ async fn serve_connection(
             .serve_connection(stream, service)
             .await
     } else {
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(visit.clone());
+            let request = request.map(LentBody::new);
+            let (body, answer) = (request.body().clone(), router.call(request));
+            async move {
+                let Ok(mut answer) = answer.await;
+                body.finish(&mut answer).await;
+                Ok::<_, Infallible>(answer)
+            }
+        });
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)

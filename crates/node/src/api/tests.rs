@@ -1,6 +1,7 @@
 //! The routes, with the test standing where the event loop would.
 
 mod access;
+mod connections;
 
 use axum::body::Body;
 use hopwire_controller::{Answer, Failure, Request as Asked};
