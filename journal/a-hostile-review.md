@@ -24,8 +24,11 @@ Both are about size, which the simulator's small transactions never test. Neithe
 
 ## Left as it is
 - Waiting programs and stranded prepares are bounded by count (16,384) and by time, not by bytes.
-- A log entry or checkpoint that does not decode counts as damage. A release that changed `Ruling` or
-  `Ledger` without raising the store's `FORMAT` would have every replica set its data aside at once.
+
+## Left at first, and fixed later
+- A log entry or checkpoint that did not decode counted as damage, so a release that changed `Ruling`
+  or `Ledger` without raising `FORMAT` would have had every replica set its data aside at once. With a
+  good checksum it now stops the node and changes nothing. `owner/encodings.rs` pins both encodings.
 
 ## Planted bugs, and the tests that fail every time
 Each was planted alone. A star marks a test written for this review.

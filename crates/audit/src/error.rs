@@ -29,7 +29,8 @@ pub enum Error {
 
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
-        let (StoreError::Failed(what) | StoreError::Damaged(what)) = error;
+        let (StoreError::Failed(what) | StoreError::Damaged(what) | StoreError::OtherVersion(what)) =
+            error;
         Self::Workspace(what)
     }
 }

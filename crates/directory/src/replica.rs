@@ -5,12 +5,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use hopwire_clock::{PollId, Witness, WitnessEvent};
 use hopwire_consensus::{Event, Group, Settings};
-use hopwire_model::encoding::{decode, encode};
+use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Checkpoint, Checkpoints, LogWrite, Moment, NodeId, SavedLog, StoreError, StoreResult, Time,
-    Topology, WriteNumber,
+    Checkpoint, Checkpoints, LogWrite, Moment, NodeId, SavedLog, StoreResult, Time, Topology,
+    WriteNumber,
 };
-use serde::de::DeserializeOwned;
 
 use crate::Message;
 use crate::message::{Answer, Body, Bulletin, Order, Query, Reply, RequestId, Sibling};
@@ -46,7 +45,7 @@ impl Directory {
         now: Moment,
     ) -> StoreResult<Self> {
         let (state, position) = match checkpoint {
-            Some(checkpoint) => (decode_stored(&checkpoint.memory)?, checkpoint.position),
+            Some(checkpoint) => (State::restore(&checkpoint.memory)?, checkpoint.position),
             None => Default::default(),
         };
         Ok(Self {
@@ -178,7 +177,7 @@ impl Directory {
                 self.obey_group(store)?;
             }
             // An entry that cannot be read would stop every replica that applied it.
-            Sibling::Forward(entry) if self.is_leading && decode::<Entry>(&entry).is_ok() => {
+            Sibling::Forward(entry) if self.is_leading && Entry::read(&entry).is_ok() => {
                 self.group.propose(entry);
             }
             Sibling::Forward(_) => {}
@@ -212,10 +211,10 @@ impl Directory {
                     self.send(self.me.sibling(to), Sibling::Consensus(message));
                 }
                 Event::Write(write) => self.events.push_back(DirectoryEvent::Write(write)),
-                Event::Apply(entry) => self.apply(decode_stored(&entry)?),
+                Event::Apply(entry) => self.apply(Entry::read(&entry)?),
                 Event::Lead => self.is_leading = true,
                 Event::Follow => self.is_leading = false,
-                Event::Restore(checkpoint) => self.state = decode_stored(&checkpoint.memory)?,
+                Event::Restore(checkpoint) => self.state = State::restore(&checkpoint.memory)?,
                 Event::Checkpoint(position) => {
                     let memory = encode(&self.state).into();
                     store.begin_checkpoint(Checkpoint { position, memory })?;
@@ -254,8 +253,4 @@ impl Directory {
     fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         self.events.push_back(DirectoryEvent::Send { to, message: message.into() });
     }
-}
-
-fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> StoreResult<T> {
-    decode(bytes).map_err(|error| StoreError::Damaged(format!("in the directory, {error}")))
 }

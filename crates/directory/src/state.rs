@@ -1,7 +1,7 @@
 //! The directory's log entries, and the state that they add up to.
 
 use hopwire_clock::{Motion, Roster};
-use hopwire_model::NodeId;
+use hopwire_model::{NodeId, StoreResult, decode_stored};
 use serde::{Deserialize, Serialize};
 
 use crate::command::Change;
@@ -28,7 +28,17 @@ pub(crate) struct State {
     pub roster: Roster,
 }
 
+impl Entry {
+    pub fn read(bytes: &[u8]) -> StoreResult<Self> {
+        decode_stored(bytes, "an entry of the directory's log")
+    }
+}
+
 impl State {
+    pub fn restore(memory: &[u8]) -> StoreResult<Self> {
+        decode_stored(memory, "the directory's checkpoint")
+    }
+
     pub fn apply(&mut self, entry: Entry) -> Option<(Origin, Answer)> {
         match entry {
             Entry::Motion(motion) => {
@@ -41,5 +51,33 @@ impl State {
                 Some((origin, Answer { result, version: self.catalog.version() }))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::encoding::{FORMAT, encode};
+    use hopwire_model::{Digest, StoreError};
+
+    use super::*;
+    use crate::Address;
+
+    #[test]
+    fn what_is_intact_but_does_not_decode_is_not_taken_for_damage() {
+        assert!(matches!(Entry::read(&[99]), Err(StoreError::OtherVersion(_))));
+        assert!(matches!(State::restore(&[99]), Err(StoreError::OtherVersion(_))));
+    }
+
+    #[test]
+    fn a_checkpoint_is_encoded_as_its_format_says() {
+        let mut state = State::default();
+        let address = Address { peer: "host:1".into(), url: "http://host:2".into() };
+        let change = Change::Relocate { node: NodeId(4), address };
+        state.catalog.apply(change.clone(), CatalogVersion(0)).unwrap();
+        assert_eq!(
+            (FORMAT, Digest::of(&encode(&(change, state))).to_string().as_str()),
+            (2, "9635d705a83f8787bd2b481f1f310e46d825851bb98c1eca6815ab797d4a3b0f"),
+            "existing disks would be misread: raise FORMAT, then renew both values here"
+        );
     }
 }

@@ -23,7 +23,9 @@ pub use log::{LogEntry, LogPosition, LogWrite, SavedLog, WriteNumber};
 pub use object::{InvalidObjectId, ObjectId, Revision, State, Tallies, Version};
 pub use record::{Call, Caller, ReceiptKey, Record, RequestKey, Role, Verdict};
 pub use schema::Schema;
-pub use storage::{Archive, Checkpoint, Checkpoints, Chunk, Store, StoreError, StoreResult};
+pub use storage::{
+    Archive, Checkpoint, Checkpoints, Chunk, Store, StoreError, StoreResult, decode_stored,
+};
 pub use stretch::{Gathering, Item, Stretch, Transaction};
 pub use succession::IncompatibleSchema;
 pub use time::{AttemptId, HistoryId, InvalidHistoryId, Moment, Time};

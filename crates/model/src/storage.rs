@@ -5,8 +5,10 @@
 //! was at its last durable checkpoint, and the log brings it forward again.
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::decode_prefix;
 use crate::{Entry, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq, Stretch, Version};
 
 /// A store that has returned an error is not used again: the replica stops.
@@ -16,6 +18,21 @@ pub enum StoreError {
     Failed(String),
     #[error("stored data is damaged ({0}); the replica must be repaired from its peers")]
     Damaged(String),
+    /// Unlike damage, this befalls every replica at once, so none may set its data aside.
+    #[error(
+        "this data was written by another version of Hopwire ({0}); it has been left as it is, \
+         so start the node with the version that wrote it"
+    )]
+    OtherVersion(String),
+}
+
+/// Decodes `what` from bytes whose checksum was good.
+pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8], what: &str) -> StoreResult<T> {
+    let unknown = || StoreError::OtherVersion(format!("{what} is intact, but does not decode"));
+    match decode_prefix(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(unknown()),
+    }
 }
 
 pub type StoreResult<T> = Result<T, StoreError>;

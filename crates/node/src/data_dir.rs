@@ -85,6 +85,7 @@ impl DataDir {
             OpenError::InUse(_) => NodeError::DirectoryInUse(self.path.clone()),
             OpenError::Damaged(reason) => StoreError::Damaged(reason).into(),
             OpenError::Failed(reason) => StoreError::Failed(reason).into(),
+            OpenError::OtherVersion(reason) => StoreError::OtherVersion(reason).into(),
         })?;
         self.lock.sync_all().map_err(|cause| self.unusable(cause))?;
         Ok(opened)
@@ -183,6 +184,17 @@ mod tests {
         assert!(matches!(lock(&homed, SEAT), Err(NodeError::OtherTopology(_))));
         let _held = lock(&config, SEAT).unwrap();
         assert!(matches!(lock(&config, SEAT), Err(NodeError::DirectoryInUse(_))));
+    }
+
+    #[test]
+    fn data_in_another_format_stops_the_node_and_is_left_alone() {
+        let (folder, config) = founded();
+        let manifest = folder.path().join("replica/data/manifest");
+        let first_format = frame::encode(&(1_u32, "whatever it held")).unwrap();
+        fs::write(&manifest, &first_format).unwrap();
+        let opened = DataDir::lock(folder.path(), &config, SEAT).unwrap().open();
+        assert!(matches!(opened, Err(NodeError::Store(StoreError::OtherVersion(_)))));
+        assert_eq!(fs::read(manifest).unwrap(), first_format);
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub enum OpenError {
     Damaged(String),
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
     Failed(String),
+    #[error("{}", StoreError::OtherVersion(.0.clone()))]
+    OtherVersion(String),
 }
 
 impl From<StoreError> for OpenError {
@@ -59,6 +61,7 @@ impl From<StoreError> for OpenError {
         match error {
             StoreError::Damaged(what) => Self::Damaged(what),
             StoreError::Failed(what) => Self::Failed(what),
+            StoreError::OtherVersion(what) => Self::OtherVersion(what),
         }
     }
 }

@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use hopwire_model::{Checkpoint, StoreError, StoreResult, Time};
+use hopwire_model::encoding::FORMAT;
+use hopwire_model::{Checkpoint, StoreError, StoreResult, Time, decode_stored};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Extent;
@@ -12,9 +13,6 @@ use crate::directory::sync_directory;
 use crate::fault::{At, damaged};
 use crate::frame;
 use crate::index::Description;
-
-/// Of every file in the data directory.
-const FORMAT: u32 = 1;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -55,10 +53,10 @@ impl Manifest {
         if let Some(format) = frame::get::<u32>(bytes, 0).filter(|&format| format != FORMAT) {
             let origin = origin.display();
             let what = format!("{origin} is in format {format}, and this version reads {FORMAT}");
-            return Err(StoreError::Failed(what));
+            return Err(StoreError::OtherVersion(what));
         }
-        let decoded = frame::get::<(u32, Self)>(bytes, 0);
-        decoded.map(|(_, manifest)| manifest).ok_or_else(|| damaged(origin, "bad manifest"))
+        let body = frame::body(bytes, 0).ok_or_else(|| damaged(origin, "bad manifest"))?;
+        decode_stored::<(u32, Self)>(body, "the manifest").map(|(_, manifest)| manifest)
     }
 
     pub fn runs(&self) -> impl Iterator<Item = &Description> {

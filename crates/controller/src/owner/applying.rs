@@ -4,15 +4,14 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hopwire_consensus::Event;
-use hopwire_model::encoding::decode;
-use hopwire_model::{Checkpoint, Store, StoreError, StoreResult};
+use hopwire_model::{Checkpoint, Store, StoreResult};
 
 use super::courier::Courier;
 use super::desk::Desk;
 use super::ledger::{Ledger, Ruling};
 use super::lobby::Obstacle;
 use super::recover::Recovery;
-use super::{Leading, Owner};
+use super::{Leading, Owner, entries};
 use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Message, Standing};
@@ -63,9 +62,7 @@ impl<S: Store> Owner<S> {
         let proposed = self.leading.as_mut().map(|leading| &mut leading.proposed);
         match proposed.and_then(|proposed| proposed.pop_front_if(|(own, _)| own == entry)) {
             Some((_, rulings)) => Ok(rulings),
-            None => {
-                decode(entry).map_err(|error| StoreError::Damaged(format!("log entry: {error}")))
-            }
+            None => entries::unpack(entry),
         }
     }
 

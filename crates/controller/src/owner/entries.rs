@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 use hopwire_model::encoding::encode_into;
+use hopwire_model::{StoreResult, decode_stored};
 
 use super::ledger::Ruling;
 
@@ -25,4 +26,8 @@ pub fn pack(mut rulings: Vec<Ruling>) -> Vec<(Bytes, Vec<Ruling>)> {
     drop(entry);
     let later = rulings.split_off(rulings.len() / 2);
     [rulings, later].into_iter().flat_map(pack).collect()
+}
+
+pub fn unpack(entry: &[u8]) -> StoreResult<Vec<Ruling>> {
+    decode_stored(entry, "an entry of the log")
 }

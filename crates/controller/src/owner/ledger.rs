@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hopwire_model::encoding::{decode, encode};
+use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Archive, AttemptId, Claim, ControllerId, Moment, ObjectId, ReceiptKey, StoreError, StoreResult,
-    Time, Version,
+    Archive, AttemptId, Claim, ControllerId, Moment, ObjectId, ReceiptKey, StoreResult, Time,
+    Version, decode_stored,
 };
 use serde::{Deserialize, Serialize};
 
@@ -156,8 +156,7 @@ impl Ledger {
     }
 
     pub fn restore(memory: &[u8], now: Moment) -> StoreResult<Self> {
-        let mut ledger: Self =
-            decode(memory).map_err(|error| StoreError::Damaged(format!("checkpoint: {error}")))?;
+        let mut ledger: Self = decode_stored(memory, "the checkpoint")?;
         for pending in std::mem::take(&mut ledger.pending).into_values() {
             ledger.add_pending(Pending { since: now, ..pending });
         }

@@ -8,6 +8,8 @@ mod appends;
 mod applying;
 mod courier;
 mod desk;
+#[cfg(test)]
+mod encodings;
 mod entries;
 mod errands;
 mod escrow;
