@@ -78,7 +78,7 @@ pub struct Run {
     pub invocation: Invocation,
     pub journey: Journey,
     pub rank: Rank,
-    /// Objects that have gone stale on this transaction before. It reserves them as it reads them.
+    /// Objects that this transaction has lost before, and must queue for as it reads them.
     pub contested: Vec<Contest>,
     /// What the program is waiting to read, and the program itself. `None` before it starts.
     pub suspended: Option<(Need, Continuation)>,
@@ -271,6 +271,11 @@ impl Mode {
         Self { exclusive: claim.write.is_some(), tallies: claim.tallies.clone() }
     }
 
+    /// Whether it would share the object, but with nobody who adds to one of its tallies.
+    pub fn is_exact_read(&self) -> bool {
+        !self.exclusive && self.tallies.iter().any(|tally| tally.min == tally.max)
+    }
+
     /// A guess at the same program's use of the object, were it to find it as `latest`.
     pub fn moved_to(&self, latest: &Version) -> Self {
         let moved = |tally: &TallyClaim| {
@@ -291,13 +296,14 @@ impl Mode {
 pub struct Contest {
     pub object: ObjectId,
     pub mode: Mode,
-    /// It changed after it was read, so next time it is read at the leader, under reservation.
-    pub is_stale: bool,
+    /// It changed after it was read, or trying again blindly would fail for some other reason. So
+    /// next time it is read at the leader, under reservation.
+    pub must_queue: bool,
 }
 
 impl Contest {
-    pub fn over(claim: &Claim, is_stale: bool) -> Self {
-        Self { object: claim.object.clone(), mode: Mode::of(claim), is_stale }
+    pub fn over(claim: &Claim, must_queue: bool) -> Self {
+        Self { object: claim.object.clone(), mode: Mode::of(claim), must_queue }
     }
 }
 

@@ -180,7 +180,7 @@ impl Transaction {
             Phase::Running { first_launch, .. } => first_launch,
             _ => self.launches,
         };
-        let contested: Vec<_> = self.contested.iter().filter(|c| c.is_stale).cloned().collect();
+        let contested: Vec<_> = self.contested.iter().filter(|c| c.must_queue).cloned().collect();
         self.insisted_at.extend(contested.iter().map(|contest| cx.topology.owner(&contest.object)));
         let in_queues = if contested.is_empty() { Duration::ZERO } else { RUN_PATIENCE };
         let patience = in_queues + RELAUNCH_AFTER * (1 << (self.launches - first_launch).min(4));
@@ -296,7 +296,7 @@ impl Transaction {
     fn note_contest(&mut self, contest: Contest) {
         match self.contested.iter_mut().find(|known| known.object == contest.object) {
             Some(known) => {
-                *known = Contest { is_stale: known.is_stale | contest.is_stale, ..contest }
+                *known = Contest { must_queue: known.must_queue | contest.must_queue, ..contest }
             }
             None => self.contested.push(contest),
         }

@@ -2,6 +2,11 @@
 //!
 //! On a conflict the older transaction waits and the younger gets No, so waits cannot form a
 //! cycle, and the oldest transaction always gets through.
+//!
+//! Exact readers of a tally and adds to it shut each other out, and each change of sides costs
+//! several trips across the network. Strictly by age they would change sides for every reader, and
+//! a few readers a second would starve both. So the readers that are waiting go as one *party*, in
+//! the place of the one that started it.
 
 use std::time::Duration;
 
@@ -23,6 +28,8 @@ pub struct Holds {
     /// The shared holders' claims on tallies.
     adds: Holders<(Age, TallyClaim)>,
     reservations: Vec<Reservation>,
+    /// The party that a reader would join. It closes when a member gets its turn.
+    open_party: Option<Age>,
     /// When a writer last got its turn to read the object under reservation.
     last_turn: Option<Moment>,
     /// How long a turn has lately taken.
@@ -39,10 +46,28 @@ pub enum Turn {
 /// and so does a transaction that has lost this object before and is on its way back.
 struct Reservation {
     age: Age,
+    /// The age of the reader that started its party.
+    party: Option<Age>,
     mode: Mode,
     expires: Moment,
     /// Its transaction has read the object, and is on its way to a vote.
     has_turn: bool,
+}
+
+impl Reservation {
+    fn place(&self) -> Place {
+        Place::of(self.age, self.party)
+    }
+}
+
+/// Where a transaction stands in an object's queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place(Age, Age);
+
+impl Place {
+    fn of(age: Age, party: Option<Age>) -> Self {
+        Self(party.map_or(age, |party| party.min(age)), age)
+    }
 }
 
 /// Who asks for an object.
@@ -64,9 +89,9 @@ impl Claimant {
         }
     }
 
-    fn yields_to(self, reservation: &Reservation) -> bool {
+    fn yields_to(self, party: Option<Age>, reservation: &Reservation) -> bool {
         match self {
-            Self::Voter(age) => reservation.age < age,
+            Self::Voter(age) => reservation.place() < Place::of(age, party),
             Self::Decider(age) => reservation.has_turn && reservation.age != age,
         }
     }
@@ -119,7 +144,38 @@ impl Holds {
     }
 
     fn barring(&self, claimant: Claimant) -> impl Iterator<Item = &Reservation> + Clone {
-        self.reservations.iter().filter(move |reservation| claimant.yields_to(reservation))
+        let (Claimant::Voter(age) | Claimant::Decider(age)) = claimant;
+        let party = self.party_of(age);
+        self.reservations.iter().filter(move |reservation| claimant.yields_to(party, reservation))
+    }
+
+    fn party_of(&self, age: Age) -> Option<Age> {
+        self.reservations.iter().find(|reservation| reservation.age == age)?.party
+    }
+
+    /// Only for a reader that waits for nothing else. One that went ahead of an add here, and
+    /// waited behind it at another object, would close a cycle.
+    pub fn join_party(&mut self, age: Age) {
+        if self.party_of(age).is_none() {
+            let has_members =
+                |party: &Age| self.reservations.iter().any(|r| r.party == Some(*party));
+            self.open_party = self.open_party.filter(has_members).or(Some(age));
+            self.set_party(age, self.open_party);
+        }
+    }
+
+    pub fn leave_party(&mut self, age: Age) {
+        self.set_party(age, None);
+    }
+
+    fn set_party(&mut self, age: Age, party: Option<Age>) {
+        self.reservations.iter_mut().filter(|r| r.age == age).for_each(|r| r.party = party);
+    }
+
+    /// Whether anyone holds, or has reserved, the exact value of a tally.
+    pub fn has_exact_reader(&self) -> bool {
+        self.adds.iter().any(|(_, claim)| claim.min == claim.max)
+            || self.reservations.iter().any(|reservation| reservation.mode.is_exact_read())
     }
 
     /// Whether a transaction with a reservation may read the object now. They go in order of age.
@@ -128,6 +184,9 @@ impl Holds {
         if self.access(claimant, mode, latest) != Access::Granted {
             let ahead = self.barring(claimant).filter(|r| r.mode.exclusive && !r.has_turn);
             return Turn::In(self.pace * ahead.count() as u32);
+        }
+        if self.open_party == self.party_of(age) {
+            self.open_party = None;
         }
         self.reservations.iter_mut().filter(|r| r.age == age).for_each(|r| r.has_turn = true);
         if mode.exclusive
@@ -159,8 +218,9 @@ impl Holds {
     }
 
     pub fn reserve(&mut self, age: Age, mode: Mode, expires: Moment) {
+        let party = self.party_of(age).filter(|_| mode.is_exact_read());
         self.cancel_reservation(age);
-        self.reservations.push(Reservation { age, mode, expires, has_turn: false });
+        self.reservations.push(Reservation { age, party, mode, expires, has_turn: false });
     }
 
     pub fn cancel_reservation(&mut self, age: Age) {

@@ -104,14 +104,26 @@ impl Table {
         self.reserved.insert(object.clone());
     }
 
+    /// Whether `claim` is on one side of a contest between exact readers and adds. Those last for
+    /// several round trips, and no follower can see when they end.
+    pub fn meets_exact_read(&self, claim: &Claim) -> bool {
+        let row = self.rows.get(&claim.object).filter(|_| !claim.tallies.is_empty());
+        Mode::of(claim).is_exact_read() || row.is_some_and(|row| row.holds.has_exact_reader())
+    }
+
     pub fn take_turn(
         &mut self,
         contest: &Contest,
+        is_only_contest: bool,
         age: Age,
         latest: &Version,
         now: Moment,
     ) -> Turn {
         let row = self.rows.get_mut(&contest.object).expect("it is reserved");
+        match is_only_contest && contest.mode.is_exact_read() {
+            true => row.holds.join_party(age),
+            false => row.holds.leave_party(age),
+        }
         row.holds.take_turn(age, &contest.mode, latest, now)
     }
 

@@ -101,6 +101,21 @@ fn an_exact_read_gets_through_a_stream_of_adds() {
     stream.commits_time_after_time(&[format!("balance {busy}")]);
 }
 
+/// Six readers a second, which is more often than the cell can change sides.
+#[test]
+fn frequent_exact_reads_and_a_stream_of_adds_all_settle_in_a_few_attempts() {
+    let (world, [busy, payer, _]) = opened();
+    let (add, read) = ([format!("force {payer} {busy} 1")], [format!("balance {busy}")]);
+    let mut stream = [&add[..]; 41];
+    stream[0] = &read;
+    let mut busy = Busy::new(world, &stream);
+    while busy.sent < 1_500 {
+        if let Some((_, Answer::Settled { receipt, .. })) = busy.step() {
+            assert!(receipt.record.attempts <= 4, "{receipt:?}");
+        }
+    }
+}
+
 #[test]
 fn a_change_to_a_plain_field_gets_through_a_stream_of_adds() {
     let (world, [busy, payer, _]) = opened();

@@ -106,7 +106,9 @@ impl Desk {
         for claim in claims {
             let claim_access = self.table.judge(claim, Claimant::of(&prepare), books)?;
             if claim_access != Access::Granted {
-                contested.push(Contest::over(claim, claim_access == Access::Stale));
+                let must_queue =
+                    claim_access == Access::Stale || self.table.meets_exact_read(claim);
+                contested.push(Contest::over(claim, must_queue));
             }
             access = access.max(claim_access);
         }
