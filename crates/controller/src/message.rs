@@ -61,6 +61,12 @@ pub enum Message {
 
     Consensus(hopwire_consensus::Message),
     Directory(hopwire_directory::Message),
+
+    /// A read waits on an attempt in doubt, about which this controller does not answer.
+    HeldUp {
+        read: u64,
+        by: ControllerId,
+    },
 }
 
 /// When a transaction began. It keeps this across attempts, and the older wins a conflict.

@@ -249,6 +249,7 @@ impl<S: Store> Replica<S> {
             }
             (Message::Read(read), Duty::Owner(owner)) => owner.handle_read(read, cx)?,
             (Message::Found { read, found }, _) => self.gateway.handle_found(read, *found),
+            (Message::HeldUp { read, by }, _) => self.gateway.handle_held_up(read, by),
             (Message::LeaderIs(leader), _) => cx.links.learn_leader(leader),
             (Message::Ping, _) => cx.send(from, Message::Pong),
             (Message::Probe { life, sent }, _) => cx.send(from, Message::Echo { life, sent }),

@@ -66,6 +66,10 @@ impl Gateway {
         self.reads.handle_found(read, found, &mut self.answers);
     }
 
+    pub fn handle_held_up(&mut self, read: u64, by: ControllerId) {
+        self.reads.handle_held_up(read, by);
+    }
+
     pub fn handle_status(&mut self, survey: u64, status: Status, cx: &mut Context) {
         self.surveys.handle_status(survey, status, cx);
     }

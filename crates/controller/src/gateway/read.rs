@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_model::{HistoryId, Moment, NodeId};
+use hopwire_model::{ControllerId, HistoryId, Moment, NodeId};
 
 use super::answers::Answers;
 use crate::api::{Answer, Failure, Found, Query, Ticket};
@@ -26,6 +26,8 @@ struct OpenRead {
     /// Whether the client chose the cut.
     is_pinned: bool,
     asked: Option<NodeId>,
+    /// Whom to name if time runs out, when the owner itself is not at fault.
+    held_up_by: Option<ControllerId>,
     ask_at: Moment,
     deadline: Moment,
 }
@@ -46,8 +48,16 @@ impl Reads {
         let serial = cx.serial();
         let deadline = cx.now + timeout;
         let is_pinned = at.is_some();
-        let mut read =
-            OpenRead { ticket, query, at, is_pinned, asked: None, ask_at: cx.now, deadline };
+        let mut read = OpenRead {
+            ticket,
+            query,
+            at,
+            is_pinned,
+            asked: None,
+            held_up_by: None,
+            ask_at: cx.now,
+            deadline,
+        };
         if read.pursue(serial, answers, cx) {
             self.open.insert(serial, read);
         }
@@ -56,6 +66,12 @@ impl Reads {
     pub fn handle_found(&mut self, serial: u64, found: Found, answers: &mut Answers) {
         if let Some(OpenRead { ticket, at: Some(at), deadline, .. }) = self.open.remove(&serial) {
             answers.hold(ticket, Answer::Found { at, found }, at, deadline);
+        }
+    }
+
+    pub fn handle_held_up(&mut self, serial: u64, by: ControllerId) {
+        if let Some(read) = self.open.get_mut(&serial) {
+            read.held_up_by = Some(by);
         }
     }
 
@@ -86,7 +102,7 @@ impl OpenRead {
         };
         let owner = query.owner(cx.topology);
         if is_overdue {
-            return self.fail(Failure::Unreachable(owner), cx);
+            return self.fail(Failure::Unreachable(self.held_up_by.unwrap_or(owner)), cx);
         }
         let next = match self.asked {
             None => cx.links.alive_from(cx.nearest(owner)),

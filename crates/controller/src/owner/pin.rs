@@ -44,6 +44,11 @@ impl<S: Store> Owner<S> {
             Query::Receipt { key, .. } => obstacle(&self.ledger, Subject::Receipt(*key), read.at),
             Query::Scan(..) => scan::obstacle(&self.ledger, read.at),
         };
+        if let (Some(Obstacle::Subject(subject)), Some(leading)) = (&obstacle, &self.leading)
+            && let Some(by) = leading.recovery.silent_about(subject, &self.ledger)
+        {
+            cx.send(read.gateway, Message::HeldUp { read: read.serial, by });
+        }
         match obstacle {
             None => {
                 let found = Box::new(self.find(&read.query, read.at, cx.me.replica())?);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use hopwire_model::{AttemptId, ControllerId, Moment, Time};
 
-use super::ledger::Ledger;
+use super::ledger::{Ledger, Subject};
 use crate::api::{Counter, InDoubt};
 use crate::context::Context;
 use crate::message::{Commitment, Errand, Outcome, Participants, Standing};
@@ -85,6 +85,15 @@ impl Recovery {
             Outcome::Aborted => Counter::RecoveredAbort,
         });
         Some(outcome)
+    }
+
+    /// A participant that has left an inquiry unanswered, about an attempt to change `subject`.
+    pub fn silent_about(&self, subject: &Subject, ledger: &Ledger) -> Option<ControllerId> {
+        let repeated = self.inquiries.iter().filter(|(_, inquiry)| inquiry.rounds > 1);
+        repeated.take(IN_DOUBT_LISTED_MAX).find_map(|(attempt, inquiry)| {
+            let mut changes = ledger.pending().get(attempt)?.vote.changes();
+            inquiry.unsealed.first().copied().filter(|_| changes.any(|other| other == *subject))
+        })
     }
 
     pub fn in_doubt(&self, ledger: &Ledger, now: Moment) -> Vec<InDoubt> {

@@ -63,3 +63,17 @@ fn with_the_coordinator_lost_too_the_holds_stay_and_are_shown_until_it_returns()
     assert_eq!(history(&mut world, &near), ["open", "stuck"]);
     assert_eq!(history(&mut world, &lost), ["open", "stuck"]);
 }
+
+#[test]
+fn a_read_that_waits_on_an_attempt_in_doubt_names_the_controller_that_is_lost() {
+    let mut world = stage();
+    let [near, _, lost] = open_cells(&mut world);
+    world.request(GATEWAY, append(&[&near, &lost], "stuck"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    cut_off(&mut world, LOST.0);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    world.run_for(ms(200));
+
+    let answer = world.ask(OTHER_GATEWAY, get(&near));
+    assert!(names_the_lost(&answer), "{answer:?}");
+}
