@@ -82,3 +82,32 @@ hopwire bench --scale 0.2 --link-delay 30ms --seconds 20 --shared-rulebook --awk
 The traffic pays for their turns. With each of the five coming nearly once a second, all of it still
 settled within 2 s, but the cold p99 was 545 to 729 ms, against 82 in a run with neither flag. The
 sweep's program crosses every controller, and its time at 60 of them has not been measured.
+
+## A storm between exact readers and adds
+
+The demo showed it: six exact reads a second of an account that was being paid, and payments took 17
+attempts. The simulator agreed, with no fault at all: 100 adds a second to one cell for 5 s, 30 ms
+links, and a reader every 170 ms. A *statement* only reads. A *sweep* also moves money out. A *wide*
+reader reads the payer too, so it meets the adds twice.
+
+Our guess was that barred adds retry blindly. They do, but that was the smaller half. An add that has
+lost twice reserves too, so by age the cell changed sides for every single reader. That takes longer
+than 170 ms, so the queue grew until everyone gave up.
+
+| Adds that failed, of 500 (most attempts) | Statements | Sweeps | Wide |
+|---|---|---|---|
+| Before | 257 (16) | 276 (16) | 384 (17) |
+| Twice the back-off | 312 (15) | 322 (14) | 387 (14) |
+| Barred adds wait at the leader | 77 (3) | 79 (3) | 163 (4) |
+| Waiting readers take one turn together | 0 (9) | 196 (16) | 378 (18) |
+| Both | 0 (3) | 10 (3) | 281 (4) |
+| **Both, for readers that wait for one object only** | 0 (3) | 59 (3) | 97 (4) |
+
+A reader that passes an add at one object and waits behind it at another closes a cycle, which we take
+to be why wide readers did worse with both. The last row also makes adds wait only when an exact
+reader is in their way. Each cell is one run of one seed. Nothing changes before a second lost vote.
+
+This is not a cure for all. Sweeps shut each other out too, so six a second is about all that one
+account can serve, and 18 of 30 wide readers still failed (15 before). At half that rate of sweeps
+nothing failed before or after, but the adds made 1,200 attempts where they had made 758.
+`starvation.rs` pins the statements.
