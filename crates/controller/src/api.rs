@@ -179,6 +179,7 @@ pub enum Counter {
     VotedYes,
     VotedNo,
     FollowerReported,
+    Relayed,
     FinishedAtOwner,
     Amended,
     AmendmentAskedAfter,

@@ -1,6 +1,6 @@
 //! What every part of a replica shares: who it is, what time it is, and the way out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use hopwire_directory::{Catalog, Subscriber};
 use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time, Topology};
@@ -11,7 +11,8 @@ use crate::admission::{Gate, Rank};
 use crate::api::{Answer, Counter, Counters, Ticket};
 use crate::links::Links;
 use crate::message::{Errand, Message, Run};
-use crate::replica::Output;
+use crate::replica::{Output, Settings};
+use crate::timing::TICK;
 use crate::trace::Tracer;
 
 const OWN_TICKET: u64 = 1 << 63;
@@ -19,6 +20,7 @@ const OWN_TICKET: u64 = 1 << 63;
 pub struct Context {
     pub me: NodeId,
     pub topology: Topology,
+    pub busy_votes: usize,
     pub now: Moment,
     pub directory: Subscriber,
     pub links: Links,
@@ -31,6 +33,8 @@ pub struct Context {
     pub loopback: VecDeque<Message>,
     /// The answers to requests that it has made of itself.
     pub own_answers: VecDeque<(Ticket, Answer)>,
+    /// Waiting for company, and until when.
+    unhurried: BTreeMap<NodeId, (Moment, Vec<Message>)>,
     serial: u64,
 }
 
@@ -54,6 +58,8 @@ impl Context {
             tracer: Tracer::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
+            unhurried: BTreeMap::new(),
+            busy_votes: Settings::BUSY_VOTES,
             own_answers: VecDeque::new(),
             // No disk can be trusted to remember where the last life stopped counting.
             serial: u64::from(me.0) << 52 | random.random::<u64>() >> 13,
@@ -129,8 +135,32 @@ impl Context {
             self.loopback.push_back(message);
         } else if self.links.knows(to) {
             // Whom to answer is often a peer's word.
+            self.send_unhurried_to(to);
             self.outputs.push_back(Output::Send { to, message });
         }
+    }
+
+    /// Sends with the next message to the same node, or else within two ticks.
+    pub fn send_unhurried(&mut self, to: NodeId, message: Message) {
+        if to == self.me || !self.links.knows(to) {
+            return self.send(to, message);
+        }
+        self.unhurried.entry(to).or_insert((self.now + TICK, Vec::new())).1.push(message);
+    }
+
+    pub fn send_overdue(&mut self) {
+        let overdue = self.unhurried.iter().filter(|(_, (due, _))| self.now >= *due);
+        let overdue: Vec<NodeId> = overdue.map(|(&to, _)| to).collect();
+        overdue.into_iter().for_each(|to| self.send_unhurried_to(to));
+    }
+
+    pub fn has_unhurried(&self) -> bool {
+        !self.unhurried.is_empty()
+    }
+
+    fn send_unhurried_to(&mut self, to: NodeId) {
+        let messages = self.unhurried.remove(&to).into_iter().flat_map(|(_, messages)| messages);
+        self.outputs.extend(messages.map(|message| Output::Send { to, message }));
     }
 
     /// Sends, and comes to suspect `to` if it stays silent.
@@ -143,10 +173,29 @@ impl Context {
 
     /// Sends to `controller`'s leader, or to a replica that can find it. Returns whom it chose.
     pub fn tell_leader(&mut self, controller: ControllerId, errand: Errand) -> NodeId {
-        let leader = self.links.leader(controller);
-        let to = self.links.alive_from(leader).unwrap_or(leader);
-        self.send(to, Message::ForLeader { sender: self.me, errand });
+        let (to, message) = self.route(controller, None, errand);
+        self.send(to, message);
         to
+    }
+
+    /// The first step of an errand to `controller`'s leader: through `neighbour`, if there is one
+    /// and the leader is in another region. A busy leader then hears from its own region and its
+    /// followers, in batches, and not from every node in the cluster, a packet at a time.
+    pub fn route(
+        &self,
+        controller: ControllerId,
+        neighbour: Option<NodeId>,
+        errand: Errand,
+    ) -> (NodeId, Message) {
+        let leader = self.links.leader(controller);
+        let is_distant = self.topology.region(leader) != self.topology.region(self.me);
+        match neighbour.filter(|&node| is_distant && !self.links.is_suspect(node)) {
+            Some(neighbour) => (neighbour, Message::Relay(errand)),
+            None => (
+                self.links.alive_from(leader).unwrap_or(leader),
+                Message::ForLeader { sender: self.me, errand },
+            ),
+        }
     }
 
     /// As [`Self::tell_leader`], when something has already gone unanswered.

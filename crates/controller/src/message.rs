@@ -26,6 +26,8 @@ pub enum Message {
         sender: NodeId,
         errand: Errand,
     },
+    /// The same, sent to a follower on purpose: see [`crate::context::Context::route`].
+    Relay(Errand),
     /// Where an attempt stands at the sender's controller. Always drawn from the committed log.
     Report {
         attempt: AttemptId,
@@ -127,6 +129,8 @@ pub struct Stop {
     /// The leader that this replica had just heard from. So no prepare is ever sent to a
     /// controller without a recently confirmed leader.
     pub leader: NodeId,
+    /// Whether its controller has so much traffic that packets are worth saving.
+    pub is_busy: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

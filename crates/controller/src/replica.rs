@@ -29,6 +29,14 @@ pub struct Settings {
     /// The operator's word that the disk is current, so that it need not wait for both peers.
     pub trust_disk: bool,
     pub tuning: hopwire_consensus::Tuning,
+    /// The pending votes at which a controller asks gateways to spare it packets.
+    pub busy_votes: usize,
+}
+
+impl Settings {
+    /// About 3,000 transactions a second on 30 ms links. With fewer, a relayed errand would cost
+    /// two packets in place of one.
+    pub const BUSY_VOTES: usize = 300;
 }
 
 /// What a node finds on its disk.
@@ -74,9 +82,10 @@ pub struct Replica<S> {
 
 impl<S: Store> Replica<S> {
     pub fn start(settings: Settings, saved: Saved, store: S, now: Moment) -> StoreResult<Self> {
-        let Settings { me, topology, seed, trust_disk, tuning } = settings;
+        let Settings { me, topology, seed, trust_disk, tuning, busy_votes } = settings;
         let Saved { log, checkpoint, catalog } = saved;
         let mut cx = Context::new(me, topology, seed, catalog, now);
+        cx.busy_votes = busy_votes;
         let group = hopwire_consensus::Settings {
             replica: me.replica(),
             preferred_leader: topology.preferred_leader(me).replica(),
@@ -195,6 +204,7 @@ impl<S: Store> Replica<S> {
         self.duty.owner().is_none_or(Owner::is_idle)
             && self.gateway.is_idle()
             && self.cx.links.is_idle()
+            && !self.cx.has_unhurried()
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -240,6 +250,7 @@ impl<S: Store> Replica<S> {
             (Message::ForLeader { sender, errand }, Duty::Owner(owner)) => {
                 owner.handle_errand(sender, errand, from, cx)?;
             }
+            (Message::Relay(errand), Duty::Owner(owner)) => owner.handle_relay(from, errand, cx)?,
             (Message::Report { attempt, standing }, duty) => {
                 let Some(controller) = from.controller() else { return Ok(()) };
                 if let Duty::Owner(owner) = duty {
@@ -287,6 +298,7 @@ impl<S: Store> Replica<S> {
             self.cx.send(node, Message::Ping);
         }
         self.watch_lag();
+        self.cx.send_overdue();
         self.gateway.tick(&mut self.cx);
         match &mut self.duty {
             Duty::Owner(owner) => owner.tick(&mut self.cx),

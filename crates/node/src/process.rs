@@ -150,6 +150,7 @@ fn start_replica<'a>(
         topology: options.config.topology(),
         seed: rand::random(),
         trust_disk: trust_disk && !is_empty,
+        busy_votes: Settings::BUSY_VOTES,
         tuning: Default::default(),
     };
     let cache = directory.catalog_cache();

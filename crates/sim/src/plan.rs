@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hopwire_check::Shape;
 use hopwire_consensus::Tuning;
+use hopwire_controller::Settings;
 use hopwire_model::{Placement, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -25,6 +26,7 @@ pub struct Plan {
     /// The longest that input waits for a node's next turn. The longer, the larger the batches.
     pub turn_delay: Duration,
     pub chunk_bytes: usize,
+    pub busy_votes: usize,
     pub cells: Shape,
     /// The most calls that clients make at about the same time.
     pub burst: u32,
@@ -54,6 +56,7 @@ impl Plan {
             sync_delay: us(random.pick(&[50, 1_000, 5_000, 20_000])),
             turn_delay: us(random.pick(&[0, 100, 2_000])),
             chunk_bytes: random.pick(&[1 << 9, 1 << 12, 1 << 20]),
+            busy_votes: [0, 3, Settings::BUSY_VOTES][(seed % 3) as usize],
             cells: Shape {
                 hot: random.pick(&[1, 2, 4, 10]),
                 escrows: random.pick(&[1, 2, 4]),
@@ -84,6 +87,7 @@ impl Plan {
             sync_delay: ms(1),
             turn_delay: us(100),
             chunk_bytes: 1 << 20,
+            busy_votes: Settings::BUSY_VOTES,
             faults: Vec::new(),
             ..Self::draw(seed)
         }

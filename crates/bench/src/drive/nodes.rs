@@ -1,6 +1,7 @@
 //! Which node a client talks to.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,6 +81,8 @@ pub struct Router {
     /// By region and then by controller, every node in order of preference.
     preferences: Vec<Vec<Vec<usize>>>,
     member_tokens: Arc<[String]>,
+    /// How many requests each controller has been addressed, and all together.
+    addressed: (Vec<Cell<u64>>, Cell<u64>),
 }
 
 pub struct Destination {
@@ -101,6 +104,7 @@ impl Router {
             nodes: nodes.all.iter().map(destination).collect::<Result<_>>()?,
             preferences: (0..REGIONS).map(from).collect(),
             member_tokens: nodes.member_tokens.clone(),
+            addressed: (vec![Cell::new(0); nodes.controllers.into()], Cell::new(0)),
         })
     }
 
@@ -111,6 +115,17 @@ impl Router {
             Some(client) => Cow::Owned(client.expect("the cluster's tokens are printable")),
             None => Cow::Borrowed(&node.client),
         }
+    }
+
+    /// Whose replica should be the gateway for an object of `owner`. Its own saves a hop. But any
+    /// node will do, so a controller that gets over twice its share is spared that work.
+    pub fn gateway_for(&self, owner: u16) -> u16 {
+        let (each, all) = &self.addressed;
+        let (own, controllers) = (&each[usize::from(owner)], each.len() as u64);
+        own.update(|count| count + 1);
+        all.update(|count| count + 1);
+        let is_busy = own.get() * controllers > 2 * all.get();
+        if is_busy { rand::random_range(0..controllers as u16) } else { owner }
     }
 
     /// The node for a client in `region` to ask about an object of `controller`. After `failures`

@@ -45,8 +45,9 @@ impl<A: Serialize> Request<A> {
     /// Keeps `record.fate` true at every await, since the caller may stop waiting at any of them.
     async fn resend(&self, router: &Router, record: &mut Record) -> Option<Outcome> {
         let (mut in_doubt, mut failures, mut pause) = (false, 0, PAUSE_FIRST);
+        let gateway = router.gateway_for(self.controller);
         loop {
-            let node = router.choose(self.region, self.controller, failures);
+            let node = router.choose(self.region, gateway, failures);
             record.fate = Fate::Unknown;
             record.sends = record.sends.saturating_add(1);
             let message = record.trade.message();

@@ -40,6 +40,9 @@ struct Share {
     controller: ControllerId,
     prepare: Prepare,
     proposal: Option<Time>,
+    /// If the controller is busy, its replica in our region. It passes errands on to the leader,
+    /// except those that are sent again.
+    relay: Option<NodeId>,
 }
 
 pub enum Decision {
@@ -59,6 +62,7 @@ pub struct Plan {
     pub claims: Vec<Claim>,
     pub stops: Vec<Stop>,
     pub insist: bool,
+
     /// With all that the program read, for the second run.
     pub decider: Option<(ControllerId, Vec<(Need, Version)>)>,
 }
@@ -70,7 +74,8 @@ impl Commit {
         let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
         let mut commit = Self { record, shares, stage, resend_at: cx.now + RESEND_AFTER };
         for share in commit.shares.iter().filter(|share| share.is_awaited()) {
-            cx.tell_leader(share.controller, share.errand());
+            let (to, prepare) = cx.route(share.controller, share.relay, share.errand());
+            cx.send(to, prepare);
         }
         commit.refer_if_due(cx);
         commit
@@ -171,13 +176,17 @@ impl Commit {
 
     /// Sent once. A participant that misses it asks the others.
     fn announce(&self, outcome: &Outcome, to_confirm: &[ControllerId], cx: &mut Context) {
-        for Share { controller, prepare, .. } in &self.shares {
+        for Share { controller, prepare, relay, .. } in &self.shares {
             let asker = to_confirm.contains(controller).then_some(prepare.coordinator);
-            let outcome = outcome.clone();
-            cx.tell_leader(
-                *controller,
-                Errand::Outcome { attempt: self.attempt(), outcome, asker },
-            );
+            let errand =
+                Errand::Outcome { attempt: self.attempt(), outcome: outcome.clone(), asker };
+            let (to, message) = cx.route(*controller, *relay, errand);
+            // No client waits for it, and a busy replica will soon be sent something else.
+            if relay.is_some() && asker.is_none() && matches!(outcome, Outcome::Committed(_)) {
+                cx.send_unhurried(to, message);
+            } else {
+                cx.send(to, message);
+            }
         }
     }
 }
@@ -205,6 +214,8 @@ fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
     let share = |&controller| Share {
         controller,
         proposal: None,
+        relay: reporter(controller, &stops, cx)
+            .filter(|&node| stops.iter().any(|stop| stop.node == node && stop.is_busy)),
         prepare: Prepare {
             attempt: record.attempt,
             age,

@@ -36,6 +36,20 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
+    pub fn handle_relay(
+        &mut self,
+        sender: NodeId,
+        errand: Errand,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        let Some(leader) = self.leader(cx).filter(|&leader| leader != cx.me) else {
+            return self.handle_errand(sender, errand, sender, cx);
+        };
+        cx.count(Counter::Relayed);
+        cx.send(leader, Message::ForLeader { sender, errand });
+        Ok(())
+    }
+
     /// Deals with an errand that the committed log has already dealt with, as any replica can.
     fn answer_from_ledger(&self, sender: NodeId, errand: &Errand, cx: &mut Context) -> bool {
         let attempt = match errand {

@@ -74,7 +74,8 @@ impl<S: Store> Owner<S> {
         }
         if load_program(&mut self.machine, run.invocation.program, cx) {
             if run.journey.stops.last().is_none_or(|stop| stop.node != cx.me) {
-                run.journey.stops.push(Stop { node: cx.me, leader });
+                let is_busy = self.ledger.pending().len() >= cx.busy_votes;
+                run.journey.stops.push(Stop { node: cx.me, leader, is_busy });
             }
             self.execute(run, until, cx)
         } else {

@@ -46,10 +46,16 @@ impl Sign {
             Message::Run(_) | Message::Home(_) => Self::Hop,
             Message::Report { standing: Standing::Committed(_), .. } => Self::Decision,
             Message::Report { .. } => Self::Report,
-            Message::ForLeader { errand: Errand::Prepare(prepare), .. } => {
-                if prepare.referral.is_some() { Self::Referral } else { Self::Prepare }
+            Message::ForLeader { errand: Errand::Prepare(prepare), .. }
+            | Message::Relay(Errand::Prepare(prepare)) => {
+                if prepare.referral.is_some() {
+                    Self::Referral
+                } else {
+                    Self::Prepare
+                }
             }
-            Message::ForLeader { errand: Errand::Outcome { .. }, .. } => Self::Outcome,
+            Message::ForLeader { errand: Errand::Outcome { .. }, .. }
+            | Message::Relay(Errand::Outcome { .. }) => Self::Outcome,
             Message::ForLeader { errand: Errand::Withdraw(_), .. } => Self::Withdrawal,
             Message::ForLeader { errand: Errand::Inquire(_), .. } => Self::Inquiry,
             _ => return None,

@@ -40,6 +40,7 @@ impl World {
             topology: self.plan.topology,
             seed: self.random.random(),
             trust_disk: false,
+            busy_votes: self.plan.busy_votes,
             tuning: self.plan.tuning.clone(),
         };
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));
