@@ -152,6 +152,17 @@ def a_live_object_is_not_found(record):
     last(record.proper("get"), lambda read: not read["at"] and "purse" in read["object"]).update(status=404, body={})
 
 
+@breaks(reads.fresh_reads)
+def a_waiting_letter_is_not_found(record):
+    def seen(letter):
+        return letter.post.acknowledgments[0]["ended"] + 1e-6
+
+    sent = [(end, letter) for end, letter in record.deliveries.items() if letter.post.acknowledgments]
+    _, letter = last(sent, lambda each: record.ceiling(seen(each[1])) < each[0])
+    read = last(record.proper("get"), lambda read: not read["at"])
+    read.update(object=letter.id, began=seen(letter), ended=seen(letter), status=404, body={})
+
+
 @breaks(transactions.pinned_reads)
 def a_program_reads_at_another_cut(record):
     request = last(record.transactions, lambda each: each.message == "recall" and each.answer["result"][0] >= 0)

@@ -190,6 +190,17 @@ class Evidence:
         moments, highest = self._acknowledged
         return highest[bisect_left(moments, moment)]
 
+    def ceiling(self, moment):
+        """The earliest history identifier of a request that was first sent after the moment."""
+        moments, lowest = self._sent
+        return lowest[bisect_right(moments, moment)]
+
+    @cached_property
+    def _sent(self):
+        sent = sorted((self.first_sent[each.history_id], each.history_id) for each in self.transactions)
+        lowest = list(accumulate((history_id for _, history_id in reversed(sent)), min, initial="~"))
+        return [moment for moment, _ in sent], lowest[::-1]
+
     @cached_property
     def _acknowledged(self):
         answers = [send for send in self.all("send") if send["status"] in SETTLED]

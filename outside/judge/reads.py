@@ -62,7 +62,9 @@ def could_be_absent(evidence, read):
     if history.fields_at(evidence.floor(read["began"])) is None:
         return True
     last = history.entries[-1]
-    return last["fields"] is None and evidence.first_sent.get(last["history_id"], read["ended"]) < read["ended"]
+    was_caused = evidence.first_sent.get(last["history_id"], read["ended"]) < read["ended"]
+    # A letter may end long after its cause, but what a read has seen precedes all that is sent later.
+    return last["fields"] is None and was_caused and last["history_id"] < evidence.ceiling(read["ended"])
 
 
 def listings(evidence):
@@ -91,6 +93,7 @@ def feed(evidence):
         ended = evidence.histories[item["object"]].length_at(item["history_id"]) == 2
         harmless = ours.pop(item["history_id"], None) and not item["entries"] and is_whole(evidence, item)
         yield ended and harmless, "the delivery of a waiting letter was refused", item
+        yield (item["message"], item.get("code")) == ("deliver", "not_found"), "not a late courier's refusal", item
     for request in evidence.transactions:
         item = ours.pop(request.history_id, None)
         yield item is not None and tells_of(evidence, item, request), "missing or wrong", request, request.answer, item
