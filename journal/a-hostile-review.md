@@ -62,3 +62,13 @@ probe was read, up to 6578f21. None needed restoring.
 | d897541 | Reads take their client's timeout, not 5 s | Yes. Healing still allows 5 s |
 | e7601f9, 41eedd3 | Letters join the workload | Yes. A third of the seeds run without them |
 | 3625fd9 | Revocation is tested on another route | Yes. It demands the same statuses in the same time |
+
+### Three later changes
+Read by someone who wrote none of them.
+
+| Commit | Change | As strict? |
+|---|---|---|
+| ac30e96 | `outside/` accepts a 404 for a delivered letter | **Not quite.** The old rule was wrong to forbid it, but the new one allowed it from the moment the letter was posted, so while it still waited. Now the delivery must also precede every request that was first sent after the read. `a_waiting_letter_is_not_found` escapes without that, and is caught with it |
+| ac30e96 | It accepts a refusal of a letter that had ended | **Not quite.** It checked that the letter had ended and nothing was appended, but took any message and any code. Now only `deliver` and `not_found`. The one run since had no such refusal |
+| 5e33a6f | A replaced machine must be turned away, where it was heard before | Yes. The last assertion is unchanged, and the new one fails if the machine is admitted |
+| e7601f9, 41eedd3 | The checker's rules for letters | Yes. No rule was relaxed: deliveries go through the same model, and a receipt now counts for the audit only if read after the cut. One gap, not a loosening: the letters named in a result are paired with the request's steps, and their numbers are not compared |

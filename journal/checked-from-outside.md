@@ -22,7 +22,7 @@ behind. So half the requests are sent once only, and their fate is read from rec
 
 ## Can it fail?
 
-`--self-test` makes a real record tell each of 42 lies, and the promise concerned must catch each. But
+`--self-test` makes a real record tell each of 43 lies, and the promise concerned must catch each. But
 those lies come from the judge's own author. So the real server was also made to lose commits. In a
 scratch copy of the check, nodes were restarted with `--trust-disk-and-risk-losing-commits`, and
 `lose_the_only_other_copy` always restored an old disk. With two such faults and 3,347 transactions,
@@ -41,9 +41,10 @@ nor of power cuts. Two smaller things turned up, at b05b22c:
 
 - A node that answers before a request's body has arrived closes the connection without saying so.
   The client's next send on it gets no answer, and must count as `unknown`. One restart of the whole
-  cluster left 5,094 sends unanswered, most likely for this reason.
+  cluster left 5,094 sends unanswered, most likely for this reason. Such an answer now says
+  `Connection: close`.
 - The feed can show a refused `deliver` for a letter that had already ended. It changes nothing, but
-  no document mentioned it.
+  no document mentioned it. [audit.md](../docs/audit.md) now does.
 
 A cluster that was killed whole served again after 6.4 to 7.9 s, as documented. A revoked token last
 worked 1.8 s after its revocation, against a limit of 10.

@@ -67,11 +67,12 @@ Held to two cores with `taskset`, the demo settles 128 a second on 0.6 of one co
 account that other deals added to all the time. With a region cut off the console showed 1,165 retries
 and 42 `contended` a second, for 107 settled, and payments to that account took 17 attempts. The
 cause was plain from the first screenshot. The demo now sweeps a third as often, over ten accounts.
-The weakness was not looked into: many exact reads of a busy tally slow its adds. That was before
-279de71, which changed how a losing transaction reserves.
+The weakness was real, and needed no fault. [Its cause and partial cure](adds-share-an-object.md) came later.
 
 **A read can blame the wrong controller.** With controller 1 down, the listing said "controller 0 is
-unreachable". Controller 0 was up, and probably waiting on attempts in doubt with controller 1. Not fixed.
+unreachable". Controller 0 was up, and probably waiting on attempts in doubt with controller 1. Its
+leader now tells the read's gateway who has not answered, and that controller is named. A read that
+times out within about a second of the doubt may still name the owner.
 
 **The test of the help entries** failed on its first run, for a code of the VM's that had been missed.
 It finds the VM's and the client's codes by reading their source, which is crude.
