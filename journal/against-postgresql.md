@@ -10,7 +10,30 @@ comparisons/postgres/compare
 
 ## Results
 
-The comparison has not yet been run at full scale on a quiet machine.
+On `skewed` at 12 shards, one run each, on a 32-core machine that was also building.
+[The full tables](../docs/results-against-postgresql.md) say how busy it was, and which runs failed.
+
+| | PostgreSQL | Hopwire | Ratio | The aim |
+|---|---|---|---|---|
+| No delay: sustained a second | 4,635 | 28,849 | 6.2 | |
+| &emsp;Per core | 320 | 1,447 | **4.5** | 8: missed |
+| 30 ms links: sustained a second | 221 | 22,008 | 100 | |
+| &emsp;Per core | 113 | 1,186 | **10.5** | 8 |
+| &emsp;Cold p99 at 111 a second, ms | 142 | 76 | **0.54** | 0.25: missed |
+| &emsp;Hot p99, ms | 299 | 77 | **0.26** | 0.25: missed |
+
+**The one aim that is met is met for a poor reason.** With delay, [hot rows](#hot-rows) hold PostgreSQL to
+a rate at which its servers mostly idle, and idling is charged to few transactions. On `even` with the
+same links it sustained 4,627 a second, or 311 per core. So the fair figure for work done is about four
+times, and the hundredfold is what not locking a hot row buys. Eight times would need Hopwire at 390 µs
+a transaction, and it spends [about 700](cpu-per-transaction.md).
+
+**The aim for p99 assumed a slower PostgreSQL.** This one answers in two round trips and Hopwire in one,
+so a half is about the best there is, except where PostgreSQL queues for a row.
+
+**Hopwire is cheap only when it is busy.** At 111 and at 2,314 a second it spent a tenth more CPU than
+PostgreSQL did. It also collapsed when builds took its processors: see
+[overload](overload.md#at-twelve-controllers-resends-defeat-it).
 
 ## What is the same
 
