@@ -42,7 +42,7 @@ async function programName(folder) {
 async function compile(folder, beforeReading) {
   const [transform, places] = [new ObjectTransform(), new PlaceTransform()];
   const options = [
-    ["index.ts", "--baseDir", folder, "--sourceMap"],
+    ["index.ts", "--baseDir", folder, "--sourceMap", "--noColors"],
     ["--lib", RUNTIME],
     // Nothing outlives a transaction, so memory is never freed and needs no collector.
     ["--runtime", "stub", "--initialMemory", "1"],
