@@ -7,7 +7,7 @@ use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::admission::{Gate, Rank};
+use crate::admission::{Gate, Rank, Refusals};
 use crate::api::{Answer, Counter, Counters, Ticket};
 use crate::links::Links;
 use crate::message::{Errand, Message, Run};
@@ -25,6 +25,7 @@ pub struct Context {
     pub directory: Subscriber,
     pub links: Links,
     pub gate: Gate,
+    pub refusals: Refusals,
     pub random: ChaCha8Rng,
     pub counters: Counters,
     pub tracer: Tracer,
@@ -54,6 +55,7 @@ impl Context {
             directory: Subscriber::new(me, topology, random.random(), catalog, now),
             links: Links::new(me, topology),
             gate: Gate::default(),
+            refusals: Refusals::default(),
             counters: Counters::new(),
             tracer: Tracer::default(),
             outputs: VecDeque::new(),
@@ -105,6 +107,11 @@ impl Context {
         let owner = self.topology.owner(run.next_object());
         let best = if run.needs_leader() { self.links.leader(owner) } else { self.nearest(owner) };
         self.links.alive_from(best)
+    }
+
+    /// Whether the controller that a program is bound for has just turned its like away.
+    pub fn would_be_refused(&self, run: &Run) -> bool {
+        self.refusals.would_refuse(self.topology.owner(run.next_object()), run.rank, self.now)
     }
 
     pub fn admits(&mut self, rank: Rank) -> bool {

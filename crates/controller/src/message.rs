@@ -152,6 +152,8 @@ pub enum Ending {
     /// Trying again would only make matters worse: a node is overloaded, or an object's queue will
     /// not drain in time.
     TurnedAway(Failure),
+    /// This controller is overloaded, and has no room for this rank.
+    Shed(ControllerId, Rank),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -124,7 +124,7 @@ impl Handshake {
 impl Target for Handshake {
     fn seeds(&mut self) -> Vec<Vec<u8>> {
         let config = &self.0.config;
-        let hello = encode(&(4_u16, config.cluster_id, config.topology(), NodeId(4), NODE, 0_u8));
+        let hello = encode(&(5_u16, config.cluster_id, config.topology(), NodeId(4), NODE, 0_u8));
         let hello = [hello, encode("127.0.0.1:1"), vec![7; 16]].concat();
         vec![[&[1], &hello[..]].concat(), [vec![0], frame(&hello), frame(&[0; 32])].concat()]
     }

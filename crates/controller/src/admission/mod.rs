@@ -10,6 +10,7 @@
 //! grow when a leader dies or an object is contended, and then refusing work would help nobody.
 
 mod lag;
+mod refusals;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 pub use self::lag::Lag;
+pub use self::refusals::Refusals;
 
 /// How often the bar moves.
 const PERIOD: Duration = Duration::from_millis(50);

@@ -120,6 +120,10 @@ impl Transaction {
             Ending::Stopped(_) if journey.launch < self.launches => {}
             Ending::Stopped(failure) => self.rest(failure, cx),
             Ending::TurnedAway(failure) => self.fail(failure, cx),
+            Ending::Shed(by, rank) => {
+                cx.refusals.note(by, rank, cx.now);
+                self.fail(Failure::Overloaded, cx);
+            }
         }
         None
     }
@@ -205,6 +209,7 @@ impl Transaction {
             waited_for: None,
         };
         match cx.next_stop(&run) {
+            _ if cx.would_be_refused(&run) => self.fail(Failure::Overloaded, cx),
             Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),
             None => self.rest(Failure::Unreachable(cx.topology.owner(&self.call.object)), cx),
         }

@@ -23,7 +23,8 @@ impl<S: Store> Owner<S> {
         }
         // Its own gateway has admitted it already.
         if from != cx.me && !cx.admits(run.rank) {
-            go_home(*run, Ending::TurnedAway(Failure::Overloaded), cx);
+            let shed = Ending::Shed(cx.topology.owner(run.next_object()), run.rank);
+            go_home(*run, shed, cx);
             return Ok(());
         }
         self.host(run, cx.now + RUN_PATIENCE, cx)
@@ -160,6 +161,9 @@ pub fn load_program(machine: &mut Machine, program: Digest, cx: &Context) -> boo
 
 /// Sends a program to the owner of the next object it needs.
 fn hop(mut run: Box<Run>, cx: &mut Context) {
+    if cx.would_be_refused(&run) {
+        return go_home(*run, Ending::TurnedAway(Failure::Overloaded), cx);
+    }
     cx.count(Counter::Hopped);
     run.detours = 0;
     let to = cx.next_stop(&run);
