@@ -64,7 +64,9 @@ requests had the same flaw: about 530 stalled bodies from one firm would have fi
 now hold only as much as it leaves free, and a large answer keeps its room until the client has read it.
 
 ## What it costs
-No quiet machine was to be had, so **the sustained rate was not measured**. These are of CPU for each
+**The aim of under 10% looks missed.** [Offered 35,000 a second](../docs/results-one-machine.md),
+as a stand-in for the sustained rate, `--tls --members` settled 9%, 39% and 23% less than plain, on a
+host that was short of CPU. The earlier figures below had promised better. They are of CPU for each
 transaction, on 32 cores with a load average of 40 to 135.
 
 Running the variants one after the other gave from 5% less to 33% more, following the load: a starved

@@ -55,8 +55,9 @@ plateau and not a collapse, but not a clear pass. In two of the four runs up to 
 
 ## One rewritten object
 
-`--workload rewrite --hot-objects 1 --hot-share 1`, with 30 ms links. **Its ceiling on an idle machine
-is not known:** the one search was cut off after 160 s by the script that ran it. These are runs of 6 s
+`--workload rewrite --hot-objects 1 --hot-share 1`, with 30 ms links. [On an idle machine](../docs/results-one-machine.md)
+it **kept up with 2,000 a second** in three runs of three, with 4,000 in two, and with 8,000 in none.
+These are earlier runs of 6 s
 at scale 0.02 on 6 controllers, on a machine whose load average was about 90.
 
 | Offered | Within 2 s, % | p50 / p99 ms | |

@@ -7,8 +7,10 @@ record is spread over 60 files, each in order of *commit*, which is only nearly 
 identifiers. And a replay is serial by definition: each transaction reads what earlier ones wrote.
 
 All numbers are from one 32-core VM that other work kept at a load average of 80 to 95. CPU times
-mean something; wall times do not. **Neither target has been measured on a quiet machine here.**
-`scripts/measure-audit` does that. The alternatives below were reasoned about, and not built.
+mean something; wall times do not. The alternatives below were reasoned about, and not built.
+
+Later, [on a quiet machine](../docs/results-one-machine.md), `scripts/measure-audit` **missed both targets**:
+60,020 a second, using half the cores, and a cold p99 52% higher beside audits on the same machine.
 
 ## Replay against what was recorded, so that it need not be serial
 A transaction's inputs are already in the record: they are earlier entries. If every transaction
@@ -74,7 +76,8 @@ charge that loading to the transactions too.
 
 The target allows 320 µs. By `perf`, the two threads that are serial took 2.2 µs a transaction
 (fetching) and 1.2 µs (chaining the digest and dealing out work). So the cores should be the limit, at
-about 200,000 a second if all 32 are real. That is arithmetic. On the busy machine it ran at 23,000.
+about 200,000 a second if all 32 are real. That arithmetic was wrong: the busy machine ran at
+23,000, and a quiet one at 60,020, with 4 million objects loaded and 268 µs a transaction.
 
 One pair of runs at scale 0.05 gave a cold p99 of 1,020 ms alone and 185 ms beside audits, which says
 only how noisy the machine was.
