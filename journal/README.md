@@ -17,7 +17,7 @@ Read these in order.
 | [Finishing at the owner](finishing-at-the-owner.md) | Run a rewrite again at the hot object's leader | Queued locks, built first, only made the failure orderly. Two hot objects still queue |
 | [Overload](overload.md) | Watch queueing delay, and refuse the same requests on every node | The first control law oscillated, and a starved node read its lag as zero |
 | [CPU per transaction](cpu-per-transaction.md) | A busy node rests between turns | The aim of 300 µs is missed. Relaying looked like a large gain in overload, and was 3% |
-| [Sixty controllers](sixty-controllers.md) | The job at its full size, on separate machines | |
+| [Sixty controllers](sixty-controllers.md) | The job at its full size, on separate machines | One firm's controller set the limit, and resends kept it down for nine minutes |
 | [Against PostgreSQL](against-postgresql.md) | Compare with the sharded PostgreSQL that its own experts would write | Its CPU went on flushes, not on messages as guessed. Its hot rows cap `skewed` on any hardware |
 
 ## Foundations

@@ -72,3 +72,5 @@ Read by someone who wrote none of them.
 | ac30e96 | It accepts a refusal of a letter that had ended | **Not quite.** It checked that the letter had ended and nothing was appended, but took any message and any code. Now only `deliver` and `not_found`. The one run since had no such refusal |
 | 5e33a6f | A replaced machine must be turned away, where it was heard before | Yes. The last assertion is unchanged, and the new one fails if the machine is admitted |
 | e7601f9, 41eedd3 | The checker's rules for letters | Yes. No rule was relaxed: deliveries go through the same model, and a receipt now counts for the audit only if read after the cut. One gap, not a loosening: the letters named in a result are paired with the request's steps, and their numbers are not compared |
+
+That tightening (292f60e) was in turn read by someone else. It only adds conditions to the two checks.

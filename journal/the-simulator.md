@@ -99,3 +99,6 @@ its own disk. So it stays as it is. This is reasoned; the simulator damages no c
 - Sockets, HTTP, tokens, real files and receipts that expire. Tests on real processes cover those.
 - Time spent computing: a turn takes no time, so there is no overload, and no queue fills.
 - Faults before the program is deployed, a second version of a program, and the operator's override.
+
+Seeds 0 to 20,000 were run again at `e4aca83`, with letters, upgrades and relaying: all clean, in
+2,678,851 transactions and 203 simulated hours.
