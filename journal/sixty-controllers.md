@@ -18,7 +18,7 @@ second while the average takes part in 2,700. Adding controllers does nothing fo
 | None (`1fc599f`) | 28,600 settled | The two largest firms' replicas were gateways too, and answered `overloaded` 800,000 to 1,000,000 times each at the busiest |
 | Clients use any near node | 35,000, with no resends | The busiest leader's own thread was only 41% busy. The network tunnel took 92% of a core, for a packet from each of 183 gateways |
 | A busy controller's prepares are relayed by its followers, and its outcomes wait for company (`5cb3909`) | 40,000 for 70 s, then 32,600 for nine minutes | One stumble, and it never got up |
-| Gateways remember refusals (`e4aca83`) | See the results | |
+| Gateways remember refusals (`e4aca83`) | Not run at this size | Not enough: twelve controllers, offered a quarter more than they sustain, still fell to half |
 
 **Relaying had been tried and thrown out** an hour before, for a gain of 3% on one machine. It was then
 switched on by how busy the *gateway* was. What matters is how busy the *controller* is, and that packets
@@ -33,6 +33,8 @@ before its check, so it says nothing about right answers.
 
 ## Not tried
 
+- Making resends cheaper or rarer: asking the gate before the body is read, a budget for each client's
+  resends, a `Retry-After` that grows. The benchmark's clients resend after 0.2 to 0.6 s, not the 1 s they are told.
 - Splitting a firm over several homes. It is the real cure, but it is the program's choice, and the
   benchmark's firms each have one.
 - A second thread on a full replica. Here it would not have helped, as the thread was not the limit.
