@@ -6,6 +6,7 @@ use std::time::Duration;
 use hopwire_check::probe;
 use hopwire_model::encoding::encode;
 use hopwire_model::{HistoryId, NodeId, Time};
+use hopwire_node::PROTOCOL;
 
 use crate::Target;
 use crate::cluster::Cluster;
@@ -124,8 +125,16 @@ impl Handshake {
 impl Target for Handshake {
     fn seeds(&mut self) -> Vec<Vec<u8>> {
         let config = &self.0.config;
-        let hello = encode(&(5_u16, config.cluster_id, config.topology(), NodeId(4), NODE, 0_u8));
+        let hello =
+            encode(&(PROTOCOL, config.cluster_id, config.topology(), NodeId(4), NODE, 0_u8));
         let hello = [hello, encode("127.0.0.1:1"), vec![7; 16]].concat();
+        // A refusal takes a few bytes, and a challenge with its proof takes 49.
+        let socket = config.address(NODE).peer_socket().unwrap();
+        let is_challenged = (0..600).any(|_| {
+            thread::sleep(PATIENCE);
+            self.0.exchange(socket.clone(), &frame(&hello), PATIENCE).len() > 49
+        });
+        assert!(is_challenged, "this is no longer how a node says hello");
         vec![[&[1], &hello[..]].concat(), [vec![0], frame(&hello), frame(&[0; 32])].concat()]
     }
 

@@ -28,4 +28,5 @@ pub use api::error_codes;
 pub use data_dir::found;
 pub use error::NodeError;
 pub use observe::{OtlpEndpoint, TraceOptions};
+pub use peer::PROTOCOL;
 pub use process::{NodeOptions, run};

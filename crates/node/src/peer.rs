@@ -31,6 +31,7 @@ use tracing::{error, info, warn};
 
 use self::connection::{Notice, Notices};
 use self::delay::DelayLine;
+pub use self::handshake::PROTOCOL;
 use self::link::Link;
 use crate::config::ClusterConfig;
 use crate::frame;
