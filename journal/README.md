@@ -52,6 +52,7 @@ Read these in order.
 | [The checker](the-checker.md) | Verify the order that identifiers claim, with none of the server's code | Its first 193 violations were a bug in AssemblyScript's `join` |
 | [Tests on real processes](tests-on-real-processes.md) | Wait for states, never for times, and plant bugs to see the tests fail | With reads not validated at all, money was still conserved |
 | [Faults on real machines](faults-on-real-machines.md) | Cut power, step clocks and fill disks on 18 machines | Admission control turned failovers into overloads |
+| [Grey failures](grey-failures.md) | Compare a leader's syncs with its followers' | A lower limit on waiting would have unseated leaders for being busy |
 | [Fuzzing](fuzzing.md) | Follow each input past its decoder | The first mutation tests caught none of four planted bugs |
 | [A hostile review](a-hostile-review.md) | Read for what the simulator and the models cannot see | One large batch could have stalled a controller |
 | [Checked from outside](checked-from-outside.md) | A second client and judge, from the documents alone | Shown a cluster that really lost commits, it first reported only that it had not come back |

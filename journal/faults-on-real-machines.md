@@ -64,7 +64,7 @@ listed doubt in 17 of 291.
 down when its writes have waited over 250 ms for 1.5 s and both followers are quick. That took 12 s in
 run B and 5 s in run C, where most of the slow syncs took 50 to 200 ms. In C the lead also went back
 while the disk was still slow, because it returns to any preferred seat that keeps within 500 ms. A
-lower limit would only make it flap more. This is not finished: the return should ask after the disk.
+lower limit would only make it flap more. That rule has since been [replaced](grey-failures.md).
 
 **A replaced machine could have voted again.** We found this by reading, while planning run B. Peers
 preferred the new address but accepted the old. With its successor down, the old process would have

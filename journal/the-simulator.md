@@ -24,7 +24,9 @@ cargo run --profile sim -p hopwire-sim -- --seed 2550 --trace
   turned away, no holds, no remembered outcomes, the preferred leaders back, and every replica
   holding all that any replica ever applied. Three of the four bugs below were found only by this.
 - **The HTTP layer is imitated** (`interface.rs`), since the real handlers are tied to the runtime.
-  The files on disk are too: a torn write is a write that is lost, as the real log makes it.
+  The files on disk are too: a write that a crash tears keeps some of its entries and loses its term
+  and vote. That is harsher than the real log, which drops it whole by its checksum, as the simulator
+  also did at first. Seeds 0 to 1,500 passed with it unchanged: nothing leaned on a write being whole.
 
 ## Bugs it found
 Each has a test of its own that fails without the fix, because any change moves what a seed does.

@@ -6,8 +6,10 @@ mod handing_over;
 mod leading;
 mod receiving;
 mod rejoining;
+mod resigning;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_model::{Checkpoints, LogPosition, Moment, SavedLog, StoreResult, WriteNumber};
@@ -27,6 +29,7 @@ use crate::log::{Log, weight};
 use crate::message::{Body, Rpc};
 use crate::outbox::{Outbox, Outgoing};
 use crate::rejoin::Rejoin;
+use crate::slow_disk::SyncHistory;
 use crate::{Counters, Event, Role, SEATS, Settings, Status};
 
 /// The most that one advance applies, so that a backlog does not silence the replica.
@@ -41,6 +44,7 @@ pub struct Group {
     random: ChaCha8Rng,
     raft: Raft,
     disk: Disk,
+    syncs: SyncHistory,
     outbox: Outbox,
     events: VecDeque<Event>,
 
@@ -78,6 +82,7 @@ impl Group {
         Self {
             raft: library::start(&settings, log, term_and_vote, checkpoint.index),
             disk,
+            syncs: SyncHistory::default(),
             outbox: Outbox::default(),
             events: VecDeque::new(),
             fences: Fences::new(&mut random),
@@ -106,8 +111,9 @@ impl Group {
         }
     }
 
-    /// Every write up to `number` is durable.
-    pub fn handle_synced(&mut self, number: WriteNumber) {
+    /// Every write up to `number` is durable. The last sync `took` this long in the disk itself.
+    pub fn handle_synced(&mut self, number: WriteNumber, took: Duration) {
+        self.syncs.note(took, self.now);
         if let Some(last) = self.disk.handle_synced(number) {
             self.raft.on_persist_entries(last.index, last.term);
             self.commit_with_leader(last);
@@ -241,8 +247,13 @@ impl Group {
                 if *term < self.raft.term {
                     continue;
                 }
-                if let (Rpc::Append(append), Some(_)) = (rpc, &self.leadership) {
-                    append.committed = self.raft.raft_log.committed;
+                match (rpc, &self.leadership) {
+                    (Rpc::Append(append), Some(_)) => {
+                        append.committed = self.raft.raft_log.committed
+                    }
+                    // It could make the voter's log longer than the successor's.
+                    (Rpc::Append(_), None) => continue,
+                    _ => {}
                 }
             }
             self.events.push_back(Event::Send { to, message });
@@ -265,7 +276,8 @@ impl Group {
     fn collect_messages(&mut self) {
         for message in std::mem::take(&mut self.raft.msgs) {
             let (to, term) = (library::seat_of(message.to), message.term);
-            let Some(rpc) = library::from_library(message) else { continue };
+            let syncs = || self.syncs.reported(self.now);
+            let Some(rpc) = library::from_library(message, syncs) else { continue };
             self.send(to, Body::Raft { term, rpc });
         }
     }

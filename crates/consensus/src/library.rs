@@ -10,6 +10,7 @@ use raft::{Config, GetEntriesContext, RaftState, Storage, StorageError};
 use crate::disk::TermAndVote;
 use crate::log::{Log, weight};
 use crate::message::{Append, Ballot, Rpc};
+use crate::slow_disk::SyncTimes;
 use crate::{SEATS, Settings};
 
 pub(crate) type Raft = raft::Raft<Log>;
@@ -89,7 +90,7 @@ pub(crate) fn to_library(from: u8, term: u64, rpc: Rpc) -> Option<Message> {
         },
         // Its commit is withheld: the library would take the index on trust, or panic.
         Rpc::Heartbeat { .. } => of(MessageType::MsgHeartbeat),
-        Rpc::HeartbeatReply => of(MessageType::MsgHeartbeatResponse),
+        Rpc::HeartbeatReply(_) => of(MessageType::MsgHeartbeatResponse),
         Rpc::AskVote { ballot: Ballot::Trial, last } => at(MessageType::MsgRequestPreVote, last),
         Rpc::AskVote { last, .. } => at(MessageType::MsgRequestVote, last),
         Rpc::Vote { is_trial: true, granted } => {
@@ -104,7 +105,7 @@ pub(crate) fn to_library(from: u8, term: u64, rpc: Rpc) -> Option<Message> {
 }
 
 /// `None` for a snapshot, which is sent in pieces once the follower's progress asks for it.
-pub(crate) fn from_library(message: Message) -> Option<Rpc> {
+pub(crate) fn from_library(message: Message, syncs: impl Fn() -> SyncTimes) -> Option<Rpc> {
     let position = LogPosition { term: message.log_term, index: message.index };
     let ask_vote = |ballot| Rpc::AskVote { ballot, last: position };
     let vote = |is_trial| Rpc::Vote { is_trial, granted: !message.reject };
@@ -119,7 +120,7 @@ pub(crate) fn from_library(message: Message) -> Option<Rpc> {
             hint: LogPosition { term: message.log_term, index: message.reject_hint },
         },
         MessageType::MsgAppendResponse => Rpc::Accepted { index: message.index },
-        MessageType::MsgHeartbeatResponse => Rpc::HeartbeatReply,
+        MessageType::MsgHeartbeatResponse => Rpc::HeartbeatReply(syncs()),
         MessageType::MsgRequestPreVote => ask_vote(Ballot::Trial),
         MessageType::MsgRequestVote if message.context.is_empty() => ask_vote(Ballot::Real),
         MessageType::MsgRequestVote => ask_vote(Ballot::Handover),

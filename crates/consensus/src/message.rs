@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fence::{Hello, Life};
 use crate::rejoin::Report;
+use crate::slow_disk::SyncTimes;
 
 /// No honest term or index comes near this, and below it the library's sums cannot overflow.
 const LARGEST_NUMBER: u64 = 1 << 62;
@@ -48,7 +49,7 @@ pub(crate) enum Rpc {
         committed: LogPosition,
         unneeded: u64,
     },
-    HeartbeatReply,
+    HeartbeatReply(SyncTimes),
     AskVote {
         ballot: Ballot,
         last: LogPosition,
@@ -120,7 +121,7 @@ impl Rpc {
             Self::AskVote { last, .. } => last.index > 0 && can_exist(*last, term),
             Self::Piece(piece) => piece.position.index > 0 && can_exist(piece.position, term),
             Self::Accepted { .. }
-            | Self::HeartbeatReply
+            | Self::HeartbeatReply(_)
             | Self::Vote { .. }
             | Self::TakeOver
             | Self::PiecesTaken { .. } => true,

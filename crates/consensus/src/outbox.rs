@@ -31,11 +31,12 @@ fn rests_on(body: &Body) -> RestsOn {
         | Rpc::Accepted { .. }
         | Rpc::Rejected { .. }
         | Rpc::AskVote { .. }
-        | Rpc::Vote { .. }
-        | Rpc::TakeOver => RestsOn::Log,
-        Rpc::Heartbeat { .. } | Rpc::HeartbeatReply | Rpc::Piece(_) | Rpc::PiecesTaken { .. } => {
-            RestsOn::TermAndVote
-        }
+        | Rpc::Vote { .. } => RestsOn::Log,
+        Rpc::Heartbeat { .. }
+        | Rpc::HeartbeatReply(_)
+        | Rpc::TakeOver
+        | Rpc::Piece(_)
+        | Rpc::PiecesTaken { .. } => RestsOn::TermAndVote,
     }
 }
 

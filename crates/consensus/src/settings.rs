@@ -28,9 +28,11 @@ pub struct Tuning {
     pub election_stagger: Duration,
     /// A replica takes no part in the group while a write has been unsynced for this long.
     pub disk_stall: Duration,
-    /// A leader whose writes wait longer than this, for all of `disk_stall`, steps down if its
-    /// followers' do not.
-    pub slow_write: Duration,
+    /// A leader whose syncs usually take this long hands over, if both followers' are far quicker.
+    pub slow_sync: Duration,
+    /// How long its disk then counts as slow, whatever it does. One that slows and recovers by
+    /// turns would otherwise move the lead at every turn.
+    pub disk_probation: Duration,
     /// How long the preferred leader must keep up before it is handed the lead.
     pub handover_after: Duration,
     /// A snapshot that makes no progress for this long is given up, and frees the log.
@@ -52,7 +54,8 @@ impl Default for Tuning {
             election_timeout: Duration::from_millis(500),
             election_stagger: Duration::from_millis(150),
             disk_stall: Duration::from_millis(1500),
-            slow_write: Duration::from_millis(250),
+            slow_sync: Duration::from_millis(50),
+            disk_probation: Duration::from_secs(15),
             handover_after: Duration::from_secs(3),
             snapshot_patience: Duration::from_secs(30),
             checkpoint_every: Duration::from_secs(20),

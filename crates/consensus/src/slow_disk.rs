@@ -1,38 +1,76 @@
-//! Noticing that a leader's disk works, but too slowly to lead.
+//! Telling a disk that works, but too slowly to lead, from one that is as good as its peers'.
 //!
 //! Every commit waits for the leader's sync, and for only the quicker follower's. So a slow disk
-//! does least harm under a follower. If the followers' disks are no better, the leader stays.
+//! does least harm under a follower. But a change of leader does harm too, most of all under load.
+//! So only the time spent in the disk counts, and not the time until a busy replica notices; and a
+//! leader's *usual* sync is compared with its followers' *worst*, for the same writes.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopwire_model::Moment;
+use serde::{Deserialize, Serialize};
 
-/// What a leader sees at one heartbeat.
-pub(crate) struct Sighting {
-    /// Whether some write has waited too long for its sync.
-    pub is_behind: bool,
-    /// The last index that is durable here, and so has been sent.
-    pub durable: u64,
-    /// The last index that both followers have. Both, since without this replica it takes both.
-    pub matched: u64,
+/// A disk is judged by the syncs of this long, or by the last few if those are more.
+const WINDOW: Duration = Duration::from_secs(1);
+const SYNCS_MIN: usize = 5;
+/// A checkpoint can hold up a sync or two on a good disk.
+const SYNCS_EXCUSED: usize = 2;
+/// An idle disk gets the benefit of the doubt.
+const MEMORY: Duration = Duration::from_secs(3);
+
+/// How long a disk's recent syncs took.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SyncTimes {
+    usual: Duration,
+    worst: Duration,
+}
+
+impl SyncTimes {
+    pub fn should_yield_to(self, other: Self, slow_sync: Duration) -> bool {
+        self.usual >= slow_sync && self.usual / 2 >= other.worst
+    }
+
+    /// Far short of having to yield, so that a disk on the border does not get the lead back.
+    pub fn may_follow_on_from(self, leader: Self, slow_sync: Duration) -> bool {
+        self.usual < slow_sync / 2 || self.usual / 3 < leader.usual / 2
+    }
 }
 
 #[derive(Default)]
-pub(crate) struct SlowDisk {
-    since: Option<Moment>,
-    /// What was durable at the heartbeat before last, and at the last.
-    durable: [u64; 2],
+pub(crate) struct SyncHistory {
+    /// When each ended, and how long it took.
+    syncs: VecDeque<(Moment, Duration)>,
+    probation: Option<(Moment, SyncTimes)>,
 }
 
-impl SlowDisk {
-    pub fn note(&mut self, Sighting { is_behind, durable, matched }: Sighting, now: Moment) {
-        let followers_are_quick = matched >= self.durable[0];
-        self.durable = [self.durable[1], durable];
-        self.since = (is_behind && followers_are_quick).then(|| self.since.unwrap_or(now));
+impl SyncHistory {
+    pub fn note(&mut self, took: Duration, now: Moment) {
+        self.syncs.push_back((now, took));
+        while self.syncs.len() > SYNCS_MIN && now.since(self.syncs[0].0) > WINDOW {
+            self.syncs.pop_front();
+        }
     }
 
-    /// How long it has been slow, with quick followers, at every heartbeat.
-    pub fn lasted(&self, now: Moment) -> Duration {
-        self.since.map_or(Duration::ZERO, |since| now.since(since))
+    pub fn measured(&self, now: Moment) -> SyncTimes {
+        let remembered = self.syncs.iter().filter(|(ended, _)| now.since(*ended) < MEMORY);
+        let mut times: Vec<Duration> = remembered.map(|(_, took)| *took).collect();
+        times.sort_unstable();
+        let worst = times.last().copied().unwrap_or_default();
+        times.truncate(times.len().saturating_sub(SYNCS_EXCUSED));
+        let usual = times.iter().sum::<Duration>().checked_div(times.len() as u32);
+        SyncTimes { usual: usual.unwrap_or_default(), worst }
+    }
+
+    /// What a leader is told.
+    pub fn reported(&self, now: Moment) -> SyncTimes {
+        match self.probation {
+            Some((until, times)) if now < until => times,
+            _ => self.measured(now),
+        }
+    }
+
+    pub fn begin_probation(&mut self, span: Duration, now: Moment) {
+        self.probation = Some((now + span, self.measured(now)));
     }
 }

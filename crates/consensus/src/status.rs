@@ -51,8 +51,10 @@ pub struct SnapshotProgress {
 pub struct Counters {
     pub elections_won: u64,
     pub quorums_lost: u64,
-    /// Times it gave up the lead because its disk had stalled, or was slow.
+    /// Times it gave up the lead because its disk had stalled.
     pub disk_stalls: u64,
+    /// Times it gave up the lead because its disk was far slower than both followers'.
+    pub disks_outpaced: u64,
     pub handovers_begun: u64,
     pub handovers_abandoned: u64,
     /// Peers seen to have started again.
@@ -73,11 +75,12 @@ pub struct Counters {
 }
 
 impl Counters {
-    pub fn named(&self) -> [(&'static str, u64); 15] {
+    pub fn named(&self) -> [(&'static str, u64); 16] {
         [
             ("elections_won", self.elections_won),
             ("quorums_lost", self.quorums_lost),
             ("disk_stalls", self.disk_stalls),
+            ("disks_outpaced", self.disks_outpaced),
             ("handovers_begun", self.handovers_begun),
             ("handovers_abandoned", self.handovers_abandoned),
             ("lives_fenced", self.lives_fenced),

@@ -1,5 +1,7 @@
 //! What a node's Raft group is for: owning a share of the objects, or keeping the directory.
 
+use std::time::Duration;
+
 use hopwire_consensus::Group;
 use hopwire_directory::{Directory, DirectoryEvent};
 use hopwire_model::{Moment, NodeId, Store, StoreResult, Time, WriteNumber};
@@ -36,10 +38,10 @@ impl<S: Store> Duty<S> {
         }
     }
 
-    pub fn handle_synced(&mut self, number: WriteNumber) {
+    pub fn handle_synced(&mut self, number: WriteNumber, took: Duration) {
         match self {
-            Self::Owner(owner) => owner.group_mut().handle_synced(number),
-            Self::Directory(directory, _) => directory.handle_synced(number),
+            Self::Owner(owner) => owner.group_mut().handle_synced(number, took),
+            Self::Directory(directory, _) => directory.handle_synced(number, took),
         }
     }
 

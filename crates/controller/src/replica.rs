@@ -157,9 +157,9 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Every write up to `number` is durable.
-    pub fn handle_synced(&mut self, number: WriteNumber) {
-        self.duty.handle_synced(number);
+    /// Every write up to `number` is durable. The last sync `took` this long in the disk itself.
+    pub fn handle_synced(&mut self, number: WriteNumber, took: Duration) {
+        self.duty.handle_synced(number, took);
     }
 
     /// Does all that is due. Call it after each batch of inputs, and at [`Self::next_wakeup`].

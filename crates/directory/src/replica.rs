@@ -1,6 +1,7 @@
 //! One replica of the directory: a Raft voter, a witness of time, and a source of the catalog.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_clock::{PollId, Witness, WitnessEvent};
@@ -83,8 +84,8 @@ impl Directory {
         }
     }
 
-    pub fn handle_synced(&mut self, number: WriteNumber) {
-        self.group.handle_synced(number);
+    pub fn handle_synced(&mut self, number: WriteNumber, took: Duration) {
+        self.group.handle_synced(number, took);
     }
 
     /// `wall` is used only to start cluster time when no witness has it.

@@ -11,13 +11,13 @@ use std::task::{Context, Poll};
 
 use foldhash::HashMap;
 use hopwire_controller::{Answer, Output, Replica, Request, Ticket};
-use hopwire_model::{NodeId, StoreError, StoreResult, WriteNumber};
+use hopwire_model::{NodeId, StoreError, StoreResult};
 use hopwire_store::FileStore;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::clock::{self, Alarm};
 use crate::inbox::{Inbox, Input, Touch};
-use crate::log_thread::LogThread;
+use crate::log_thread::{LogThread, Synced};
 use crate::metrics::Metrics;
 use crate::observe::{Gatherings, Glance, Observer, Wanted};
 use crate::peer::{PeerEvent, Peers};
@@ -46,7 +46,7 @@ pub struct EventLoop<'a> {
 
 #[derive(Default)]
 struct Arrived {
-    synced: Option<StoreResult<WriteNumber>>,
+    synced: Option<StoreResult<Synced>>,
     from_peers: Vec<PeerEvent<Wire>>,
     from_clients: Vec<Input>,
 }
@@ -128,7 +128,8 @@ impl<'a> EventLoop<'a> {
     fn hand_over(&mut self) -> StoreResult<()> {
         let mut arrived = std::mem::take(&mut self.arrived);
         if let Some(synced) = arrived.synced.take() {
-            self.replica.handle_synced(synced?);
+            let Synced { number, took } = synced?;
+            self.replica.handle_synced(number, took);
         }
         for event in arrived.from_peers.drain(..) {
             match event {

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use hopwire_directory::Catalog;
 use hopwire_model::{LogWrite, StoreError, StoreResult, WriteNumber};
@@ -22,11 +23,18 @@ enum Job {
     Stop,
 }
 
+/// Every write up to `number` is durable.
+pub struct Synced {
+    pub number: WriteNumber,
+    /// Timed on this thread, so that a busy event loop is not taken for a slow disk.
+    pub took: Duration,
+}
+
 /// Dropping it finishes the queued writes and closes the log. The queue needs no bound of its
 /// own: consensus limits what may be in flight before it is synced.
 pub struct LogThread {
     jobs: mpsc::Sender<Job>,
-    synced: UnboundedReceiver<StoreResult<WriteNumber>>,
+    synced: UnboundedReceiver<StoreResult<Synced>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -47,8 +55,8 @@ impl LogThread {
         self.queue(Job::Cache(catalog));
     }
 
-    /// The number up to which writes are durable. After an error nothing more is written.
-    pub fn poll_synced(&mut self, context: &mut Context<'_>) -> Poll<StoreResult<WriteNumber>> {
+    /// After an error nothing more is written.
+    pub fn poll_synced(&mut self, context: &mut Context<'_>) -> Poll<StoreResult<Synced>> {
         let stopped = || Err(StoreError::Failed("the log's thread has stopped".into()));
         self.synced.poll_recv(context).map(|report| report.unwrap_or_else(stopped))
     }
@@ -70,7 +78,7 @@ fn work(
     mut log: Log,
     cache: &CatalogCache,
     queue: &mpsc::Receiver<Job>,
-    report: &UnboundedSender<StoreResult<WriteNumber>>,
+    report: &UnboundedSender<StoreResult<Synced>>,
     metrics: &Metrics,
 ) {
     let mut stopping = false;
@@ -84,8 +92,9 @@ fn work(
             }
         }
         let Some(last) = group.last() else { continue };
-        let began = std::time::Instant::now();
-        let result = log.write(&group).map(|()| last.number);
+        let began = Instant::now();
+        let result =
+            log.write(&group).map(|()| Synced { number: last.number, took: began.elapsed() });
         metrics.log_sync_seconds.observe(began.elapsed().as_secs_f64());
         stopping |= result.is_err();
         let _ = report.send(result);

@@ -42,10 +42,11 @@ pub enum Fault {
     /// No fault, but work for the directory's log.
     Relocation,
     Ambush(Sign),
+    SlowDisk,
 }
 
 impl Fault {
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::Crash,
         Self::MassCrash,
         Self::BadDisk,
@@ -69,6 +70,7 @@ impl Fault {
         Self::Ambush(Sign::Inquiry),
         Self::Ambush(Sign::Write),
         Self::Ambush(Sign::Acknowledgement),
+        Self::SlowDisk,
     ];
 }
 
@@ -134,6 +136,7 @@ impl Storm {
             Fault::BadDisk => self.spoil_disk(victim, span, world),
             Fault::Pause => world.pause(victim, span),
             Fault::DiskStall => world.stall_disk(victim, span),
+            Fault::SlowDisk => world.slow_disk(victim, ms(self.random.pick(&[80, 400])), 4 * span),
             Fault::Isolation => self.partition(&[victim], span, world),
             Fault::Partition => {
                 let crowd = self.crowd(victim, world);

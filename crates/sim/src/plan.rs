@@ -116,6 +116,7 @@ fn draw_tuning(random: &mut impl Rng) -> Tuning {
         append_bytes: random.pick(&[1, 2_000, 1 << 18, 1 << 18]),
         handover_after: ms(random.pick(&[300, 3_000])),
         snapshot_patience: ms(random.pick(&[150, 700, 2_000])),
+        disk_probation: ms(2_000),
         ..Tuning::default()
     }
 }

@@ -29,13 +29,16 @@ impl Group {
         if heir == self.settings.replica {
             return;
         }
-        let is_recent = |moment| now.since(moment) < self.settings.tuning.election_timeout;
-        let is_alive = leadership.heard_at(heir).is_some_and(is_recent);
+        let is_recent = |moment| self.is_recent(moment);
+        let is_fit = leadership.heard_at(heir).is_some_and(is_recent)
+            && leadership.disks.reported[usize::from(heir)].is_some_and(|theirs| {
+                theirs.may_follow_on_from(self.syncs.measured(now), self.settings.tuning.slow_sync)
+            });
         let watch_since =
             |since| Handover::Watching { since, goal: self.last().index, goal_set_at: now };
         let next = match leadership.handover {
             Handover::Watching { since, goal, .. }
-                if is_alive && self.progress(heir).matched >= goal =>
+                if is_fit && self.progress(heir).matched >= goal =>
             {
                 if now.since(since) < self.settings.tuning.handover_after {
                     watch_since(since)
@@ -43,7 +46,7 @@ impl Group {
                     self.begin_handover(heir)
                 }
             }
-            Handover::Watching { goal_set_at, .. } if is_alive && is_recent(goal_set_at) => return,
+            Handover::Watching { goal_set_at, .. } if is_fit && is_recent(goal_set_at) => return,
             Handover::Watching { .. } => watch_since(now),
             Handover::Begun { at } if is_recent(at) => return,
             Handover::Begun { .. } => self.abandon_handover(),

@@ -1,4 +1,4 @@
-//! What a leader does: replicate, keep its followers informed, and know when to stop.
+//! What a leader does: replicate, and keep its followers informed.
 
 use std::time::Duration;
 
@@ -7,9 +7,9 @@ use raft::{Progress, ProgressState, StateRole};
 
 use super::Group;
 use super::handing_over::Handover;
+use super::resigning::Comparison;
 use crate::library::{APPENDS_IN_FLIGHT, id_of};
 use crate::message::Rpc;
-use crate::slow_disk::{Sighting, SlowDisk};
 use crate::{Event, SEATS};
 
 /// The window for a follower that is far behind, whose appends are all of full size.
@@ -25,7 +25,7 @@ pub(super) struct Leadership {
     log_ends: [u64; 2],
     /// When each follower was last heard.
     heard_at: [Option<Moment>; SEATS],
-    slow_disk: SlowDisk,
+    pub disks: Comparison,
     pub handover: Handover,
 }
 
@@ -55,7 +55,7 @@ impl Group {
                     heartbeat_at: self.now,
                     log_ends: [0; 2],
                     heard_at: [None; SEATS],
-                    slow_disk: SlowDisk::default(),
+                    disks: Comparison::default(),
                     handover: Handover::new(self.now),
                 });
             }
@@ -71,13 +71,13 @@ impl Group {
     }
 
     pub(super) fn advance_leadership(&mut self) {
-        self.step_down_if_unfit();
+        self.resign_if_unfit();
         let Some(leadership) = &mut self.leadership else { return };
         let is_heartbeat_due = self.now >= leadership.heartbeat_at;
         if is_heartbeat_due {
             leadership.heartbeat_at = self.now + self.settings.tuning.heartbeat;
             leadership.log_ends = [leadership.log_ends[1], self.raft.raft_log.last_index()];
-            self.watch_disk();
+            self.compare_disks();
             self.advance_handover();
         }
         if self.raft.lead_transferee.is_none() && self.applied == self.last() {
@@ -118,6 +118,7 @@ impl Group {
     pub(super) fn forget_follower(&mut self, peer: u8) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.heard_at[usize::from(peer)] = None;
+        leadership.disks.reported[usize::from(peer)] = None;
         *self.progress_mut(peer) = Progress::new(self.last().index + 1, APPENDS_IN_FLIGHT);
         self.snapshots.cancel_export(peer);
     }
@@ -147,34 +148,6 @@ impl Group {
             leadership.is_serving = is_serving;
             self.events.push_back(if is_serving { Event::Lead } else { Event::Follow });
         }
-    }
-
-    fn watch_disk(&mut self) {
-        let waited = self.disk.busy_since().map(|since| self.now.since(since));
-        let [one, other] = self.peers().map(|peer| self.progress(peer).matched);
-        let sighting = Sighting {
-            is_behind: waited.is_some_and(|waited| waited >= self.settings.tuning.slow_write),
-            durable: self.raft.raft_log.persisted,
-            matched: one.min(other),
-        };
-        if let Some(leadership) = &mut self.leadership {
-            leadership.slow_disk.note(sighting, self.now);
-        }
-    }
-
-    /// Heartbeats do not wait for the disk, so followers would never notice that it had stalled.
-    fn step_down_if_unfit(&mut self) {
-        let Some(leadership) = &self.leadership else { return };
-        let is_slow = leadership.slow_disk.lasted(self.now) >= self.settings.tuning.disk_stall;
-        if is_slow || self.is_disk_stalled(self.now) {
-            self.counters.disk_stalls += 1;
-        } else if leadership.silence(self.now) >= 2 * self.settings.tuning.election_timeout {
-            self.counters.quorums_lost += 1;
-        } else {
-            return;
-        }
-        self.raft.become_follower(self.term_and_vote().term, raft::INVALID_ID);
-        self.note_role();
     }
 
     fn replicate(&mut self, peer: u8) {

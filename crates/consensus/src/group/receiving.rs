@@ -6,6 +6,7 @@ use raft::StateRole;
 use super::Group;
 use crate::library;
 use crate::message::{Ballot, Body, Message, Rpc};
+use crate::slow_disk::SyncTimes;
 
 impl Group {
     /// Fails only if the store does.
@@ -60,12 +61,7 @@ impl Group {
             Rpc::Accepted { index } | Rpc::Rejected { index, .. } => {
                 self.handle_append_reply(from, term, index, rpc);
             }
-            Rpc::HeartbeatReply
-                if !(self.hear_follower(from, term) && self.is_keeping_up(from)) =>
-            {
-                self.make_room_for_probe(from);
-                self.step_rpc(from, term, rpc);
-            }
+            Rpc::HeartbeatReply(syncs) => self.handle_heartbeat_reply(from, term, syncs),
             Rpc::PiecesTaken { transfer, count } if self.hear_follower(from, term) => {
                 self.snapshots.handle_taken(from, transfer, count, self.now);
             }
@@ -82,6 +78,17 @@ impl Group {
             _ => {}
         }
         Ok(())
+    }
+
+    fn handle_heartbeat_reply(&mut self, from: u8, term: u64, syncs: SyncTimes) {
+        let is_follower = self.hear_follower(from, term);
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| is_follower) {
+            leadership.disks.reported[usize::from(from)] = Some(syncs);
+        }
+        if !(is_follower && self.is_keeping_up(from)) {
+            self.make_room_for_probe(from);
+            self.step_rpc(from, term, Rpc::HeartbeatReply(syncs));
+        }
     }
 
     fn handle_append_reply(&mut self, from: u8, term: u64, index: u64, rpc: Rpc) {

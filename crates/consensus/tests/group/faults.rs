@@ -12,12 +12,15 @@ use crate::world::{CALM, Disk, Link, SEATS, Weather, World};
 
 const FAULTS_PER_SEED: usize = 80;
 const SEEDS_THAT_ONCE_FAILED: [u64; 4] = [36796, 75227, 83936, 85299];
+/// Apart from the others, so that those that once failed still do what they did then.
+const SEEDS_WITH_SLOW_DISKS: Range<u64> = 1 << 32..(1 << 32) + 100;
 
 struct Storm {
     world: World,
     backups: [Vec<Disk>; 3],
     /// The one seat whose disk has lied, until it has caught up.
     liar: Option<u8>,
+    slows_disks: bool,
     paths: BTreeMap<&'static str, u64>,
 }
 
@@ -32,12 +35,14 @@ impl Storm {
             election_stagger: Duration::from_millis(*[5, 150].choose(random).unwrap()),
             handover_after: Duration::from_millis(*[300, 3000].choose(random).unwrap()),
             snapshot_patience: Duration::from_secs(2),
+            disk_probation: Duration::from_secs(2),
             ..Tuning::default()
         };
         world.preferred_leader = random.random_range(0..3);
         world.snapshot_chunks = random.random_range(0..30);
         let backups = SEATS.map(|seat| vec![Disk::default(), world.machine(seat).disk.clone()]);
-        let mut storm = Self { world, backups, liar: None, paths: BTreeMap::new() };
+        let slows_disks = SEEDS_WITH_SLOW_DISKS.contains(&seed);
+        let mut storm = Self { world, backups, liar: None, slows_disks, paths: BTreeMap::new() };
         storm.change_weather();
         storm.start_all();
         storm
@@ -83,6 +88,14 @@ impl Storm {
         self.backups[usize::from(other)].push(self.world.machine(other).disk.clone());
     }
 
+    fn slow_a_disk_for_a_while(&mut self) {
+        let seat = self.world.leader().unwrap_or(self.pick(&SEATS));
+        self.world.machine(seat).group_sync_ms = self.pick(&[150, 400]);
+        let span_ms = self.world.random.random_range(0..2500);
+        self.world.run(span_ms);
+        self.world.machine(seat).group_sync_ms = 0;
+    }
+
     fn crash(&mut self, seat: u8) {
         self.count_paths(seat);
         self.world.crash(seat);
@@ -125,6 +138,9 @@ impl Storm {
             let span_ms = self.pick(&[3, 30, 150, 600, 1500]);
             let span_ms = self.world.random.random_range(0..=span_ms);
             self.world.run(span_ms);
+            if self.slows_disks && self.pick(&[true, false]) {
+                self.slow_a_disk_for_a_while();
+            }
             let is_ready = |seat| self.world.process(seat).is_some_and(|p| p.group.is_ready());
             self.liar = self.liar.filter(|seat| !is_ready(*seat));
             self.strike();
@@ -172,7 +188,7 @@ fn seeds() -> Range<u64> {
 fn nothing_applied_is_lost_or_changed_and_the_group_heals() {
     let mut paths = BTreeMap::<_, u64>::new();
     let mut failed = Vec::new();
-    for seed in seeds().chain(SEEDS_THAT_ONCE_FAILED) {
+    for seed in seeds().chain(SEEDS_THAT_ONCE_FAILED).chain(SEEDS_WITH_SLOW_DISKS) {
         let outcome = std::panic::catch_unwind(|| {
             let mut storm = Storm::new(seed);
             storm.run();

@@ -4,5 +4,6 @@ mod disks;
 mod faults;
 mod ledger;
 mod service;
+mod slow_disks;
 mod store;
 mod world;

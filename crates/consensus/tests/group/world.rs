@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::ops::Range;
+use std::time::Duration;
 
 use hopwire_consensus::{Event, Group, Message, Role, Settings, Status, Tuning, founding_log};
 use hopwire_model::{Checkpoint, Checkpoints, LogWrite, Moment, SavedLog};
@@ -26,7 +28,7 @@ pub struct Process {
     pub state: State,
     pub is_leading: bool,
     life: u64,
-    unsynced: VecDeque<(u64, LogWrite)>,
+    unsynced: VecDeque<(Range<u64>, LogWrite)>,
     /// Proposed since `Lead`, and not yet applied.
     proposed: VecDeque<u64>,
 }
@@ -40,6 +42,10 @@ pub struct Machine {
     pub disk_stalled_until: u64,
     /// Added to every sync.
     pub disk_delay_ms: u64,
+    /// Unless it is zero, syncs go one at a time, and each takes this long for all that waited.
+    pub group_sync_ms: u64,
+    /// When the last of those begins, and when it ends.
+    group_sync: (u64, u64),
     pub writes: u64,
 }
 
@@ -279,9 +285,14 @@ impl World {
         let machine = &mut self.machines[usize::from(seat)];
         let is_working = machine.disk_stalled_until <= self.now_ms;
         let Some(process) = machine.process.as_mut().filter(|_| is_working) else { return };
-        while let Some((_, write)) = process.unsynced.pop_front_if(|(at, _)| *at <= self.now_ms) {
+        while let Some((sync, write)) = process.unsynced.pop_front_if(|(s, _)| s.end <= self.now_ms)
+        {
             machine.disk.log.apply(&write);
-            process.group.handle_synced(write.number);
+            if process.unsynced.front().is_none_or(|(next, _)| *next != sync) {
+                process
+                    .group
+                    .handle_synced(write.number, Duration::from_millis(sync.end - sync.start));
+            }
         }
         if process.store.saving.is_some() && self.random.random_ratio(1, 50) {
             process.store.finish_saving();
@@ -309,7 +320,15 @@ impl World {
                 Event::Send { to, message } => packets.push(Packet { from: seat, to, message }),
                 Event::Write(write) => {
                     let at = self.now_ms + self.random.random_range(1..=self.weather.sync_ms);
-                    process.unsynced.push_back((at + machine.disk_delay_ms, write));
+                    let (mut began, mut ends) = (self.now_ms, at + machine.disk_delay_ms);
+                    if machine.group_sync_ms > 0 {
+                        if machine.group_sync.0 <= self.now_ms {
+                            let free_at = machine.group_sync.1.max(self.now_ms);
+                            machine.group_sync = (free_at, free_at + machine.group_sync_ms);
+                        }
+                        (began, ends) = machine.group_sync;
+                    }
+                    process.unsynced.push_back((began..ends, write));
                     machine.writes += 1;
                 }
                 Event::Apply(data) => process.apply(&data),

@@ -137,6 +137,6 @@ fn run_directory(
             }
         }
         let Some(number) = written else { return };
-        directory.handle_synced(number);
+        directory.handle_synced(number, std::time::Duration::ZERO);
     }
 }

@@ -47,6 +47,11 @@ impl World {
         *stalled_until = until.max(*stalled_until);
     }
 
+    pub fn slow_disk(&mut self, node: NodeId, extra: Duration, span: Duration) {
+        self.trace(format_args!("FAULT {node}'s syncs take {extra:?} longer for {span:?}"));
+        self.machine_mut(node).disk_slowed = (self.now + span, extra);
+    }
+
     /// Cuts what `senders` send to `receivers`, and not the other way.
     pub fn cut(&mut self, senders: &[NodeId], receivers: &[NodeId], cut: Cut) {
         self.trace(format_args!("FAULT {senders:?} cannot reach {receivers:?}: {cut:?}"));
@@ -74,6 +79,7 @@ impl World {
         for node in self.topology().nodes() {
             let machine = self.machine_mut(node);
             machine.down_until = Duration::ZERO;
+            machine.disk_slowed = Default::default();
             end = end.max(machine.paused_until).max(machine.disk_stalled_until);
             self.schedule(self.now, node, Event::Start);
         }

@@ -1,6 +1,7 @@
 //! One machine, and the process that may be running on it.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub struct Machine {
     pub(super) refuses: bool,
     pub(super) paused_until: Duration,
     pub(super) disk_stalled_until: Duration,
+    /// Until when each sync takes longer, and by how much.
+    pub(super) disk_slowed: (Duration, Duration),
 }
 
 pub struct Process {
@@ -36,8 +39,8 @@ pub struct Process {
     pub inbox: Vec<Input>,
     pub unanswered: BTreeSet<Ticket>,
     pub unsynced: VecDeque<LogWrite>,
-    /// When the disk finishes its work, and how many of the unsynced writes that covers.
-    pub syncing: Option<(Duration, usize)>,
+    /// When the disk began its work and finishes it, and how many unsynced writes that covers.
+    pub syncing: Option<(Range<Duration>, usize)>,
     pub saving_until: Option<Duration>,
     pub next_turn: Duration,
     restless_turns: u32,
@@ -47,7 +50,7 @@ pub enum Input {
     Message { from: NodeId, bytes: Rc<[u8]> },
     LinkDown(NodeId),
     Request(Ticket, Box<Request>),
-    Synced(WriteNumber),
+    Synced(WriteNumber, Duration),
 }
 
 impl Machine {
@@ -57,13 +60,16 @@ impl Machine {
         Disk { snapshot: running.unwrap_or(self.disk.snapshot.clone()), ..self.disk.clone() }
     }
 
-    /// Ends the process. Of what it had not synced, the first few writes survive, or none. The
-    /// write that was torn is among the lost, since the real log drops it by its checksum.
+    /// Ends the process. Of what it had not synced, the first few writes survive, or none, and
+    /// perhaps the beginning of the next.
     pub(super) fn stop(&mut self, random: &mut impl Rng) -> Option<Process> {
         let process = self.process.take()?;
         if random.random_bool(0.5) {
             let survivors = random.random_range(0..=process.unsynced.len());
             process.unsynced.iter().take(survivors).for_each(|write| self.persist(write));
+            if let Some(write) = process.unsynced.get(survivors) {
+                self.persist(&torn(write, random));
+            }
         }
         if random.random_bool(0.5) {
             process.store.finish_saving();
@@ -78,10 +84,10 @@ impl Machine {
         if process.saving_until.take_if(|until| *until <= now).is_some() {
             process.store.finish_saving();
         }
-        let Some((_, writes)) = process.syncing.take_if(|(until, _)| *until <= now) else {
+        let Some((sync, writes)) = process.syncing.take_if(|(sync, _)| sync.end <= now) else {
             return false;
         };
-        process.inbox.push(Input::Synced(process.unsynced[writes - 1].number));
+        process.inbox.push(Input::Synced(process.unsynced[writes - 1].number, now - sync.start));
         let synced: Vec<LogWrite> = process.unsynced.drain(..writes).collect();
         synced.iter().for_each(|write| self.persist(write));
         true
@@ -92,6 +98,13 @@ impl Machine {
         let last = write.entries.last().map_or(0, |entry| entry.position.index);
         self.highest_synced = self.highest_synced.max(last);
     }
+}
+
+/// Some of a write's entries, without the term and vote that come after them. The real log drops a
+/// torn write whole, by its checksum, so this is harsher than any disk that keeps its word.
+fn torn(write: &LogWrite, random: &mut impl Rng) -> LogWrite {
+    let entries = write.entries[..random.random_range(0..=write.entries.len())].to_vec();
+    LogWrite { entries, term_and_vote: None, ..write.clone() }
 }
 
 impl Process {
@@ -125,7 +138,7 @@ impl Process {
                     }
                     self.replica.handle_request(ticket, *request, now)?;
                 }
-                Input::Synced(number) => self.replica.handle_synced(number),
+                Input::Synced(number, took) => self.replica.handle_synced(number, took),
             }
         }
         self.replica.advance(now, wall)?;

@@ -154,12 +154,13 @@ impl World {
     }
 
     fn begin_disk_work(&mut self, node: NodeId) {
-        let (now, delay) = (self.now, self.plan.sync_delay);
+        let (now, (slowed_until, extra)) = (self.now, self.machine(node).disk_slowed);
+        let delay = self.plan.sync_delay + if now < slowed_until { extra } else { Duration::ZERO };
         let Some(process) = &mut self.machines[usize::from(node.0)].process else { return };
         let mut done = [None; 2];
         if process.syncing.is_none() && !process.unsynced.is_empty() {
             let until = now + delay / 2 + self.random.up_to(delay);
-            (process.syncing, done[0]) = (Some((until, process.unsynced.len())), Some(until));
+            (process.syncing, done[0]) = (Some((now..until, process.unsynced.len())), Some(until));
         }
         if process.saving_until.is_none() && process.store.is_saving() {
             process.saving_until = Some(now + self.random.span(&[1, 50, 500]));

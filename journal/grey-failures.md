@@ -1,0 +1,42 @@
+# Grey failures
+
+A node that is dead is easy to leave. [The runs on real machines](faults-on-real-machines.md) found
+two ways of being half alive that the others put up with.
+
+## A leader with a slow disk
+
+Held to 20 operations a second, a leader kept the lead for 5 to 12 s, and then got it back while its
+disk was still slow. The rule was that a write had waited over 250 ms at every heartbeat for 1.5 s.
+
+**Lowering those limits was not tried.** The wait was measured by the replica's own thread, so it
+includes the time until a busy thread looks. A lower limit would unseat leaders for being loaded, and
+a change of leader under load costs more than any slow disk has.
+
+What is measured has changed instead (`consensus/src/slow_disk.rs`, `group/resigning.rs`):
+
+- **The log's thread times each sync.** Followers tell their leader in the replies to its heartbeats.
+  All three write the same bytes, so the times can be compared.
+- **The leader's usual sync is set against its followers' worst**, over the last second. Usual is the
+  mean without the two slowest. It must be 50 ms, and twice the worst of both, at three heartbeats in
+  a row. The wait is there because followers sync later: if all disks slow, the leader's does first.
+- **The leader names its successor and steps down.** An orderly handover would wait for the slow disk,
+  and a silent step down costs an election's timeout. What its disk still held back is lost, as in a
+  crash, and gateways send it again. A leader whose disk has stalled now does the same.
+- **The lead returns only to a quick disk**, and not within 15 s.
+
+In the group's own simulator, on 30 ms links, the worst of ten seeds
+(`cargo test -p hopwire-consensus slow_disks -- --nocapture`):
+
+| Each sync takes | Until another leads | Of that, with no leader |
+|---|---|---|
+| 60 ms | 1,482 ms | 154 ms |
+| 100 ms | 1,452 ms | 154 ms |
+| 200 ms | 1,449 ms | 154 ms |
+| 450 ms | 1,804 ms | 154 ms |
+
+The old rule never replaced a leader at 60 or 100 ms. There is no election in a minute when all disks
+slow at once, when each sync anywhere takes 1 to 256 ms at random, when the leader's disk stops for
+700 ms every 3 s, or when the leader runs only once in 300 ms. It has not been run on real machines.
+
+A disk with fewer than three syncs in 3 s is not judged. At first its last five counted for ever, which
+would have kept the lead from an idle group's preferred seat until the load came back.
