@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Args;
 use crate::check::{Findings, check};
-use crate::drive::{Nodes, Plan, awkward, doubt, flood, generate, load};
+use crate::drive::{Nodes, Plan, Run, awkward, doubt, flood, generate, load};
 use crate::fault::Fault;
 use crate::figures::{DEADLINE, Measurement, Recovery, Timeline};
 use crate::job::{ACCOUNTS_PER_FIRM, FirmNo, Item, Population, RunName, openings};
@@ -78,8 +78,13 @@ impl<'a> Bench<'a> {
         })
     }
 
-    pub async fn measure(&mut self) -> Result<Report> {
-        self.run(self.args.rate(), self.args.seconds, self.args.patience).await
+    /// Shows `unchecked` the figures first, so that a check that fails or is cut short does not
+    /// lose them.
+    pub async fn measure(&mut self, unchecked: impl Fn(&Report) -> Result<()>) -> Result<Report> {
+        let (report, run) =
+            self.run(self.args.rate(), self.args.seconds, self.args.patience).await?;
+        unchecked(&report)?;
+        Ok(Report { findings: Some(self.check(run).await?), ..report })
     }
 
     /// Reports the last run, with what was wrong in any of them.
@@ -87,7 +92,7 @@ impl<'a> Bench<'a> {
         let mut search = Search::from_rate(self.args.rate());
         let (mut trials, mut findings) = (Vec::new(), Findings::default());
         loop {
-            let report = match search.step {
+            let (report, run) = match search.step {
                 // Nothing after the deadline can make a probe pass, so it does not wait for it.
                 Step::Probe(rate) => self.run(rate, PROBE_SECONDS, DEADLINE.as_secs() + 1).await?,
                 Step::Confirm(rate) => {
@@ -99,19 +104,34 @@ impl<'a> Bench<'a> {
             let trial = announce_trial(&report);
             search.handle_result(trial.kept_up);
             trials.push(trial);
-            findings.add(report.findings.clone());
-            match search.step {
-                _ if findings.wrong > 0 => return Ok(Report { trials, findings, ..report }),
-                Step::Done(sustained_per_s) => {
-                    return Ok(Report { sustained_per_s, trials, findings, ..report });
-                }
-                Step::Probe(_) | Step::Confirm(_) => {}
-            }
+            findings.add(self.check(run).await?);
+            let sustained_per_s = match search.step {
+                _ if findings.wrong > 0 => None,
+                Step::Done(rate) => rate,
+                Step::Probe(_) | Step::Confirm(_) => continue,
+            };
+            return Ok(Report { sustained_per_s, trials, findings: Some(findings), ..report });
         }
     }
 
-    /// Offers `rate` for `seconds`, drains, and checks.
-    async fn run(&mut self, rate: f64, seconds: u64, patience_seconds: u64) -> Result<Report> {
+    async fn check(&self, run: Run) -> Result<Findings> {
+        // Others may know of a cluster that was running already, or that is kept in a folder.
+        let private = self.args.url.is_empty() && self.args.dir.is_none();
+        let mut nodes = self.nodes.clone();
+        // Other generators read the other replicas. With none, all three can share the work.
+        if self.args.share().of == 1 {
+            nodes.regions = (0..REGIONS).collect();
+        }
+        check(&nodes, Arc::new(run), private.then(|| self.tag.clone())).await
+    }
+
+    /// Offers `rate` for `seconds`, and drains.
+    async fn run(
+        &mut self,
+        rate: f64,
+        seconds: u64,
+        patience_seconds: u64,
+    ) -> Result<(Report, Run)> {
         self.runs += 1;
         let flooder = match self.args.flood {
             Some(rate) => Some((flood::enrol(&self.nodes).await?, rate)),
@@ -129,7 +149,7 @@ impl<'a> Bench<'a> {
             self.inflict(&plan),
             self.watch_doubt(&plan)
         );
-        let (run, fault) = (Arc::new(run?), fault?);
+        let (run, fault) = (run?, fault?);
         let wants_timeline =
             self.args.timeline.is_some() || self.args.report.is_some() || fault.is_some();
         let timeline = match wants_timeline {
@@ -138,21 +158,20 @@ impl<'a> Bench<'a> {
             }
             false => Timeline::default(),
         };
-        // Others may know of a cluster that was running already, or that is kept in a folder.
-        let private = self.args.url.is_empty() && self.args.dir.is_none();
-        Ok(Report {
+        let report = Report {
             setting: self.setting(rate, seconds),
             seed: self.seed,
             parts: vec![self.args.share().index],
             measurement: Measurement::of(&run, &plan.window),
             recoveries: Result::from_iter(fault.map(|fault| Recovery::of(&timeline, fault)))?,
             timeline,
-            findings: check(&self.nodes, run, private.then(|| self.tag.clone())).await?,
+            findings: None,
             flood: flooded.transpose()?,
             awkward: awkward.transpose()?.unwrap_or_default(),
             sustained_per_s: None,
             trials: Vec::new(),
-        })
+        };
+        Ok((report, run))
     }
 
     async fn watch_doubt(&self, plan: &Plan) -> Result<Option<Vec<Duration>>> {

@@ -5,7 +5,7 @@
 //! 1. `job` says which objects exist and draws the trades.
 //! 2. `drive` loads the objects, sends each trade when it is due, and keeps a record of its fate.
 //! 3. `figures` turns the records into rates and waits.
-//! 4. `check` reads back every history that the trades named, and holds it against the records.
+//! 4. `check` reads back every history, and holds it against the records.
 //!
 //! `bench` does those in turn, once or as often as `search` asks, and `report` tells the result.
 //! The public modules let another system be measured in the same way, as a [`drive::Target`].
@@ -21,6 +21,7 @@ mod progress;
 mod report;
 pub mod search;
 
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::BufWriter;
 use std::path::{Path, PathBuf};
@@ -58,8 +59,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         [first, rest @ ..] => Some(merge(first, rest, &args.fault_at)?),
     };
     let Some(report) = report else { return Ok(ExitCode::SUCCESS) };
-    publish(&args, &report)?;
-    Ok(if report.findings.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    if args.find_rate || !args.merge.is_empty() {
+        publish_figures(&args, &report)?;
+    }
+    publish_verdict(&args, &report)?;
+    Ok(if report.wrong() == Some(0) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Drops the work on a signal, which stops a cluster that it started and removes its folder.
@@ -106,7 +110,10 @@ async fn measure_at(
     if args.load_only {
         return Ok(None);
     }
-    if args.find_rate { bench.find_rate().await } else { bench.measure().await }.map(Some)
+    if args.find_rate {
+        return bench.find_rate().await.map(Some);
+    }
+    bench.measure(|report| publish_figures(args, report)).await.map(Some)
 }
 
 fn merge(first: &Path, rest: &[PathBuf], faults: &[Fault]) -> Result<Report> {
@@ -125,21 +132,30 @@ fn merge(first: &Path, rest: &[PathBuf], faults: &[Fault]) -> Result<Report> {
     Ok(whole)
 }
 
-fn publish(args: &Args, report: &Report) -> Result<()> {
-    if args.json {
-        eprintln!("{report}");
-        println!("{}", report.to_json());
-    } else {
-        println!("{report}");
-    }
+fn publish_figures(args: &Args, report: &Report) -> Result<()> {
+    tell(args, report.figures().to_string().trim_end());
     if let Some(path) = &args.timeline {
         (File::create(path).and_then(|file| report.timeline.write(BufWriter::new(file))))
             .with_context(|| writing(path))?;
     }
-    if let Some(path) = &args.report {
-        fs::write(path, serde_json::to_vec(report)?).with_context(|| writing(path))?;
+    save(args, report)
+}
+
+fn publish_verdict(args: &Args, report: &Report) -> Result<()> {
+    tell(args, report.verdict());
+    if args.json {
+        println!("{}", report.to_json());
     }
-    Ok(())
+    save(args, report)
+}
+
+fn tell(args: &Args, text: impl Display) {
+    if args.json { eprintln!("{text}") } else { println!("{text}") }
+}
+
+fn save(args: &Args, report: &Report) -> Result<()> {
+    let Some(path) = &args.report else { return Ok(()) };
+    fs::write(path, serde_json::to_vec(report)?).with_context(|| writing(path))
 }
 
 fn writing(path: &Path) -> String {

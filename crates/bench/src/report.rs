@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::check::Findings;
 use crate::drive::flood::Flooded;
-use crate::figures::{Class, Measurement, Recovery, Timeline, Usage, Waits, ratio};
+use crate::figures::{Class, Measurement, Minute, Recovery, Timeline, Usage, Waits, ratio};
 use crate::job::Workload;
 
 /// What generators must agree on for their reports to merge.
@@ -35,7 +35,8 @@ pub struct Report {
     /// The generators whose requests it covers.
     pub parts: Vec<u16>,
     pub measurement: Measurement,
-    pub findings: Findings,
+    /// `None` until the check has ended.
+    pub findings: Option<Findings>,
     pub timeline: Timeline,
     pub flood: Option<Flooded>,
     /// By kind. Empty without `--awkward`.
@@ -62,12 +63,29 @@ impl Report {
         ensure!(!repeated, "two of these reports are from the same generator");
         self.parts.extend(other.parts);
         self.measurement.add(other.measurement);
-        self.findings.add(other.findings);
+        self.findings = self.findings.take().zip(other.findings).map(|(mut mine, theirs)| {
+            mine.add(theirs);
+            mine
+        });
         self.timeline.add(&other.timeline);
         for (kind, waits) in other.awkward {
             self.awkward.entry(kind).or_default().add(&waits);
         }
         Ok(())
+    }
+
+    /// `None` if it is not checked.
+    pub fn wrong(&self) -> Option<u64> {
+        self.findings.as_ref().map(|findings| findings.wrong)
+    }
+
+    /// What is known before the check.
+    pub fn figures(&self) -> impl Display {
+        fmt::from_fn(|f| self.write_figures(f))
+    }
+
+    pub fn verdict(&self) -> impl Display {
+        fmt::from_fn(|f| self.write_verdict(f))
     }
 
     pub fn to_json(&self) -> Value {
@@ -76,9 +94,10 @@ impl Report {
             "offered_per_s": self.per_second(measurement.offered()),
             "settled_per_s": self.per_second(measurement.settled_in_window),
             "sustained_per_s": self.sustained_per_s,
-            "wrong": findings.wrong,
+            "wrong": self.wrong(),
             "cold": class_json(&measurement.cold),
             "hot": class_json(&measurement.hot),
+            "minutes": Value::from_iter(measurement.minutes.iter().map(minute_json)),
             "link_round_trip_ms": {"p50": self.round_trip_ms(0.5), "p99": self.round_trip_ms(0.99)},
             "cpu_us_per_txn": self.per_transaction(|usage| usage.cpu_seconds * 1e6),
             "messages_per_txn": self.per_transaction(|usage| usage.messages),
@@ -134,6 +153,15 @@ fn awkward_json((kind, waits): (&String, &Waits)) -> (String, Value) {
     (kind.clone(), json!({"sent": waits.count, "p50_ms": p50, "worst_ms": worst}))
 }
 
+fn minute_json(Minute { cold, hot }: &Minute) -> Value {
+    let class = |waits: &Waits| {
+        let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|fraction| waits.quantile_ms(fraction));
+        let (offered, within) = (waits.count, waits.share_within_deadline());
+        json!({"offered": offered, "p50_ms": p50, "p99_ms": p99, "p999_ms": p999, "within_2s": within})
+    };
+    json!({"cold": class(cold), "hot": class(hot)})
+}
+
 fn class_json(class: &Class) -> Value {
     let (offered, settled) = (class.waits.count as f64, class.waits.finite() as f64);
     json!({
@@ -161,8 +189,8 @@ fn class_json(class: &Class) -> Value {
     })
 }
 
-impl Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Report {
+    fn write_figures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Setting { workload, scale, controllers, placement, link_delay_ms, seconds, .. } =
             &self.setting;
         let workload = format!("{workload:?}").to_lowercase();
@@ -173,13 +201,27 @@ impl Display for Report {
             self.seed
         )?;
         self.write_waits(f)?;
+        self.write_minutes(f)?;
         self.recoveries.iter().try_for_each(|recovery| writeln!(f, "{recovery}"))?;
-        self.write_costs(f)?;
-        self.write_verdict(f)
+        self.write_costs(f)
     }
-}
 
-impl Report {
+    fn write_minutes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.measurement.minutes.len() < 2 {
+            return Ok(());
+        }
+        writeln!(f, "  minute  requests  cold p50  cold p99   hot p50   hot p99  over 2 s")?;
+        for (number, Minute { cold, hot }) in (1..).zip(&self.measurement.minutes) {
+            let count = cold.count + hot.count;
+            write!(f, "  {number:>6}{count:>10}")?;
+            for (waits, fraction) in [(cold, 0.5), (cold, 0.99), (hot, 0.5), (hot, 0.99)] {
+                write!(f, "{:>10}", shown(waits.quantile_ms(fraction), 1))?;
+            }
+            writeln!(f, "{:>10}", count - cold.within_deadline - hot.within_deadline)?;
+        }
+        writeln!(f)
+    }
+
     fn write_waits(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
@@ -245,7 +287,9 @@ impl Report {
     }
 
     fn write_verdict(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Findings { requests, histories, wrong, examples, .. } = &self.findings;
+        let Some(Findings { requests, histories, wrong, examples, .. }) = &self.findings else {
+            return write!(f, "\nNOT CHECKED: a report was saved before its check had ended.");
+        };
         writeln!(
             f,
             "  check      {wrong} wrong, in {requests} requests and {histories} histories"

@@ -145,6 +145,13 @@ impl Client {
         Ok(self.fetch(&path).await?.success()?.body)
     }
 
+    /// As [`Self::stretch`], without the records.
+    pub async fn entries(&self, controller: u16, after: &str, at: &str) -> Result<Bytes, Error> {
+        let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
+        let path = format!("/v1/controllers/{controller}/stretch?{query}&entries_only=true");
+        Ok(self.fetch(&path).await?.success()?.body)
+    }
+
     /// The hash of every program version that was ever deployed.
     pub async fn modules(&self) -> Result<Vec<String>, Error> {
         #[derive(Deserialize)]

@@ -15,6 +15,13 @@ pub enum Item {
     Record(HistoryId, Record),
 }
 
+/// What the encoding of an [`Item`] starts with.
+#[derive(Deserialize)]
+enum Sort {
+    Entry,
+    Record,
+}
+
 impl Item {
     pub fn history_id(&self) -> HistoryId {
         match self {
@@ -74,6 +81,19 @@ impl Stretch {
             rows.push(row);
         }
         Ok(rows)
+    }
+
+    /// The same stretch with only its entries, which are about half of it.
+    pub fn without_records(&self) -> Result<Self, Malformed> {
+        let (mut kept, mut rest) = (Vec::with_capacity(self.rows.len()), &self.rows[..]);
+        while !rest.is_empty() {
+            let ((_, item), next) = decode_prefix::<(HistoryId, &[u8])>(rest)?;
+            if let (Sort::Entry, _) = decode_prefix(item)? {
+                kept.extend_from_slice(&rest[..rest.len() - next.len()]);
+            }
+            rest = next;
+        }
+        Ok(Self { through: self.through, rows: kept.into() })
     }
 }
 

@@ -4,16 +4,20 @@
 //! to the same objects.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use hopwire_client::Entry;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
+use super::histories::Sighting;
+use super::holdings::Holdings;
 use crate::drive::{Fate, LOAD_KEY_PREFIX, Record, Run, fingerprint};
-use crate::job::{Effect, Life, Object, RequestNo};
+use crate::job::{Effect, Object, RequestNo};
+
+pub type Fault = String;
 
 const EXAMPLES_MAX: usize = 10;
+const UNRELATED: &str = "the request has nothing to do with this object";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
@@ -23,6 +27,15 @@ pub struct Findings {
     pub wrong: u64,
     /// The first few things that were wrong.
     pub examples: Vec<String>,
+    #[serde(skip)]
+    pub(super) surplus: Surplus,
+}
+
+/// What this run's entries added up to.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Surplus {
+    cash: i128,
+    securities: i128,
 }
 
 impl Findings {
@@ -31,209 +44,137 @@ impl Findings {
         self.histories += other.histories;
         self.entries += other.entries;
         self.wrong += other.wrong;
+        self.surplus.cash += other.surplus.cash;
+        self.surplus.securities += other.surplus.securities;
         self.examples.extend(other.examples);
         self.examples.truncate(EXAMPLES_MAX);
     }
 
-    fn report(&mut self, what: String) {
+    pub(super) fn report(&mut self, what: String) {
         self.add(Self { wrong: 1, examples: vec![what], ..Self::default() });
     }
 }
 
-/// How far one object's history has been read.
-pub struct History {
-    object: Object,
-    seq: u64,
-    history_id: String,
-    /// `None` before it is created and after it is destroyed.
-    holdings: Option<Holdings>,
-}
-
-impl History {
-    pub fn of(object: Object) -> Self {
-        Self { object, seq: 0, history_id: String::new(), holdings: None }
-    }
-
-    pub fn length(&self) -> u64 {
-        self.seq
-    }
-}
-
-#[derive(Clone, Copy, Default)]
-struct Holdings {
-    cash: i64,
-    securities: i64,
-    tickets: i64,
-}
-
-impl Holdings {
-    fn from_fields(fields: &Value) -> Option<Self> {
-        let field = |name: &str| fields[name].as_i64();
-        fields.is_object().then(|| Self {
-            cash: field("balance").unwrap_or(0),
-            securities: field("position").or(field("quantity")).unwrap_or(0),
-            tickets: field("tickets").unwrap_or(0),
-        })
-    }
-}
-
-fn effect_between(before: Option<Holdings>, after: Option<Holdings>) -> Effect {
-    let life = match (before, after) {
-        (None, _) => Life::Begins,
-        (Some(_), Some(_)) => Life::Continues,
-        (Some(_), None) => Life::Ends,
-    };
-    let (before, after) = (before.unwrap_or_default(), after.unwrap_or_default());
-    Effect {
-        life,
-        cash: after.cash.saturating_sub(before.cash),
-        securities: after.securities.saturating_sub(before.securities),
-        tickets: after.tickets.saturating_sub(before.tickets),
-    }
-}
-
+/// Shared by the threads that read the controllers, which meet a request's entries in any order.
 pub struct Judge {
     run: Arc<Run>,
     sole_writer: Option<String>,
     /// For each request, a bit for each of its appends that was found.
-    found: Vec<Vec<u8>>,
+    found: Vec<Vec<AtomicU8>>,
     /// For requests that never heard their identifier, that of the first entry found.
-    learned: HashMap<RequestNo, u32>,
+    learned: Mutex<HashMap<RequestNo, u32>>,
     /// Tickets seen so far in only one of the book and the account.
-    tickets: HashMap<RequestNo, Option<i64>>,
-    cash: i128,
-    securities: i128,
-    findings: Findings,
+    tickets: Mutex<HashMap<RequestNo, i64>>,
 }
 
 impl Judge {
     pub fn new(run: Arc<Run>, sole_writer: Option<String>) -> Self {
+        let none_found = |count| std::iter::repeat_with(AtomicU8::default).take(count).collect();
         Self {
-            found: run.lanes.iter().map(|lane| vec![0; lane.records.len()]).collect(),
+            found: run.lanes.iter().map(|lane| none_found(lane.records.len())).collect(),
             run,
             sole_writer,
-            learned: HashMap::new(),
-            tickets: HashMap::new(),
-            cash: 0,
-            securities: 0,
-            findings: Findings::default(),
+            learned: Mutex::default(),
+            tickets: Mutex::default(),
         }
     }
 
-    /// Takes the next entry of a history.
-    pub fn examine(&mut self, history: &mut History, entry: &Entry) {
-        let holdings = Holdings::from_fields(&entry.fields);
-        let effect = effect_between(history.holdings, holdings);
-        let faults =
-            [follows(history, entry), self.belongs(history.object, entry, effect)].map(Result::err);
-        for fault in faults.into_iter().flatten() {
-            let id = history.object.id(&self.run.population, &self.run.name);
-            self.findings
-                .report(format!("{id}, entry {} by {}: {fault}", entry.seq, entry.request));
+    pub fn id(&self, object: Object) -> String {
+        object.id(&self.run.population, &self.run.name)
+    }
+
+    /// Takes what was found on each controller, once all of them have been read.
+    pub fn conclude(&self, parts: Vec<Findings>) -> Findings {
+        let mut findings = Findings::default();
+        parts.into_iter().for_each(|part| findings.add(part));
+        let Surplus { cash, securities } = std::mem::take(&mut findings.surplus);
+        for (what, surplus) in [("money", cash), ("securities", securities)] {
+            if surplus != 0 {
+                findings.report(format!("{what} not conserved: the total changed by {surplus}"));
+            }
         }
-        self.findings.entries += 1;
-        (history.seq, history.holdings) = (entry.seq, holdings);
-        history.history_id.clone_from(&entry.history_id);
-    }
-
-    /// Takes the end of a history that was read at `cut`.
-    pub fn close(&mut self, history: &History, cut: &str) {
-        self.findings.histories += 1;
-        let fault = match history.object {
-            _ if history.history_id.as_str() > cut => "its history runs past the cut",
-            Object::Order { .. } => return,
-            _ if history.holdings.is_none() => "it was loaded, but does not exist",
-            _ => return,
-        };
-        let id = history.object.id(&self.run.population, &self.run.name);
-        self.findings.report(format!("{id}: {fault}"));
-    }
-
-    /// Call once every history has been examined.
-    pub fn conclude(&mut self) -> Findings {
-        let mut findings = std::mem::take(&mut self.findings);
         let surprises = self.run.lanes.iter().flat_map(|lane| lane.surprises.iter().cloned());
         findings.add(Findings { examples: surprises.collect(), ..Findings::default() });
         for (request, record) in self.run.records() {
             findings.requests += 1;
-            let found = self.found[usize::from(request.lane)][request.index as usize];
+            let found = self.found(request).load(Relaxed);
             if let Err(fault) = matches_its_answer(request, record, found) {
                 findings.report(format!("request {}: {fault}", self.run.name.key(request)));
-            }
-        }
-        for (what, surplus) in [("money", self.cash), ("securities", self.securities)] {
-            if surplus != 0 {
-                findings.report(format!("{what} not conserved: the total changed by {surplus}"));
             }
         }
         findings
     }
 
+    /// For an entry of an object that no trade of this run could change.
+    pub fn is_foreign(&self, key: &str) -> Result<(), Fault> {
+        ensure(self.run.name.request(key).is_none(), UNRELATED)
+    }
+
     /// Whether the entry is one that its request should have made, and made only once.
-    fn belongs(&mut self, object: Object, entry: &Entry, effect: Effect) -> Result<(), String> {
-        let Some(request) = self.run.name.request(&entry.request) else {
+    pub(super) fn belongs(
+        &self,
+        object: Object,
+        entry: &Sighting,
+        effect: Effect,
+        surplus: &mut Surplus,
+    ) -> Result<(), Fault> {
+        let Some(request) = self.run.name.request(entry.request) else {
             let known =
                 |mine: &str| [mine, LOAD_KEY_PREFIX].iter().any(|p| entry.request.starts_with(p));
             let possible = self.sole_writer.as_deref().is_none_or(known);
             return ensure(possible, "nobody sent this request");
         };
-        self.cash += i128::from(effect.cash);
-        self.securities += i128::from(effect.securities);
-        let record = *self.run.record(request).ok_or("nobody sent this request")?;
+        surplus.cash += i128::from(effect.cash);
+        surplus.securities += i128::from(effect.securities);
+        let record = self.run.record(request).ok_or("nobody sent this request")?;
         let (place, (_, expected)) = (record.trade.appends(request).enumerate())
             .find(|(_, (named, _))| *named == object)
-            .ok_or("the request has nothing to do with this object")?;
+            .ok_or(UNRELATED)?;
 
-        let found = &mut self.found[usize::from(request.lane)][request.index as usize];
-        ensure(*found & 1 << place == 0, "the request appears twice")?;
-        *found |= 1 << place;
+        let found = self.found(request).fetch_or(1 << place, Relaxed);
+        ensure(found & 1 << place == 0, "the request appears twice")?;
 
-        let seen = fingerprint(&entry.history_id);
+        let seen = fingerprint(entry.head.history_id);
         let told = match record.fate {
             Fate::Committed => record.fingerprint,
-            _ => *self.learned.entry(request).or_insert(seen),
+            _ => *lock(&self.learned).entry(request).or_insert(seen),
         };
         ensure(seen == told, "its identifier differs from the answer's or another entry's")?;
         if effect != expected {
             return Err(format!("expected {expected:?}, found {effect:?}"));
         }
-        self.ticket_agrees(request, &record, object, &entry.fields)
+        self.ticket_agrees(request, record, object, entry.head.holdings.unwrap_or_default())
     }
 
     /// The ticket that a book gave out must be the one that the sender's account holds.
     fn ticket_agrees(
-        &mut self,
+        &self,
         request: RequestNo,
         record: &Record,
         object: Object,
-        fields: &Value,
-    ) -> Result<(), String> {
+        holdings: Holdings,
+    ) -> Result<(), Fault> {
         let ticket = match record.trade.last_book() {
-            Some(book) if object == book => fields["tickets"].as_i64(),
-            Some(_) if object == Object::Account(record.trade.sender) => {
-                fields["lastTicket"].as_i64()
-            }
+            Some(book) if object == book => holdings.tickets,
+            Some(_) if object == Object::Account(record.trade.sender) => holdings.last_ticket,
             _ => return Ok(()),
         };
-        match self.tickets.remove(&request) {
+        let mut tickets = lock(&self.tickets);
+        match tickets.remove(&request) {
             Some(other) => ensure(ticket == other, "the book and the account differ on its ticket"),
             None => {
-                self.tickets.insert(request, ticket);
+                tickets.insert(request, ticket);
                 Ok(())
             }
         }
     }
-}
 
-fn follows(history: &History, entry: &Entry) -> Result<(), String> {
-    if entry.seq != history.seq + 1 {
-        return Err(format!("it follows entry {}, so the history is not gapless", history.seq));
+    fn found(&self, request: RequestNo) -> &AtomicU8 {
+        &self.found[usize::from(request.lane)][request.index as usize]
     }
-    ensure(entry.history_id > history.history_id, "its identifier is not above the one before")?;
-    ensure(history.seq == 0 || history.holdings.is_some(), "it follows the object's destruction")
 }
 
-fn matches_its_answer(request: RequestNo, record: &Record, found: u8) -> Result<(), String> {
+fn matches_its_answer(request: RequestNo, record: &Record, found: u8) -> Result<(), Fault> {
     let (found, whole) = (found.count_ones() as usize, record.trade.appends(request).count());
     let may_commit = record.trade.expected_refusal().is_none();
     let fault = match record.fate {
@@ -250,7 +191,11 @@ fn matches_its_answer(request: RequestNo, record: &Record, found: u8) -> Result<
     Err(format!("{fault} ({found} of {whole} entries found)"))
 }
 
-fn ensure(holds: bool, fault: &str) -> Result<(), String> {
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("the judge does not panic")
+}
+
+pub fn ensure(holds: bool, fault: &str) -> Result<(), Fault> {
     if holds { Ok(()) } else { Err(fault.to_owned()) }
 }
 

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde_json::json;
+use hopwire_client::Entry;
+use hopwire_model::{HistoryId, Time};
+use serde_json::{Value, json};
 
 use super::*;
+use crate::check::histories::{Head, Histories};
 use crate::drive::Lane;
-use crate::job::{Mix, Population, RunName, Side, Traffic, Workload};
-
-const CUT: &str = "99999999";
+use crate::job::{Life, Mix, Population, RunName, Side, Traffic, Workload};
 
 struct Evidence {
     records: Vec<Record>,
@@ -23,6 +24,10 @@ fn request(index: usize) -> RequestNo {
 fn entry(seq: usize, history_id: &str, key: &str, fields: Value) -> Entry {
     let entry = json!({"seq": seq, "history_id": history_id, "request": key, "fields": fields});
     serde_json::from_value(entry).unwrap()
+}
+
+fn identifier(time: &str) -> HistoryId {
+    HistoryId::cut_at(Time(time.parse().unwrap()))
 }
 
 fn population() -> Arc<Population> {
@@ -50,7 +55,7 @@ impl Evidence {
 
     fn commit(&mut self, index: usize, record: &mut Record) {
         let history_id = format!("{:08}", index + 1);
-        (record.fate, record.fingerprint) = (Fate::Committed, fingerprint(&history_id));
+        (record.fate, record.fingerprint) = (Fate::Committed, fingerprint(identifier(&history_id)));
         let ticket = self.records.iter().filter(|r| r.fate == Fate::Committed).count() + 1;
         for (object, effect) in record.trade.appends(request(index)) {
             let history = self.histories.entry(object).or_default();
@@ -81,13 +86,22 @@ impl Evidence {
     fn judge(self) -> Findings {
         let lanes = vec![Lane { records: self.records, ..Lane::default() }];
         let run = Run { name: RunName("run".into()), population: population(), lanes, usage: None };
-        let mut judge = Judge::new(Arc::new(run), Some("run".into()));
-        for (object, entries) in self.histories {
-            let mut history = History::of(object);
-            entries.iter().for_each(|entry| judge.examine(&mut history, entry));
-            judge.close(&history, CUT);
+        let run = Arc::new(run);
+        let judge = Judge::new(run.clone(), Some("run".into()));
+        let mut histories = Histories::default();
+        for (object, entries) in &self.histories {
+            let id = &judge.id(*object);
+            let object = Object::named(id, &run.population, &run.name);
+            for Entry { seq, history_id, request, fields, .. } in entries {
+                let (history_id, holdings) =
+                    (identifier(history_id), Holdings::from_fields(fields));
+                let head = Head { seq: *seq, history_id, holdings };
+                histories.examine(&judge, &Sighting { object, id, request, head });
+            }
         }
-        judge.conclude()
+        let named = self.histories.into_keys();
+        histories.close(&judge, named.filter(|object| !matches!(object, Object::Order { .. })));
+        judge.conclude(vec![histories.findings])
     }
 }
 
@@ -210,4 +224,22 @@ fn a_stale_ticket_in_the_account_is_caught() {
         let sender = Object::Account(evidence.records[evidence.first(Side::Offer)].trade.sender);
         evidence.histories.get_mut(&sender).unwrap()[1].fields["lastTicket"] = json!(0);
     });
+}
+
+#[test]
+fn a_loaded_object_that_is_missing_is_caught() {
+    assert_caught(Workload::Single, "loaded, but does not exist", |evidence| {
+        evidence.hot_history().clear();
+    });
+}
+
+#[test]
+fn an_entry_in_an_object_that_its_request_never_named_is_caught() {
+    // The benchmark loads no account with the second number.
+    for number in [0, 9_999] {
+        assert_caught(Workload::Single, "nothing to do with this object", |evidence| {
+            let stray = Object::Account(crate::job::Item { number, ..Default::default() });
+            evidence.histories.insert(stray, vec![entry(1, "00000001", "run-0-0", json!({}))]);
+        });
+    }
 }

@@ -1,115 +1,145 @@
-//! After a run: reading the whole history of every object that a request meant to change, all at
-//! one cut, and holding it against the answers. Nothing is sampled.
+//! After a run: reading every controller's whole record up to one cut, and holding its entries
+//! against the answers. Nothing is sampled.
 
+mod histories;
+mod holdings;
 mod judge;
+mod pages;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use hopwire_client::{Client, Page};
-use rand::seq::SliceRandom;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use hopwire_client::Client;
+use hopwire_model::{HistoryId, Item, Stretch, encoding};
+use rand::seq::IteratorRandom;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use histories::{Head, Histories, Sighting};
+use holdings::{Holdings, Layouts};
 pub use judge::Findings;
-use judge::{History, Judge};
+use judge::Judge;
+use pages::Pages;
 
 use crate::drive::{Nodes, Run};
 use crate::job::Object;
 use crate::progress::Progress;
 
-const READERS: usize = 768;
+/// Only these have their objects in memory.
+const CONTROLLERS_AT_ONCE: usize = 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-/// Within what a node serves at once, so a shorter page is the last.
-const PAGE_ENTRIES: u32 = 500;
+/// A scan passes by the indexes that a GET uses, so this many on each controller are read both ways.
+const OBJECTS_READ_AGAIN: usize = 256;
 
 struct Check {
     run: Arc<Run>,
-    objects: Vec<Object>,
-    next: AtomicUsize,
-    cut: String,
-    clients: Vec<Vec<Client>>,
-    judge: Mutex<Judge>,
+    judge: Judge,
+    layouts: Layouts,
+    cut: HistoryId,
+    controllers_done: AtomicU64,
+    entries_read: AtomicU64,
 }
 
 /// `sole_writer` is the prefix of all this process's keys, if nobody else can reach the cluster.
 pub async fn check(nodes: &Nodes, run: Arc<Run>, sole_writer: Option<String>) -> Result<Findings> {
     let clients = nodes.patient_clients()?;
+    let cut = clients[0][0].now().await.context("the check could not get a cut to read at")?;
     let check = Arc::new(Check {
-        objects: named_objects(&run),
-        next: AtomicUsize::new(0),
-        cut: clients[0][0].now().await.context("the check could not get a cut to read at")?,
-        judge: Mutex::new(Judge::new(run.clone(), sole_writer)),
-        clients,
+        judge: Judge::new(run.clone(), sole_writer),
+        layouts: Layouts::of(clients[0][0].programs().await?)?,
+        cut: cut.parse()?,
+        controllers_done: AtomicU64::new(0),
+        entries_read: AtomicU64::new(0),
         run,
     });
-    let total = check.objects.len();
-    let mut progress = Progress::new("checking", total as u64);
-    let mut readers = std::pin::pin!(try_join_all((0..READERS).map(|reader| {
-        let task = tokio::spawn(check.clone().read_histories(reader));
-        async { task.await? }
-    })));
-    loop {
-        if let Ok(finished) = timeout(PROGRESS_INTERVAL, &mut readers).await {
-            finished?;
-            break;
+    let mut progress = Progress::new("checking", clients.len() as u64);
+    // The largest firm is on controller 0, so the longest record is begun first.
+    let each = stream::iter((0..).zip(clients)).map(|(controller, clients)| {
+        let check = &check;
+        let failed = move || format!("could not read controller {controller}: nothing is proven");
+        async move { check.controller(controller, clients).await.with_context(failed) }
+    });
+    let mut all = std::pin::pin!(each.buffer_unordered(CONTROLLERS_AT_ONCE).try_collect());
+    let parts: Vec<Findings> = loop {
+        if let Ok(parts) = timeout(PROGRESS_INTERVAL, &mut all).await {
+            break parts?;
         }
-        progress.update(check.next.load(Relaxed).saturating_sub(READERS) as u64, "");
-    }
-    progress.finish(&format!("checked {total} histories"));
-    Ok(check.judge().conclude())
-}
-
-/// Every object that some request would have appended to, once each, shuffled across controllers.
-fn named_objects(run: &Run) -> Vec<Object> {
-    let mut objects = Vec::new();
-    let mut distinct = 1 << 20;
-    for (request, record) in run.records() {
-        objects.extend(record.trade.appends(request).map(|(object, _)| object));
-        // A long run names each account many times over.
-        if objects.len() > 2 * distinct {
-            objects.sort_unstable();
-            objects.dedup();
-            distinct = distinct.max(objects.len());
-        }
-    }
-    objects.sort_unstable();
-    objects.dedup();
-    objects.shuffle(&mut rand::rng());
-    objects
+        let entries = check.entries_read.load(Relaxed);
+        let detail = format!("controllers, {entries} entries");
+        progress.update(check.controllers_done.load(Relaxed), detail);
+    };
+    let findings = check.judge.conclude(parts);
+    progress.finish(&format!("checked {} entries", check.entries_read.load(Relaxed)));
+    Ok(findings)
 }
 
 impl Check {
-    async fn read_histories(self: Arc<Self>, reader: usize) -> Result<()> {
-        while let Some(&object) = self.objects.get(self.next.fetch_add(1, Relaxed)) {
-            let controller = self.run.population.controller(object.firm());
-            let replicas = &self.clients[usize::from(controller)];
-            self.read_history(&replicas[reader % replicas.len()], object).await?;
+    async fn controller(self: &Arc<Self>, number: u16, clients: Vec<Client>) -> Result<Findings> {
+        let client = clients[0].clone();
+        let mut pages = Pages::new(number, clients, self.cut);
+        let mut histories = Histories::default();
+        while let Some(pages) = pages.next().await? {
+            let this = self.clone();
+            let examine = move || {
+                let examined =
+                    pages.iter().try_for_each(|p| this.examine(number, p, &mut histories));
+                examined.map(|()| histories)
+            };
+            histories = spawn_blocking(examine).await??;
+        }
+        let this = self.clone();
+        let (mut findings, sample) = spawn_blocking(move || this.close(number, histories)).await?;
+        let reads = sample.into_iter().map(|(object, head)| self.read_again(&client, object, head));
+        try_join_all(reads).await?.into_iter().flatten().for_each(|fault| findings.report(fault));
+        self.controllers_done.fetch_add(1, Relaxed);
+        Ok(findings)
+    }
+
+    fn examine(&self, controller: u16, page: &Stretch, histories: &mut Histories) -> Result<()> {
+        let (Run { population, name, .. }, rows) = (&*self.run, page.rows()?);
+        self.entries_read.fetch_add(rows.len() as u64, Relaxed);
+        for (_, row) in rows {
+            let Item::Entry(id, entry) = encoding::decode(row)? else { continue };
+            ensure!(entry.history_id <= self.cut, "the history of {id} runs past the cut");
+            let object = Object::named(id.as_str(), population, name);
+            let owner = object.map_or(controller, |object| population.controller(object.firm()));
+            ensure!(owner == controller, "it holds an entry of {id}, which is another's");
+            let state = object.zip(entry.version.state.as_ref());
+            let holdings = state.map(|(object, state)| self.layouts.holdings(object, state));
+            let head = Head { seq: entry.seq.0, history_id: entry.history_id, holdings };
+            let sighting = Sighting { object, id: id.as_str(), request: &entry.request, head };
+            histories.examine(&self.judge, &sighting);
         }
         Ok(())
     }
 
-    async fn read_history(&self, client: &Client, object: Object) -> Result<()> {
-        let id = object.id(&self.run.population, &self.run.name);
-        let mut history = History::of(object);
-        loop {
-            let after = history.length();
-            let page = Page { after, limit: Some(PAGE_ENTRIES), at: Some(&self.cut) };
-            let entries = (client.history_page(&id, page).await)
-                .with_context(|| format!("the check could not read {id}, so nothing is proven"))?;
-            let mut judge = self.judge();
-            entries.iter().for_each(|entry| judge.examine(&mut history, entry));
-            // A history that does not move on has been found wrong already.
-            if entries.len() < PAGE_ENTRIES as usize || history.length() <= after {
-                judge.close(&history, &self.cut);
-                return Ok(());
-            }
-        }
+    /// With some of the objects that were changed after their creation.
+    fn close(&self, controller: u16, mut histories: Histories) -> (Findings, Vec<(Object, Head)>) {
+        histories.close(&self.judge, Object::loaded_on(controller, &self.run.population));
+        let changed = histories.heads.into_iter().filter(|(_, head)| head.seq > 1);
+        (histories.findings, changed.choose_multiple(&mut rand::rng(), OBJECTS_READ_AGAIN))
     }
 
-    fn judge(&self) -> std::sync::MutexGuard<'_, Judge> {
-        self.judge.lock().expect("the judge does not panic")
+    async fn read_again(
+        &self,
+        client: &Client,
+        object: Object,
+        head: Head,
+    ) -> Result<Option<String>> {
+        let (id, cut) = (self.judge.id(object), self.cut.to_string());
+        let page = hopwire_client::Page { after: head.seq - 1, limit: Some(2), at: Some(&cut) };
+        let agrees = match &client.history_page(&id, page).await?[..] {
+            [last] => {
+                let holdings = Holdings::from_fields(&last.fields);
+                head == Head { seq: last.seq, history_id: last.history_id.parse()?, holdings }
+            }
+            _ => false,
+        };
+        Ok((!agrees)
+            .then(|| format!("{id}: its history does not end as the scan did, in {head:?}")))
     }
 }

@@ -160,6 +160,9 @@ struct Clients<T: Target> {
 impl<T: Target> Clients<T> {
     async fn arrive(self: &Rc<Self>, random: &mut StdRng) {
         let rate = self.plan.rate / f64::from(self.plan.threads);
+        // Moving a long run's records to a larger home would stall the arrivals.
+        let expected = rate * self.plan.window.end.as_secs_f64();
+        self.done.borrow_mut().records.reserve((expected + 8.0 * expected.sqrt()) as usize);
         let mut due = Duration::ZERO;
         for index in 0..u32::MAX {
             due += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / rate);

@@ -4,6 +4,8 @@ use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopwire_model::HistoryId;
+
 use crate::figures::{Usage, Waits};
 use crate::job::{Population, RequestNo, RunName, Trade};
 
@@ -71,9 +73,9 @@ impl Record {
     }
 }
 
-/// Stands in for a history identifier, at an eighth of its size.
-pub fn fingerprint(history_id: &str) -> u32 {
-    xxhash_rust::xxh3::xxh3_64(history_id.as_bytes()) as u32
+/// Stands in for a history identifier, at a quarter of its size.
+pub fn fingerprint(id: HistoryId) -> u32 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&id.time.0.to_le_bytes(), id.serial) as u32
 }
 
 /// What one generator thread did.

@@ -98,7 +98,7 @@ fn note_final_answer(record: &mut Record, answer: &Outcome) -> Fate {
         _ => (Fate::WronglyRefused, 0, 0),
     };
     record.fate = fate;
-    record.fingerprint = answer.history_id().map_or(0, fingerprint);
+    record.fingerprint = answer.history_id().and_then(|id| id.parse().ok()).map_or(0, fingerprint);
     record.attempts = record.attempts.saturating_add(attempts.try_into().unwrap_or(u8::MAX));
     record.hops = hops.try_into().unwrap_or(u8::MAX);
     fate

@@ -34,10 +34,18 @@ pub struct Class {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Minute {
+    pub cold: Waits,
+    pub hot: Waits,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Measurement {
     pub seconds: u64,
     pub cold: Class,
     pub hot: Class,
+    /// By when they were scheduled. The last may be a part of one.
+    pub minutes: Vec<Minute>,
     /// By when the answer came, so that what a collapsed cluster finishes in the drain does not
     /// pass for throughput.
     pub settled_in_window: u64,
@@ -48,13 +56,17 @@ pub struct Measurement {
 impl Measurement {
     pub fn of(run: &Run, window: &Range<Duration>) -> Self {
         let seconds = (window.end - window.start).as_secs();
-        let mut this = Self { seconds, usage: run.usage.clone(), ..Self::default() };
+        let minutes = vec![Minute::default(); seconds.div_ceil(60) as usize];
+        let mut this = Self { seconds, minutes, usage: run.usage.clone(), ..Self::default() };
         for (_, record) in run.records() {
             let scheduled = Duration::from_millis(record.scheduled_ms.into());
             let settled_at = record.settled_after().map(|wait| scheduled + wait);
             this.settled_in_window += u64::from(settled_at.is_some_and(|at| window.contains(&at)));
             if window.contains(&scheduled) {
                 if record.trade.hot { &mut this.hot } else { &mut this.cold }.record(record);
+                let minute = &mut this.minutes[(scheduled - window.start).as_secs() as usize / 60];
+                let class = if record.trade.hot { &mut minute.hot } else { &mut minute.cold };
+                class.record(record.settled_after());
             }
         }
         run.lanes.iter().for_each(|lane| this.lateness.add(&lane.lateness));
@@ -65,6 +77,10 @@ impl Measurement {
     pub fn add(&mut self, other: Self) {
         self.cold.add(&other.cold);
         self.hot.add(&other.hot);
+        for (mine, theirs) in self.minutes.iter_mut().zip(&other.minutes) {
+            mine.cold.add(&theirs.cold);
+            mine.hot.add(&theirs.hot);
+        }
         self.settled_in_window += other.settled_in_window;
         self.lateness.add(&other.lateness);
         self.usage = self.usage.take().or(other.usage);

@@ -6,7 +6,7 @@ mod timeline;
 mod usage;
 mod waits;
 
-pub use measurement::{Class, Measurement};
+pub use measurement::{Class, Measurement, Minute};
 pub use recovery::{Recovery, SPAN_SECONDS};
 pub use timeline::Timeline;
 pub use usage::Usage;

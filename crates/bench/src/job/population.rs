@@ -1,5 +1,6 @@
 //! The objects that the benchmark loads, their names, and which controller owns each.
 
+use foldhash::HashMap;
 use hopwire_model::{ObjectId, Placement, Topology};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -26,11 +27,11 @@ pub fn scaled(full: u16, scale: f64) -> u16 {
     (f64::from(full) * scale).round() as u16
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FirmNo(pub u16);
 
 /// One of a firm's accounts, escrows or books. Number zero is kept for hot objects.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Item {
     pub firm: FirmNo,
     pub number: u16,
@@ -44,6 +45,7 @@ pub const BUSIEST_ACCOUNT: Item = Item { firm: FirmNo(0), number: 0 };
 pub struct Population {
     pub controllers: u16,
     firms: Vec<String>,
+    by_name: HashMap<String, FirmNo>,
 }
 
 impl Population {
@@ -65,7 +67,8 @@ impl Population {
                 named += 1;
             }
         }
-        Self { controllers, firms }
+        let by_name = firms.iter().cloned().zip((0..).map(FirmNo)).collect();
+        Self { controllers, firms, by_name }
     }
 
     pub fn firm_count(&self) -> u16 {
@@ -74,6 +77,10 @@ impl Population {
 
     pub fn firm_name(&self, firm: FirmNo) -> &str {
         &self.firms[usize::from(firm.0)]
+    }
+
+    pub fn firm_named(&self, name: &str) -> Option<FirmNo> {
+        self.by_name.get(name).copied()
     }
 
     pub fn controller(&self, firm: FirmNo) -> u16 {

@@ -1,8 +1,13 @@
 //! One request of the benchmark: what it asks of Tallyhall, and what it must leave behind.
 
+use std::str::FromStr;
+
 use serde::Serialize;
 
-use super::{COMMISSION_BASIS_POINTS, FirmNo, Item, LEVY_BASIS_POINTS, Population};
+use super::{
+    ACCOUNTS_PER_FIRM, COMMISSION_BASIS_POINTS, ESCROWS_PER_FIRM, FirmNo, Item, LEVY_BASIS_POINTS,
+    Population,
+};
 
 /// With any quantity that is drawn, the fees on this price exceed any account's balance.
 pub const UNAFFORDABLE_PRICE: i64 = 40_000_000_000_000;
@@ -57,12 +62,17 @@ impl RunName {
     /// `None` if the key is not of this run.
     pub fn request(&self, key: &str) -> Option<RequestNo> {
         let (lane, index) = key.strip_prefix(&self.0)?.strip_prefix('-')?.split_once('-')?;
-        Some(RequestNo { lane: lane.parse().ok()?, index: index.parse().ok()? })
+        Some(RequestNo { lane: number(lane)?, index: number(index)? })
     }
 }
 
+/// In its one spelling, so that `account:07` does not pass for `account:7`.
+fn number<T: FromStr>(text: &str) -> Option<T> {
+    text.parse().ok().filter(|_| text == "0" || !text.starts_with(['0', '+']))
+}
+
 /// Something that a trade appends to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Object {
     Account(Item),
     Escrow(Item),
@@ -76,6 +86,36 @@ impl Object {
             Self::Account(item) | Self::Escrow(item) | Self::Book(item) => item.firm,
             Self::Order { firm, .. } => firm,
         }
+    }
+
+    /// The inverse of [`Self::id`].
+    pub fn named(id: &str, population: &Population, run: &RunName) -> Option<Self> {
+        let (kind, rest) = id.split_once(':')?;
+        let (name, firm) = rest.split_once('@')?;
+        let firm = population.firm_named(firm)?;
+        let item = |count: u32| {
+            let number = number(name).filter(|&number: &u16| u32::from(number) < count)?;
+            Some(Item { firm, number })
+        };
+        match kind {
+            "account" => item(ACCOUNTS_PER_FIRM).map(Self::Account),
+            "escrow" => item(ESCROWS_PER_FIRM).map(Self::Escrow),
+            "book" => item(1).map(Self::Book),
+            "order" => run.request(name).map(|offer| Self::Order { offer, firm }),
+            _ => None,
+        }
+    }
+
+    /// Every account, escrow and book of one controller.
+    pub fn loaded_on(controller: u16, population: &Population) -> impl Iterator<Item = Self> {
+        let firms = (controller..population.firm_count()).step_by(population.controllers.into());
+        firms.map(FirmNo).flat_map(|firm| {
+            let items =
+                move |count: u32| (0..count as u16).map(move |number| Item { firm, number });
+            (items(ACCOUNTS_PER_FIRM).map(Self::Account))
+                .chain(items(ESCROWS_PER_FIRM).map(Self::Escrow))
+                .chain(items(1).map(Self::Book))
+        })
     }
 
     pub fn id(self, population: &Population, run: &RunName) -> String {

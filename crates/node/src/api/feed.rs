@@ -188,6 +188,6 @@ fn is_whole(record: &Record, entries: &[(ObjectId, Entry)]) -> bool {
 }
 
 /// The feed stops rather than show half of a transaction.
-fn unsound(what: impl std::fmt::Display) -> Problem {
+pub fn unsound(what: impl std::fmt::Display) -> Problem {
     Code::UnsoundRecord.because(format_args!("{what}; run `hopwire audit`"))
 }

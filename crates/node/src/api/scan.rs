@@ -15,7 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, catalog, ok, read};
+use super::{Api, Reply, Shared, catalog, feed, ok, read};
 
 const OBJECTS_DEFAULT: u32 = 100;
 const OBJECTS_MAX: u32 = 1000;
@@ -45,6 +45,9 @@ pub struct StretchWanted {
     /// Fail, unless the stretch comes from this node's own disk.
     #[serde(default)]
     here: bool,
+    /// Leave out the records.
+    #[serde(default)]
+    entries_only: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -150,6 +153,10 @@ pub async fn stretch(
     if wanted.here && NodeId::new(Some(controller), replica) != api.me {
         return Err(Code::NotReady.because("this node does not have that stretch yet; ask again"));
     }
+    let stretch = match wanted.entries_only {
+        true => stretch.without_records().map_err(feed::unsound)?,
+        false => stretch,
+    };
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], encode(&stretch)).into_response())
 }
 
