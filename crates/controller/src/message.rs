@@ -122,6 +122,12 @@ pub struct Journey {
     pub marks: Option<Vec<Mark>>,
 }
 
+impl Journey {
+    pub fn route(&self) -> Vec<NodeId> {
+        self.stops.iter().map(|stop| stop.node).collect()
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stop {
     /// Where the program ran.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_model::{AttemptId, Call, Claim, ControllerId, Moment, NodeId, ObjectId, Record, Time};
+use hopwire_model::{AttemptId, Call, Claim, ControllerId, Moment, NodeId, ObjectId, Time};
 use hopwire_vm::{Finished, Invocation};
 use rand::Rng;
 
@@ -36,6 +36,8 @@ pub struct Transaction {
     phase: Phase,
     launches: u16,
     attempts: u16,
+    /// Of the last run that finished.
+    route: Vec<NodeId>,
     contested: Vec<Contest>,
     /// Every controller where it may have left a reservation.
     insisted_at: BTreeSet<ControllerId>,
@@ -57,10 +59,7 @@ enum Phase {
         first_launch: u16,
         relaunch_at: Moment,
     },
-    Voting {
-        commit: Box<Commit>,
-        route: Vec<NodeId>,
-    },
+    Voting(Box<Commit>),
     Answered,
 }
 
@@ -83,6 +82,7 @@ impl Transaction {
             phase: Phase::Resting { until: cx.now },
             launches: 0,
             attempts: 0,
+            route: Vec::new(),
             contested: Vec::new(),
             insisted_at: BTreeSet::new(),
             obstacle: Failure::Overloaded,
@@ -135,7 +135,7 @@ impl Transaction {
         standing: Standing,
         cx: &mut Context,
     ) -> Option<Decision> {
-        let Phase::Voting { commit, .. } = &mut self.phase else { return None };
+        let Phase::Voting(commit) = &mut self.phase else { return None };
         cx.trace(self.ticket, || Event::Heard(from, Vote::of(&standing)));
         commit.count(from, standing, cx)
     }
@@ -147,7 +147,7 @@ impl Transaction {
     /// Answers the client now. An attempt that is being voted on goes on without it.
     pub fn abandon(&mut self, cx: &mut Context) -> Option<Box<Commit>> {
         let commit = match std::mem::replace(&mut self.phase, Phase::Answered) {
-            Phase::Voting { commit, .. } => Some(commit),
+            Phase::Voting(commit) => Some(commit),
             _ => None,
         };
         self.may_have_committed |= commit.is_some();
@@ -162,7 +162,7 @@ impl Transaction {
                 cx.count(Counter::RunRelaunched);
                 self.launch(cx);
             }
-            Phase::Voting { commit, .. } => commit.tick(cx),
+            Phase::Voting(commit) => commit.tick(cx),
             _ => {}
         }
     }
@@ -223,53 +223,38 @@ impl Transaction {
         finished: Finished,
         cx: &mut Context,
     ) -> Option<AttemptId> {
+        let earlier_route = std::mem::replace(&mut self.route, journey.route());
         let (decider, cooler) = arrange(&journey.hot, &finished.claims, cx);
         if !cooler.is_empty() {
             self.queue_for(cooler, cx);
             return None;
         }
-        let Some(fresh) = cx.fresh_time() else {
+        let Some(attempt) = Plan::name_attempt(&invocation, cx) else {
             self.rest(Failure::NoClock, cx);
             return None;
         };
-        // Above the time the program was told, and so above any cut it read at.
-        let attempt = AttemptId { time: fresh.max(invocation.time.next()), serial: cx.serial() };
         self.attempts += 1;
-        let Finished { verdict, claims, reads } = finished;
-        let record = Record {
-            call: invocation.call,
-            program: invocation.program,
-            time: invocation.time,
-            verdict,
-            appended: Claim::appended(&claims),
-            amended: Vec::new(),
-            attempt,
-            attempts: self.attempts,
-            hops: journey.stops.len().saturating_sub(1) as u16,
-        };
-        cx.trace(self.ticket, || {
-            let changed = claims.iter().filter(|claim| claim.appends());
-            Event::Asked { decider, changes: changed.map(|claim| claim.object.clone()).collect() }
-        });
         let insist = self.attempts >= ATTEMPTS_BEFORE_RESERVING;
         if insist {
-            self.insisted_at.extend(journey.stops.iter().filter_map(|stop| stop.node.controller()));
+            self.insisted_at.extend(self.route.iter().filter_map(|node| node.controller()));
         }
-        let route = journey.stops.iter().map(|stop| stop.node).collect();
-        let decider = decider.map(|decider| (decider, reads));
-        let plan = Plan { age: journey.age, record, claims, stops: journey.stops, insist, decider };
-        self.phase = Phase::Voting { commit: Box::new(Commit::begin(plan, cx)), route };
+        let first = Plan::new(cx.me, attempt, invocation, finished, journey);
+        let mut plan = Plan { earlier_route, insist, decider, ..first };
+        plan.record.attempts = self.attempts;
+        cx.trace(self.ticket, || Event::Asked { decider, changes: plan.record.appended.clone() });
+        self.phase = Phase::Voting(Box::new(Commit::begin(plan, cx)));
         Some(attempt)
     }
 
     pub fn conclude(&mut self, decision: Decision, answers: &mut Answers, cx: &mut Context) {
         let resting = Phase::Resting { until: cx.now };
-        let Phase::Voting { route, commit } = std::mem::replace(&mut self.phase, resting) else {
+        let Phase::Voting(commit) = std::mem::replace(&mut self.phase, resting) else {
             unreachable!("only a vote is decided");
         };
         match decision {
             Decision::Committed(receipt) => {
                 cx.count(Counter::Committed);
+                let route = std::mem::take(&mut self.route);
                 self.settle(*receipt, route, answers, cx);
             }
             Decision::Aborted { failure, contested } => {

@@ -6,15 +6,14 @@
 //! If the attempt has a *decider*, the owner of a hot object, that one is asked last. It runs the
 //! program again, and its vote is the outcome.
 
-use hopwire_model::{AttemptId, Claim, ControllerId, Moment, NodeId, Record, Time, Version};
-use hopwire_vm::Need;
+mod plan;
 
+use hopwire_model::{AttemptId, ControllerId, Moment, NodeId, Record, Time};
+
+pub use self::plan::Plan;
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
-use crate::message::{
-    Age, Asker, Commitment, Contest, Errand, Outcome, Participants, Prepare, Referral, Standing,
-    Stop,
-};
+use crate::message::{Commitment, Contest, Errand, Outcome, Prepare, Standing};
 use crate::timing::{RESEND_AFTER, WITHDRAW_AFTER};
 
 pub struct Commit {
@@ -55,22 +54,10 @@ pub enum Decision {
     Forgotten,
 }
 
-/// What a finished program asks for.
-pub struct Plan {
-    pub age: Age,
-    pub record: Record,
-    pub claims: Vec<Claim>,
-    pub stops: Vec<Stop>,
-    pub insist: bool,
-
-    /// With all that the program read, for the second run.
-    pub decider: Option<(ControllerId, Vec<(Need, Version)>)>,
-}
-
 impl Commit {
     pub fn begin(plan: Plan, cx: &mut Context) -> Self {
         plan.stops.iter().for_each(|stop| cx.links.learn_leader(stop.leader));
-        let (record, shares) = divide(plan, cx);
+        let (record, shares) = plan.divide(cx);
         let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
         let mut commit = Self { record, shares, stage, resend_at: cx.now + RESEND_AFTER };
         for share in commit.shares.iter().filter(|share| share.is_awaited()) {
@@ -200,54 +187,4 @@ impl Share {
     fn errand(&self) -> Errand {
         Errand::Prepare(Box::new(self.prepare.clone()))
     }
-}
-
-/// Gives each participant its share of the claims.
-fn divide(plan: Plan, cx: &Context) -> (Record, Vec<Share>) {
-    let Plan { age, record, claims, stops, insist, decider } = plan;
-    // Every controller it read from votes, even if it read only at a past identifier.
-    let mut participants = Participants::new();
-    for stop in &stops {
-        participants.extend(stop.node.controller().filter(|c| !participants.contains(c)));
-    }
-    let home = cx.topology.owner(&record.call.object);
-    let share = |&controller| Share {
-        controller,
-        proposal: None,
-        relay: reporter(controller, &stops, cx)
-            .filter(|&node| stops.iter().any(|stop| stop.node == node && stop.is_busy)),
-        prepare: Prepare {
-            attempt: record.attempt,
-            age,
-            coordinator: Asker { node: cx.me, reporter: reporter(controller, &stops, cx) },
-            participants: participants.clone(),
-            request: record.call.key.clone(),
-            claims: Vec::new(),
-            receipt: (controller == home)
-                .then(|| (record.call.receipt_key(), Box::new(record.clone()))),
-            insist,
-            referral: None,
-        },
-    };
-    let mut shares: Vec<Share> = participants.iter().map(share).collect();
-    let place = |controller| participants.iter().position(|&other| other == controller);
-    let place = |controller| place(controller).expect("the program stopped at every owner");
-    if let Some((decider, reads)) = decider {
-        let voted = claims.iter().filter(|claim| cx.topology.owner(&claim.object) != decider);
-        let (record, voted) = (record.clone(), voted.cloned().collect());
-        let referral = Referral { record, reads, voted, highest_proposal: Time::default() };
-        shares[place(decider)].prepare.referral = Some(Box::new(referral));
-    }
-    for claim in claims {
-        shares[place(cx.topology.owner(&claim.object))].prepare.claims.push(claim);
-    }
-    (record, shares)
-}
-
-/// A replica in our region that has just run the program, and so is alive and in touch with its
-/// leader. Should it fail to report, the prepare is sent again and the leader answers.
-fn reporter(controller: ControllerId, stops: &[Stop], cx: &Context) -> Option<NodeId> {
-    let region = |node| cx.topology.region(node);
-    let mut nodes = stops.iter().map(|stop| stop.node);
-    nodes.find(|&node| node.controller() == Some(controller) && region(node) == region(cx.me))
 }

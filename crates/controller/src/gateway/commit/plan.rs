@@ -1,0 +1,110 @@
+//! What a finished program asks for, and each participant's share of it.
+
+use hopwire_model::{AttemptId, Claim, ControllerId, NodeId, Record, Time, Version};
+use hopwire_vm::{Finished, Invocation, Need};
+
+use super::Share;
+use crate::context::Context;
+use crate::message::{Age, Asker, Journey, Participants, Prepare, Referral, Stop};
+
+pub struct Plan {
+    pub gateway: NodeId,
+    pub age: Age,
+    pub record: Record,
+    pub claims: Vec<Claim>,
+    pub reads: Vec<(Need, Version)>,
+    pub stops: Vec<Stop>,
+    /// Where the transaction ran before. A run that queues at a leader leaves the gateway's
+    /// region, and would otherwise have nobody there to report the votes.
+    pub earlier_route: Vec<NodeId>,
+    pub insist: bool,
+    pub decider: Option<ControllerId>,
+}
+
+impl Plan {
+    /// For a first attempt with no decider.
+    pub fn new(
+        gateway: NodeId,
+        attempt: AttemptId,
+        invocation: Invocation,
+        Finished { verdict, claims, reads }: Finished,
+        Journey { age, stops, .. }: Journey,
+    ) -> Self {
+        let record = Record {
+            call: invocation.call,
+            program: invocation.program,
+            time: invocation.time,
+            verdict,
+            appended: Claim::appended(&claims),
+            amended: Vec::new(),
+            attempt,
+            attempts: 1,
+            hops: stops.len().saturating_sub(1) as u16,
+        };
+        let (earlier_route, insist, decider) = Default::default();
+        Self { gateway, age, record, claims, reads, stops, earlier_route, insist, decider }
+    }
+
+    /// Above the time the program was told, and so above any cut it read at.
+    pub fn name_attempt(invocation: &Invocation, cx: &mut Context) -> Option<AttemptId> {
+        let time = cx.fresh_time()?.max(invocation.time.next());
+        Some(AttemptId { time, serial: cx.serial() })
+    }
+
+    pub(super) fn divide(self, cx: &Context) -> (Record, Vec<Share>) {
+        // Every controller it read from votes, even if it read only at a past identifier.
+        let mut participants = Participants::new();
+        for stop in &self.stops {
+            participants.extend(stop.node.controller().filter(|c| !participants.contains(c)));
+        }
+        let share = |&controller| self.share(controller, &participants, cx);
+        let mut shares: Vec<Share> = participants.iter().map(share).collect();
+        let place = |controller| participants.iter().position(|&other| other == controller);
+        let place = |controller| place(controller).expect("the program stopped at every owner");
+        let Self { record, claims, reads, decider, .. } = self;
+        if let Some(decider) = decider {
+            let voted = claims.iter().filter(|claim| cx.topology.owner(&claim.object) != decider);
+            let (record, voted) = (record.clone(), voted.cloned().collect());
+            let referral = Referral { record, reads, voted, highest_proposal: Time::default() };
+            shares[place(decider)].prepare.referral = Some(Box::new(referral));
+        }
+        for claim in claims {
+            shares[place(cx.topology.owner(&claim.object))].prepare.claims.push(claim);
+        }
+        (record, shares)
+    }
+
+    /// As yet without its claims.
+    pub(super) fn share(
+        &self,
+        controller: ControllerId,
+        participants: &Participants,
+        cx: &Context,
+    ) -> Share {
+        let (record, reporter) = (&self.record, self.reporter(controller, cx));
+        let is_busy = |&node: &NodeId| self.stops.iter().any(|s| s.node == node && s.is_busy);
+        let is_home = controller == cx.topology.owner(&record.call.object);
+        let prepare = Prepare {
+            attempt: record.attempt,
+            age: self.age,
+            coordinator: Asker { node: self.gateway, reporter },
+            participants: participants.clone(),
+            request: record.call.key.clone(),
+            claims: Vec::new(),
+            receipt: is_home.then(|| (record.call.receipt_key(), Box::new(record.clone()))),
+            insist: self.insist,
+            referral: None,
+        };
+        Share { controller, prepare, proposal: None, relay: reporter.filter(is_busy) }
+    }
+
+    /// A replica in the gateway's region that has just run the program, and so is alive and in
+    /// touch with its leader. Should it fail to report, the prepare is sent again and the leader
+    /// answers.
+    fn reporter(&self, controller: ControllerId, cx: &Context) -> Option<NodeId> {
+        let is_near = |node| cx.topology.region(node) == cx.topology.region(self.gateway);
+        let earlier = self.earlier_route.iter().copied().filter(|&node| !cx.links.is_suspect(node));
+        let mut nodes = self.stops.iter().map(|stop| stop.node).chain(earlier);
+        nodes.find(|&node| node.controller() == Some(controller) && is_near(node))
+    }
+}
