@@ -98,6 +98,11 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn new(gateway: NodeId, invocation: Invocation, journey: Journey, rank: Rank) -> Self {
+        let (contested, suspended, detours, waited_for) = Default::default();
+        Self { gateway, invocation, journey, rank, contested, suspended, detours, waited_for }
+    }
+
     /// The object whose owner it is bound for.
     pub fn next_object(&self) -> &ObjectId {
         self.suspended.as_ref().map_or(&self.invocation.call.object, |(need, _)| &need.object)
@@ -118,11 +123,21 @@ pub struct Journey {
     pub stops: Vec<Stop>,
     /// The often rewritten objects that it read without a reservation, and how hot each was.
     pub hot: Vec<(ObjectId, Warmth)>,
+    /// For a run under a bookmark: the cut that all its reads are pinned to.
+    pub cut: Option<HistoryId>,
     /// Only if the transaction is traced.
     pub marks: Option<Vec<Mark>>,
 }
 
 impl Journey {
+    pub fn new(age: Age, launch: u16) -> Self {
+        Self { age, launch, stops: Vec::new(), hot: Vec::new(), cut: None, marks: None }
+    }
+
+    pub fn hops(&self) -> u16 {
+        self.stops.len().saturating_sub(1) as u16
+    }
+
     pub fn route(&self) -> Vec<NodeId> {
         self.stops.iter().map(|stop| stop.node).collect()
     }
@@ -212,6 +227,8 @@ pub struct Prepare {
     pub insist: bool,
     /// Only for the decider, and only once every other participant has voted Yes.
     pub referral: Option<Box<Referral>>,
+    /// It only keeps a place for the receipt, whose record will come with the commit.
+    pub is_bookmark: bool,
 }
 
 /// What the owner of a hot object needs to run a program again, and to decide its attempt.

@@ -10,6 +10,7 @@ mod leftovers;
 mod read;
 mod resend;
 mod survey;
+mod tactic;
 mod transaction;
 mod transactions;
 

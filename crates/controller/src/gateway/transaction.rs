@@ -5,18 +5,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_model::{AttemptId, Call, Claim, ControllerId, Moment, NodeId, ObjectId, Time};
+use hopwire_model::{AttemptId, Call, ControllerId, Moment, NodeId, Time};
 use hopwire_vm::{Finished, Invocation};
 use rand::Rng;
 
 use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
 use super::resend;
+use super::tactic::Tactic;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::Context;
 use crate::message::{Age, Contest, Ending, Errand, Homecoming, Journey, Message, Run, Standing};
-use crate::owner::Warmth;
 use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, RUN_PATIENCE, TICK};
 use crate::trace::{Event, Vote};
 
@@ -38,6 +38,8 @@ pub struct Transaction {
     attempts: u16,
     /// Of the last run that finished.
     route: Vec<NodeId>,
+    /// What stood in the way of the first attempt, until the second has failed too.
+    first_loss: Vec<Contest>,
     contested: Vec<Contest>,
     /// Every controller where it may have left a reservation.
     insisted_at: BTreeSet<ControllerId>,
@@ -83,6 +85,7 @@ impl Transaction {
             launches: 0,
             attempts: 0,
             route: Vec::new(),
+            first_loss: Vec::new(),
             contested: Vec::new(),
             insisted_at: BTreeSet::new(),
             obstacle: Failure::Overloaded,
@@ -103,8 +106,12 @@ impl Transaction {
         answers: &mut Answers,
         cx: &mut Context,
     ) -> Option<AttemptId> {
-        match self.phase {
-            Phase::Running { first_launch, .. } if journey.launch >= first_launch => {}
+        match &mut self.phase {
+            Phase::Running { first_launch, .. } if journey.launch >= *first_launch => {}
+            Phase::Voting(commit) => {
+                commit.close_bookmark(Homecoming { journey, ending }, cx);
+                return None;
+            }
             _ => return None,
         }
         cx.trace(self.ticket, || journey.came_home());
@@ -192,22 +199,9 @@ impl Transaction {
         let age = Age { began: *self.began.get_or_insert(time), serial: self.serial };
         cx.trace(self.ticket, || Event::Launched(self.launches));
         let marks = cx.tracer.follows(self.ticket).then(Vec::new);
-        let run = Run {
-            gateway: cx.me,
-            invocation,
-            journey: Journey {
-                age,
-                launch: self.launches,
-                stops: Vec::new(),
-                hot: Vec::new(),
-                marks,
-            },
-            contested,
-            rank: if self.attempts == 0 { self.rank } else { Rank::FIRST },
-            suspended: None,
-            detours: 0,
-            waited_for: None,
-        };
+        let journey = Journey { marks, ..Journey::new(age, self.launches) };
+        let rank = if self.attempts == 0 { self.rank } else { Rank::FIRST };
+        let run = Run { contested, ..Run::new(cx.me, invocation, journey, rank) };
         match cx.next_stop(&run) {
             _ if cx.would_be_refused(&run) => self.fail(Failure::Overloaded, cx),
             Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),
@@ -224,11 +218,15 @@ impl Transaction {
         cx: &mut Context,
     ) -> Option<AttemptId> {
         let earlier_route = std::mem::replace(&mut self.route, journey.route());
-        let (decider, cooler) = arrange(&journey.hot, &finished.claims, cx);
-        if !cooler.is_empty() {
-            self.queue_for(cooler, cx);
-            return None;
-        }
+        let tactic = Tactic::choose(&finished.claims, &journey.hot, &self.first_loss, cx);
+        let decider = match tactic {
+            Tactic::Queue(objects) => {
+                self.queue_for(objects, cx);
+                return None;
+            }
+            Tactic::Refer(decider) => Some(decider),
+            Tactic::Vote | Tactic::Bookmark => None,
+        };
         let Some(attempt) = Plan::name_attempt(&invocation, cx) else {
             self.rest(Failure::NoClock, cx);
             return None;
@@ -242,7 +240,10 @@ impl Transaction {
         let mut plan = Plan { earlier_route, insist, decider, ..first };
         plan.record.attempts = self.attempts;
         cx.trace(self.ticket, || Event::Asked { decider, changes: plan.record.appended.clone() });
-        self.phase = Phase::Voting(Box::new(Commit::begin(plan, cx)));
+        self.phase = Phase::Voting(Box::new(match tactic {
+            Tactic::Bookmark => Commit::bookmark(plan, cx),
+            _ => Commit::begin(plan, cx),
+        }));
         Some(attempt)
     }
 
@@ -259,7 +260,10 @@ impl Transaction {
             }
             Decision::Aborted { failure, contested } => {
                 cx.count(Counter::Retried);
-                if self.attempts >= ATTEMPTS_BEFORE_RESERVING {
+                if self.attempts < ATTEMPTS_BEFORE_RESERVING {
+                    self.first_loss = contested;
+                } else {
+                    self.first_loss.clear();
                     contested.into_iter().for_each(|contest| self.note_contest(contest));
                     if self.contested.len() >= LOSSES_BEFORE_RESERVING_ALL {
                         commit.reserve_everything(cx);
@@ -342,20 +346,4 @@ impl Transaction {
     pub fn is_answered(&self) -> bool {
         matches!(self.phase, Phase::Answered)
     }
-}
-
-/// What to do about the hot objects that a program touched. It finishes at the owner of the
-/// hottest. Only one controller can vote last, so for those elsewhere it must queue.
-fn arrange(
-    hot: &[(ObjectId, Warmth)],
-    claims: &[Claim],
-    cx: &Context,
-) -> (Option<ControllerId>, Vec<Contest>) {
-    let doomed = hot.iter().filter_map(|(object, warmth)| {
-        let claim = claims.iter().find(|claim| claim.object == *object && warmth.dooms(claim))?;
-        Some((*warmth, cx.topology.owner(object), claim))
-    });
-    let decider = doomed.clone().map(|(warmth, owner, _)| (warmth, owner)).max().map(|(_, c)| c);
-    let cooler = doomed.filter(|(_, owner, _)| Some(*owner) != decider);
-    (decider, cooler.map(|(.., claim)| Contest::over(claim, true)).collect())
 }

@@ -60,6 +60,7 @@ fn vote() -> Arc<Vote> {
         receipt: Some((record.call.receipt_key(), Box::new(record))),
         insist: true,
         referral: None,
+        is_bookmark: false,
     };
     Arc::new(Vote { prepare, proposal: Time(19) })
 }
@@ -106,7 +107,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (2, "dcb68b4b9e27cb831b09b50fea52a95762607b55a6df13f2f407fd013594dc82"),
+        (3, "1fc81131b76b643e6e02dabb0390566d0044f6fcc5ced42b64a0c827cc13ca36"),
         "{advice}"
     );
 }

@@ -58,7 +58,8 @@ impl<S: Store> Owner<S> {
         until: Moment,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        if run.suspended.is_none() {
+        // A bookmark is itself the receipt under way.
+        if run.suspended.is_none() && run.journey.cut.is_none() {
             let key = run.invocation.call.receipt_key();
             if let Some((history_id, record)) = self.store.receipt(key)? {
                 go_home(*run, Ending::Receipt(Receipt { history_id, record }), cx);
@@ -94,6 +95,7 @@ impl<S: Store> Owner<S> {
         });
         let mut objects = Objects {
             age: run.journey.age,
+            cut: run.journey.cut,
             contested: &run.contested,
             waited_for: &mut run.waited_for,
             heat: &self.heat,

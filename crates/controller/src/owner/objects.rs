@@ -17,6 +17,7 @@ use crate::timing::QUEUE_PATIENCE;
 
 pub struct Objects<'a, A> {
     pub age: Age,
+    pub cut: Option<HistoryId>,
     pub contested: &'a [Contest],
     pub waited_for: &'a mut Option<ObjectId>,
     pub heat: &'a Heat,
@@ -45,9 +46,9 @@ impl From<StoreError> for Halt {
 
 impl<A: Archive> World for Objects<'_, A> {
     fn read(&mut self, Need { object, at }: &Need) -> Option<Version> {
-        let found = match at {
+        let found = match at.or(self.cut) {
             _ if !self.cx.owns(object) => Err(Halt::Elsewhere),
-            Some(cut) => self.read_at(object, *cut),
+            Some(cut) => self.read_at(object, cut),
             None => self.read_latest(object),
         };
         found.map_err(|halt| self.halt = halt).ok()

@@ -3,7 +3,7 @@
 //! A leader whose Yes has waited too long asks every participant, itself included. One that has
 //! not voted durably votes No. One that has voted Yes durably seals it against withdrawal. Any No
 //! aborts; all sealed commits, at the identifier the coordinator would have found. A decider
-//! is never found with a mere Yes: it has committed, or now it never will.
+//! is never found with a mere Yes: it has committed, or now it never will. A bookmark aborts.
 
 use std::collections::BTreeMap;
 

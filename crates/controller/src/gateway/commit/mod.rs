@@ -4,21 +4,24 @@
 //! counted them. The coordinator only finds out, so it needs no log.
 //!
 //! If the attempt has a *decider*, the owner of a hot object, that one is asked last. It runs the
-//! program again, and its vote is the outcome.
+//! program again, and its vote is the outcome. If it changes nothing, it may be a [`bookmark`].
 
+mod bookmark;
 mod plan;
 
-use hopwire_model::{AttemptId, ControllerId, Moment, NodeId, Record, Time};
+use hopwire_model::{AttemptId, ControllerId, HistoryId, Moment, NodeId, Record, Time};
 
 pub use self::plan::Plan;
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
-use crate::message::{Commitment, Contest, Errand, Outcome, Prepare, Standing};
+use crate::message::{Commitment, Contest, Errand, Outcome, Participants, Prepare, Standing};
 use crate::timing::{RESEND_AFTER, WITHDRAW_AFTER};
 
 pub struct Commit {
     record: Record,
     shares: Vec<Share>,
+    /// Where a bookmarked program is expected to read.
+    sources: Participants,
     stage: Stage,
     resend_at: Moment,
 }
@@ -29,10 +32,15 @@ enum Stage {
     },
     /// The decider may commit at any moment, so there is no withdrawing.
     Referred,
-    /// An unsealed Yes may turn into a No, and no longer counts.
-    Withdrawn {
-        over: ControllerId,
+    /// A bookmark is in place, and the program is running at its cut.
+    Reading {
+        cut: HistoryId,
+        withdraw_at: Moment,
     },
+    /// The bookmark's owner has been asked to commit it, which an inquiry may yet forestall.
+    Closing(Commitment),
+    /// An unsealed Yes may turn into a No, and no longer counts.
+    Withdrawn(Failure),
 }
 
 struct Share {
@@ -56,16 +64,18 @@ pub enum Decision {
 
 impl Commit {
     pub fn begin(plan: Plan, cx: &mut Context) -> Self {
-        plan.stops.iter().for_each(|stop| cx.links.learn_leader(stop.leader));
+        plan.learn_leaders(cx);
         let (record, shares) = plan.divide(cx);
-        let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
-        let mut commit = Self { record, shares, stage, resend_at: cx.now + RESEND_AFTER };
-        for share in commit.shares.iter().filter(|share| share.is_awaited()) {
-            let (to, prepare) = cx.route(share.controller, share.relay, share.errand());
-            cx.send(to, prepare);
-        }
+        shares.iter().filter(|share| share.is_awaited()).for_each(|share| share.ask(cx));
+        let mut commit = Self::voting(record, shares, cx);
         commit.refer_if_due(cx);
         commit
+    }
+
+    fn voting(record: Record, shares: Vec<Share>, cx: &Context) -> Self {
+        let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
+        let (sources, resend_at) = (Participants::new(), cx.now + RESEND_AFTER);
+        Self { record, shares, sources, stage, resend_at }
     }
 
     pub fn attempt(&self) -> AttemptId {
@@ -80,7 +90,7 @@ impl Commit {
         cx: &mut Context,
     ) -> Option<Decision> {
         let proposal = match standing {
-            Standing::Yes(_) if matches!(self.stage, Stage::Withdrawn { .. }) => return None,
+            Standing::Yes(_) if !matches!(self.stage, Stage::Voting { .. }) => return None,
             Standing::Yes(proposal) | Standing::Sealed(proposal) => proposal,
             Standing::Committed(commitment) => return Some(self.commit(commitment, cx)),
             Standing::Aborted(contested) => return Some(self.abort(contested, cx)),
@@ -89,7 +99,12 @@ impl Commit {
         self.shares.iter_mut().find(|share| share.controller == from)?.proposal = Some(proposal);
         self.refer_if_due(cx);
         let highest = self.shares.iter().try_fold(Time(0), |t, s| Some(t.max(s.proposal?)))?;
-        Some(self.commit(Commitment::as_voted(self.attempt().committed_at(highest)), cx))
+        let id = self.attempt().committed_at(highest);
+        if self.shares[0].prepare.is_bookmark {
+            self.read_at(id, cx);
+            return None;
+        }
+        Some(self.commit(Commitment::as_voted(id), cx))
     }
 
     fn refer_if_due(&mut self, cx: &mut Context) {
@@ -109,29 +124,41 @@ impl Commit {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if matches!(self.stage, Stage::Voting { withdraw_at } if cx.now >= withdraw_at) {
-            self.withdraw(cx);
+        match self.stage {
+            Stage::Voting { withdraw_at } if cx.now >= withdraw_at => {
+                let silent = self.shares.iter().find(|share| share.is_awaited());
+                let silent = silent.expect("a vote is missing").controller;
+                self.withdraw(Failure::Unreachable(silent), cx);
+            }
+            Stage::Reading { withdraw_at, .. } if cx.now >= withdraw_at => {
+                self.withdraw(Failure::Contended(self.record.call.object.clone()), cx);
+            }
+            _ => {}
         }
         if cx.now < self.resend_at {
             return;
         }
         self.resend_at = cx.now + RESEND_AFTER;
         for share in &self.shares {
-            let errand = match self.stage {
+            let errand = match &self.stage {
                 Stage::Voting { .. } if share.is_awaited() => share.errand(),
                 Stage::Referred if share.prepare.referral.is_some() => share.errand(),
-                Stage::Withdrawn { .. } => Errand::Withdraw(self.attempt()),
+                Stage::Closing(commitment) => Errand::Outcome {
+                    attempt: self.attempt(),
+                    outcome: Outcome::Committed(commitment.clone()),
+                    asker: Some(share.prepare.coordinator),
+                },
+                Stage::Withdrawn(_) => Errand::Withdraw(self.attempt()),
                 _ => continue,
             };
             cx.press_leader(share.controller, errand);
         }
     }
 
-    /// Stops waiting for a silent participant, so that the others can drop their holds.
-    fn withdraw(&mut self, cx: &mut Context) {
+    /// Stops waiting, so that the participants can drop their holds.
+    fn withdraw(&mut self, failure: Failure, cx: &mut Context) {
         cx.count(Counter::Withdrawn);
-        let silent = self.shares.iter().find(|share| share.is_awaited());
-        self.stage = Stage::Withdrawn { over: silent.expect("a vote is missing").controller };
+        self.stage = Stage::Withdrawn(failure);
         self.shares.iter_mut().for_each(|share| share.proposal = None);
         self.resend_at = cx.now;
     }
@@ -139,7 +166,9 @@ impl Commit {
     fn commit(&self, commitment: Commitment, cx: &mut Context) -> Decision {
         let record = commitment.record(&self.record).clone();
         let history_id = commitment.id;
-        self.announce(&Outcome::Committed(commitment), &record.amended, cx);
+        if !matches!(self.stage, Stage::Closing(_)) {
+            self.announce(&Outcome::Committed(commitment), &record.amended, cx);
+        }
         Decision::Committed(Box::new(Receipt { history_id, record }))
     }
 
@@ -147,7 +176,7 @@ impl Commit {
         self.announce(&Outcome::Aborted, &[], cx);
         let failure = match (contested.first(), &self.stage) {
             (Some(contest), _) => Failure::Contended(contest.object.clone()),
-            (None, Stage::Withdrawn { over }) => Failure::Unreachable(*over),
+            (None, Stage::Withdrawn(failure)) => failure.clone(),
             (None, _) => Failure::Contended(self.record.call.object.clone()),
         };
         Decision::Aborted { failure, contested }
@@ -182,6 +211,11 @@ impl Share {
     /// Whether its vote is wanted before anything else can happen.
     fn is_awaited(&self) -> bool {
         self.proposal.is_none() && self.prepare.referral.is_none()
+    }
+
+    fn ask(&self, cx: &mut Context) {
+        let (to, prepare) = cx.route(self.controller, self.relay, self.errand());
+        cx.send(to, prepare);
     }
 
     fn errand(&self) -> Errand {

@@ -28,7 +28,7 @@ impl Plan {
         attempt: AttemptId,
         invocation: Invocation,
         Finished { verdict, claims, reads }: Finished,
-        Journey { age, stops, .. }: Journey,
+        journey: Journey,
     ) -> Self {
         let record = Record {
             call: invocation.call,
@@ -39,8 +39,9 @@ impl Plan {
             amended: Vec::new(),
             attempt,
             attempts: 1,
-            hops: stops.len().saturating_sub(1) as u16,
+            hops: journey.hops(),
         };
+        let Journey { age, stops, .. } = journey;
         let (earlier_route, insist, decider) = Default::default();
         Self { gateway, age, record, claims, reads, stops, earlier_route, insist, decider }
     }
@@ -51,12 +52,21 @@ impl Plan {
         Some(AttemptId { time, serial: cx.serial() })
     }
 
-    pub(super) fn divide(self, cx: &Context) -> (Record, Vec<Share>) {
-        // Every controller it read from votes, even if it read only at a past identifier.
+    pub(super) fn learn_leaders(&self, cx: &mut Context) {
+        self.stops.iter().for_each(|stop| cx.links.learn_leader(stop.leader));
+    }
+
+    /// Every controller it read from, even if it read only at a past identifier.
+    pub(super) fn participants(&self) -> Participants {
         let mut participants = Participants::new();
         for stop in &self.stops {
             participants.extend(stop.node.controller().filter(|c| !participants.contains(c)));
         }
+        participants
+    }
+
+    pub(super) fn divide(self, cx: &Context) -> (Record, Vec<Share>) {
+        let participants = self.participants();
         let share = |&controller| self.share(controller, &participants, cx);
         let mut shares: Vec<Share> = participants.iter().map(share).collect();
         let place = |controller| participants.iter().position(|&other| other == controller);
@@ -94,6 +104,7 @@ impl Plan {
             receipt: is_home.then(|| (record.call.receipt_key(), Box::new(record.clone()))),
             insist: self.insist,
             referral: None,
+            is_bookmark: false,
         };
         Share { controller, prepare, proposal: None, relay: reporter.filter(is_busy) }
     }

@@ -273,6 +273,10 @@ impl Desk {
     /// For an attempt that the ledger has neither decided nor sealed.
     pub fn handle_inquiry(&mut self, attempt: AttemptId, asker: Asker, cx: &mut Context) {
         match self.pending.get_mut(&attempt) {
+            Some(pending) if pending.vote.prepare.is_bookmark => {
+                cx.count(Counter::BookmarkInquired);
+                self.abort(attempt, Some(asker), Vec::new());
+            }
             Some(pending) => {
                 cx.count(Counter::Sealed);
                 pending.sealed = true;
