@@ -180,6 +180,8 @@ pub enum Counter {
     VotedNo,
     FollowerReported,
     Relayed,
+    DeciderWaited,
+    RanAgain,
     FinishedAtOwner,
     Amended,
     AmendmentAskedAfter,

@@ -88,6 +88,8 @@ pub struct Run {
     pub rank: Rank,
     /// Objects that this transaction has lost before, and must queue for as it reads them.
     pub contested: Vec<Contest>,
+    /// It may finish at an owner even if it meets nothing hot, and so must bring its reads home.
+    pub keeps_reads: bool,
     /// What the program is waiting to read, and the program itself. `None` before it starts.
     pub suspended: Option<(Need, Continuation)>,
     /// How often it was passed between replicas in search of one that could run it.
@@ -99,8 +101,17 @@ pub struct Run {
 
 impl Run {
     pub fn new(gateway: NodeId, invocation: Invocation, journey: Journey, rank: Rank) -> Self {
-        let (contested, suspended, detours, waited_for) = Default::default();
-        Self { gateway, invocation, journey, rank, contested, suspended, detours, waited_for }
+        Self {
+            gateway,
+            invocation,
+            journey,
+            rank,
+            contested: Vec::new(),
+            keeps_reads: false,
+            suspended: None,
+            detours: 0,
+            waited_for: None,
+        }
     }
 
     /// The object whose owner it is bound for.
@@ -308,7 +319,20 @@ impl Mode {
 
     /// Whether it would share the object, but with nobody who adds to one of its tallies.
     pub fn is_exact_read(&self) -> bool {
-        !self.exclusive && self.tallies.iter().any(|tally| tally.min == tally.max)
+        !self.exclusive && self.needs_exact_value()
+    }
+
+    pub fn needs_exact_value(&self) -> bool {
+        self.tallies.iter().any(|tally| tally.min == tally.max)
+    }
+
+    /// Whether the two could conflict at some value of the object.
+    pub fn may_disturb(&self, other: &Self) -> bool {
+        let meet =
+            |a: &TallyClaim, b: &TallyClaim| a.index == b.index && (a.delta, b.delta) != (0, 0);
+        self.exclusive
+            || other.exclusive
+            || self.tallies.iter().any(|own| other.tallies.iter().any(|theirs| meet(own, theirs)))
     }
 
     /// A guess at the same program's use of the object, were it to find it as `latest`.

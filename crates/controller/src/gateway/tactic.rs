@@ -3,7 +3,7 @@
 use hopwire_model::{Claim, ControllerId, ObjectId};
 
 use crate::context::Context;
-use crate::message::Contest;
+use crate::message::{Contest, Mode};
 use crate::owner::Warmth;
 
 pub enum Tactic {
@@ -27,7 +27,17 @@ impl Tactic {
         if !lost.is_empty() && !claims.iter().any(Claim::appends) {
             return Self::Bookmark;
         }
-        Self::for_heat(claims, hot, cx).unwrap_or(Self::Vote)
+        let for_adds = || Self::for_adds(claims, lost, cx);
+        Self::for_heat(claims, hot, cx).or_else(for_adds).unwrap_or(Self::Vote)
+    }
+
+    /// The exact value of a tally that is being added to lasts no longer than a hot object's. If
+    /// it needs such values from several controllers, no one of them can help.
+    fn for_adds(claims: &[Claim], lost: &[Contest], cx: &Context) -> Option<Self> {
+        let busy = lost.iter().find(|contest| contest.mode.needs_exact_value())?;
+        let decider = cx.topology.owner(&busy.object);
+        let mut exact = claims.iter().filter(|claim| Mode::of(claim).needs_exact_value());
+        exact.all(|c| cx.topology.owner(&c.object) == decider).then_some(Self::Refer(decider))
     }
 
     /// It finishes at the owner of the hottest object. Only one controller can vote last, so for

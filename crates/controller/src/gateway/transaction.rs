@@ -201,7 +201,8 @@ impl Transaction {
         let marks = cx.tracer.follows(self.ticket).then(Vec::new);
         let journey = Journey { marks, ..Journey::new(age, self.launches) };
         let rank = if self.attempts == 0 { self.rank } else { Rank::FIRST };
-        let run = Run { contested, ..Run::new(cx.me, invocation, journey, rank) };
+        let keeps_reads = !self.first_loss.is_empty();
+        let run = Run { contested, keeps_reads, ..Run::new(cx.me, invocation, journey, rank) };
         match cx.next_stop(&run) {
             _ if cx.would_be_refused(&run) => self.fail(Failure::Overloaded, cx),
             Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),

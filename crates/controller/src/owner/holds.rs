@@ -3,14 +3,13 @@
 //! On a conflict the older transaction waits and the younger gets No, so waits cannot form a
 //! cycle, and the oldest transaction always gets through.
 //!
-//! Exact readers of a tally and adds to it shut each other out, and each change of sides costs
-//! several trips across the network. Strictly by age they would change sides for every reader, and
-//! a few readers a second would starve both. So the readers that are waiting go as one *party*, in
-//! the place of the one that started it.
+//! A decider takes no hold, but needs the object free for a moment. While it waits for that it is
+//! a *barrier*: transactions that began after it arrived wait behind it, and none gets No for it.
+//! So it waits only for those that began before, and barriers cannot form a cycle either.
 
 use std::time::Duration;
 
-use hopwire_model::{Moment, TallyClaim, Version};
+use hopwire_model::{Moment, TallyClaim, Time, Version};
 use smallvec::SmallVec;
 
 use super::escrow::Spread;
@@ -28,8 +27,6 @@ pub struct Holds {
     /// The shared holders' claims on tallies.
     adds: Holders<(Age, TallyClaim)>,
     reservations: Vec<Reservation>,
-    /// The party that a reader would join. It closes when a member gets its turn.
-    open_party: Option<Age>,
     /// When a writer last got its turn to read the object under reservation.
     last_turn: Option<Moment>,
     /// How long a turn has lately taken.
@@ -46,28 +43,12 @@ pub enum Turn {
 /// and so does a transaction that has lost this object before and is on its way back.
 struct Reservation {
     age: Age,
-    /// The age of the reader that started its party.
-    party: Option<Age>,
+    /// When its transaction began to wait here as a decider.
+    barrier: Option<Time>,
     mode: Mode,
     expires: Moment,
     /// Its transaction has read the object, and is on its way to a vote.
     has_turn: bool,
-}
-
-impl Reservation {
-    fn place(&self) -> Place {
-        Place::of(self.age, self.party)
-    }
-}
-
-/// Where a transaction stands in an object's queue.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Place(Age, Age);
-
-impl Place {
-    fn of(age: Age, party: Option<Age>) -> Self {
-        Self(party.map_or(age, |party| party.min(age)), age)
-    }
 }
 
 /// Who asks for an object.
@@ -89,9 +70,9 @@ impl Claimant {
         }
     }
 
-    fn yields_to(self, party: Option<Age>, reservation: &Reservation) -> bool {
+    fn yields_to(self, reservation: &Reservation) -> bool {
         match self {
-            Self::Voter(age) => reservation.place() < Place::of(age, party),
+            Self::Voter(age) => reservation.barrier.is_none() && reservation.age < age,
             Self::Decider(age) => reservation.has_turn && reservation.age != age,
         }
     }
@@ -110,7 +91,7 @@ impl Claimant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
     Granted,
-    /// Only younger holders are in the way.
+    /// Only younger holders, or a barrier, are in the way.
     Wait,
     /// An older transaction is in the way.
     Denied,
@@ -120,6 +101,9 @@ pub enum Access {
 
 impl Holds {
     pub fn access(&self, claimant: Claimant, mode: &Mode, latest: &Version) -> Access {
+        if matches!(claimant, Claimant::Voter(age) if self.is_behind_barrier(age, mode)) {
+            return Access::Wait;
+        }
         let reserved = self.barring(claimant).filter(|r| r.mode.exclusive || mode.exclusive);
         let readers = mode.exclusive.then(|| self.shared.iter().copied()).into_iter().flatten();
         let plain = claimant.against(reserved.map(|r| r.age).chain(self.exclusive).chain(readers));
@@ -144,32 +128,17 @@ impl Holds {
     }
 
     fn barring(&self, claimant: Claimant) -> impl Iterator<Item = &Reservation> + Clone {
-        let (Claimant::Voter(age) | Claimant::Decider(age)) = claimant;
-        let party = self.party_of(age);
-        self.reservations.iter().filter(move |reservation| claimant.yields_to(party, reservation))
+        self.reservations.iter().filter(move |reservation| claimant.yields_to(reservation))
     }
 
-    fn party_of(&self, age: Age) -> Option<Age> {
-        self.reservations.iter().find(|reservation| reservation.age == age)?.party
+    fn is_behind_barrier(&self, age: Age, mode: &Mode) -> bool {
+        let is_ahead = |r: &&Reservation| r.barrier.is_some_and(|since| since < age.began);
+        self.reservations.iter().filter(is_ahead).any(|r| r.mode.may_disturb(mode))
     }
 
-    /// Only for a reader that waits for nothing else. One that went ahead of an add here, and
-    /// waited behind it at another object, would close a cycle.
-    pub fn join_party(&mut self, age: Age) {
-        if self.party_of(age).is_none() {
-            let has_members =
-                |party: &Age| self.reservations.iter().any(|r| r.party == Some(*party));
-            self.open_party = self.open_party.filter(has_members).or(Some(age));
-            self.set_party(age, self.open_party);
-        }
-    }
-
-    pub fn leave_party(&mut self, age: Age) {
-        self.set_party(age, None);
-    }
-
-    fn set_party(&mut self, age: Age, party: Option<Age>) {
-        self.reservations.iter_mut().filter(|r| r.age == age).for_each(|r| r.party = party);
+    /// Since when deciders have been waiting.
+    pub fn barrier(&self) -> Option<Time> {
+        self.reservations.iter().filter_map(|reservation| reservation.barrier).min()
     }
 
     /// Whether anyone holds, or has reserved, the exact value of a tally.
@@ -184,9 +153,6 @@ impl Holds {
         if self.access(claimant, mode, latest) != Access::Granted {
             let ahead = self.barring(claimant).filter(|r| r.mode.exclusive && !r.has_turn);
             return Turn::In(self.pace * ahead.count() as u32);
-        }
-        if self.open_party == self.party_of(age) {
-            self.open_party = None;
         }
         self.reservations.iter_mut().filter(|r| r.age == age).for_each(|r| r.has_turn = true);
         if mode.exclusive
@@ -217,10 +183,11 @@ impl Holds {
         }
     }
 
-    pub fn reserve(&mut self, age: Age, mode: Mode, expires: Moment) {
-        let party = self.party_of(age).filter(|_| mode.is_exact_read());
-        self.cancel_reservation(age);
-        self.reservations.push(Reservation { age, party, mode, expires, has_turn: false });
+    /// A decider that waits again keeps its first `barrier`, or newcomers would keep passing it.
+    pub fn reserve(&mut self, age: Age, mode: Mode, barrier: Option<Time>, expires: Moment) {
+        let earlier = self.reservations.extract_if(.., |r| r.age == age).next();
+        let barrier = barrier.map(|now| earlier.and_then(|r| r.barrier).unwrap_or(now));
+        self.reservations.push(Reservation { age, barrier, mode, expires, has_turn: false });
     }
 
     pub fn cancel_reservation(&mut self, age: Age) {

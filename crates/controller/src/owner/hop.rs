@@ -125,7 +125,7 @@ impl<S: Store> Owner<S> {
                 }
             }
             Ok(Step::Finished(mut finished)) => {
-                if run.journey.hot.is_empty() {
+                if run.journey.hot.is_empty() && !run.keeps_reads {
                     // It will not be run again.
                     finished.reads = Vec::new();
                 }

@@ -90,7 +90,7 @@ impl<A: Archive> Objects<'_, A> {
         let now = self.cx.now;
         desk.reserve(self.age, std::slice::from_ref(&contest), now);
         let waited = self.cx.fresh_time().map_or(Duration::ZERO, |time| time.since(self.age.began));
-        match desk.table.take_turn(&contest, self.contested.len() == 1, self.age, &latest, now) {
+        match desk.table.take_turn(&contest, self.age, &latest, now) {
             Turn::Now => Ok(true),
             Turn::In(wait) if wait.is_zero() || waited + wait < QUEUE_PATIENCE => Ok(false),
             Turn::In(_) => {

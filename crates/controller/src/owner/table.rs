@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use hopwire_model::{Archive, Claim, HistoryId, Moment, ObjectId, StoreResult, Version};
+use hopwire_model::{Archive, Claim, HistoryId, Moment, ObjectId, StoreResult, Time, Version};
 
 use super::holds::{Access, Claimant, Holds, Turn};
 use super::ledger::Books;
@@ -99,9 +99,29 @@ impl Table {
         row.map(|row| row.is_awaited = true).is_some()
     }
 
-    pub fn reserve(&mut self, Contest { object, mode, .. }: &Contest, age: Age, expires: Moment) {
-        self.rows.entry(object.clone()).or_default().holds.reserve(age, mode.clone(), expires);
-        self.reserved.insert(object.clone());
+    pub fn reserve(&mut self, contest: &Contest, age: Age, barrier: Option<Time>, expires: Moment) {
+        let holds = &mut self.rows.entry(contest.object.clone()).or_default().holds;
+        holds.reserve(age, contest.mode.clone(), barrier, expires);
+        self.reserved.insert(contest.object.clone());
+    }
+
+    pub fn barrier(&self, object: &ObjectId) -> Option<Time> {
+        self.rows.get(object)?.holds.barrier()
+    }
+
+    /// Whether a decider would have to wait, if its next run used the object as `claim` does.
+    pub fn holds_up(
+        &self,
+        claim: &Claim,
+        age: Age,
+        books: &mut Books<impl Archive>,
+    ) -> StoreResult<bool> {
+        let Some(row) = self.rows.get(&claim.object).filter(|row| !row.holds.is_empty()) else {
+            return Ok(false);
+        };
+        let latest = self.latest(&claim.object, books)?;
+        let mode = Mode::of(claim).moved_to(&latest);
+        Ok(row.holds.access(Claimant::Decider(age), &mode, &latest) == Access::Wait)
     }
 
     /// Whether `claim` is on one side of a contest between exact readers and adds. Those last for
@@ -114,16 +134,11 @@ impl Table {
     pub fn take_turn(
         &mut self,
         contest: &Contest,
-        is_only_contest: bool,
         age: Age,
         latest: &Version,
         now: Moment,
     ) -> Turn {
         let row = self.rows.get_mut(&contest.object).expect("it is reserved");
-        match is_only_contest && contest.mode.is_exact_read() {
-            true => row.holds.join_party(age),
-            false => row.holds.leave_party(age),
-        }
         row.holds.take_turn(age, &contest.mode, latest, now)
     }
 

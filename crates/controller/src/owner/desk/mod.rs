@@ -4,6 +4,7 @@
 //! the leader inherited. Nothing on it is ever told to anyone. What it rules goes into the log,
 //! and is reported from the ledger if it commits. So a deposed leader's desk does no harm.
 
+mod deciding;
 mod floor;
 mod waiting;
 
@@ -11,12 +12,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use hopwire_model::{Archive, AttemptId, Moment, ReceiptKey, StoreResult, Time};
+use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, StoreResult, Time};
 use hopwire_vm::Machine;
 
 use super::holds::{Access, Claimant};
 use super::ledger::{Books, Ledger, Pending, Ruling, Vote};
-use super::rerun::{self, Rerun};
 use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
@@ -97,14 +97,33 @@ impl Desk {
             self.cancel_reservations(&prepare);
             return Ok(());
         }
-        let rerun = match &prepare.referral {
-            Some(referral) => rerun::run(referral, &mut self.machine, &self.table, books, cx)?,
-            None => None,
-        };
-        let claims = rerun.as_ref().map_or(&prepare.claims, |rerun| &rerun.claims);
-        let (mut access, mut contested) = (self.judge_request(&prepare, books, cx)?, Vec::new());
+        if prepare.referral.is_some() {
+            return self.judge_referral(prepare, patience, books, cx);
+        }
+        match self.judge_claims(&prepare, &prepare.claims, books, cx)? {
+            (Access::Granted, _) => self.vote_yes(prepare, cx),
+            // Any add that it waited for would leave it stale, and it has better ways to try.
+            (Access::Wait, contested)
+                if prepare.insist || !contested.iter().any(|c| c.mode.needs_exact_value()) =>
+            {
+                self.wait(prepare, contested, patience, cx);
+            }
+            (_, contested) => self.vote_no(&prepare, contested, cx),
+        }
+        Ok(())
+    }
+
+    /// The worst that the request or any of `claims` meets, and the objects that are in the way.
+    fn judge_claims(
+        &self,
+        prepare: &Prepare,
+        claims: &[Claim],
+        books: &mut Books<impl Archive>,
+        cx: &Context,
+    ) -> StoreResult<(Access, Vec<Contest>)> {
+        let (mut access, mut contested) = (self.judge_request(prepare, books, cx)?, Vec::new());
         for claim in claims {
-            let claim_access = self.table.judge(claim, Claimant::of(&prepare), books)?;
+            let claim_access = self.table.judge(claim, Claimant::of(prepare), books)?;
             if claim_access != Access::Granted {
                 let must_queue =
                     claim_access == Access::Stale || self.table.meets_exact_read(claim);
@@ -112,21 +131,7 @@ impl Desk {
             }
             access = access.max(claim_access);
         }
-        match (access, rerun) {
-            (_, None) if prepare.referral.is_some() => {
-                cx.count(Counter::RerunDiverged);
-                self.vote_no(&prepare, contested, cx);
-            }
-            (Access::Granted, None) => self.vote_yes(prepare, cx),
-            (Access::Granted, Some(rerun)) => self.decide(prepare, rerun, books, cx)?,
-            (Access::Wait, _) if cx.now < patience => {
-                cx.count(Counter::PrepareWaited);
-                self.reserve(prepare.age, &contested, cx.now);
-                self.waiting.insert(prepare.age, (prepare, patience));
-            }
-            _ => self.vote_no(&prepare, contested, cx),
-        }
-        Ok(())
+        Ok((access, contested))
     }
 
     /// Judges all but the claims: a request is settled once, its time must be believable, and
@@ -159,33 +164,6 @@ impl Desk {
         self.hold(Pending { vote, sealed: false, since: cx.now });
     }
 
-    /// Commits a second run on the spot. The next one builds on it without waiting for the log.
-    fn decide(
-        &mut self,
-        mut prepare: Prepare,
-        Rerun { claims, amendment }: Rerun,
-        books: &mut Books<impl Archive>,
-        cx: &mut Context,
-    ) -> StoreResult<()> {
-        cx.count(Counter::FinishedAtOwner);
-        let referral = prepare.referral.take().expect("only a referral is run again");
-        self.cancel_reservations(&prepare);
-        prepare.claims = claims;
-        self.cancel_reservations(&prepare);
-        let proposal = referral.highest_proposal.max(prepare.attempt.time).max(self.floor.next());
-        let is_amended = amendment.record != referral.record || !amendment.claims.is_empty();
-        if is_amended {
-            cx.count(Counter::Amended);
-        }
-        let id = prepare.attempt.committed_at(proposal);
-        let commitment = Commitment { id, amendment: is_amended.then(|| Arc::new(amendment)) };
-        let vote = Arc::new(Vote { prepare, proposal });
-        self.receipts.extend(vote.receipt_key());
-        self.commit(&vote, &commitment, books)?;
-        self.rulings.push(Ruling::Decide { vote, commitment });
-        Ok(())
-    }
-
     fn commit(
         &mut self,
         vote: &Vote,
@@ -207,10 +185,9 @@ impl Desk {
 
     fn vote_no(&mut self, prepare: &Prepare, contested: Vec<Contest>, cx: &mut Context) {
         cx.count(Counter::VotedNo);
+        self.stand_down(prepare);
         if prepare.insist {
             self.reserve(prepare.age, &contested, cx.now);
-        } else {
-            self.cancel_reservations(prepare);
         }
         self.abort(prepare.attempt, Some(prepare.coordinator), contested);
     }

@@ -1,8 +1,9 @@
-//! Those who wait their turn: reservations, and prepares that wait for younger holders.
+//! Those who wait their turn: reservations, and prepares that wait for holders or barriers.
 
-use hopwire_model::{Archive, Moment, ObjectId, RequestKey, StoreResult};
+use hopwire_model::{Archive, Moment, ObjectId, RequestKey, StoreResult, Time};
 
 use super::Desk;
+use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Age, Contest, Prepare};
 use crate::owner::ledger::Books;
@@ -10,11 +11,15 @@ use crate::timing::RESERVATION_LIFE;
 
 impl Desk {
     pub fn reserve(&mut self, age: Age, contested: &[Contest], now: Moment) {
+        self.reserve_as(age, None, contested, now);
+    }
+
+    fn reserve_as(&mut self, age: Age, barrier: Option<Time>, contested: &[Contest], now: Moment) {
         if self.table.has_ended(age) {
             return;
         }
         for contest in contested {
-            self.table.reserve(contest, age, now + RESERVATION_LIFE);
+            self.table.reserve(contest, age, barrier, now + RESERVATION_LIFE);
         }
     }
 
@@ -39,29 +44,70 @@ impl Desk {
         }
     }
 
+    /// Keeps a prepare until what is in its way has gone, or its patience has.
+    pub(super) fn wait(
+        &mut self,
+        prepare: Prepare,
+        contested: Vec<Contest>,
+        patience: Moment,
+        cx: &mut Context,
+    ) {
+        if cx.now >= patience {
+            return self.vote_no(&prepare, contested, cx);
+        }
+        let is_decider = prepare.referral.is_some();
+        cx.count(if is_decider { Counter::DeciderWaited } else { Counter::PrepareWaited });
+        let barrier = is_decider.then(|| cx.fresh_time().unwrap_or(prepare.attempt.time));
+        self.reserve_as(prepare.age, barrier, &contested, cx.now);
+        self.waiting.insert(prepare.age, (prepare, patience));
+    }
+
     pub(super) fn stop_waiting(&mut self, age: Age) {
-        if let Some((waiter, _)) = self.waiting.remove(&age)
-            && !waiter.insist
-        {
-            self.cancel_reservations(&waiter);
+        if let Some((waiter, _)) = self.waiting.remove(&age) {
+            self.stand_down(&waiter);
         }
     }
 
-    /// Judges again, oldest first, the prepares that wait for an object whose holders changed.
+    /// A prepare has failed. One that insists keeps its places, but a barrier always goes.
+    pub(super) fn stand_down(&mut self, prepare: &Prepare) {
+        if !prepare.insist || prepare.referral.is_some() {
+            self.cancel_reservations(prepare);
+        }
+    }
+
+    /// Judges again the prepares that wait for an object whose holders changed: the deciders while
+    /// it is free, and then the voters that no barrier holds back, each kind oldest first.
     pub fn judge_waiters(
         &mut self,
         object: &ObjectId,
         books: &mut Books<impl Archive>,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        let mut ages: Vec<Age> = self.table.reserved_by(object).collect();
+        let waiters = self.table.reserved_by(object).filter(|age| self.waiting.contains_key(age));
+        let mut ages: Vec<Age> = waiters.collect();
         ages.sort_unstable();
-        for age in ages {
-            if let Some((prepare, patience)) = self.waiting.remove(&age) {
-                self.judge(prepare, patience, books, cx)?;
+        let is_decider = |age: &Age| self.waiting[age].0.referral.is_some();
+        let (deciders, voters): (Vec<_>, Vec<_>) = ages.into_iter().partition(is_decider);
+        for age in deciders {
+            let claim = self.waiting[&age].0.claims.iter().find(|claim| claim.object == *object);
+            if claim.map_or(Ok(false), |claim| self.table.holds_up(claim, age, books))? {
+                break;
             }
+            self.judge_again(age, books, cx)?;
         }
-        Ok(())
+        let barrier = self.table.barrier(object).unwrap_or(Time::MAX);
+        let mut ahead = voters.into_iter().take_while(|age| age.began <= barrier);
+        ahead.try_for_each(|age| self.judge_again(age, books, cx))
+    }
+
+    fn judge_again(
+        &mut self,
+        age: Age,
+        books: &mut Books<impl Archive>,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        let (prepare, patience) = self.waiting.remove(&age).expect("it was waiting");
+        self.judge(prepare, patience, books, cx)
     }
 
     pub fn tick(&mut self, books: &mut Books<impl Archive>, cx: &mut Context) -> StoreResult<()> {

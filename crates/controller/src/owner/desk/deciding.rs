@@ -1,0 +1,76 @@
+//! Judging a referral: wait until its objects are free, run it again, and commit it on the spot.
+
+use std::sync::Arc;
+
+use hopwire_model::{Archive, Moment, StoreResult};
+
+use super::Desk;
+use crate::api::Counter;
+use crate::context::Context;
+use crate::message::{Commitment, Contest, Prepare};
+use crate::owner::holds::Access;
+use crate::owner::ledger::{Books, Ruling, Vote};
+use crate::owner::rerun::{self, Rerun};
+
+impl Desk {
+    pub(super) fn judge_referral(
+        &mut self,
+        prepare: Prepare,
+        patience: Moment,
+        books: &mut Books<impl Archive>,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        // The first run shows what the second will need. Running it now would be wasted.
+        let mut held = Vec::new();
+        for claim in &prepare.claims {
+            if self.table.holds_up(claim, prepare.age, books)? {
+                held.push(Contest::over(claim, self.table.meets_exact_read(claim)));
+            }
+        }
+        if !held.is_empty() {
+            self.wait(prepare, held, patience, cx);
+            return Ok(());
+        }
+        let referral = prepare.referral.as_ref().expect("only a referral is run again");
+        cx.count(Counter::RanAgain);
+        let Some(rerun) = rerun::run(referral, &mut self.machine, &self.table, books, cx)? else {
+            cx.count(Counter::RerunDiverged);
+            let (_, contested) = self.judge_claims(&prepare, &prepare.claims, books, cx)?;
+            self.vote_no(&prepare, contested, cx);
+            return Ok(());
+        };
+        match self.judge_claims(&prepare, &rerun.claims, books, cx)? {
+            (Access::Granted, _) => self.decide(prepare, rerun, books, cx)?,
+            (Access::Wait, contested) => self.wait(prepare, contested, patience, cx),
+            (_, contested) => self.vote_no(&prepare, contested, cx),
+        }
+        Ok(())
+    }
+
+    /// Commits a second run on the spot. The next one builds on it without waiting for the log.
+    fn decide(
+        &mut self,
+        mut prepare: Prepare,
+        Rerun { claims, amendment }: Rerun,
+        books: &mut Books<impl Archive>,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        cx.count(Counter::FinishedAtOwner);
+        let referral = prepare.referral.take().expect("only a referral is run again");
+        self.cancel_reservations(&prepare);
+        prepare.claims = claims;
+        self.cancel_reservations(&prepare);
+        let proposal = referral.highest_proposal.max(prepare.attempt.time).max(self.floor.next());
+        let is_amended = amendment.record != referral.record || !amendment.claims.is_empty();
+        if is_amended {
+            cx.count(Counter::Amended);
+        }
+        let id = prepare.attempt.committed_at(proposal);
+        let commitment = Commitment { id, amendment: is_amended.then(|| Arc::new(amendment)) };
+        let vote = Arc::new(Vote { prepare, proposal });
+        self.receipts.extend(vote.receipt_key());
+        self.commit(&vote, &commitment, books)?;
+        self.rulings.push(Ruling::Decide { vote, commitment });
+        Ok(())
+    }
+}
