@@ -176,6 +176,8 @@ pub enum Counter {
     Committed,
     Retried,
     AnsweredFromReceipt,
+    PreparedAhead,
+    ReportCameEarly,
     VotedYes,
     VotedNo,
     FollowerReported,

@@ -177,6 +177,8 @@ pub enum Ending {
     Finished {
         invocation: Invocation,
         finished: Finished,
+        /// The attempt that the last stop has begun, if it has.
+        ahead: Option<AttemptId>,
     },
     /// The request was settled before.
     Receipt(Receipt),

@@ -19,6 +19,9 @@ pub const SUSPECT_AFTER: Duration = ms(300);
 pub const RESEND_AFTER: Duration = ms(200);
 /// How long a program may be away before a second copy is launched. Doubles each time.
 pub const RELAUNCH_AFTER: Duration = ms(500);
+/// How long after its launch a program may still send prepares ahead. Later its gateway may have
+/// launched another, which would only meet this one's holds.
+pub const AHEAD_WITHIN: Duration = ms(300);
 /// How long a program waits in one place before it goes home with the reason.
 pub const RUN_PATIENCE: Duration = ms(1_000);
 /// How long a replica that lost its leader expects an election to bring a new one.

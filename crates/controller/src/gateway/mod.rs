@@ -17,6 +17,7 @@ mod transactions;
 use hopwire_model::{AttemptId, ControllerId, Moment};
 
 use self::answers::Answers;
+pub use self::commit::send_ahead;
 use self::read::Reads;
 use self::survey::Surveys;
 use self::transactions::Transactions;

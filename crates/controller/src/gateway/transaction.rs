@@ -116,7 +116,12 @@ impl Transaction {
         }
         cx.trace(self.ticket, || journey.came_home());
         match ending {
-            Ending::Finished { invocation, finished } => {
+            Ending::Finished { invocation, finished, ahead: Some(attempt) } => {
+                self.route = journey.route();
+                let plan = Plan::new(cx.me, attempt, invocation, finished, journey);
+                return Some(self.put_to_vote(plan, Commit::take_up, cx));
+            }
+            Ending::Finished { invocation, finished, ahead: None } => {
                 return self.prepare(journey, invocation, finished, cx);
             }
             Ending::Receipt(receipt) => {
@@ -232,20 +237,29 @@ impl Transaction {
             self.rest(Failure::NoClock, cx);
             return None;
         };
-        self.attempts += 1;
-        let insist = self.attempts >= ATTEMPTS_BEFORE_RESERVING;
+        let insist = self.attempts + 1 >= ATTEMPTS_BEFORE_RESERVING;
         if insist {
             self.insisted_at.extend(self.route.iter().filter_map(|node| node.controller()));
         }
         let first = Plan::new(cx.me, attempt, invocation, finished, journey);
-        let mut plan = Plan { earlier_route, insist, decider, ..first };
+        let plan = Plan { earlier_route, insist, decider, ..first };
+        let begin = if let Tactic::Bookmark = tactic { Commit::bookmark } else { Commit::begin };
+        Some(self.put_to_vote(plan, begin, cx))
+    }
+
+    fn put_to_vote(
+        &mut self,
+        mut plan: Plan,
+        begin: fn(Plan, &mut Context) -> Commit,
+        cx: &mut Context,
+    ) -> AttemptId {
+        self.attempts += 1;
         plan.record.attempts = self.attempts;
-        cx.trace(self.ticket, || Event::Asked { decider, changes: plan.record.appended.clone() });
-        self.phase = Phase::Voting(Box::new(match tactic {
-            Tactic::Bookmark => Commit::bookmark(plan, cx),
-            _ => Commit::begin(plan, cx),
-        }));
-        Some(attempt)
+        let Plan { decider, ref record, .. } = plan;
+        cx.trace(self.ticket, || Event::Asked { decider, changes: record.appended.clone() });
+        let attempt = record.attempt;
+        self.phase = Phase::Voting(Box::new(begin(plan, cx)));
+        attempt
     }
 
     pub fn conclude(&mut self, decision: Decision, answers: &mut Answers, cx: &mut Context) {

@@ -1,7 +1,7 @@
 //! A gateway's open transactions: whether there is room for another, and which of them a
 //! homecoming or a report is for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +12,15 @@ use hopwire_model::{AttemptId, Call, ControllerId};
 use super::answers::Answers;
 use super::leftovers::Leftovers;
 use super::transaction::Transaction;
-use crate::api::{Answer, Failure, Ticket};
+use crate::api::{Answer, Counter, Failure, Ticket};
 use crate::context::Context;
-use crate::message::{Homecoming, Standing};
+use crate::message::{Ending, Homecoming, Standing};
 
 const TRANSACTIONS_MAX: usize = 8_192;
 /// So that one caller, waiting on a contended object, cannot take every place.
 const TRANSACTIONS_PER_CALLER_MAX: usize = TRANSACTIONS_MAX / 2;
+/// A report that is pushed out costs the wait until its prepare is sent again.
+const UNCLAIMED_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Transactions {
@@ -27,6 +29,9 @@ pub struct Transactions {
     /// Each open transaction has a clone of its caller's, so the count is theirs plus one.
     places: HashMap<CompactString, Arc<()>>,
     leftovers: Leftovers,
+    /// The latest votes on unknown attempts. One on a prepare that was sent ahead can overtake
+    /// the program.
+    unclaimed: VecDeque<(AttemptId, ControllerId, Standing)>,
 }
 
 impl Transactions {
@@ -49,11 +54,22 @@ impl Transactions {
     pub fn handle_homecoming(&mut self, home: Homecoming, answers: &mut Answers, cx: &mut Context) {
         let serial = home.journey.age.serial;
         let Some(transaction) = self.open.get_mut(&serial) else { return };
+        let is_ahead = matches!(home.ending, Ending::Finished { ahead: Some(_), .. });
         if let Some(attempt) = transaction.handle_homecoming(home, answers, cx) {
             self.by_attempt.insert(attempt, serial);
-        }
-        if transaction.is_answered() {
+            if is_ahead {
+                self.count_early_reports(attempt, answers, cx);
+            }
+        } else if transaction.is_answered() {
             self.open.remove(&serial);
+        }
+    }
+
+    fn count_early_reports(&mut self, attempt: AttemptId, answers: &mut Answers, cx: &mut Context) {
+        let early = self.unclaimed.iter().filter(|(about, ..)| *about == attempt);
+        for (_, from, standing) in early.cloned().collect::<Vec<_>>() {
+            cx.count(Counter::ReportCameEarly);
+            self.handle_report(from, attempt, standing, answers, cx);
         }
     }
 
@@ -66,6 +82,10 @@ impl Transactions {
         cx: &mut Context,
     ) {
         let Some(&serial) = self.by_attempt.get(&attempt) else {
+            if let Standing::Yes(_) | Standing::Aborted(_) = standing {
+                self.unclaimed.push_front((attempt, from, standing.clone()));
+                self.unclaimed.truncate(UNCLAIMED_MAX);
+            }
             return self.leftovers.handle_report(from, attempt, standing, cx);
         };
         let transaction = self.open.get_mut(&serial).expect("an attempt has its transaction");

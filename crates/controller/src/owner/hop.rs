@@ -13,6 +13,7 @@ use super::lobby::{Obstacle, Visit, Visitor};
 use super::objects::{Halt, Objects};
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
+use crate::gateway::send_ahead;
 use crate::message::{Ending, Homecoming, Message, Run, Stop};
 use crate::timing::{ELECTION_PATIENCE, RUN_PATIENCE};
 
@@ -129,8 +130,9 @@ impl<S: Store> Owner<S> {
                     // It will not be run again.
                     finished.reads = Vec::new();
                 }
+                let ahead = send_ahead(&run, &finished, cx);
                 let Run { gateway, invocation, journey, .. } = *run;
-                let ending = Ending::Finished { invocation, finished };
+                let ending = Ending::Finished { invocation, finished, ahead };
                 cx.send(gateway, Message::Home(Box::new(Homecoming { journey, ending })));
             }
             // As if it had been lost on the way: its gateway launches it again.

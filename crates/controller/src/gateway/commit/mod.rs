@@ -6,11 +6,13 @@
 //! If the attempt has a *decider*, the owner of a hot object, that one is asked last. It runs the
 //! program again, and its vote is the outcome. If it changes nothing, it may be a [`bookmark`].
 
+mod ahead;
 mod bookmark;
 mod plan;
 
 use hopwire_model::{AttemptId, ControllerId, HistoryId, Moment, NodeId, Record, Time};
 
+pub use self::ahead::send_ahead;
 pub use self::plan::Plan;
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;

@@ -1,0 +1,53 @@
+//! Saving a crossing when a program ends far from its gateway, as it does with homed placement.
+//!
+//! The last stop names the attempt and sends the prepares *ahead*, while the program goes home. But
+//! it leaves those of the participants in the gateway's region to the gateway, for which they are
+//! quick. The attempt cannot commit without them. So still nothing commits unless the gateway has
+//! taken it up, and a gateway that has not may launch another run, or say `aborted`.
+//!
+//! If the homecoming is lost, the holds stay until their owners inquire, as if a gateway had died.
+
+use hopwire_model::AttemptId;
+use hopwire_vm::Finished;
+
+use super::{Commit, Plan, Share};
+use crate::api::Counter;
+use crate::context::Context;
+use crate::message::Run;
+use crate::timing::AHEAD_WITHIN;
+
+/// Returns the attempt, if it was worth beginning one here.
+pub fn send_ahead(run: &Run, finished: &Finished, cx: &mut Context) -> Option<AttemptId> {
+    let is_near = |node| cx.topology.region(node) == cx.topology.region(run.gateway);
+    let is_plain = run.journey.launch == 1 && run.journey.hot.is_empty();
+    if is_near(cx.me) || !is_plain || !run.journey.stops.iter().any(|stop| is_near(stop.node)) {
+        return None;
+    }
+    let attempt = Plan::name_attempt(&run.invocation, cx)?;
+    if attempt.time.since(run.invocation.time) > AHEAD_WITHIN {
+        return None;
+    }
+    cx.count(Counter::PreparedAhead);
+    let (invocation, journey) = (run.invocation.clone(), run.journey.clone());
+    let plan = Plan::new(run.gateway, attempt, invocation, finished.clone(), journey);
+    plan.learn_leaders(cx);
+    let (_, shares) = plan.divide(cx);
+    shares.iter().filter(|share| !share.is_near()).for_each(|share| share.ask(cx));
+    Some(attempt)
+}
+
+impl Commit {
+    /// Completes an attempt that the last stop began.
+    pub fn take_up(plan: Plan, cx: &mut Context) -> Self {
+        plan.learn_leaders(cx);
+        let (record, shares) = plan.divide(cx);
+        shares.iter().filter(|share| share.is_near()).for_each(|share| share.ask(cx));
+        Self::voting(record, shares, cx)
+    }
+}
+
+impl Share {
+    fn is_near(&self) -> bool {
+        self.prepare.coordinator.reporter.is_some()
+    }
+}
