@@ -1,7 +1,7 @@
 //! Counting votes, referring and withdrawing.
 
 use super::participant::{Commitment, Count, Outcome, Standing, Time};
-use super::{Commit, Rule};
+use super::{Begun, Commit, Rule};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Coordinator {
@@ -11,6 +11,18 @@ pub struct Coordinator {
     pub referral: Option<Time>,
     /// Announced to the participants, and told to the client.
     pub outcome: Option<Outcome>,
+    /// A bookmark's commit, which its owner has been asked for.
+    pub closing: Option<Commitment>,
+    /// A program that sent prepares ahead has come home in time.
+    pub has_taken_up: bool,
+    /// It has not, and the client was told `aborted`. No participant is told anything.
+    pub has_given_up: bool,
+}
+
+impl Coordinator {
+    pub fn announced(&self) -> Option<Outcome> {
+        self.closing.map(Outcome::Committed).or(self.outcome)
+    }
 }
 
 impl Commit {
@@ -32,6 +44,10 @@ impl Commit {
     fn count_yes(&self, me: &mut Coordinator, from: usize, proposal: Time) -> Option<Commitment> {
         let needed = if self.keeps(Rule::ReferOnlyWithEveryYes) { self.voters } else { 1 };
         let highest = me.count.add(from, proposal, needed)?;
+        if self.begun == Begun::AsABookmark {
+            me.closing = Some(Commitment { id: highest, is_amended: true });
+            return me.closing.filter(|_| !self.keeps(Rule::BookmarkAwaitsItsCommit));
+        }
         if !self.has_decider {
             return Some(Commitment::as_voted(highest));
         }
@@ -43,6 +59,7 @@ impl Commit {
 
     pub(super) fn withdraw(&self, me: &mut Coordinator) {
         if me.has_withdrawn
+            || me.closing.is_some()
             || (me.referral.is_some() && self.keeps(Rule::NoWithdrawalAfterReferral))
         {
             return;

@@ -1,7 +1,7 @@
 //! One attempt: voting, withdrawal, sealing, recovery, closing, forgetting, and finishing at the
-//! owner.
+//! owner. Also a bookmark, and prepares that are sent ahead.
 //!
-//! Stands for the controller's `gateway/{commit,answers}.rs` and
+//! Stands for the controller's `gateway/{commit/,answers.rs}` and
 //! `owner/{mod,desk,ledger,recover}.rs`.
 //!
 //! Nothing ever leaves the network, and nothing has to arrive, so every message may be lost,
@@ -19,7 +19,9 @@ use stateright::{Model, Property};
 
 use self::coordinator::Coordinator;
 use self::participant::{Commitment, Participant, Ruling, Standing, Time};
-pub use self::promises::{ABOVE_PROPOSALS, AGREEMENT, ONE_VOTE, RESOLVABLE, SAVED, TRUE_ANSWER};
+pub use self::promises::{
+    ABOVE_PROPOSALS, AGREEMENT, ONE_VOTE, PINNED, RESOLVABLE, SAVED, TRUE_ANSWER,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -46,10 +48,24 @@ pub enum Rule {
     AnswerWaitsForTheAmended,
     ReceiptWaitsForTheAmended,
     OnlyACommitConfirms,
+
+    InquiryAbortsABookmark,
+    BookmarkAwaitsItsCommit,
+    GatewayKeepsAPrepare,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Begun {
+    ByTheGateway,
+    /// The last stop sends every prepare but the first participant's.
+    Ahead,
+    /// With one voter, whose record comes with the commit.
+    AsABookmark,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Commit {
+    pub begun: Begun,
     /// The participants that vote in the ordinary way.
     pub voters: usize,
     /// Whether one more votes last, and so decides.
@@ -82,6 +98,8 @@ pub enum Step {
     Forget(usize),
     CoordinatorHears(usize, Standing),
     CoordinatorWithdraws,
+    CoordinatorTakesUp,
+    CoordinatorGivesUp,
 }
 
 impl Commit {
@@ -93,7 +111,14 @@ impl Commit {
         self.voters + usize::from(self.has_decider)
     }
 
+    fn is_coordinated(&self, state: &State) -> bool {
+        self.begun != Begun::Ahead || state.coordinator.has_taken_up
+    }
+
     fn votes(&self, state: &State, me: usize, steps: &mut Vec<Step>) {
+        if me == 0 && !self.is_coordinated(state) && self.keeps(Rule::GatewayKeepsAPrepare) {
+            return;
+        }
         if me < self.voters {
             steps.extend([Step::VoteYes(me, 1), Step::VoteYes(me, 2), Step::VoteNo(me)]);
         } else if let Some(highest) = state.coordinator.referral {
@@ -112,7 +137,7 @@ impl Commit {
             Step::VoteNo(me) => self.vote(&mut all[me], Ruling::Abort),
             Step::HearWithdrawal(me) => self.hear_withdrawal(&mut all[me]),
             Step::HearInquiry(me) => self.hear_inquiry(&mut all[me]),
-            Step::HearOutcome(me) => self.hear_outcome(&mut all[me], coordinator.outcome?),
+            Step::HearOutcome(me) => self.hear_outcome(&mut all[me], coordinator.announced()?),
             Step::HearReport(me, from, standing) => self.recover(&mut all[me], from, standing),
             Step::CommitRuling(me) => *has_gone_back |= !all[me].commit_ruling(),
             Step::LoseLeader(me) => all[me].lose_leader(),
@@ -120,6 +145,8 @@ impl Commit {
             Step::Forget(me) => self.forget(all, me),
             Step::CoordinatorHears(from, standing) => self.count(coordinator, from, standing),
             Step::CoordinatorWithdraws => self.withdraw(coordinator),
+            Step::CoordinatorTakesUp => coordinator.has_taken_up = true,
+            Step::CoordinatorGivesUp => coordinator.has_given_up = true,
         }
         if !self.keeps(Rule::ReportOnlyWhatIsCommitted) {
             all.iter_mut().for_each(|me| me.report(me.desk().standing()));
@@ -139,7 +166,10 @@ impl Model for Commit {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        let is_counting = state.coordinator.outcome.is_none();
+        let is_counting = state.coordinator.outcome.is_none() && self.is_coordinated(state);
+        if !self.is_coordinated(state) && !state.coordinator.has_given_up {
+            steps.extend([CoordinatorTakesUp, CoordinatorGivesUp]);
+        }
         // A leader inquires only once its own Yes has committed.
         let may_be_asked = state.proposals().next().is_some();
         for (me, participant) in state.participants.iter().enumerate() {

@@ -1,7 +1,7 @@
 //! What a participant's leader rules, and what any of its replicas may forget.
 
 use super::participant::{Commitment, Count, Outcome, Participant, Ruling, Standing};
-use super::{Commit, Rule};
+use super::{Begun, Commit, Rule};
 
 impl Commit {
     pub(super) fn vote(&self, me: &mut Participant, vote: Ruling) {
@@ -23,7 +23,9 @@ impl Commit {
     }
 
     pub(super) fn hear_inquiry(&self, me: &mut Participant) {
+        let aborts = self.begun == Begun::AsABookmark && self.keeps(Rule::InquiryAbortsABookmark);
         match me.desk().standing() {
+            Some(Standing::Yes(_)) if aborts => me.rule(Ruling::Abort),
             Some(Standing::Yes(_)) => me.rule(Ruling::Seal),
             None if self.keeps(Rule::InquiryFencesDurably) => me.rule(Ruling::Abort),
             None => me.report(Some(Standing::Aborted)),

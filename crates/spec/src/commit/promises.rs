@@ -3,13 +3,14 @@
 use stateright::Property;
 
 use super::participant::{Commitment, Outcome, Participant, Standing, Time};
-use super::{Commit, Rule, State};
+use super::{Begun, Commit, Rule, State};
 
 pub const AGREEMENT: &str = "all agree on the outcome, the identifier and the amendment";
 pub const TRUE_ANSWER: &str = "the coordinator's answer is the outcome";
 pub const ONE_VOTE: &str = "a participant never goes back on a vote or an outcome";
 pub const ABOVE_PROPOSALS: &str = "a commit had every Yes, and is at or above every proposal";
 pub const SAVED: &str = "no answer leaves before each controller has its changes durably";
+pub const PINNED: &str = "a bookmark commits only with the record of its pinned run";
 pub const RESOLVABLE: &str = "the participants can still resolve by themselves";
 
 pub(super) fn all() -> Vec<Property<Commit>> {
@@ -18,7 +19,8 @@ pub(super) fn all() -> Vec<Property<Commit>> {
             state.applied().all(|outcome| Some(outcome) == state.applied().next())
         }),
         Property::always(TRUE_ANSWER, |_, state: &State| {
-            let answer = state.coordinator.outcome;
+            let given_up = state.coordinator.has_given_up.then_some(Outcome::Aborted);
+            let answer = state.coordinator.outcome.or(given_up);
             answer.is_none_or(|answer| state.applied().all(|outcome| outcome == answer))
         }),
         Property::always(ONE_VOTE, |_, state: &State| !state.has_gone_back),
@@ -29,12 +31,19 @@ pub(super) fn all() -> Vec<Property<Commit>> {
         Property::always(SAVED, |model: &Commit, state: &State| {
             !model.may_answer_amended(state) || state.applied().count() == model.participants()
         }),
+        Property::always(PINNED, |model: &Commit, state: &State| {
+            model.begun != Begun::AsABookmark || state.commitment().is_none_or(|c| c.is_amended)
+        }),
         Property::always(RESOLVABLE, Commit::can_resolve),
         Property::sometimes("recovery commits", |_, state: &State| {
             state.coordinator.outcome.is_none()
                 && matches!(state.participants[0].applied, Some(Outcome::Committed(_)))
         }),
         Property::sometimes("the last timeout comes too late", |model: &Commit, state: &State| {
+            if model.begun == Begun::AsABookmark {
+                let is_aborted = state.coordinator.outcome == Some(Outcome::Aborted);
+                return is_aborted && state.coordinator.closing.is_some();
+            }
             let is_late = match model.has_decider {
                 true => state.participants[0].reports.contains(&Standing::Sealed(1)),
                 false => state.coordinator.has_withdrawn,

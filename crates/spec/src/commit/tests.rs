@@ -1,8 +1,11 @@
 use super::*;
 use crate::explore::{assert_breaks, assert_sound};
 
-const PLAIN: Commit = Commit { voters: 2, has_decider: false, without: None };
-const DECIDED: Commit = Commit { voters: 1, has_decider: true, without: None };
+const PLAIN: Commit =
+    Commit { begun: Begun::ByTheGateway, voters: 2, has_decider: false, without: None };
+const DECIDED: Commit = Commit { voters: 1, has_decider: true, ..PLAIN };
+const AHEAD: Commit = Commit { begun: Begun::Ahead, ..PLAIN };
+const BOOKMARK: Commit = Commit { begun: Begun::AsABookmark, voters: 1, ..PLAIN };
 
 #[test]
 fn an_attempt_has_one_outcome_and_can_always_reach_it() {
@@ -12,6 +15,22 @@ fn an_attempt_has_one_outcome_and_can_always_reach_it() {
 #[test]
 fn so_does_one_that_finishes_at_the_owner() {
     assert_sound(DECIDED);
+}
+
+#[test]
+fn so_does_one_whose_prepares_were_sent_ahead() {
+    assert_sound(AHEAD);
+    assert_breaks(Commit { without: Some(Rule::GatewayKeepsAPrepare), ..AHEAD }, TRUE_ANSWER);
+}
+
+#[test]
+fn so_does_a_bookmark() {
+    assert_sound(BOOKMARK);
+    for (rule, promise) in
+        [(Rule::InquiryAbortsABookmark, PINNED), (Rule::BookmarkAwaitsItsCommit, TRUE_ANSWER)]
+    {
+        assert_breaks(Commit { without: Some(rule), ..BOOKMARK }, promise);
+    }
 }
 
 #[test]
