@@ -151,11 +151,13 @@ impl Holds {
     pub fn take_turn(&mut self, age: Age, mode: &Mode, latest: &Version, now: Moment) -> Turn {
         let claimant = Claimant::Voter(age);
         if self.access(claimant, mode, latest) != Access::Granted {
-            let ahead = self.barring(claimant).filter(|r| r.mode.exclusive && !r.has_turn);
+            // An add shares its turn with all the others, and is not turned away for readers.
+            let counts = |other: &Mode| other.exclusive || (goes_alone(other) && goes_alone(mode));
+            let ahead = self.barring(claimant).filter(|r| counts(&r.mode) && !r.has_turn);
             return Turn::In(self.pace * ahead.count() as u32);
         }
         self.reservations.iter_mut().filter(|r| r.age == age).for_each(|r| r.has_turn = true);
-        if mode.exclusive
+        if goes_alone(mode)
             && let Some(began) = self.last_turn.replace(now)
         {
             let took = now.since(began).min(RESERVATION_LIFE);
@@ -215,6 +217,10 @@ impl Holds {
     pub fn is_empty(&self) -> bool {
         self.shared.is_empty() && self.exclusive.is_none() && !self.is_reserved()
     }
+}
+
+fn goes_alone(mode: &Mode) -> bool {
+    mode.exclusive || mode.needs_exact_value()
 }
 
 fn remove<T: PartialEq>(holders: &mut Holders<T>, holder: T) {
