@@ -1,4 +1,5 @@
 mod adds;
+mod ahead;
 mod clock;
 mod deciding;
 mod large;

@@ -24,7 +24,11 @@ pub fn stage() -> World {
 }
 
 pub fn stage_tuned(tuning: Tuning) -> World {
-    let mut world = World::new(Plan { tuning, ..Plan::ordinary(1, 3) });
+    stage_planned(Plan { tuning, ..Plan::ordinary(1, 3) })
+}
+
+pub fn stage_planned(plan: Plan) -> World {
+    let mut world = World::new(plan);
     await_drained(&mut world);
     world.deploy(probe::MODULE);
     world.run_for(ms(1_000));

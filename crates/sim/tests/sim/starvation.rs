@@ -1,11 +1,11 @@
 //! Transactions that a stream of others could starve. Each must settle within two seconds, time
 //! after time, and the stream must outlive it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Ticket};
+use hopwire_controller::{Answer, Counter, Ticket};
 use hopwire_model::NodeId;
 use hopwire_sim::await_drained;
 use hopwire_sim::world::{Notice, World};
@@ -26,13 +26,16 @@ struct Busy {
     sent: usize,
     next_at: Duration,
     open: HashMap<Ticket, Duration>,
+    /// These need only be answered in time.
+    may_fail: HashSet<Ticket>,
 }
 
 impl Busy {
     fn new(world: World, stream: &[&[String]]) -> Self {
         let stream = stream.iter().map(|steps| steps.to_vec()).collect();
         let next_at = world.now();
-        let mut busy = Self { world, stream, sent: 0, next_at, open: HashMap::new() };
+        let (open, may_fail) = Default::default();
+        let mut busy = Self { world, stream, sent: 0, next_at, open, may_fail };
         busy.run_for(ms(500));
         busy
     }
@@ -52,7 +55,11 @@ impl Busy {
             Some(Notice::Answered(ticket, answer)) => {
                 let waited = self.world.now() - self.open.remove(&ticket).unwrap();
                 let is_settled = matches!(answer, Answer::Settled { .. });
-                assert!(is_settled && waited <= DEADLINE, "{answer:?} after {waited:?}");
+                let is_excused = self.may_fail.contains(&ticket);
+                assert!(
+                    (is_settled || is_excused) && waited <= DEADLINE,
+                    "{answer:?} after {waited:?}"
+                );
                 Some((ticket, answer))
             }
             Some(other) => panic!("{other:?}"),
@@ -101,19 +108,54 @@ fn an_exact_read_gets_through_a_stream_of_adds() {
     stream.commits_time_after_time(&[format!("balance {busy}")]);
 }
 
-/// Six readers a second, which is more often than the cell can change sides.
-#[test]
-fn frequent_exact_reads_and_a_stream_of_adds_all_settle_in_a_few_attempts() {
-    let (world, [busy, payer, _]) = opened();
-    let (add, read) = ([format!("force {payer} {busy} 1")], [format!("balance {busy}")]);
-    let mut stream = [&add[..]; 41];
-    stream[0] = &read;
+/// Twenty readers a second, far more often than a cell could change sides between them and adds.
+fn settles_amid_adds_at_the_second_attempt(reader: fn(&[String; 3]) -> Vec<String>) -> World {
+    let (world, cells) = opened();
+    let (add, read) = ([format!("force {} {} 1", cells[1], cells[0])], reader(&cells));
+    let mut stream = [&add[..]; 13];
+    stream[12] = &read;
     let mut busy = Busy::new(world, &stream);
-    while busy.sent < 1_500 {
+    while busy.sent < 1_000 {
         if let Some((_, Answer::Settled { receipt, .. })) = busy.step() {
-            assert!(receipt.record.attempts <= 4, "{receipt:?}");
+            let is_add = receipt.record.call.object.as_str() == cells[1];
+            assert!(receipt.record.attempts <= if is_add { 1 } else { 2 }, "{receipt:?}");
         }
     }
+    busy.world
+}
+
+#[test]
+fn frequent_exact_reads_of_busy_cells_on_two_controllers_hold_up_no_add() {
+    let world = settles_amid_adds_at_the_second_attempt(|[busy, payer, _]| {
+        vec![format!("balance {busy}"), format!("balance {payer}")]
+    });
+    assert_eq!(world.coverage().times(Counter::PrepareWaited), 0);
+}
+
+#[test]
+fn frequent_sweeps_of_a_busy_cell_cost_no_add_a_vote_and_each_runs_again_only_once() {
+    let world = settles_amid_adds_at_the_second_attempt(|[busy, _, heir]| {
+        vec![format!("balance {busy}"), format!("force {busy} {heir} 1")]
+    });
+    let times = |counter| world.coverage().times(counter);
+    assert!(times(Counter::DeciderWaited) > 50);
+    assert_eq!(times(Counter::RanAgain), times(Counter::FinishedAtOwner));
+}
+
+/// Each needs two controllers' cells quiet at once, and they come faster than that can be had.
+#[test]
+fn sweeps_that_cannot_all_have_a_turn_are_turned_away_and_not_the_adds() {
+    let (world, [busy, payer, heir]) = opened();
+    let mut stream = Busy::new(world, &[&[format!("force {payer} {busy} 1")]]);
+    let steps =
+        [format!("balance {busy}"), format!("balance {payer}"), format!("force {busy} {heir} 1")];
+    for round in 0..30 {
+        let sweep = stream.send(round, &steps);
+        stream.may_fail.insert(sweep);
+        stream.run_for(ms(170));
+    }
+    assert!(stream.world.coverage().times(Counter::TurnedAway) > 0);
+    assert!(history(&mut stream.world, &heir).len() > 5);
 }
 
 #[test]
