@@ -1,10 +1,9 @@
 //! What a finished program asks of the objects it touched.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{HistoryId, ObjectId, Revision, State, Version};
+use crate::{HistoryId, ObjectId, Plain, Revision, State, Version};
 
 /// Everything one transaction relied on in one object, and everything it does to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +30,7 @@ pub struct TallyClaim {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
     /// Creates the object, or replaces its plain fields.
-    Put(Bytes),
+    Put(Plain),
     Destroy,
 }
 

@@ -1,5 +1,6 @@
 //! The one binary encoding, used on the wire and on disk.
 
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 /// Of all that a replica keeps on its disk. Raise it whenever any of that is encoded differently:
@@ -12,14 +13,40 @@ pub const FORMAT: u32 = 3;
 pub struct Malformed(#[from] postcard::Error);
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(128);
+    let mut bytes = Vec::with_capacity(256);
     encode_into(value, &mut bytes);
     bytes
 }
 
 /// Appends the encoding of `value` to `bytes`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(value, Appending(bytes)).expect("writing to memory cannot fail");
+}
+
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most numbers, lengths and variants are one byte, which is not worth a call to `memcpy`.
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {

@@ -11,7 +11,7 @@ use compact_str::CompactString;
 
 use crate::schema::{Field, Kind, Type};
 use crate::value::{Reader, Token};
-use crate::{Call, Caller, Digest, ObjectId, ReceiptKey, Role, SLOTS, Time};
+use crate::{Call, Caller, Digest, ObjectId, Plain, ReceiptKey, Role, SLOTS, Time};
 
 pub const KIND: &str = "letter";
 const PREFIX: &str = "letter:";
@@ -113,7 +113,7 @@ impl Letter {
     }
 
     /// Its plain fields, in the order of [`kind`].
-    pub fn encode(&self) -> Bytes {
+    pub fn encode(&self) -> Plain {
         let name_as = |role| if self.caller.role == role { self.caller.name.as_str() } else { "" };
         let (code, reason) =
             self.refusal.as_ref().map_or(("", ""), |(code, reason)| (code, reason));

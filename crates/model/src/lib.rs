@@ -7,6 +7,7 @@ mod history;
 pub mod letter;
 mod log;
 mod object;
+mod plain;
 mod record;
 pub mod schema;
 mod storage;
@@ -21,6 +22,7 @@ pub use digest::Digest;
 pub use history::{Change, Entry, Seq};
 pub use log::{LogEntry, LogPosition, LogWrite, SavedLog, WriteNumber};
 pub use object::{InvalidObjectId, ObjectId, Revision, State, Tallies, Version};
+pub use plain::Plain;
 pub use record::{Call, Caller, ReceiptKey, Record, RequestKey, Role, Verdict};
 pub use schema::Schema;
 pub use storage::{

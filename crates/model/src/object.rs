@@ -4,12 +4,11 @@ use std::borrow::Borrow;
 use std::fmt;
 use std::str::FromStr;
 
-use bytes::Bytes;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{HistoryId, SLOTS};
+use crate::{HistoryId, Plain, SLOTS};
 
 const KIND_BYTES_MAX: usize = 32;
 const NAME_BYTES_MAX: usize = 128;
@@ -32,12 +31,24 @@ impl ObjectId {
     }
 
     pub fn kind(&self) -> &str {
-        self.0.split_once(':').map_or("", |(kind, _)| kind)
+        split_at(&self.0, b':').map_or("", |(kind, _)| kind)
+    }
+
+    /// The kind of the object that `text` names, if it is a valid id.
+    pub fn kind_of(text: &str) -> Option<&str> {
+        let (kind, name) = split_at(text, b':')?;
+        let is_valid = (1..=KIND_BYTES_MAX).contains(&kind.len())
+            && (1..=NAME_BYTES_MAX).contains(&name.len())
+            && consists_of(kind, |b| b.is_ascii_lowercase() | b.is_ascii_digit() | (b == b'_'))
+            && consists_of(name, |b| {
+                b.is_ascii_alphanumeric() | matches!(b, b'-' | b'_' | b'.' | b'@')
+            });
+        is_valid.then_some(kind)
     }
 
     /// What follows the first `@`.
     pub fn home(&self) -> Option<&str> {
-        self.0.split_once('@').map(|(_, home)| home)
+        split_at(&self.0, b'@').map(|(_, home)| home)
     }
 
     pub fn slot(&self) -> u16 {
@@ -53,13 +64,19 @@ impl FromStr for ObjectId {
     type Err = InvalidObjectId;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (kind, name) = text.split_once(':').ok_or(InvalidObjectId)?;
-        let valid = (1..=KIND_BYTES_MAX).contains(&kind.len())
-            && (1..=NAME_BYTES_MAX).contains(&name.len())
-            && kind.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'_')
-            && name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
-        valid.then(|| Self(text.into())).ok_or(InvalidObjectId)
+        Self::kind_of(text).map(|_| Self(text.into())).ok_or(InvalidObjectId)
     }
+}
+
+/// On text as short as an id, `str::split_once` spends most of its time getting ready.
+fn split_at(text: &str, mark: u8) -> Option<(&str, &str)> {
+    let place = text.bytes().position(|byte| byte == mark)?;
+    Some((&text[..place], &text[place + 1..]))
+}
+
+/// Looks at every byte without branching, so that it can take many at a time.
+fn consists_of(text: &str, is_allowed: impl Fn(u8) -> bool) -> bool {
+    text.bytes().fold(true, |so_far, byte| so_far & is_allowed(byte))
 }
 
 impl Borrow<str> for ObjectId {
@@ -86,7 +103,7 @@ pub type Tallies = SmallVec<[i64; 2]>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     /// The plain fields, encoded by the program. Controllers never look inside.
-    pub plain: Bytes,
+    pub plain: Plain,
     /// The tallies, in the order the program declares them. One beyond the end is zero.
     pub tallies: Tallies,
 }

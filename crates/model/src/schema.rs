@@ -250,9 +250,7 @@ impl Type {
             | (Self::String, Token::String(_))
             | (Self::Ref(_), Token::Null) => true,
             (Self::I32, Token::Integer(number)) => i32::try_from(number).is_ok(),
-            (Self::Ref(kind), Token::String(id)) => {
-                id.parse::<ObjectId>().is_ok_and(|id| id.kind() == kind)
-            }
+            (Self::Ref(kind), Token::String(id)) => ObjectId::kind_of(id) == Some(kind),
             _ => false,
         }
     }

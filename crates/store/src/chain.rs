@@ -5,7 +5,7 @@
 //! from the head needs. And a new entry's links follow from those of the entry before it, so
 //! appending reads nothing and updates no index.
 
-use hopwire_model::{Change, Entry, HistoryId, ObjectId, Seq, StoreResult, Version};
+use hopwire_model::{Change, Entry, HistoryId, ObjectId, Seq, StoreResult, Version, encoding};
 use smallvec::SmallVec;
 
 use crate::history::{History, Kind};
@@ -20,7 +20,12 @@ pub(crate) struct Stored<'a> {
     pub body: &'a [u8],
 }
 
-impl Stored<'_> {
+impl<'a> Stored<'a> {
+    /// The id of its object. Empty if the frame is not an entry's.
+    pub fn object(self) -> &'a [u8] {
+        encoding::decode::<(Kind, &[u8])>(self.body).map_or(&[], |(_, object)| object)
+    }
+
     pub fn decode(self, history: &History, object: &ObjectId) -> StoreResult<Linked> {
         let (owner, links, entry): (&str, Links, Entry) =
             history.decode(Kind::Entry, self.offset, self.body)?;

@@ -28,7 +28,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             receipt_retention: Duration::from_secs(24 * 60 * 60),
-            cache_bytes: 160 << 20,
+            cache_bytes: 240 << 20,
             log_segment_bytes: 8 << 20,
             block_bytes: 512 << 10,
         }

@@ -4,13 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::mem;
-use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hopwire_model::{
     Archive, Change, Checkpoint, Checkpoints, Chunk, Entry, Gathering, HistoryId, LogPosition,
-    ObjectId, ReceiptKey, Record, Seq, StoreError, StoreResult, Stretch, Time, Version,
+    ObjectId, ReceiptKey, Record, Seq, StoreError, StoreResult, Stretch, Version,
 };
 use lsm_tree::Cache;
 
@@ -24,13 +23,13 @@ use crate::heads::Heads;
 use crate::history::{History, Kind};
 use crate::index::Shelf;
 use crate::manifest::Manifest;
-use crate::saver::{Changes, Job, Receipts, Report, Saver};
+use crate::saver::{Changes, Job, Report, Saver};
 use crate::saver_link::SaverLink;
 use crate::scan::Groups;
 use crate::snapshot::Snapshot;
 
 /// The indexes get one part in this many of the cache, and heads the rest.
-const INDEX_CACHE_SHARE: usize = 5;
+const INDEX_CACHE_SHARE: usize = 8;
 
 pub struct FileStore {
     options: Options,
@@ -47,15 +46,10 @@ struct Live {
     history: History,
     groups: Groups,
     heads: Heads,
-    appended: Vec<(ObjectId, u64)>,
-    /// Objects that the index on disk does not know: those created since the last checkpoint was
-    /// begun, and those in it while it is being saved.
-    created: BTreeSet<ObjectId>,
-    created_saving: BTreeSet<ObjectId>,
-    receipts: Receipts,
-    /// The receipts of the checkpoint that is being saved.
-    saving: Option<Arc<Receipts>>,
-    newest_record: Time,
+    /// What the indexes on disk do not know: the changes since the last checkpoint was begun, and
+    /// those in it while it is being saved.
+    changes: Changes,
+    saving: Option<Arc<Changes>>,
 }
 
 impl Live {
@@ -69,12 +63,8 @@ impl Live {
             ),
             groups: Groups::default(),
             heads: Heads::new(options.cache_bytes - options.cache_bytes / INDEX_CACHE_SHARE, end),
-            appended: Vec::new(),
-            created: BTreeSet::new(),
-            created_saving: BTreeSet::new(),
-            receipts: Receipts::default(),
+            changes: Changes { newest_record: durable.manifest.newest_record, ..Changes::default() },
             saving: None,
-            newest_record: durable.manifest.newest_record,
             durable,
         }
     }
@@ -97,8 +87,13 @@ impl Live {
         Ok(Some(head))
     }
 
+    /// Newest first.
+    fn unindexed(&self) -> impl Iterator<Item = &Changes> {
+        [&self.changes].into_iter().chain(self.saving.as_deref())
+    }
+
     fn receipt_offset(&self, key: ReceiptKey) -> StoreResult<Option<u64>> {
-        match self.receipts.get(&key).or_else(|| self.saving.as_ref()?.get(&key)) {
+        match self.unindexed().find_map(|changes| changes.receipts.get(&key)) {
             Some(&offset) => Ok(Some(offset)),
             None => self.durable.receipts.get(&key.0),
         }
@@ -162,7 +157,6 @@ impl FileStore {
             Report::Checkpointed(snapshot) => {
                 live.heads.note_indexed(snapshot.manifest.history.bytes);
                 self.saver.discard((mem::replace(&mut live.durable, snapshot), live.saving.take()));
-                self.saver.discard(mem::take(&mut live.created_saving));
             }
             Report::Imported(snapshot) => {
                 self.saver.discard(mem::replace(live, Live::new(snapshot, &self.options)));
@@ -205,10 +199,7 @@ impl Archive for FileStore {
             live.head(object)?;
         }
         let stored = chain::append(&mut live.history, object, live.heads.get(object), &entry)?;
-        live.appended.push((object.clone(), stored.offset));
-        if entry.seq == Seq(1) {
-            live.created.insert(object.clone());
-        }
+        live.changes.appended.push(object, stored.offset);
         live.heads.insert(object, stored, entry.change == Change::Destroyed);
         self.write_full_block()
     }
@@ -219,15 +210,15 @@ impl Archive for FileStore {
         let (id, record): (HistoryId, Record) =
             history.decode(Kind::Record, offset, &history.read(offset)?)?;
         // Judged here, and not by when runs happen to be deleted, so that all replicas agree.
-        let is_kept = id.time >= self.live.newest_record - self.options.receipt_retention;
+        let is_kept = id.time >= self.live.changes.newest_record - self.options.receipt_retention;
         Ok(is_kept.then_some((id, record)))
     }
 
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
         let live = &mut self.live;
-        live.receipts.insert(key, live.history.end());
+        live.changes.receipts.insert(key, live.history.end());
         live.history.append(Kind::Record, id, &(id, record));
-        live.newest_record = live.newest_record.max(id.time);
+        live.changes.newest_record = live.changes.newest_record.max(id.time);
         self.write_full_block()
     }
 
@@ -239,9 +230,8 @@ impl Archive for FileStore {
 
     fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {
         let (live, mut ids) = (&self.live, BTreeSet::new());
-        for created in [&live.created, &live.created_saving] {
-            let above = created.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
-            ids.extend(above.take(limit).cloned());
+        for changes in live.unindexed() {
+            ids.extend(changes.appended.objects(after, limit));
         }
         for run in &live.durable.heads.0 {
             ids.extend(run.objects(after, limit)?);
@@ -256,14 +246,7 @@ impl Checkpoints for FileStore {
         self.write_block()?;
         let live = &mut self.live;
         assert!(live.saving.is_none(), "one checkpoint is saved at a time");
-        // The next interval will be much like this one, and growing a large table is a stall.
-        let room = Receipts::with_capacity_and_hasher(live.receipts.len(), Default::default());
-        let receipts = Arc::new(mem::replace(&mut live.receipts, room));
-        let room = Vec::with_capacity(live.appended.len() + live.appended.len() / 8);
-        let appended = mem::replace(&mut live.appended, room);
-        live.saving = Some(receipts.clone());
-        live.created_saving = mem::take(&mut live.created);
-        let changes = Changes { appended, receipts, newest_record: live.newest_record };
+        let changes = live.saving.insert(Arc::new(live.changes.take())).clone();
         self.saver.send(Job::Checkpoint(checkpoint, changes))
     }
 

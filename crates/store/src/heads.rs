@@ -1,21 +1,27 @@
 //! The last entries of the objects in use.
 //!
 //! This is a cache, and also the only index of what was appended since the last checkpoint: a head
-//! stays until the index on disk knows of it. Heads are kept encoded, which is compact and shares
-//! no memory with the network buffers they came in.
+//! stays until the index on disk knows of it.
+//!
+//! Most objects are touched too seldom to stay in the processor's cache, so what a head costs is
+//! the pointers followed to reach it. A head therefore lies in the table itself, still encoded,
+//! and is its own key: an entry's frame begins with its object's id. The next entry overwrites it.
 
 use std::hash::BuildHasher;
 
-use foldhash::HashMap;
 use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use hopwire_model::ObjectId;
+use smallvec::SmallVec;
 
 use crate::chain::Stored;
 
 /// Growing or sweeping one shard takes microseconds, where one large table would stall the replica.
 const SHARDS: usize = 256;
-/// A table slot, the slack around it, and an allocator's rounding.
-const OVERHEAD_BYTES: usize = 112;
+/// Makes a head three cache lines. An entry takes about 110 bytes besides its plain fields.
+const INLINE_BYTES: usize = 168;
+/// A table is about half empty.
+const SLOT_BYTES: usize = 2 * size_of::<Head>();
 
 pub(crate) struct Heads {
     shards: Vec<Shard>,
@@ -27,21 +33,29 @@ pub(crate) struct Heads {
 
 #[derive(Default)]
 struct Shard {
-    heads: HashMap<ObjectId, Head>,
+    heads: HashTable<Head>,
     bytes: usize,
     bytes_after_sweep: usize,
 }
 
 struct Head {
     offset: u64,
-    body: Box<[u8]>,
+    body: SmallVec<[u8; INLINE_BYTES]>,
     is_destroyed: bool,
     used_since_sweep: bool,
 }
 
 impl Head {
+    fn stored(&self) -> Stored<'_> {
+        Stored { offset: self.offset, body: &self.body }
+    }
+
+    fn is_of(&self, object: &ObjectId) -> bool {
+        self.stored().object() == object.as_str().as_bytes()
+    }
+
     fn bytes(&self) -> usize {
-        self.body.len() + OVERHEAD_BYTES
+        SLOT_BYTES + if self.body.spilled() { self.body.len() } else { 0 }
     }
 }
 
@@ -57,27 +71,34 @@ impl Heads {
     }
 
     pub fn get(&mut self, object: &ObjectId) -> Option<Stored<'_>> {
-        let head = self.shard(object).heads.get_mut(object)?;
+        let hash = self.hasher.hash_one(object.as_str().as_bytes());
+        let head = self.shards[shard_of(hash)].heads.find_mut(hash, |head| head.is_of(object))?;
         head.used_since_sweep = true;
-        Some(Stored { offset: head.offset, body: &head.body })
+        Some(head.stored())
     }
 
     pub fn insert(&mut self, object: &ObjectId, stored: Stored, is_destroyed: bool) {
-        let (budget, indexed) = (self.shard_budget_bytes, self.indexed);
-        let shard = self.shard(object);
+        let hash = self.hasher.hash_one(object.as_str().as_bytes());
+        let rehash = |head: &Head| self.hasher.hash_one(head.stored().object());
+        let (shard, budget) = (&mut self.shards[shard_of(hash)], self.shard_budget_bytes);
         // A shard full of heads that cannot go yet is not swept again until it has grown.
         if shard.bytes > budget.max(shard.bytes_after_sweep + shard.bytes_after_sweep / 8) {
-            shard.sweep(budget - budget / 8, indexed);
+            shard.sweep(budget - budget / 8, self.indexed);
+            shard.heads.shrink_to(budget / SLOT_BYTES, rehash);
         }
-        let Stored { offset, body } = stored;
-        let head = Head { offset, body: body.into(), is_destroyed, used_since_sweep: true };
+        let (offset, body) = (stored.offset, SmallVec::from_slice(stored.body));
+        let head = Head { offset, body, is_destroyed, used_since_sweep: true };
         shard.bytes += head.bytes();
-        shard.bytes -= shard.heads.insert(object.clone(), head).map_or(0, |old| old.bytes());
+        match shard.heads.find_mut(hash, |old| old.is_of(object)) {
+            Some(old) => shard.bytes -= std::mem::replace(old, head).bytes(),
+            None => drop(shard.heads.insert_unique(hash, head, rehash)),
+        }
     }
+}
 
-    fn shard(&mut self, object: &ObjectId) -> &mut Shard {
-        &mut self.shards[self.hasher.hash_one(object) as usize % SHARDS]
-    }
+/// A table uses the highest bits and the lowest.
+fn shard_of(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARDS
 }
 
 impl Shard {
@@ -87,13 +108,13 @@ impl Shard {
         if self.bytes > goal {
             self.evict(goal, indexed, |head| !head.used_since_sweep);
             self.evict(goal, indexed, |_| true);
-            self.heads.values_mut().for_each(|head| head.used_since_sweep = false);
+            self.heads.iter_mut().for_each(|head| head.used_since_sweep = false);
         }
         self.bytes_after_sweep = self.bytes;
     }
 
     fn evict(&mut self, goal: usize, indexed: u64, is_victim: impl Fn(&Head) -> bool) {
-        self.heads.retain(|_, head| {
+        self.heads.retain(|head| {
             let goes = self.bytes > goal && head.offset < indexed && is_victim(head);
             if goes {
                 self.bytes -= head.bytes();

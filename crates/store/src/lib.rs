@@ -15,6 +15,7 @@
 //! Replacing the manifest is the archive's one commit point. Whatever it does not name is cut off
 //! or deleted at the next start, and the log brings the archive forward again.
 
+mod appended;
 mod block;
 mod chain;
 mod directory;

@@ -8,8 +8,9 @@ use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hopwire_model::{Checkpoint, ObjectId, ReceiptKey, StoreError, StoreResult, Time};
+use hopwire_model::{Checkpoint, ReceiptKey, StoreError, StoreResult, Time};
 
+use crate::appended::Appended;
 use crate::block::{Block, BlockFiles, Extent};
 use crate::export::Piece;
 use crate::import::Import;
@@ -17,19 +18,31 @@ use crate::index::{IndexWriter, RunNumbers, Shelf};
 use crate::manifest::Manifest;
 use crate::snapshot::Snapshot;
 
-pub(crate) type Receipts = HashMap<ReceiptKey, u64>;
+type Receipts = HashMap<ReceiptKey, u64>;
 
 /// What the indexes must learn at a checkpoint.
+#[derive(Default)]
 pub(crate) struct Changes {
-    /// Every entry's object and offset, in the order appended.
-    pub appended: Vec<(ObjectId, u64)>,
-    pub receipts: Arc<Receipts>,
+    pub appended: Appended,
+    pub receipts: Receipts,
     pub newest_record: Time,
+}
+
+impl Changes {
+    /// Starts the next interval. It will be much like this one, and growing a table is a stall.
+    pub fn take(&mut self) -> Self {
+        let next = Self {
+            appended: self.appended.with_room_for_as_many(),
+            receipts: Receipts::with_capacity_and_hasher(self.receipts.len(), Default::default()),
+            newest_record: self.newest_record,
+        };
+        std::mem::replace(self, next)
+    }
 }
 
 pub(crate) enum Job {
     Write(Block),
-    Checkpoint(Checkpoint, Changes),
+    Checkpoint(Checkpoint, Arc<Changes>),
     StartImport,
     Import(Piece),
     FinishImport,
@@ -90,7 +103,7 @@ impl Saver {
                     report(Report::Written(self.written.bytes));
                 }
                 Job::Checkpoint(checkpoint, changes) => {
-                    report(Report::Checkpointed(Arc::new(self.checkpoint(checkpoint, changes)?)));
+                    report(Report::Checkpointed(Arc::new(self.checkpoint(checkpoint, &changes)?)));
                 }
                 Job::StartImport => self.start_import()?,
                 Job::Import(piece) => self.import.as_mut().expect(IMPORTING).take(piece)?,
@@ -120,7 +133,7 @@ impl Saver {
         }
     }
 
-    fn checkpoint(&mut self, checkpoint: Checkpoint, changes: Changes) -> StoreResult<Snapshot> {
+    fn checkpoint(&mut self, checkpoint: Checkpoint, changes: &Changes) -> StoreResult<Snapshot> {
         let newest_record = changes.newest_record;
         self.index(changes)?;
         if self.synced != self.written {
@@ -143,19 +156,14 @@ impl Saver {
         Ok(Snapshot { manifest, files: self.files.clone(), heads, receipts })
     }
 
-    fn index(&mut self, changes: Changes) -> StoreResult<()> {
+    fn index(&mut self, changes: &Changes) -> StoreResult<()> {
         let Changes { appended, receipts, newest_record } = changes;
-        let mut heads: Vec<_> =
-            appended.iter().map(|(object, offset)| (object.as_str().as_bytes(), *offset)).collect();
-        // An object's last entry sorts first, and so is the one that is kept.
-        heads.sort_unstable_by_key(|&(object, offset)| (object, std::cmp::Reverse(offset)));
-        heads.dedup_by_key(|&mut (object, _)| object);
-        self.heads.add(heads.into_iter(), newest_record, &mut self.numbers)?;
+        self.heads.add(appended.heads().into_iter(), *newest_record, &mut self.numbers)?;
 
         let mut receipts: Vec<_> = receipts.iter().map(|(key, offset)| (key.0, *offset)).collect();
         receipts.sort_unstable_by_key(|&(key, _)| u128::from_be_bytes(key));
         let receipts = receipts.iter().map(|(key, offset)| (key.as_slice(), *offset));
-        self.receipts.add(receipts, newest_record, &mut self.numbers)
+        self.receipts.add(receipts, *newest_record, &mut self.numbers)
     }
 
     fn start_import(&mut self) -> StoreResult<()> {

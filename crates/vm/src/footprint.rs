@@ -1,9 +1,8 @@
 //! A transaction's read and write sets, and the rules of an object's life.
 
-use bytes::Bytes;
 use hopwire_model::schema::Kind;
 use hopwire_model::value::Reader;
-use hopwire_model::{Claim, ObjectId, Schema, TallyClaim, Verdict, Version, Write};
+use hopwire_model::{Claim, ObjectId, Plain, Schema, TallyClaim, Verdict, Version, Write};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -31,7 +30,7 @@ pub(crate) struct Touched {
     version: Version,
     tallies: SmallVec<[TallyClaim; 1]>,
     /// New plain fields. Always present if this transaction created the object.
-    written: Option<Bytes>,
+    written: Option<Plain>,
     destroyed: bool,
 }
 
@@ -59,7 +58,7 @@ impl Footprint {
 
     /// Creates an object whose id is new by construction, without the hop that reading it might
     /// take. The vote still makes sure that it did not exist.
-    pub fn insert_new(&mut self, object: ObjectId, plain: Bytes) -> Result<Handle, Refusal> {
+    pub fn insert_new(&mut self, object: ObjectId, plain: Plain) -> Result<Handle, Refusal> {
         let need = Need { object, at: None };
         if self.find(&need).is_some() {
             return Err(Refusal::AlreadyExists(need.object));
@@ -99,7 +98,7 @@ impl Footprint {
         if !are_fields_of(touched.kind(schema)?, plain) {
             return Err(Refusal::misuse("the fields do not match the schema"));
         }
-        touched.written = Some(Bytes::copy_from_slice(plain));
+        touched.written = Some(plain.into());
         self.count(plain.len())
     }
 
@@ -166,7 +165,7 @@ impl Touched {
         if self.plain().is_some() {
             return Err(Refusal::AlreadyExists(self.id().clone()));
         }
-        self.written = Some(Bytes::new());
+        self.written = Some(Plain::default());
         Ok(())
     }
 
@@ -241,7 +240,7 @@ impl Touched {
         let write = match &self.written {
             _ if !commits => None,
             _ if self.destroyed => Some(Write::Destroy),
-            Some(new) if self.plain_as_read() != Some(new) => Some(Write::Put(new.clone())),
+            Some(new) if self.plain_as_read() != Some(&new[..]) => Some(Write::Put(new.clone())),
             _ => None,
         };
         Claim { object: self.id().clone(), revision: self.version.revision, tallies, write }

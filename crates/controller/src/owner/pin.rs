@@ -105,14 +105,13 @@ fn page(
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use hopwire_model::{Change, Digest, State, Time, Version};
 
     use super::*;
 
     /// The numbers on a page of a history of 1,000 entries, and how many were fetched for it.
     fn read(entry_bytes: usize, after: u64, limit: usize, cut: u64) -> (Vec<u64>, usize) {
-        let state = State { plain: Bytes::from(vec![0; entry_bytes]), ..State::default() };
+        let state = State { plain: vec![0; entry_bytes].into(), ..State::default() };
         let entry = |seq| Entry {
             seq: Seq(seq),
             history_id: HistoryId::cut_at(Time(seq)),
