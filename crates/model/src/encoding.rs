@@ -20,7 +20,8 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `bytes`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(value, Appending(bytes)).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(value, Appending(bytes))
+        .expect("writing to memory cannot fail");
 }
 
 struct Appending<'a>(&'a mut Vec<u8>);

@@ -63,7 +63,10 @@ impl Live {
             ),
             groups: Groups::default(),
             heads: Heads::new(options.cache_bytes - options.cache_bytes / INDEX_CACHE_SHARE, end),
-            changes: Changes { newest_record: durable.manifest.newest_record, ..Changes::default() },
+            changes: Changes {
+                newest_record: durable.manifest.newest_record,
+                ..Changes::default()
+            },
             saving: None,
             durable,
         }

@@ -74,6 +74,7 @@ function generate(kind) {
   return `
     class ${className} {
       @inline __kind(): string { return "${kind.name}:"; }
+      @inline __hasArray(): bool { return ${plain.some((field) => field.type.array)}; }
       __decode(__handle: i32): bool {
         let __isComplete = true;
         ${plain.map(decodePlain).join("\n")}

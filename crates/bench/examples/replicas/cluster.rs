@@ -103,7 +103,8 @@ impl Node {
             tuning: Default::default(),
             busy_votes: Settings::BUSY_VOTES,
         };
-        let replica = Replica::start(settings, Saved { log, ..Saved::default() }, store, Moment(0))?;
+        let replica =
+            Replica::start(settings, Saved { log, ..Saved::default() }, store, Moment(0))?;
         Ok(Self { replica, arrived: Vec::new(), requests: Vec::new(), spent: Spent::default() })
     }
 

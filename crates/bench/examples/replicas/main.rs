@@ -115,7 +115,8 @@ impl Bench {
 
     fn trade(&mut self, now: Duration) -> Result<()> {
         let (trade, number) = (self.traffic.draw(now), self.trades.len());
-        let (request, run) = (RequestNo { lane: 0, index: number as u32 }, RunName("0123456789.1".into()));
+        let (request, run) =
+            (RequestNo { lane: 0, index: number as u32 }, RunName("0123456789.1".into()));
         let arguments = serde_json::to_value(trade.arguments(request, &self.population, &run))?;
         let sender = self.population.id("account", trade.sender);
         self.trades.push(trade);

@@ -1,4 +1,5 @@
 import * as host from "./host";
+import { decodeText } from "./text";
 
 const OPERATOR = 1;
 
@@ -14,7 +15,7 @@ let known: Caller | null = null;
     const length = host.callerName(0, 0);
     const bytes = heap.alloc(length);
     host.callerName(bytes, length);
-    known = new Caller(String.UTF8.decodeUnsafe(bytes, length), host.callerRole() == OPERATOR);
+    known = new Caller(decodeText(bytes, length), host.callerRole() == OPERATOR);
   }
   return changetype<Caller>(known);
 }

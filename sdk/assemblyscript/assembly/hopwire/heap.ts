@@ -1,5 +1,5 @@
 // The objects that this transaction has in hand. Programs change them as they would any other;
-// at the end each is encoded again, and the host keeps those that differ.
+// at the end each that may have changed is encoded again, and the host keeps those that differ.
 
 import { Blob } from "./blob";
 import * as host from "./host";
@@ -17,6 +17,8 @@ const ADDRESSED = 0;
   unknownFields: Blob | null;
   /** If an earlier version stored fewer fields: its encoding when read, defaults included. */
   asRead: Blob | null;
+  /** The size of the copy of it that follows it in memory, or 0 if there is none to go by. */
+  copyBytes: usize;
 }
 
 let newest: Held | null = null;
@@ -72,16 +74,21 @@ function byHandle(handle: i32): Held | null {
   return held;
 }
 
-// The transform gives each @object class its `__decode` and `__encode`.
+// The transform gives each @object class its `__decode`, `__encode` and `__hasArray`.
 function decode<T>(handle: i32, created: bool): T {
-  const object = changetype<T>(heap.alloc(offsetof<T>()));
+  const bytes: usize = (offsetof<T>() + 7) & ~7;
+  // Only an array can change behind its field. Without one, equal bytes are equal fields.
+  const copyBytes: usize = created || changetype<T>(0).__hasArray() ? 0 : bytes;
+  const address = heap.alloc(bytes + copyBytes);
+  const object = changetype<T>(address);
   const isComplete = object.__decode(handle);
   const encoder = (object: usize): void => changetype<T>(object).__encode();
-  hold(handle, changetype<usize>(object), encoder.index, !isComplete && !created);
+  memory.copy(address + bytes, address, copyBytes);
+  hold(handle, address, copyBytes, encoder.index, !isComplete && !created);
   return object;
 }
 
-function hold(handle: i32, object: usize, encoder: u32, isOld: bool): void {
+function hold(handle: i32, object: usize, copyBytes: usize, encoder: u32, isOld: bool): void {
   const held = changetype<Held>(heap.alloc(offsetof<Held>()));
   held.next = newest;
   held.handle = handle;
@@ -89,6 +96,7 @@ function hold(handle: i32, object: usize, encoder: u32, isOld: bool): void {
   held.encoder = encoder;
   held.unknownFields = Wire.hasMore() ? Wire.rest() : null;
   held.asRead = null;
+  held.copyBytes = copyBytes;
   newest = held;
   highestHandle = max(highestHandle, handle);
   if (isOld) {
@@ -104,7 +112,18 @@ function hold(handle: i32, object: usize, encoder: u32, isOld: bool): void {
   if (unknownFields) Wire.writeRaw(unknownFields);
 }
 
+@inline function equalsItsCopy(held: Held): bool {
+  const bytes = held.copyBytes;
+  let at = held.object;
+  const end = at + bytes;
+  while (at < end && load<u64>(at) == load<u64>(at + bytes)) at += 8;
+  return bytes != 0 && at == end;
+}
+
 function save(held: Held): void {
+  if (equalsItsCopy(held)) return;
+  // From here on the host's fields are not those of the copy.
+  held.copyBytes = 0;
   encode(held);
   const asRead = held.asRead;
   if (asRead && asRead.equals(Wire.start(), Wire.written())) return;

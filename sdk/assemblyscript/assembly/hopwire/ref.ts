@@ -2,6 +2,7 @@ import { Blob } from "./blob";
 import { Heap } from "./heap";
 import * as host from "./host";
 import { refuse } from "./refuse";
+import { decodeText } from "./text";
 
 const AT_SIGN: u8 = 0x40;
 
@@ -43,7 +44,7 @@ const AT_SIGN: u8 = 0x40;
     const end = this.blob.bytes + this.blob.length;
     let start = this.blob.bytes;
     while (start < end && load<u8>(start++) != AT_SIGN) {}
-    return String.UTF8.decodeUnsafe(start, end - start);
+    return decodeText(start, end - start);
   }
 
   @inline get isNull(): bool {
@@ -105,7 +106,7 @@ const AT_SIGN: u8 = 0x40;
 }
 
 function spell(id: Blob): string {
-  return String.UTF8.decodeUnsafe(id.bytes, id.length);
+  return decodeText(id.bytes, id.length);
 }
 
 function refuseAbsent(id: Blob): void {

@@ -3,6 +3,7 @@
 
 import { Blob } from "./blob";
 import * as host from "./host";
+import { decodeText } from "./text";
 
 const NULL: u8 = 0;
 const FALSE: u8 = 1;
@@ -127,13 +128,7 @@ function readString(): string {
   if (length == 0) return "";
   const bytes = cursor;
   cursor += length;
-  const text = __new(length << 1, idof<string>());
-  for (let index: usize = 0; index < length; index++) {
-    const byte = load<u8>(bytes + index);
-    if (byte >= 0x80) return String.UTF8.decodeUnsafe(bytes, length);
-    store<u16>(text + (index << 1), byte);
-  }
-  return changetype<string>(text);
+  return decodeText(bytes, length);
 }
 
 function readId(): Blob {
