@@ -51,6 +51,22 @@ replicas from 30 MB to 350 MB, the store's caches included. The next send got `c
 transactions went on, and after the leader was killed the next commit took 0.5 s. An index on disk
 would lift the bound, and a code of its own would say more than `contended`. Neither is done.
 
+## A share for each firm
+
+At first one firm could take all 250,000 places, and so stop everyone's timers on that controller. A
+test of that showed two more ways to do it:
+
+| How | Now |
+|---|---|
+| Fill the room | A caller may have four letters for each place that is free: 200,000 alone, and 111,111 each for two that grow together |
+| Send them all at once. Only committed letters were counted, so 260,000 got in | The desk counts those that have had a Yes (`desk/room.rs`) |
+| Have thousands fall due together. The courier went by time, 32 at once | Callers take turns (`agenda.rs`) |
+
+A fixed quota was the other choice. Shared among 4,000 firms it would be 62 letters, and anything
+larger can be used up by enough of them. A limit inside the VM would have given a better error. But the
+count differs between replicas and changes while a program travels, so the audit could not have
+replayed that refusal. A No at the vote leaves no record. It still says only `contended`.
+
 ## Upgrades
 
 Each transaction already named its version by hash, and the SDK already kept fields that it did not

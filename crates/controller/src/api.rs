@@ -203,6 +203,7 @@ pub enum Counter {
     LetterWaited,
     DeliverySettled,
     DeliveryFailed,
+    LettersTurnedAway,
 }
 
 pub type Counters = std::collections::BTreeMap<Counter, u64>;

@@ -21,6 +21,7 @@ pub struct Context {
     pub me: NodeId,
     pub topology: Topology,
     pub busy_votes: usize,
+    pub letters_max: usize,
     pub now: Moment,
     pub directory: Subscriber,
     pub links: Links,
@@ -62,6 +63,7 @@ impl Context {
             loopback: VecDeque::new(),
             unhurried: BTreeMap::new(),
             busy_votes: Settings::BUSY_VOTES,
+            letters_max: Settings::LETTERS_MAX,
             own_answers: VecDeque::new(),
             // No disk can be trusted to remember where the last life stopped counting.
             serial: u64::from(me.0) << 52 | random.random::<u64>() >> 13,

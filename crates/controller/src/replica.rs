@@ -31,12 +31,16 @@ pub struct Settings {
     pub tuning: hopwire_consensus::Tuning,
     /// The pending votes at which a controller asks gateways to spare it packets.
     pub busy_votes: usize,
+    /// A controller's room for waiting letters.
+    pub letters_max: usize,
 }
 
 impl Settings {
     /// About 3,000 transactions a second on 30 ms links. With fewer, a relayed errand would cost
     /// two packets in place of one.
     pub const BUSY_VOTES: usize = 300;
+    /// Each is about 150 bytes of every checkpoint.
+    pub const LETTERS_MAX: usize = 250_000;
 }
 
 /// What a node finds on its disk.
@@ -82,10 +86,11 @@ pub struct Replica<S> {
 
 impl<S: Store> Replica<S> {
     pub fn start(settings: Settings, saved: Saved, store: S, now: Moment) -> StoreResult<Self> {
-        let Settings { me, topology, seed, trust_disk, tuning, busy_votes } = settings;
+        let Settings { me, topology, seed, trust_disk, tuning, busy_votes, letters_max } = settings;
         let Saved { log, checkpoint, catalog } = saved;
         let mut cx = Context::new(me, topology, seed, catalog, now);
         cx.busy_votes = busy_votes;
+        cx.letters_max = letters_max;
         let group = hopwire_consensus::Settings {
             replica: me.replica(),
             preferred_leader: topology.preferred_leader(me).replica(),

@@ -151,6 +151,7 @@ fn start_replica<'a>(
         seed: rand::random(),
         trust_disk: trust_disk && !is_empty,
         busy_votes: Settings::BUSY_VOTES,
+        letters_max: Settings::LETTERS_MAX,
         tuning: Default::default(),
     };
     let cache = directory.catalog_cache();

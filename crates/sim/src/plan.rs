@@ -27,6 +27,7 @@ pub struct Plan {
     pub turn_delay: Duration,
     pub chunk_bytes: usize,
     pub busy_votes: usize,
+    pub letters_max: usize,
     pub cells: Shape,
     /// The most calls that clients make at about the same time.
     pub burst: u32,
@@ -57,6 +58,7 @@ impl Plan {
             turn_delay: us(random.pick(&[0, 100, 2_000])),
             chunk_bytes: random.pick(&[1 << 9, 1 << 12, 1 << 20]),
             busy_votes: [0, 3, Settings::BUSY_VOTES][(seed % 3) as usize],
+            letters_max: Settings::LETTERS_MAX,
             cells: Shape {
                 hot: random.pick(&[1, 2, 4, 10]),
                 escrows: random.pick(&[1, 2, 4]),

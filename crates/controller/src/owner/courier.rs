@@ -7,14 +7,15 @@
 //! line and no pending vote could put another before it; a vote yet to be cast cannot, since the
 //! letter's commit raised the floor. Both facts stay true, so a deposed leader does no harm.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_model::letter::{self, Line};
 use hopwire_model::{ControllerId, HistoryId, Moment, ObjectId, Time};
 
+use super::agenda::Agenda;
 use super::ledger::Ledger;
-use super::mailbag::{self, Mailbag, Waiting};
+use super::mailbag::{self, Mailbag, Poster, Waiting};
 use crate::api::{Answer, Counter, Failure, Request, Ticket};
 use crate::context::Context;
 use crate::timing::{DELIVERY_TIMEOUT, RESEND_AFTER, TICK};
@@ -38,8 +39,8 @@ type Place = (Line, HistoryId, u16);
 #[derive(Default)]
 struct Round {
     /// When to look at each letter next. One that has gone, or must wait its turn, is then dropped.
-    agenda: BTreeSet<(Time, ObjectId)>,
-    out: BTreeMap<Ticket, ObjectId>,
+    agenda: Agenda,
+    out: BTreeMap<Ticket, (ObjectId, Poster)>,
     /// After the gateway has said that it is overloaded.
     resume_at: Time,
 }
@@ -62,7 +63,7 @@ impl Courier {
         if mailbag.get(letter).is_some() {
             return self.add(letter, waiting, cx);
         }
-        self.round(waiting, cx).agenda.remove(&(first_look(waiting), letter.clone()));
+        self.round(waiting, cx).agenda.remove(first_look(waiting), letter.clone(), waiting.poster);
         let Some(place) = place(letter, waiting) else { return };
         self.lines.remove(&place);
         if let Some(next) = first_in(&self.lines, place.0).cloned()
@@ -74,7 +75,7 @@ impl Courier {
 
     fn add(&mut self, letter: &ObjectId, waiting: &Waiting, cx: &Context) {
         self.lines.extend(place(letter, waiting).map(|place| (place, letter.clone())));
-        self.round(waiting, cx).agenda.insert((first_look(waiting), letter.clone()));
+        self.round(waiting, cx).agenda.insert(first_look(waiting), letter.clone(), waiting.poster);
     }
 
     fn round(&mut self, waiting: &Waiting, cx: &Context) -> &mut Round {
@@ -85,8 +86,8 @@ impl Courier {
     pub fn handle_answer(&mut self, ticket: Ticket, answer: &Answer, cx: &mut Context) {
         let again_at = cx.passed_time().unwrap_or_default() + RESEND_AFTER;
         for round in self.rounds.values_mut() {
-            let Some(letter) = round.out.remove(&ticket) else { continue };
-            round.agenda.insert((again_at, letter));
+            let Some((letter, poster)) = round.out.remove(&ticket) else { continue };
+            round.agenda.insert(again_at, letter, poster);
             match answer {
                 Answer::Failed(Failure::Overloaded) => round.resume_at = again_at,
                 Answer::Failed(_) => cx.count(Counter::DeliveryFailed),
@@ -98,16 +99,16 @@ impl Courier {
     /// The deliveries to begin now.
     pub fn set_out(&mut self, ledger: &Ledger, cx: &mut Context) -> Vec<(Ticket, Request)> {
         let mut deliveries = Vec::new();
-        self.rounds.retain(|_, round| !round.agenda.is_empty() || !round.out.is_empty());
+        self.rounds.retain(|_, round| round.agenda.next_time().is_some() || !round.out.is_empty());
         for round in self.rounds.values_mut() {
             let Some(now) = cx.passed_time() else { break };
             while round.next_look().is_some_and(|time| time <= now) {
-                let (_, letter) = round.agenda.pop_first().expect("there is a next look");
+                let Some(letter) = round.agenda.pop_due(now) else { break };
                 let Some(waiting) = ledger.mailbag().get(&letter) else { continue };
                 let line = place(&letter, waiting).map(|(line, ..)| line);
                 let is_behind =
                     line.is_some_and(|line| first_in(&self.lines, line) != Some(&letter));
-                if is_behind || round.out.values().any(|out| *out == letter) {
+                if is_behind || round.out.values().any(|(out, _)| *out == letter) {
                     continue;
                 }
                 // With a catalog that is behind, an older version would be asked to deliver it.
@@ -115,12 +116,12 @@ impl Courier {
                     || line.is_some_and(|line| may_be_overtaken(line, waiting.sent, ledger))
                 {
                     cx.count(Counter::LetterWaited);
-                    round.agenda.insert((now + TICK, letter));
+                    round.agenda.insert(now + TICK, letter, waiting.poster);
                     continue;
                 }
                 let (ticket, call) = (cx.own_ticket(), letter::delivery(&letter));
                 deliveries.push((ticket, Request::Send { call, timeout: DELIVERY_TIMEOUT }));
-                round.out.insert(ticket, letter);
+                round.out.insert(ticket, (letter, waiting.poster));
             }
         }
         deliveries
@@ -135,8 +136,8 @@ impl Courier {
 
 impl Round {
     fn next_look(&self) -> Option<Time> {
-        let (time, _) = self.agenda.first().filter(|_| self.out.len() < DELIVERIES_MAX)?;
-        Some(self.resume_at.max(*time))
+        let time = self.agenda.next_time().filter(|_| self.out.len() < DELIVERIES_MAX)?;
+        Some(self.resume_at.max(time))
     }
 }
 

@@ -10,7 +10,7 @@ use hopwire_model::{
 
 use super::entries;
 use super::ledger::{Ledger, Ruling, Vote};
-use super::mailbag::Waiting;
+use super::mailbag::{Poster, Waiting};
 use crate::message::{Age, Amendment, Asker, Commitment, Contest, Prepare};
 
 const ATTEMPT: AttemptId = AttemptId { time: Time(1), serial: 2 };
@@ -94,8 +94,8 @@ fn checkpoint() -> Vec<u8> {
     let state = State { plain: "plain".into(), tallies: [26].into_iter().collect() };
     let latest = Version { revision: Revision::UNBORN, state: Some(state) };
     let backlogs = vec![("account:a", vec![(ID, claim(None), "key")], latest)];
-    let program = Digest::of(b"program");
-    let waiting = Waiting { sent: ID, due: Some(Time(27)), target_slot: 28, program };
+    let (program, poster) = (Digest::of(b"program"), Poster::default());
+    let waiting = Waiting { sent: ID, due: Some(Time(27)), target_slot: 28, program, poster };
     encode(&(floor, closed, pending, decided, backlogs, vec![("letter:a", waiting)]))
 }
 
@@ -107,7 +107,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (3, "1fc81131b76b643e6e02dabb0390566d0044f6fcc5ced42b64a0c827cc13ca36"),
+        (3, "ac8d42fc1e05c479bf94fb4d9a7f890016e59e1aae1802dd3669d82ff28cabfb"),
         "{advice}"
     );
 }

@@ -160,6 +160,7 @@ impl Ledger {
         for pending in std::mem::take(&mut ledger.pending).into_values() {
             ledger.add_pending(Pending { since: now, ..pending });
         }
+        ledger.mailbag.count_shares();
         Ok(ledger)
     }
 

@@ -1,19 +1,19 @@
 //! The letters that this controller's objects have sent, and that are still to be delivered.
 //!
-//! It is part of the ledger, so it is kept in memory and in the checkpoint, and is bounded.
+//! It is part of the ledger, so it is kept in memory and in the checkpoint, and the desk bounds it.
 
 use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use hopwire_model::letter::Letter;
 use hopwire_model::{Claim, Digest, HistoryId, ObjectId, Revision, Time, Write};
 use serde::{Deserialize, Serialize};
 
-/// Each is about 140 bytes of every checkpoint.
-const LETTERS_MAX: usize = 250_000;
-
 #[derive(Default, Serialize, Deserialize)]
 pub struct Mailbag {
     letters: BTreeMap<ObjectId, Waiting>,
+    #[serde(skip)]
+    shares: Shares,
     /// What has come and gone since the courier was last told.
     #[serde(skip)]
     news: Vec<(ObjectId, Waiting)>,
@@ -28,6 +28,25 @@ pub struct Waiting {
     pub due: Option<Time>,
     pub target_slot: u16,
     pub program: Digest,
+    pub poster: Poster,
+}
+
+/// Stands for the caller whose request caused a letter, however many letters lay between.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Poster([u8; 8]);
+
+/// A count of letters, by their poster.
+#[derive(Default)]
+pub struct Shares {
+    by_poster: HashMap<Poster, usize>,
+    total: usize,
+}
+
+impl Poster {
+    pub fn of(letter: &Letter) -> Self {
+        let Digest(hash) = Digest::of_encoded(&letter.caller);
+        Self(*hash.first_chunk().expect("a digest is longer"))
+    }
 }
 
 impl Mailbag {
@@ -36,12 +55,16 @@ impl Mailbag {
         let changed = match &claim.write {
             Some(Write::Put(plain)) if sends(claim) => Letter::decode(plain).map(|letter| {
                 let (due, target_slot) = (letter.due(), letter.target.slot());
-                let waiting =
-                    Waiting { sent: transaction, due, target_slot, program: letter.program };
+                let (program, poster) = (letter.program, Poster::of(&letter));
+                let waiting = Waiting { sent: transaction, due, target_slot, program, poster };
+                self.shares.add(poster, 1);
                 self.letters.insert(claim.object.clone(), waiting);
                 waiting
             }),
-            Some(_) if claim.object.is_letter() => self.letters.remove(&claim.object),
+            Some(_) if claim.object.is_letter() => self
+                .letters
+                .remove(&claim.object)
+                .inspect(|ended| self.shares.remove(ended.poster, 1)),
             _ => None,
         };
         self.news.extend(changed.map(|waiting| (claim.object.clone(), waiting)));
@@ -59,39 +82,39 @@ impl Mailbag {
         std::mem::take(&mut self.news)
     }
 
-    /// A full bag still lets one letter take the place of another, as a timer that repeats does.
-    pub fn has_room_for(&self, claims: &[Claim]) -> bool {
-        let written = claims.iter().filter(|c| c.object.is_letter() && c.write.is_some());
-        self.letters.len() < LETTERS_MAX
-            || written.map(|claim| if sends(claim) { 1 } else { -1 }).sum::<i32>() <= 0
+    pub fn shares(&self) -> &Shares {
+        &self.shares
+    }
+
+    /// After it has been read from a checkpoint.
+    pub fn count_shares(&mut self) {
+        self.letters.values().for_each(|waiting| self.shares.add(waiting.poster, 1));
+    }
+}
+
+impl Shares {
+    pub fn of(&self, poster: Poster) -> usize {
+        self.by_poster.get(&poster).copied().unwrap_or_default()
+    }
+
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    pub fn add(&mut self, poster: Poster, letters: usize) {
+        self.total += letters;
+        *self.by_poster.entry(poster).or_default() += letters;
+    }
+
+    pub fn remove(&mut self, poster: Poster, letters: usize) {
+        self.total -= letters;
+        match self.of(poster) - letters {
+            0 => self.by_poster.remove(&poster),
+            left => self.by_poster.insert(poster, left),
+        };
     }
 }
 
 pub fn sends(claim: &Claim) -> bool {
     claim.object.is_letter() && claim.revision == Revision::UNBORN && claim.write.is_some()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_full_bag_turns_away_only_what_would_add_to_it() {
-        let (sent, program) = (HistoryId::default(), Digest::default());
-        let waiting = Waiting { sent, due: None, target_slot: 0, program };
-        let letters = (0..LETTERS_MAX).map(|n| (format!("letter:{n}").parse().unwrap(), waiting));
-        let full = Mailbag { letters: letters.collect(), news: Vec::new() };
-        let claim = |id: &str, revision, write| Claim {
-            object: id.parse().unwrap(),
-            revision,
-            tallies: Default::default(),
-            write: Some(write),
-        };
-        let send = claim("letter:new", Revision::UNBORN, Write::Put(Default::default()));
-        let deliver = claim("letter:0", Revision::written_by(sent, b""), Write::Destroy);
-        let open = claim("account:a", Revision::UNBORN, Write::Put(Default::default()));
-        assert!(Mailbag::default().has_room_for(std::slice::from_ref(&send)));
-        assert!(!full.has_room_for(&[open.clone(), send.clone()]));
-        assert!(full.has_room_for(&[open]) && full.has_room_for(&[deliver, send]));
-    }
 }

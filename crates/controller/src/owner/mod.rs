@@ -4,6 +4,7 @@
 //! [`desk`], where it judges attempts and rules on them. [`errands`] brings them there. A ruling
 //! goes through the log into the ledger, and only then is it reported, by [`applying`].
 
+mod agenda;
 mod appends;
 mod applying;
 mod courier;

@@ -41,6 +41,7 @@ impl World {
             seed: self.random.random(),
             trust_disk: false,
             busy_votes: self.plan.busy_votes,
+            letters_max: self.plan.letters_max,
             tuning: self.plan.tuning.clone(),
         };
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));

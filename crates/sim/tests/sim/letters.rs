@@ -1,7 +1,10 @@
-//! A courier with more timers for an unreachable controller than it sends at once.
+//! Letters that must not hold up others: those for a lost controller, and those of a greedy firm.
 
 use hopwire_check::probe;
-use hopwire_sim::await_drained;
+use hopwire_controller::{Counter, Request};
+use hopwire_model::{Caller, Role};
+use hopwire_sim::world::{Death, Notice};
+use hopwire_sim::{Plan, await_drained};
 
 use crate::stage::*;
 
@@ -21,4 +24,46 @@ fn letters_for_an_unreachable_controller_delay_no_others_and_arrive_when_it_retu
     world.run_for(ms(30_000));
     await_drained(&mut world);
     assert_eq!(history(&mut world, &lost).len(), 81);
+}
+
+/// Sets `count` timers as `firm`, all for `delay_ms` from now.
+fn timers(firm: &str, cell: &str, count: usize, delay_ms: u64, key: &str) -> Request {
+    let steps = vec![format!("post {cell} {delay_ms} append {cell}"); count];
+    let mut request = send(cell, probe::RUN, &steps, key);
+    if let Request::Send { call, .. } = &mut request {
+        call.caller = Caller { role: Role::Operator, name: firm.into() };
+    }
+    request
+}
+
+#[test]
+fn a_firm_that_sets_all_the_timers_it_can_at_once_leaves_room_for_others() {
+    let mut world = stage_planned(Plan { letters_max: 2_500, ..Plan::ordinary(1, 3) });
+    let [cell, ..] = open_cells(&mut world);
+    for key in 0..13 {
+        world.request(GATEWAY, timers("flood", &cell, 200, 3_600_000, &key.to_string()));
+    }
+    let is_set = |notice: &&Notice| matches!(notice, Notice::Answered(_, a) if is_committed(a));
+    assert_eq!(200 * world.run_for(ms(3_000)).iter().filter(is_set).count(), 2_000);
+
+    // A new leader knows whose they are.
+    world.crash(leader(&world, 0), Death::Killed, FOR_GOOD);
+    world.run_for(ms(1_000));
+    assert!(!is_committed(&world.ask(GATEWAY, timers("flood", &cell, 1, 0, "more"))));
+    assert!(is_committed(&world.ask(GATEWAY, timers("other", &cell, 1, 0, "one"))));
+    assert!(world.coverage().times(Counter::LettersTurnedAway) > 0);
+}
+
+#[test]
+fn a_timer_does_not_wait_behind_all_that_another_firm_has_due() {
+    let mut world = stage();
+    let [flooded, ..] = open_cells(&mut world);
+    let quiet = cells(&world, 0).nth(1).unwrap();
+    assert!(is_committed(&world.ask(GATEWAY, send(&quiet, probe::OPEN, &[], "open"))));
+    for key in 0..10 {
+        world.request(GATEWAY, timers("flood", &flooded, 200, 500, &key.to_string()));
+    }
+    assert!(is_committed(&world.ask(GATEWAY, timers("other", &quiet, 1, 600, "one"))));
+    world.run_for(ms(1_500));
+    assert_eq!(history(&mut world, &quiet).len(), 2);
 }

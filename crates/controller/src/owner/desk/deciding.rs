@@ -69,6 +69,7 @@ impl Desk {
         let commitment = Commitment { id, amendment: is_amended.then(|| Arc::new(amendment)) };
         let vote = Arc::new(Vote { prepare, proposal });
         self.receipts.extend(vote.receipt_key());
+        self.room.promise(vote.prepare.attempt, &vote.prepare.claims);
         self.commit(&vote, &commitment, books)?;
         self.rulings.push(Ruling::Decide { vote, commitment });
         Ok(())

@@ -6,6 +6,7 @@
 
 mod deciding;
 mod floor;
+mod room;
 mod waiting;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use foldhash::{HashMap, HashSet};
 use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, StoreResult, Time};
 use hopwire_vm::Machine;
 
+use self::room::Room;
 use super::holds::{Access, Claimant};
 use super::ledger::{Books, Ledger, Pending, Ruling, Vote};
 use super::table::Table;
@@ -34,6 +36,7 @@ pub struct Desk {
     deciding: HashSet<AttemptId>,
     /// Receipts that a Yes would create, and that the archive does not have yet.
     receipts: HashSet<ReceiptKey>,
+    room: Room,
     /// Prepares waiting for younger holders, each with the end of its patience.
     waiting: BTreeMap<Age, (Prepare, Moment)>,
     /// The lowest and highest times that readers want the floor to reach.
@@ -56,6 +59,7 @@ impl Desk {
             && self.pending.is_empty()
             && self.deciding.is_empty()
             && self.receipts.is_empty()
+            && self.room.is_clear()
     }
 
     pub fn take_rulings(&mut self) -> Vec<Ruling> {
@@ -119,9 +123,13 @@ impl Desk {
         prepare: &Prepare,
         claims: &[Claim],
         books: &mut Books<impl Archive>,
-        cx: &Context,
+        cx: &mut Context,
     ) -> StoreResult<(Access, Vec<Contest>)> {
         let (mut access, mut contested) = (self.judge_request(prepare, books, cx)?, Vec::new());
+        if !self.room.admits(claims, books.ledger.mailbag(), cx.letters_max) {
+            cx.count(Counter::LettersTurnedAway);
+            access = access.max(Access::Denied);
+        }
         for claim in claims {
             let claim_access = self.table.judge(claim, Claimant::of(prepare), books)?;
             if claim_access != Access::Granted {
@@ -134,8 +142,7 @@ impl Desk {
         Ok((access, contested))
     }
 
-    /// Judges all but the claims: a request is settled once, its time must be believable, and
-    /// there must be room for its letters.
+    /// Judges all but the claims: a request is settled once, and its time must be believable.
     fn judge_request(
         &self,
         prepare: &Prepare,
@@ -148,12 +155,7 @@ impl Desk {
             Some((key, _)) => self.receipts.contains(&key) || books.archive.receipt(key)?.is_some(),
             None => false,
         };
-        let is_over_full = !books.ledger.mailbag().has_room_for(&prepare.claims);
-        Ok(if is_from_future || is_repeat || is_over_full {
-            Access::Denied
-        } else {
-            Access::Granted
-        })
+        Ok(if is_from_future || is_repeat { Access::Denied } else { Access::Granted })
     }
 
     fn vote_yes(&mut self, prepare: Prepare, cx: &mut Context) {
@@ -180,6 +182,7 @@ impl Desk {
         let prepare = &pending.vote.prepare;
         prepare.claims.iter().for_each(|claim| self.table.take(claim, prepare.age));
         self.receipts.extend(prepare.receipt.as_ref().map(|(key, _)| *key));
+        self.room.promise(prepare.attempt, &prepare.claims);
         self.pending.insert(prepare.attempt, pending);
     }
 
@@ -265,6 +268,9 @@ impl Desk {
 
     /// The ledger has caught up with one of our rulings, which resolved `vote`.
     pub fn handle_applied(&mut self, ruling: &Ruling, vote: Option<&Vote>) {
+        if let Some(vote) = vote {
+            self.room.settle(vote.prepare.attempt);
+        }
         if let Ruling::Floor(_) = ruling {
             self.floors_in_flight = self.floors_in_flight.saturating_sub(1);
         }
