@@ -30,5 +30,5 @@ pub use api::{
     Ticket,
 };
 pub use message::{Errand, Message, Standing};
-pub use owner::Holdup;
+pub use owner::{Holdup, replay};
 pub use replica::{Output, Replica, Saved, Settings};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopwire_model::{NodeId, Placement, Topology};
 use hopwire_node::NodeOptions;
 use hopwire_node::config::{ClusterConfig, ClusterId, NodeAddress};
-use hopwire_node::tls::KeyFolder;
+use hopwire_node::tls::{KeyFolder, certify};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -30,26 +30,41 @@ pub fn configuration(host: &str) -> (ClusterConfig, String) {
 pub struct Cluster {
     pub config: ClusterConfig,
     pub token: String,
+    pub keys: KeyFolder,
     nodes: Vec<JoinHandle<()>>,
     _folder: TempDir,
 }
 
 impl Cluster {
     pub fn start() -> Self {
+        Self::launch(false)
+    }
+
+    pub fn start_with_tls() -> Self {
+        Self::launch(true)
+    }
+
+    fn launch(uses_tls: bool) -> Self {
         survive_broken_pipes();
         // A loopback address that no other process will pick.
         let [_, high, middle, low] = std::process::id().to_be_bytes();
-        let (config, token) = configuration(&format!("127.{}.{middle}.{low}", high | 128));
+        let (mut config, token) = configuration(&format!("127.{}.{middle}.{low}", high | 128));
         let folder = tempfile::tempdir().unwrap();
+        let keys = KeyFolder(folder.path().join("tls"));
+        if uses_tls {
+            config.set_tls(Some(true));
+            keys.found(config.cluster_id).unwrap();
+            let nodes = config.topology().nodes();
+            nodes.for_each(|node| certify(&keys, config.cluster_id, node, &[]).unwrap());
+        }
         let start = |node: NodeId| {
             let (config, data_dir) = (config.clone(), folder.path().join(node.to_string()));
             hopwire_node::found(&data_dir, &config, node).unwrap();
-            let keys = KeyFolder::beside(&data_dir);
             let options = NodeOptions {
                 config,
                 node,
                 data_dir,
-                keys,
+                keys: keys.clone(),
                 listen: None,
                 trust_disk: false,
                 traces: Default::default(),
@@ -57,7 +72,7 @@ impl Cluster {
             thread::spawn(|| drop(hopwire_node::run(options).inspect_err(|e| eprintln!("{e}"))))
         };
         let nodes = config.topology().nodes().map(start).collect();
-        Self { config, token, nodes, _folder: folder }
+        Self { config, token, keys, nodes, _folder: folder }
     }
 
     /// Says `bytes`, and returns all that the node says. If it is silent for `patience`, it is
@@ -72,8 +87,12 @@ impl Cluster {
             stream.shutdown(Shutdown::Write)?;
             stream.read_to_end(&mut reply)
         });
-        assert!(!self.nodes.iter().any(JoinHandle::is_finished), "a node has stopped");
+        self.assert_running();
         reply
+    }
+
+    pub fn assert_running(&self) {
+        assert!(!self.nodes.iter().any(JoinHandle::is_finished), "a node has stopped");
     }
 }
 

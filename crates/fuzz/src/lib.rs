@@ -9,7 +9,9 @@ mod cluster;
 mod config;
 mod peers;
 mod programs;
+mod rulings;
 mod sockets;
+mod tls;
 
 use std::cell::RefCell;
 
@@ -22,7 +24,7 @@ pub trait Target {
 
 type Setup = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Setup); 10] = [
+pub const TARGETS: [(&str, Setup); 12] = [
     ("arguments", || Box::new(programs::Arguments::new())),
     ("catalog", || Box::new(peers::CatalogCache)),
     ("chunks", || Box::new(archive::Chunks::new())),
@@ -33,6 +35,8 @@ pub const TARGETS: [(&str, Setup); 10] = [
     ("http", || Box::new(sockets::Http::new())),
     ("message", || Box::new(peers::Messages::new())),
     ("module", || Box::new(programs::Modules)),
+    ("rulings", || Box::new(rulings::Rulings::new())),
+    ("tls", || Box::new(tls::Tls::new())),
 ];
 
 pub fn target(name: &str) -> Box<dyn Target> {

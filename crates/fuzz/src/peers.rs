@@ -25,7 +25,7 @@ const TURN: Duration = Duration::from_millis(1);
 const AFTERMATH: Duration = Duration::from_secs(2);
 
 /// A simulated cluster in the thick of its work.
-fn busy_world() -> World {
+pub fn busy_world() -> World {
     let mut world = World::new(Plan::ordinary(1, CONTROLLERS));
     await_service(&mut world, |_, _| {});
     world.deploy(probe::MODULE);
@@ -39,7 +39,7 @@ fn busy_world() -> World {
     world
 }
 
-fn make_requests(world: &mut World, key: &str) {
+pub fn make_requests(world: &mut World, key: &str) {
     let steps =
         ["append cell:a", "offer cell:b cell:c 5", "balance cell:d", "fill cell:b cell:a 1"];
     for ((node, cell), step) in GATEWAYS.into_iter().zip(CELLS).zip(steps) {

@@ -7,12 +7,14 @@ use hopwire_check::probe;
 use hopwire_model::encoding::encode;
 use hopwire_model::{HistoryId, NodeId, Time};
 use hopwire_node::PROTOCOL;
+use hopwire_node::config::ClusterConfig;
 
 use crate::Target;
 use crate::cluster::Cluster;
 
-const NODE: NodeId = NodeId(3);
-const PATIENCE: Duration = Duration::from_millis(10);
+pub const NODE: NodeId = NodeId(3);
+pub const PEER: NodeId = NodeId(4);
+pub const PATIENCE: Duration = Duration::from_millis(10);
 /// Stands for the operator's token, and is as long.
 const TOKEN: &str = "TOKENTOKENTOKENTOKENTOKENTOKENTOKENTOKENTOKENTOK";
 
@@ -102,7 +104,7 @@ fn request(line: &str, body: &[u8]) -> Vec<u8> {
 }
 
 /// The preface, empty settings, and one frame of uncompressed headers.
-fn http2_request(path: &str) -> Vec<u8> {
+pub fn http2_request(path: &str) -> Vec<u8> {
     let bearer = format!("Bearer {TOKEN}");
     let fields =
         [(":method", "GET"), (":scheme", "http"), (":path", path), ("authorization", &bearer)];
@@ -125,9 +127,7 @@ impl Handshake {
 impl Target for Handshake {
     fn seeds(&mut self) -> Vec<Vec<u8>> {
         let config = &self.0.config;
-        let hello =
-            encode(&(PROTOCOL, config.cluster_id, config.topology(), NodeId(4), NODE, 0_u8));
-        let hello = [hello, encode("127.0.0.1:1"), vec![7; 16]].concat();
+        let hello = hello(config);
         // A refusal takes a few bytes, and a challenge with its proof takes 49.
         let socket = config.address(NODE).peer_socket().unwrap();
         let is_challenged = (0..600).any(|_| {
@@ -145,7 +145,13 @@ impl Target for Handshake {
     }
 }
 
-fn frame(payload: &[u8]) -> Vec<u8> {
+/// What `PEER` first says to `NODE`.
+pub fn hello(config: &ClusterConfig) -> Vec<u8> {
+    let hello = encode(&(PROTOCOL, config.cluster_id, config.topology(), PEER, NODE, 0_u8));
+    [hello, encode("127.0.0.1:1"), vec![7; 16]].concat()
+}
+
+pub fn frame(payload: &[u8]) -> Vec<u8> {
     let (length, checksum) = (payload.len() as u32, crc32fast::hash(payload));
     [&length.to_le_bytes(), &checksum.to_le_bytes(), payload].concat()
 }

@@ -61,6 +61,16 @@ fn no_stranger_at_the_peer_port_harms_a_node() {
 }
 
 #[test]
+fn no_stranger_gets_through_tls_or_harms_a_node_by_trying() {
+    assert_survives("tls", 600);
+}
+
+#[test]
+fn a_forged_ruling_stops_a_replica_only_at_a_named_contradiction() {
+    assert_survives("rulings", 20_000);
+}
+
+#[test]
 fn no_malformed_message_harms_a_replica() {
     assert_survives("message", 50_000);
 }

@@ -22,6 +22,7 @@ pub mod world;
 
 pub use batch::{Batch, fresh_seeds};
 pub use coverage::Coverage;
+pub use disk::MemoryStore;
 pub use healing::{await_drained, await_service};
 pub use plan::Plan;
 pub use simulation::{Summary, simulate};

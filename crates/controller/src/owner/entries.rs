@@ -6,9 +6,9 @@
 
 use bytes::Bytes;
 use hopwire_model::encoding::encode_into;
-use hopwire_model::{StoreResult, decode_stored};
+use hopwire_model::{Archive, Moment, StoreResult, decode_stored};
 
-use super::ledger::Ruling;
+use super::ledger::{Ledger, Ruling};
 
 /// A single ruling may be larger, as far as the limits on one transaction allow.
 const ENTRY_BYTES_MAX: usize = 1 << 20;
@@ -30,4 +30,20 @@ pub fn pack(mut rulings: Vec<Ruling>) -> Vec<(Bytes, Vec<Ruling>)> {
 
 pub fn unpack(entry: &[u8]) -> StoreResult<Vec<Ruling>> {
     decode_stored(entry, "an entry of the log")
+}
+
+/// The checkpoint that a log leads to, with no replica around it. This is for the fuzzer.
+pub fn replay<'a>(
+    log: impl IntoIterator<Item = &'a [u8]>,
+    archive: &mut impl Archive,
+) -> StoreResult<Bytes> {
+    let (mut ledger, now) = (Ledger::default(), Moment::default());
+    for entry in log {
+        for ruling in unpack(entry)? {
+            ledger.apply(&ruling, archive, now)?;
+        }
+    }
+    let checkpoint = ledger.save();
+    assert_eq!(Ledger::restore(&checkpoint, now)?.save(), checkpoint);
+    Ok(checkpoint)
 }

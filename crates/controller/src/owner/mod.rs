@@ -39,6 +39,7 @@ use hopwire_vm::Machine;
 
 use self::courier::Courier;
 use self::desk::Desk;
+pub use self::entries::replay;
 use self::heat::Heat;
 pub use self::heat::Warmth;
 pub use self::holdups::Holdup;

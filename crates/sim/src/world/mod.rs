@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use hopwire_controller::{Answer, Request, Status, Ticket};
 use hopwire_directory::{Catalog, Command};
-use hopwire_model::{ControllerId, NodeId, Topology};
+use hopwire_model::{ControllerId, NodeId, SavedLog, Topology};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -178,6 +178,11 @@ impl World {
 
     pub fn catalog(&self, node: NodeId) -> Option<&Catalog> {
         Some(self.process(node)?.replica.catalog())
+    }
+
+    /// What `node` has synced.
+    pub fn log(&self, node: NodeId) -> &SavedLog {
+        &self.machine(node).disk.log
     }
 
     pub fn unanswered(&self, node: NodeId) -> usize {
