@@ -34,7 +34,10 @@ impl Tactic {
     /// The exact value of a tally that is being added to lasts no longer than a hot object's. If
     /// it needs such values from several controllers, no one of them can help.
     fn for_adds(claims: &[Claim], lost: &[Contest], cx: &Context) -> Option<Self> {
-        let busy = lost.iter().find(|contest| contest.mode.needs_exact_value())?;
+        // The second run may have gone another way, and never have met that owner.
+        let is_claimed = |contest: &&Contest| claims.iter().any(|c| c.object == contest.object);
+        let busy =
+            lost.iter().filter(is_claimed).find(|contest| contest.mode.needs_exact_value())?;
         let decider = cx.topology.owner(&busy.object);
         let mut exact = claims.iter().filter(|claim| Mode::of(claim).needs_exact_value());
         exact.all(|c| cx.topology.owner(&c.object) == decider).then_some(Self::Refer(decider))

@@ -89,3 +89,23 @@ fn observations(answer: &Answer) -> Value {
     let Verdict::Returned(result) = &receipt.record.verdict else { panic!("{answer:?}") };
     value::render(result)
 }
+
+/// A delivery whose target has gone still changes its letter, but goes nowhere near the tally.
+#[test]
+fn a_second_attempt_is_not_referred_to_an_owner_that_it_no_longer_visits() {
+    let mut world = stage();
+    let [target, sender, tally] = open_cells(&mut world);
+    let post = [format!("post {target} 500 balance {tally}")];
+    assert!(is_committed(&world.ask(GATEWAY, send(&sender, probe::RUN, &post, "post"))));
+    run_until_shown(&mut world, Sign::Hop, 1);
+    for (controller, held_ms) in [(2, 300), (0, 400)] {
+        let cut = Cut { until: world.now() + ms(held_ms), holds_messages: true };
+        world.cut(&[leader(&world, 1)], &[leader(&world, controller)], cut);
+    }
+    world.run_for(ms(10));
+    let destroy = [format!("destroy {target} {tally}"), format!("force {sender} {tally} 5")];
+    assert!(is_committed(&world.ask(GATEWAY, send(&tally, probe::RUN, &destroy, "destroy"))));
+    world.run_for(ms(2_000));
+    let coverage = world.coverage();
+    assert_eq!([Counter::Retried, Counter::DeliverySettled].map(|c| coverage.times(c)), [1, 1]);
+}
