@@ -184,6 +184,8 @@ pub enum Counter {
     Relayed,
     DeciderWaited,
     RanAgain,
+    LoanShared,
+    LoanOutlivedLeader,
     FinishedAtOwner,
     Amended,
     AmendmentAskedAfter,

@@ -88,6 +88,8 @@ pub struct Run {
     pub rank: Rank,
     /// Objects that this transaction has lost before, and must queue for as it reads them.
     pub contested: Vec<Contest>,
+    /// Its likely decider, if it queues for just one object and would have that one lent.
+    pub borrower: Option<ControllerId>,
     /// It may finish at an owner even if it meets nothing hot, and so must bring its reads home.
     pub keeps_reads: bool,
     /// What the program is waiting to read, and the program itself. `None` before it starts.
@@ -107,6 +109,7 @@ impl Run {
             journey,
             rank,
             contested: Vec::new(),
+            borrower: None,
             keeps_reads: false,
             suspended: None,
             detours: 0,
@@ -242,6 +245,23 @@ pub struct Prepare {
     pub referral: Option<Box<Referral>>,
     /// It only keeps a place for the receipt, whose record will come with the commit.
     pub is_bookmark: bool,
+    /// For the object's owner, and for the decider.
+    pub loan: Option<Box<Loan>>,
+}
+
+/// Lets attempts with the same decider hold a rewritten object together: see `owner/loans.rs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loan {
+    pub object: ObjectId,
+    /// The decider.
+    pub borrower: ControllerId,
+}
+
+impl Loan {
+    /// A loan passes on plain fields, and no tallies.
+    pub fn suits(claim: &Claim) -> bool {
+        claim.rewrites() && claim.tallies.is_empty()
+    }
 }
 
 /// What the owner of a hot object needs to run a program again, and to decide its attempt.

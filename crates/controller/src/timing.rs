@@ -1,4 +1,5 @@
-//! Every timeout of the transaction layer. None of them bears on safety. They suit links of up to
+//! Every timeout of the transaction layer. None of them bears on safety, so long as all
+//! nodes agree on [`LOAN_SPAN`]. They suit links of up to
 //! about 100 ms one way.
 
 use std::time::Duration;
@@ -41,6 +42,11 @@ pub const RESERVATION_LIFE: Duration = ms(500);
 pub const GIVE_UP_AFTER: Duration = ms(1_500);
 /// How long after it began a transaction may expect to be still queueing for a hot object.
 pub const QUEUE_PATIENCE: Duration = ms(900);
+/// How long after it began a transaction may still get a loan. Its decider may have to wait too,
+/// and the client is to hear within two seconds.
+pub const LAST_LOAN: Duration = ms(1_200);
+/// How far apart the attempts that share a loan may be.
+pub const LOAN_SPAN: Duration = ms(250);
 /// How long a survey waits for the slowest node.
 pub const SURVEY_TIMEOUT: Duration = ms(500);
 

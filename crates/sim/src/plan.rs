@@ -44,6 +44,18 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
+        let plan = Self::draw_any(seed);
+        if seed % 10 == 7 { plan.tangled() } else { plan }
+    }
+
+    /// Queues at hot cells grow long enough to share a loan only in a rush of tangles.
+    fn tangled(self) -> Self {
+        let topology = Topology { controllers: self.topology.controllers.max(3), ..self.topology };
+        let cells = Shape { hot: 3, cold: 30, list_length: 100, tangled: true, ..self.cells };
+        Self { topology, cells, burst: 40, ..self }
+    }
+
+    fn draw_any(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let share_of_faults = random.pick(&[0.15, 0.3, 0.6]);
         Self {
@@ -91,7 +103,7 @@ impl Plan {
             chunk_bytes: 1 << 20,
             busy_votes: Settings::BUSY_VOTES,
             faults: Vec::new(),
-            ..Self::draw(seed)
+            ..Self::draw_any(seed)
         }
     }
 

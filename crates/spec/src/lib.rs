@@ -13,5 +13,6 @@
 pub mod adds;
 pub mod commit;
 pub mod explore;
+pub mod loans;
 pub mod receipt;
 pub mod rejoin;

@@ -118,6 +118,18 @@ impl Mix<'_> {
         run(self.cold(), steps)
     }
 
+    /// A second run may refuse, and so leave both cells as they were, or write what it saw elsewhere.
+    pub fn tangle_that_may_fail(&mut self) -> Plan {
+        let mut plan = self.tangle();
+        let (from, to) = (self.hot(), self.escrow());
+        match self.random.random_range(0..10) {
+            0..2 => plan.steps.push(Step::Copy { from, to: plan.object.clone() }),
+            2..4 => plan.steps.push(Step::Pay { from, to, amount: self.amount() }),
+            _ => {}
+        }
+        plan
+    }
+
     /// Exact reads of balances, before and after adds to them.
     fn accounts(&mut self) -> Plan {
         let pair =

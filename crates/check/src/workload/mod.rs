@@ -32,6 +32,8 @@ pub struct Shape {
     pub list_length: usize,
     /// Whether some requests send and cancel letters.
     pub letters: bool,
+    /// Whether most requests rewrite two hot cells.
+    pub tangled: bool,
 }
 
 impl Default for Shape {
@@ -43,6 +45,7 @@ impl Default for Shape {
             cold: 24,
             list_length: 16,
             letters: false,
+            tangled: false,
         }
     }
 }
@@ -70,6 +73,7 @@ pub struct Workload {
     /// By key, until the first reply.
     retirements: BTreeMap<String, Retirement>,
     audit: Option<Audit>,
+    tangled: bool,
 }
 
 impl Workload {
@@ -87,6 +91,7 @@ impl Workload {
             first_sends: Vec::new(),
             retirements: BTreeMap::new(),
             audit: None,
+            tangled: shape.tangled,
         };
         for cell in workload.cells.founders() {
             workload.open(cell);
@@ -166,7 +171,9 @@ impl Workload {
     }
 
     fn new_request(&mut self) -> Call {
-        let plan = self.mix().transaction();
+        let tangles = self.tangled && self.random.random_bool(0.8);
+        let plan =
+            if tangles { self.mix().tangle_that_may_fail() } else { self.mix().transaction() };
         let object = plan.object.clone();
         let key = self.new_key();
         let call = self.send(plan, key.clone());

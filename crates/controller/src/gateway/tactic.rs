@@ -3,7 +3,7 @@
 use hopwire_model::{Claim, ControllerId, ObjectId};
 
 use crate::context::Context;
-use crate::message::{Contest, Mode};
+use crate::message::{Contest, Loan, Mode};
 use crate::owner::Warmth;
 
 pub enum Tactic {
@@ -12,8 +12,8 @@ pub enum Tactic {
     Bookmark,
     /// Finish at this owner.
     Refer(ControllerId),
-    /// Run it again, waiting its turn at each of these objects.
-    Queue(Vec<Contest>),
+    /// Run it again, waiting its turn at each of these objects, perhaps for a loan.
+    Queue(Vec<Contest>, Option<Loan>),
 }
 
 impl Tactic {
@@ -52,7 +52,17 @@ impl Tactic {
         });
         let (_, decider) = doomed.clone().map(|(warmth, owner, _)| (warmth, owner)).max()?;
         let cooler = doomed.filter(|(_, owner, _)| *owner != decider);
-        let cooler: Vec<_> = cooler.map(|(.., claim)| Contest::over(claim, true)).collect();
-        Some(if cooler.is_empty() { Self::Refer(decider) } else { Self::Queue(cooler) })
+        let cooler: Vec<&Claim> = cooler.map(|(.., claim)| claim).collect();
+        let loan = match cooler[..] {
+            [] => return Some(Self::Refer(decider)),
+            [only] if Loan::suits(only) => {
+                Some(Loan { object: only.object.clone(), borrower: decider })
+            }
+            _ => None,
+        };
+        Some(Self::Queue(
+            cooler.into_iter().map(|claim| Contest::over(claim, true)).collect(),
+            loan,
+        ))
     }
 }

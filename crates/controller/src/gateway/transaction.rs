@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_model::{AttemptId, Call, ControllerId, Moment, NodeId, Time};
+use hopwire_model::{AttemptId, Call, Claim, ControllerId, Moment, NodeId, Time};
 use hopwire_vm::{Finished, Invocation};
 use rand::Rng;
 
@@ -16,7 +16,9 @@ use super::tactic::Tactic;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::Context;
-use crate::message::{Age, Contest, Ending, Errand, Homecoming, Journey, Message, Run, Standing};
+use crate::message::{
+    Age, Contest, Ending, Errand, Homecoming, Journey, Loan, Message, Run, Standing,
+};
 use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, RUN_PATIENCE, TICK};
 use crate::trace::{Event, Vote};
 
@@ -41,6 +43,8 @@ pub struct Transaction {
     /// What stood in the way of the first attempt, until the second has failed too.
     first_loss: Vec<Contest>,
     contested: Vec<Contest>,
+    /// The one it would ask for, if it has had to queue for a hot object.
+    loan: Option<Loan>,
     /// Every controller where it may have left a reservation.
     insisted_at: BTreeSet<ControllerId>,
     /// What the client is told if we give up.
@@ -87,6 +91,7 @@ impl Transaction {
             route: Vec::new(),
             first_loss: Vec::new(),
             contested: Vec::new(),
+            loan: None,
             insisted_at: BTreeSet::new(),
             obstacle: Failure::Overloaded,
             may_have_committed: false,
@@ -207,7 +212,10 @@ impl Transaction {
         let journey = Journey { marks, ..Journey::new(age, self.launches) };
         let rank = if self.attempts == 0 { self.rank } else { Rank::FIRST };
         let keeps_reads = !self.first_loss.is_empty();
-        let run = Run { contested, keeps_reads, ..Run::new(cx.me, invocation, journey, rank) };
+        // Nobody can take a loan's turn away, so it must not be kept while waiting for another.
+        let borrower = self.loan.as_ref().filter(|_| contested.len() == 1).map(|l| l.borrower);
+        let run =
+            Run { contested, borrower, keeps_reads, ..Run::new(cx.me, invocation, journey, rank) };
         match cx.next_stop(&run) {
             _ if cx.would_be_refused(&run) => self.fail(Failure::Overloaded, cx),
             Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),
@@ -226,7 +234,8 @@ impl Transaction {
         let earlier_route = std::mem::replace(&mut self.route, journey.route());
         let tactic = Tactic::choose(&finished.claims, &journey.hot, &self.first_loss, cx);
         let decider = match tactic {
-            Tactic::Queue(objects) => {
+            Tactic::Queue(objects, loan) => {
+                self.loan = loan;
                 self.queue_for(objects, cx);
                 return None;
             }
@@ -241,8 +250,12 @@ impl Transaction {
         if insist {
             self.insisted_at.extend(self.route.iter().filter_map(|node| node.controller()));
         }
+        let loan = self.loan.clone().filter(|loan| {
+            let is_lent = |claim: &Claim| claim.object == loan.object && Loan::suits(claim);
+            decider == Some(loan.borrower) && finished.claims.iter().any(is_lent)
+        });
         let first = Plan::new(cx.me, attempt, invocation, finished, journey);
-        let plan = Plan { earlier_route, insist, decider, ..first };
+        let plan = Plan { earlier_route, insist, decider, loan, ..first };
         let begin = if let Tactic::Bookmark = tactic { Commit::bookmark } else { Commit::begin };
         Some(self.put_to_vote(plan, begin, cx))
     }

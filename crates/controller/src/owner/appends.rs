@@ -3,7 +3,7 @@
 //! Adds share an object, so their outcomes can arrive in any order, while a history must follow
 //! the order of identifiers. A committed add therefore gets its sequence number only when no
 //! pending one could still come before it. Its client does not wait for that, and its amount
-//! counts at once.
+//! counts at once. Rewrites that share a loan take the same way.
 
 use std::collections::BTreeMap;
 
@@ -26,7 +26,7 @@ pub struct Appends {
 #[derive(Default)]
 struct Proposals {
     ascending: SmallVec<[Time; 2]>,
-    /// A write is pending, and so nothing else is.
+    /// A write is pending, and so no add is.
     is_write: bool,
 }
 
@@ -67,7 +67,7 @@ impl Appends {
         if !self.may_change(object, id.time) && !self.backlogs.contains_key(object) {
             return append(claim, id, request.clone(), archive);
         }
-        let latest = claim.applied_to(&self.latest(object, archive)?, id);
+        let latest = after(claim, id, self.latest(object, archive)?, self.last_backlogged(object));
         let mut adds = self.backlogs.remove(object).map(|backlog| backlog.adds).unwrap_or_default();
         adds.insert(id, (claim.clone(), request.clone()));
         self.backlogs.insert(object.clone(), Backlog { adds, latest });
@@ -109,9 +109,20 @@ impl Appends {
         self.pending.get(object).is_some_and(|proposals| proposals.is_write)
     }
 
+    pub fn last_backlogged(&self, object: &ObjectId) -> Option<HistoryId> {
+        self.backlogs.get(object)?.adds.keys().next_back().copied()
+    }
+
     pub fn backlog(&self, object: &ObjectId) -> usize {
         self.backlogs.get(object).map_or(0, |backlog| backlog.adds.len())
     }
+}
+
+/// `latest` once `claim` has committed too, given the highest identifier that has. Adds commute,
+/// but of the rewrites under a loan only the last one shows.
+pub fn after(claim: &Claim, id: HistoryId, latest: Version, highest: Option<HistoryId>) -> Version {
+    let is_overwritten = claim.write.is_some() && highest > Some(id);
+    if is_overwritten { latest } else { claim.applied_to(&latest, id) }
 }
 
 fn append(

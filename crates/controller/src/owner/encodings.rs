@@ -11,7 +11,7 @@ use hopwire_model::{
 use super::entries;
 use super::ledger::{Ledger, Ruling, Vote};
 use super::mailbag::{Poster, Waiting};
-use crate::message::{Age, Amendment, Asker, Commitment, Contest, Prepare};
+use crate::message::{Age, Amendment, Asker, Commitment, Contest, Loan, Prepare};
 
 const ATTEMPT: AttemptId = AttemptId { time: Time(1), serial: 2 };
 const ID: HistoryId = HistoryId { time: Time(3), serial: 4 };
@@ -61,6 +61,7 @@ fn vote() -> Arc<Vote> {
         insist: true,
         referral: None,
         is_bookmark: false,
+        loan: Some(Box::new(Loan { object: claim(None).object, borrower: ControllerId(29) })),
     };
     Arc::new(Vote { prepare, proposal: Time(19) })
 }
@@ -107,7 +108,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (3, "ac8d42fc1e05c479bf94fb4d9a7f890016e59e1aae1802dd3669d82ff28cabfb"),
+        (4, "1343ef706ce40b251c11879efb8f4b7bf088d381d82047fe399ee06d540eda68"),
         "{advice}"
     );
 }

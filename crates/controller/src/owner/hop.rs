@@ -98,6 +98,7 @@ impl<S: Store> Owner<S> {
             age: run.journey.age,
             cut: run.journey.cut,
             contested: &run.contested,
+            borrower: run.borrower,
             waited_for: &mut run.waited_for,
             heat: &self.heat,
             hot: &mut run.journey.hot,

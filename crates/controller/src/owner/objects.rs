@@ -2,23 +2,24 @@
 
 use std::time::Duration;
 
-use hopwire_model::{Archive, HistoryId, ObjectId, StoreError, Version};
+use hopwire_model::{Archive, ControllerId, HistoryId, ObjectId, StoreError, Version};
 use hopwire_vm::{Need, World};
 
 use super::desk::Desk;
 use super::heat::{Heat, Warmth};
-use super::holds::Turn;
 use super::ledger::{Books, Subject};
 use super::lobby::Obstacle;
 use super::pin;
+use super::queue::{Purpose, Turn};
 use crate::context::Context;
 use crate::message::{Age, Contest};
-use crate::timing::QUEUE_PATIENCE;
+use crate::timing::{LAST_LOAN, QUEUE_PATIENCE};
 
 pub struct Objects<'a, A> {
     pub age: Age,
     pub cut: Option<HistoryId>,
     pub contested: &'a [Contest],
+    pub borrower: Option<ControllerId>,
     pub waited_for: &'a mut Option<ObjectId>,
     pub heat: &'a Heat,
     pub hot: &'a mut Vec<(ObjectId, Warmth)>,
@@ -88,11 +89,18 @@ impl<A: Archive> Objects<'_, A> {
         let latest = desk.table.latest(&contest.object, &mut self.books)?;
         let contest = Contest { mode: contest.mode.moved_to(&latest), ..contest.clone() };
         let now = self.cx.now;
-        desk.reserve(self.age, std::slice::from_ref(&contest), now);
+        let purpose = self.borrower.map_or(Purpose::Vote, Purpose::Loan);
+        desk.reserve_for(purpose, self.age, std::slice::from_ref(&contest), now);
         let waited = self.cx.fresh_time().map_or(Duration::ZERO, |time| time.since(self.age.began));
-        match desk.table.take_turn(&contest, self.age, &latest, now) {
+        let turn = match self.borrower {
+            Some(_) if waited >= LAST_LOAN => Turn::In(Duration::MAX),
+            _ => desk.table.take_turn(&contest, self.age, &latest, now),
+        };
+        match turn {
             Turn::Now => Ok(true),
-            Turn::In(wait) if wait.is_zero() || waited + wait < QUEUE_PATIENCE => Ok(false),
+            Turn::In(wait) if wait.is_zero() || waited.saturating_add(wait) < QUEUE_PATIENCE => {
+                Ok(false)
+            }
             Turn::In(_) => {
                 desk.table.cancel_reservation(&contest.object, self.age);
                 Err(Halt::QueueFull)

@@ -6,7 +6,7 @@
 //! never held across the network.
 
 use hopwire_model::{
-    Archive, Claim, ControllerId, Record, StoreError, StoreResult, TallyClaim, Version,
+    Archive, Claim, ControllerId, ObjectId, Record, StoreError, StoreResult, TallyClaim, Version,
 };
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
 
@@ -23,9 +23,11 @@ pub struct Rerun {
     pub amendment: Amendment,
 }
 
-/// `None` if the second run went beyond what was voted on.
+/// `None` if the second run went beyond what was voted on. `borrowed` is an object of another
+/// controller that earlier runs have changed under the same loan.
 pub fn run(
     referral: &Referral,
+    borrowed: Option<(&ObjectId, &Version)>,
     machine: &mut Machine,
     table: &Table,
     books: &mut Books<impl Archive>,
@@ -36,7 +38,7 @@ pub fn run(
         return Ok(None);
     }
     let invocation = Invocation { call: call.clone(), program: *program, time: *time };
-    let mut world = Replay { referral, table, books, cx, error: None };
+    let mut world = Replay { referral, borrowed, table, books, cx, error: None };
     match machine.start(&invocation, &mut world) {
         Step::Finished(finished) => Ok(reconcile(referral, finished, cx)),
         Step::Suspended { .. } => world.error.map_or(Ok(None), Err),
@@ -101,6 +103,7 @@ fn adds(claim: &Claim) -> impl Iterator<Item = (u8, i64)> {
 
 struct Replay<'a, 'b, A> {
     referral: &'a Referral,
+    borrowed: Option<(&'a ObjectId, &'a Version)>,
     table: &'a Table,
     books: &'a mut Books<'b, A>,
     cx: &'a Context,
@@ -113,8 +116,10 @@ impl<A: Archive> World for Replay<'_, '_, A> {
             let latest = self.table.latest(&need.object, self.books);
             return latest.map_err(|error| self.error = Some(error)).ok();
         }
-        let (_, version) = self.referral.reads.iter().find(|(read, _)| read == need)?;
-        Some(version.clone())
+        let (_, voted) = self.referral.reads.iter().find(|(read, _)| read == need)?;
+        let borrowed =
+            self.borrowed.filter(|(object, _)| need.at.is_none() && **object == need.object);
+        Some(borrowed.map_or(voted, |(_, version)| version).clone())
     }
 }
 

@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashMap;
 use hopwire_model::{Archive, Claim, HistoryId, Moment, ObjectId, StoreResult, Time, Version};
 
-use super::holds::{Access, Claimant, Holds, Turn};
+use super::appends::after;
+use super::holds::{Access, Claimant, Holds};
 use super::ledger::Books;
-use crate::message::{Age, Contest, Mode};
+use super::loans::Terms;
+use super::queue::{Purpose, Turn};
+use crate::message::{Age, Contest, Mode, Prepare};
 
 /// Adds that may pile up behind one that is in doubt, before the object takes no more.
 const BACKLOG_MAX: usize = 100_000;
@@ -28,6 +31,8 @@ struct Row {
     holds: Holds,
     /// The version after commits that are in the log but not yet in the ledger, and how many.
     ahead: Option<(Version, u32)>,
+    /// The highest identifier that is known to have committed here.
+    last_commit: Option<HistoryId>,
     /// A program is waiting for the writer to finish.
     is_awaited: bool,
 }
@@ -63,12 +68,18 @@ impl Table {
         })
     }
 
-    pub fn take(&mut self, claim: &Claim, age: Age) {
-        self.change(&claim.object, |row| row.holds.take(age, &Mode::of(claim)));
+    pub fn take(&mut self, prepare: &Prepare) {
+        for claim in &prepare.claims {
+            let (mode, terms) = (Mode::of(claim), Terms::of(claim, prepare));
+            self.change(&claim.object, |row| row.holds.take(prepare.age, &mode, terms));
+        }
     }
 
-    pub fn release(&mut self, claim: &Claim, age: Age) {
-        self.change(&claim.object, |row| row.holds.release(age, &Mode::of(claim)));
+    pub fn release(&mut self, prepare: &Prepare) {
+        for claim in &prepare.claims {
+            let (mode, terms) = (Mode::of(claim), Terms::of(claim, prepare));
+            self.change(&claim.object, |row| row.holds.release(prepare.age, &mode, terms));
+        }
     }
 
     /// Notes a commit that has entered the log.
@@ -78,8 +89,11 @@ impl Table {
         id: HistoryId,
         books: &mut Books<impl Archive>,
     ) -> StoreResult<()> {
-        let version = claim.applied_to(&self.latest(&claim.object, books)?, id);
+        let latest = self.latest(&claim.object, books)?;
+        let in_ledger = books.ledger.appends().last_backlogged(&claim.object);
         self.change(&claim.object, |row| {
+            row.last_commit = row.last_commit.max(in_ledger).max(Some(id));
+            let version = after(claim, id, latest, row.last_commit);
             row.ahead = Some((version, row.ahead.take().map_or(0, |(_, commits)| commits) + 1));
         });
         Ok(())
@@ -99,14 +113,14 @@ impl Table {
         row.map(|row| row.is_awaited = true).is_some()
     }
 
-    pub fn reserve(&mut self, contest: &Contest, age: Age, barrier: Option<Time>, expires: Moment) {
+    pub fn reserve(&mut self, contest: &Contest, age: Age, purpose: Purpose, expires: Moment) {
         let holds = &mut self.rows.entry(contest.object.clone()).or_default().holds;
-        holds.reserve(age, contest.mode.clone(), barrier, expires);
+        holds.queue.reserve(age, contest.mode.clone(), purpose, expires);
         self.reserved.insert(contest.object.clone());
     }
 
     pub fn barrier(&self, object: &ObjectId) -> Option<Time> {
-        self.rows.get(object)?.holds.barrier()
+        self.rows.get(object)?.holds.queue.barrier()
     }
 
     /// Whether a decider would have to wait, if its next run used the object as `claim` does.
@@ -131,6 +145,7 @@ impl Table {
         Mode::of(claim).is_exact_read() || row.is_some_and(|row| row.holds.has_exact_reader())
     }
 
+    /// Whether a transaction with a reservation may read the object now.
     pub fn take_turn(
         &mut self,
         contest: &Contest,
@@ -138,13 +153,19 @@ impl Table {
         latest: &Version,
         now: Moment,
     ) -> Turn {
-        let row = self.rows.get_mut(&contest.object).expect("it is reserved");
-        row.holds.take_turn(age, &contest.mode, latest, now)
+        let holds = &mut self.rows.get_mut(&contest.object).expect("it is reserved").holds;
+        if holds.access(Claimant::Voter(age, None), &contest.mode, latest) != Access::Granted {
+            return Turn::In(holds.queue.expected_wait(age));
+        }
+        if holds.queue.give_turn(age, now) {
+            self.stirred.insert(contest.object.clone());
+        }
+        Turn::Now
     }
 
     pub fn cancel_reservation(&mut self, object: &ObjectId, age: Age) {
         if self.reserved_by(object).any(|other| other == age) {
-            self.change(object, |row| row.holds.cancel_reservation(age));
+            self.change(object, |row| row.holds.queue.cancel(age));
         }
     }
 
@@ -165,7 +186,7 @@ impl Table {
     pub fn expire_reservations(&mut self, now: Moment) {
         self.ended.retain(|_, forget_at| now < *forget_at);
         for object in std::mem::take(&mut self.reserved) {
-            if self.rows.get_mut(&object).is_some_and(|row| row.holds.expire_reservations(now)) {
+            if self.rows.get_mut(&object).is_some_and(|row| row.holds.queue.expire(now)) {
                 self.change(&object, |_| {});
                 self.stirred.insert(object.clone());
             }
@@ -184,7 +205,7 @@ impl Table {
     }
 
     pub fn reserved_by(&self, object: &ObjectId) -> impl Iterator<Item = Age> {
-        self.rows.get(object).into_iter().flat_map(|row| row.holds.reserved_by())
+        self.rows.get(object).into_iter().flat_map(|row| row.holds.queue.ages())
     }
 
     pub fn pop_stirred(&mut self) -> Option<ObjectId> {
@@ -199,7 +220,7 @@ impl Table {
         change(row);
         let has_writer_left = row.is_awaited && !row.holds.has_writer();
         row.is_awaited &= !has_writer_left;
-        if has_writer_left || row.holds.is_reserved() {
+        if has_writer_left || !row.holds.queue.is_empty() {
             self.stirred.insert(object.clone());
         }
         if row.holds.is_empty() && row.ahead.is_none() {

@@ -4,6 +4,7 @@ mod clock;
 mod deciding;
 mod large;
 mod letters;
+mod loans;
 mod lost_coordinator;
 mod reservations;
 mod seeds;

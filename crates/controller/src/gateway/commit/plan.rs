@@ -5,7 +5,7 @@ use hopwire_vm::{Finished, Invocation, Need};
 
 use super::Share;
 use crate::context::Context;
-use crate::message::{Age, Asker, Journey, Participants, Prepare, Referral, Stop};
+use crate::message::{Age, Asker, Journey, Loan, Participants, Prepare, Referral, Stop};
 
 pub struct Plan {
     pub gateway: NodeId,
@@ -19,6 +19,7 @@ pub struct Plan {
     pub earlier_route: Vec<NodeId>,
     pub insist: bool,
     pub decider: Option<ControllerId>,
+    pub loan: Option<Loan>,
 }
 
 impl Plan {
@@ -42,8 +43,8 @@ impl Plan {
             hops: journey.hops(),
         };
         let Journey { age, stops, .. } = journey;
-        let (earlier_route, insist, decider) = Default::default();
-        Self { gateway, age, record, claims, reads, stops, earlier_route, insist, decider }
+        let (earlier_route, insist, decider, loan) = Default::default();
+        Self { gateway, age, record, claims, reads, stops, earlier_route, insist, decider, loan }
     }
 
     /// Above the time the program was told, and so above any cut it read at.
@@ -94,6 +95,8 @@ impl Plan {
         let (record, reporter) = (&self.record, self.reporter(controller, cx));
         let is_busy = |&node: &NodeId| self.stops.iter().any(|s| s.node == node && s.is_busy);
         let is_home = controller == cx.topology.owner(&record.call.object);
+        let is_party =
+            |loan: &Loan| [loan.borrower, cx.topology.owner(&loan.object)].contains(&controller);
         let prepare = Prepare {
             attempt: record.attempt,
             age: self.age,
@@ -105,6 +108,7 @@ impl Plan {
             insist: self.insist,
             referral: None,
             is_bookmark: false,
+            loan: self.loan.clone().filter(is_party).map(Box::new),
         };
         Share { controller, prepare, proposal: None, relay: reporter.filter(is_busy) }
     }

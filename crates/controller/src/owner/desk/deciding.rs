@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopwire_model::{Archive, Moment, StoreResult};
+use hopwire_model::{Archive, Claim, Moment, StoreResult, Version};
 
 use super::Desk;
 use crate::api::Counter;
@@ -20,6 +20,11 @@ impl Desk {
         books: &mut Books<impl Archive>,
         cx: &mut Context,
     ) -> StoreResult<()> {
+        if self.borrowed.may_have_missed(&prepare) {
+            cx.count(Counter::LoanOutlivedLeader);
+            self.vote_no(&prepare, Vec::new(), cx);
+            return Ok(());
+        }
         // The first run shows what the second will need. Running it now would be wasted.
         let mut held = Vec::new();
         for claim in &prepare.claims {
@@ -33,7 +38,14 @@ impl Desk {
         }
         let referral = prepare.referral.as_ref().expect("only a referral is run again");
         cx.count(Counter::RanAgain);
-        let Some(rerun) = rerun::run(referral, &mut self.machine, &self.table, books, cx)? else {
+        let borrowed = lent(&prepare).and_then(|(voted, version)| {
+            Some((&voted.object, self.borrowed.since(&voted.object, version)?))
+        });
+        if borrowed.is_some() {
+            cx.count(Counter::LoanShared);
+        }
+        let rerun = rerun::run(referral, borrowed, &mut self.machine, &self.table, books, cx)?;
+        let Some(rerun) = rerun else {
             cx.count(Counter::RerunDiverged);
             let (_, contested) = self.judge_claims(&prepare, &prepare.claims, books, cx)?;
             self.vote_no(&prepare, contested, cx);
@@ -56,10 +68,10 @@ impl Desk {
         cx: &mut Context,
     ) -> StoreResult<()> {
         cx.count(Counter::FinishedAtOwner);
-        let referral = prepare.referral.take().expect("only a referral is run again");
         self.cancel_reservations(&prepare);
         prepare.claims = claims;
         self.cancel_reservations(&prepare);
+        let referral = prepare.referral.as_ref().expect("only a referral is run again");
         let proposal = referral.highest_proposal.max(prepare.attempt.time).max(self.floor.next());
         let is_amended = amendment.record != referral.record || !amendment.claims.is_empty();
         if is_amended {
@@ -67,11 +79,22 @@ impl Desk {
         }
         let id = prepare.attempt.committed_at(proposal);
         let commitment = Commitment { id, amendment: is_amended.then(|| Arc::new(amendment)) };
-        let vote = Arc::new(Vote { prepare, proposal });
+        if let Some((voted, version)) = lent(&prepare) {
+            self.borrowed.commit(commitment.claim(voted), version, prepare.attempt.time, id);
+        }
+        let vote = Arc::new(Vote { prepare: Prepare { referral: None, ..prepare }, proposal });
         self.receipts.extend(vote.receipt_key());
         self.room.promise(vote.prepare.attempt, &vote.prepare.claims);
         self.commit(&vote, &commitment, books)?;
         self.rulings.push(Ruling::Decide { vote, commitment });
         Ok(())
     }
+}
+
+/// The claim that a referral's lender holds, and the version that it lent.
+fn lent(prepare: &Prepare) -> Option<(&Claim, &Version)> {
+    let (object, referral) = (&prepare.loan.as_ref()?.object, prepare.referral.as_ref()?);
+    let mut reads = referral.reads.iter().filter(|(need, _)| need.at.is_none());
+    let (_, version) = reads.find(|(need, _)| need.object == *object)?;
+    Some((referral.voted.iter().find(|claim| claim.object == *object)?, version))
 }

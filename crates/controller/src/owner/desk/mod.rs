@@ -19,6 +19,7 @@ use hopwire_vm::Machine;
 use self::room::Room;
 use super::holds::{Access, Claimant};
 use super::ledger::{Books, Ledger, Pending, Ruling, Vote};
+use super::loans::Borrowed;
 use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
@@ -28,6 +29,7 @@ use crate::timing::{CLOSE_AFTER, FUTURE_SLACK, PREPARE_PATIENCE};
 #[derive(Default)]
 pub struct Desk {
     pub table: Table,
+    borrowed: Borrowed,
     machine: Machine,
     floor: Time,
     closed: Time,
@@ -49,7 +51,8 @@ pub struct Desk {
 
 impl Desk {
     pub fn new(ledger: &Ledger) -> Self {
-        let mut desk = Self { floor: ledger.floor(), closed: ledger.closed(), ..Self::default() };
+        let (floor, closed) = (ledger.floor(), ledger.closed());
+        let mut desk = Self { floor, closed, borrowed: Borrowed::new(floor), ..Self::default() };
         ledger.pending().values().for_each(|pending| desk.hold(pending.clone()));
         desk
     }
@@ -131,7 +134,7 @@ impl Desk {
             access = access.max(Access::Denied);
         }
         for claim in claims {
-            let claim_access = self.table.judge(claim, Claimant::of(prepare), books)?;
+            let claim_access = self.table.judge(claim, Claimant::of(claim, prepare), books)?;
             if claim_access != Access::Granted {
                 let must_queue =
                     claim_access == Access::Stale || self.table.meets_exact_read(claim);
@@ -180,7 +183,7 @@ impl Desk {
 
     fn hold(&mut self, pending: Pending) {
         let prepare = &pending.vote.prepare;
-        prepare.claims.iter().for_each(|claim| self.table.take(claim, prepare.age));
+        self.table.take(prepare);
         self.receipts.extend(prepare.receipt.as_ref().map(|(key, _)| *key));
         self.room.promise(prepare.attempt, &prepare.claims);
         self.pending.insert(prepare.attempt, pending);
@@ -198,7 +201,7 @@ impl Desk {
     fn abort(&mut self, attempt: AttemptId, asker: Option<Asker>, contested: Vec<Contest>) {
         if let Some(Pending { vote, .. }) = self.pending.remove(&attempt) {
             let prepare = &vote.prepare;
-            prepare.claims.iter().for_each(|claim| self.table.release(claim, prepare.age));
+            self.table.release(prepare);
             if let Some((key, _)) = &prepare.receipt {
                 self.receipts.remove(key);
             }
@@ -233,8 +236,7 @@ impl Desk {
             (Outcome::Committed(commitment), true) => {
                 let Pending { vote, .. } = self.pending.remove(&attempt).expect("just seen");
                 self.commit(&vote, &commitment, books)?;
-                let prepare = &vote.prepare;
-                prepare.claims.iter().for_each(|claim| self.table.release(claim, prepare.age));
+                self.table.release(&vote.prepare);
                 self.rulings.push(Ruling::Commit { attempt, commitment, asker });
             }
         }
@@ -301,6 +303,7 @@ impl Desk {
 
     pub fn close_old_attempts(&mut self, passed: Time) {
         self.closed = self.closed.max(passed - CLOSE_AFTER);
+        self.borrowed.forget(self.closed);
         self.rulings.push(Ruling::Close(self.closed));
     }
 }

@@ -7,19 +7,20 @@ use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Age, Contest, Prepare};
 use crate::owner::ledger::Books;
+use crate::owner::queue::Purpose;
 use crate::timing::RESERVATION_LIFE;
 
 impl Desk {
     pub fn reserve(&mut self, age: Age, contested: &[Contest], now: Moment) {
-        self.reserve_as(age, None, contested, now);
+        self.reserve_for(Purpose::Vote, age, contested, now);
     }
 
-    fn reserve_as(&mut self, age: Age, barrier: Option<Time>, contested: &[Contest], now: Moment) {
+    pub fn reserve_for(&mut self, purpose: Purpose, age: Age, contested: &[Contest], now: Moment) {
         if self.table.has_ended(age) {
             return;
         }
         for contest in contested {
-            self.table.reserve(contest, age, barrier, now + RESERVATION_LIFE);
+            self.table.reserve(contest, age, purpose, now + RESERVATION_LIFE);
         }
     }
 
@@ -55,10 +56,14 @@ impl Desk {
         if cx.now >= patience {
             return self.vote_no(&prepare, contested, cx);
         }
-        let is_decider = prepare.referral.is_some();
-        cx.count(if is_decider { Counter::DeciderWaited } else { Counter::PrepareWaited });
-        let barrier = is_decider.then(|| cx.fresh_time().unwrap_or(prepare.attempt.time));
-        self.reserve_as(prepare.age, barrier, &contested, cx.now);
+        let purpose = if prepare.referral.is_some() {
+            cx.count(Counter::DeciderWaited);
+            Purpose::Barrier(cx.fresh_time().unwrap_or(prepare.attempt.time))
+        } else {
+            cx.count(Counter::PrepareWaited);
+            Purpose::Vote
+        };
+        self.reserve_for(purpose, prepare.age, &contested, cx.now);
         self.waiting.insert(prepare.age, (prepare, patience));
     }
 
