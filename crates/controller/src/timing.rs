@@ -10,6 +10,8 @@ const fn ms(milliseconds: u64) -> Duration {
 
 /// How often waiting work is looked at, while there is any.
 pub const TICK: Duration = ms(10);
+/// How often the store is asked for a stretch that it is gathering.
+pub const STRETCH_POLL: Duration = ms(1);
 
 /// Silence from a node that owes us work, after which it is pinged.
 pub const PING_AFTER: Duration = ms(150);

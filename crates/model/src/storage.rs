@@ -9,7 +9,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_prefix;
-use crate::{Entry, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq, Stretch, Version};
+use crate::{
+    Entry, Gathering, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq, Stretch, Version,
+};
 
 /// A store that has returned an error is not used again: the replica stops.
 #[derive(Debug, thiserror::Error)]
@@ -62,8 +64,12 @@ pub trait Archive {
     /// Adds a transaction's record. Records arrive only roughly in identifier order.
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()>;
 
-    /// Every entry and record above `after`, as far towards `cut` as about `bytes` will go.
-    fn stretch(&mut self, after: HistoryId, cut: HistoryId, bytes: usize) -> StoreResult<Stretch>;
+    /// Starts offering `gathering` the entries and records that are here now. That takes
+    /// milliseconds, so it goes on in the background.
+    fn begin_stretch(&mut self, gathering: Gathering) -> StoreResult<()>;
+
+    /// The next stretch, in the order begun, if it is ready.
+    fn poll_stretch(&mut self) -> StoreResult<Option<Stretch>>;
 
     /// The first `limit` ids above `after` that have a history, in order.
     fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>>;

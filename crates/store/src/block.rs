@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use hopwire_model::{HistoryId, StoreResult};
+use hopwire_model::{HistoryId, StoreError, StoreResult};
 use serde::{Deserialize, Serialize};
 
 use crate::fault::{At, damaged};
@@ -129,6 +129,10 @@ impl BlockFiles {
         Ok(block)
     }
 
+    pub fn bad_frame(&self, offset: u64) -> StoreError {
+        damaged(&self.history_path, format_args!("bad frame at byte {offset}"))
+    }
+
     /// Unchecked bytes of the history file.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> StoreResult<()> {
         self.history.read_exact_at(bytes, offset).at(&self.history_path)
@@ -144,8 +148,6 @@ fn cut(file: &File, path: &Path, length: u64) -> StoreResult<()> {
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::StoreError;
-
     use super::*;
 
     #[test]

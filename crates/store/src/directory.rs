@@ -22,6 +22,8 @@ pub struct Options {
     pub log_segment_bytes: u64,
     /// Histories are written, summarised and sent to peers in pieces of about this size.
     pub block_bytes: usize,
+    /// It will never be opened again, so checkpoints only free memory, and histories are not synced.
+    pub is_scratch: bool,
 }
 
 impl Default for Options {
@@ -31,6 +33,7 @@ impl Default for Options {
             cache_bytes: 240 << 20,
             log_segment_bytes: 8 << 20,
             block_bytes: 512 << 10,
+            is_scratch: false,
         }
     }
 }

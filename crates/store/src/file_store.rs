@@ -25,7 +25,8 @@ use crate::index::Shelf;
 use crate::manifest::Manifest;
 use crate::saver::{Changes, Job, Report, Saver};
 use crate::saver_link::SaverLink;
-use crate::scan::Groups;
+use crate::scan::{Groups, Scan};
+use crate::scanner::Scanner;
 use crate::snapshot::Snapshot;
 
 /// The indexes get one part in this many of the cache, and heads the rest.
@@ -38,13 +39,14 @@ pub struct FileStore {
     /// The number of the chunk that the import under way needs next.
     next_chunk: Option<u64>,
     saver: SaverLink,
+    /// Started by the first scan.
+    scanner: Option<Scanner>,
 }
 
 /// The last durable checkpoint, and all that has happened since.
 struct Live {
     durable: Arc<Snapshot>,
     history: History,
-    groups: Groups,
     heads: Heads,
     /// What the indexes on disk do not know: the changes since the last checkpoint was begun, and
     /// those in it while it is being saved.
@@ -61,7 +63,6 @@ impl Live {
                 durable.manifest.history,
                 options.block_bytes,
             ),
-            groups: Groups::default(),
             heads: Heads::new(options.cache_bytes - options.cache_bytes / INDEX_CACHE_SHARE, end),
             changes: Changes {
                 newest_record: durable.manifest.newest_record,
@@ -123,15 +124,21 @@ impl FileStore {
         let shelf = Shelf::new(&data, manifest.generation, Arc::new(cache));
         let snapshot = Arc::new(Snapshot::open(&shelf, manifest)?);
         snapshot.delete_the_rest(&data, &shelf)?;
-        let (from, retention) = (snapshot.clone(), options.receipt_retention);
-        let saver = move || Saver::new(data, shelf, &from, retention);
+        let (from, its_options) = (snapshot.clone(), options.clone());
+        let saver = move || Saver::new(data, shelf, &from, its_options);
         Ok(Self {
             options: options.clone(),
             live: Live::new(snapshot, options),
             exports: BTreeMap::new(),
             next_chunk: None,
             saver: SaverLink::start(saver, lock)?,
+            scanner: None,
         })
+    }
+
+    /// Gathers a stretch on this thread, for a caller with nothing else to do.
+    pub fn stretch(&self, gathering: Gathering) -> StoreResult<Stretch> {
+        Scan::new(&self.live.history, gathering).run(&mut Groups::default())
     }
 
     fn write_full_block(&mut self) -> StoreResult<()> {
@@ -225,10 +232,13 @@ impl Archive for FileStore {
         self.write_full_block()
     }
 
-    fn stretch(&mut self, after: HistoryId, cut: HistoryId, bytes: usize) -> StoreResult<Stretch> {
-        let mut gathering = Gathering::new(after, cut, bytes);
-        self.live.groups.scan(&self.live.history, &mut gathering)?;
-        Ok(gathering.finish())
+    fn begin_stretch(&mut self, gathering: Gathering) -> StoreResult<()> {
+        let scanner = self.scanner.take().map_or_else(Scanner::start, Ok)?;
+        self.scanner.insert(scanner).begin(Scan::new(&self.live.history, gathering))
+    }
+
+    fn poll_stretch(&mut self) -> StoreResult<Option<Stretch>> {
+        self.scanner.as_ref().map_or(Ok(None), Scanner::poll)
     }
 
     fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hopwire_model::{HistoryId, StoreError, StoreResult, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, BlockFiles, Extent, Summary};
-use crate::fault::damaged;
 use crate::frame;
 
 /// Enough for most frames, so that reading one takes one system call.
@@ -50,7 +50,7 @@ impl History {
         }
     }
 
-    pub fn files(&self) -> &BlockFiles {
+    pub fn files(&self) -> &Arc<BlockFiles> {
         &self.files
     }
 
@@ -58,12 +58,18 @@ impl History {
         self.written_blocks
     }
 
-    /// The blocks that follow the written ones: each one's offset, span of identifiers, and frames.
-    pub fn blocks_in_memory(&self) -> impl Iterator<Item = (u64, (HistoryId, HistoryId), &[u8])> {
+    /// The wanted blocks among those that follow the written ones: each one's offset, span of
+    /// identifiers, and frames.
+    pub fn blocks_in_memory(
+        &self,
+        wants: impl Fn(HistoryId, HistoryId) -> bool,
+    ) -> Vec<(u64, (HistoryId, HistoryId), Bytes)> {
         let sealed = self.unwritten.iter().map(|Block { summary, data }| {
-            (summary.start, (summary.lowest, summary.highest), &data[..])
+            (summary.start, (summary.lowest, summary.highest), data.clone())
         });
-        sealed.chain(self.open_ids.map(|ids| (self.open_start, ids, &self.open[..])))
+        let sealed = sealed.filter(|(_, ids, _)| wants(ids.0, ids.1));
+        let open = self.open_ids.filter(|ids| wants(ids.0, ids.1));
+        sealed.chain(open.map(|ids| (self.open_start, ids, self.open.clone().into()))).collect()
     }
 
     /// The offset that the next frame will have.
@@ -131,7 +137,7 @@ impl History {
     }
 
     pub fn bad_frame(&self, offset: u64) -> StoreError {
-        damaged(&self.files.history_path, format_args!("bad frame at byte {offset}"))
+        self.files.bad_frame(offset)
     }
 
     fn in_memory(&self, offset: u64) -> Option<&[u8]> {

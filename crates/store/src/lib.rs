@@ -32,6 +32,7 @@ mod manifest;
 mod saver;
 mod saver_link;
 mod scan;
+mod scanner;
 mod snapshot;
 
 pub use directory::{OpenError, Opened, Options, open, quarantine};

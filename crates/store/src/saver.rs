@@ -5,11 +5,11 @@ use std::any::Any;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use hopwire_model::{Checkpoint, ReceiptKey, StoreError, StoreResult, Time};
 
+use crate::Options;
 use crate::appended::Appended;
 use crate::block::{Block, BlockFiles, Extent};
 use crate::export::Piece;
@@ -61,7 +61,7 @@ pub(crate) enum Report {
 pub(crate) struct Saver {
     data: PathBuf,
     shelf: Shelf,
-    retention: Duration,
+    options: Options,
     files: Arc<BlockFiles>,
     written: Extent,
     synced: Extent,
@@ -72,10 +72,11 @@ pub(crate) struct Saver {
 }
 
 impl Saver {
-    pub fn new(data: PathBuf, shelf: Shelf, from: &Snapshot, retention: Duration) -> Self {
+    pub fn new(data: PathBuf, shelf: Shelf, from: &Snapshot, options: Options) -> Self {
+        let retention = options.receipt_retention;
         Self {
             data,
-            retention,
+            options,
             files: from.files.clone(),
             written: from.manifest.history,
             synced: from.manifest.history,
@@ -136,10 +137,10 @@ impl Saver {
     fn checkpoint(&mut self, checkpoint: Checkpoint, changes: &Changes) -> StoreResult<Snapshot> {
         let newest_record = changes.newest_record;
         self.index(changes)?;
-        if self.synced != self.written {
+        if self.synced != self.written && !self.options.is_scratch {
             self.files.sync()?;
-            self.synced = self.written;
         }
+        self.synced = self.written;
         let (heads, receipts) = (self.heads.index.clone(), self.receipts.index.clone());
         let manifest = Manifest {
             generation: self.shelf.generation,
@@ -174,7 +175,7 @@ impl Saver {
 
     fn finish_import(&mut self) -> StoreResult<Snapshot> {
         let (snapshot, shelf) = self.import.take().expect(IMPORTING).finish(&self.data)?;
-        *self = Self::new(self.data.clone(), shelf, &snapshot, self.retention);
+        *self = Self::new(self.data.clone(), shelf, &snapshot, self.options.clone());
         Ok(snapshot)
     }
 }

@@ -3,9 +3,13 @@
 //! The file is in order of commit, which is nearly the order of identifiers. Each block's summary
 //! says which identifiers it spans, so a scan reads only the few blocks that reach into its range.
 
-use hopwire_model::encoding::decode_prefix;
-use hopwire_model::{Gathering, HistoryId, Seq, StoreResult};
+use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
+use hopwire_model::encoding::decode_prefix;
+use hopwire_model::{Gathering, HistoryId, Seq, StoreResult, Stretch};
+
+use crate::block::BlockFiles;
 use crate::chain::Links;
 use crate::frame;
 use crate::history::{History, Kind};
@@ -13,64 +17,89 @@ use crate::history::{History, Kind};
 /// Summaries are themselves summarised in groups of this many.
 const GROUP_BLOCKS: u64 = 64;
 
-/// The least and greatest identifier of each full group of blocks: 32 bytes for each 32 MB of
-/// history. The first scan builds it, so that a replica's start does not grow with its history.
+/// The least and greatest identifier in some blocks.
+type Span = (HistoryId, HistoryId);
+
+/// A stretch to be gathered from the history as it was at one moment. It can go to another thread.
+pub(crate) struct Scan {
+    gathering: Gathering,
+    files: Arc<BlockFiles>,
+    written_blocks: u64,
+    /// The later blocks that it may want, each with its offset.
+    unwritten: Vec<(u64, Span, Bytes)>,
+}
+
+/// The span of each full group of blocks: 32 bytes for each 32 MB of history. The first scan
+/// builds it, so that a replica's start does not grow with its history.
 #[derive(Default)]
-pub(crate) struct Groups(Vec<(HistoryId, HistoryId)>);
+pub(crate) struct Groups {
+    /// A peer's checkpoint brings other files.
+    of: Weak<BlockFiles>,
+    spans: Vec<Span>,
+}
+
+impl Scan {
+    pub fn new(history: &History, gathering: Gathering) -> Self {
+        let unwritten =
+            history.blocks_in_memory(|lowest, highest| gathering.wants(lowest, highest));
+        let (files, written_blocks) = (history.files().clone(), history.written_blocks());
+        Self { gathering, files, written_blocks, unwritten }
+    }
+
+    pub fn run(mut self, groups: &mut Groups) -> StoreResult<Stretch> {
+        groups.catch_up(&self.files, self.written_blocks)?;
+        for group in 0..self.written_blocks.div_ceil(GROUP_BLOCKS) {
+            if groups.spans.get(group as usize).is_none_or(|&span| self.wants(span)) {
+                self.scan_group(group)?;
+            }
+        }
+        for (start, span, data) in std::mem::take(&mut self.unwritten) {
+            if self.wants(span) {
+                self.scan_block(start, &data)?;
+            }
+        }
+        Ok(self.gathering.finish())
+    }
+
+    fn wants(&self, (lowest, highest): Span) -> bool {
+        self.gathering.wants(lowest, highest)
+    }
+
+    fn scan_group(&mut self, group: u64) -> StoreResult<()> {
+        let first = group * GROUP_BLOCKS;
+        for summary in self.files.summaries(first..self.written_blocks.min(first + GROUP_BLOCKS))? {
+            if self.wants((summary.lowest, summary.highest)) {
+                self.scan_block(summary.start, &self.files.block(summary)?.data)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `data` was in memory or has passed its block's checksum, so its frames are not checked again.
+    fn scan_block(&mut self, start: u64, data: &[u8]) -> StoreResult<()> {
+        let mut at = 0;
+        while at < data.len() {
+            let size = offer_frame(&data[at..], &mut self.gathering);
+            at += size.ok_or_else(|| self.files.bad_frame(start + at as u64))?;
+        }
+        self.gathering.trim();
+        Ok(())
+    }
+}
 
 impl Groups {
-    /// Offers `gathering` every item that it may want.
-    pub fn scan(&mut self, history: &History, gathering: &mut Gathering) -> StoreResult<()> {
-        self.catch_up(history)?;
-        for group in 0..=self.0.len() {
-            if self.0.get(group).is_none_or(|&(lowest, highest)| gathering.wants(lowest, highest)) {
-                scan_group(history, group as u64, gathering)?;
-            }
+    fn catch_up(&mut self, files: &Arc<BlockFiles>, written_blocks: u64) -> StoreResult<()> {
+        if self.of.as_ptr() != Arc::as_ptr(files) {
+            *self = Self { of: Arc::downgrade(files), spans: Vec::new() };
         }
-        for (start, (lowest, highest), data) in history.blocks_in_memory() {
-            if gathering.wants(lowest, highest) {
-                scan_block(history, start, data, gathering)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn catch_up(&mut self, history: &History) -> StoreResult<()> {
-        for group in self.0.len() as u64..history.written_blocks() / GROUP_BLOCKS {
+        for group in self.spans.len() as u64..written_blocks / GROUP_BLOCKS {
             let first = group * GROUP_BLOCKS;
-            let summaries = history.files().summaries(first..first + GROUP_BLOCKS)?;
+            let summaries = files.summaries(first..first + GROUP_BLOCKS)?;
             let spans = summaries.iter().map(|summary| (summary.lowest, summary.highest));
-            self.0.extend(spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))));
+            self.spans.extend(spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))));
         }
         Ok(())
     }
-}
-
-fn scan_group(history: &History, group: u64, gathering: &mut Gathering) -> StoreResult<()> {
-    let first = group * GROUP_BLOCKS;
-    let end = history.written_blocks().min(first + GROUP_BLOCKS);
-    for summary in history.files().summaries(first..end)? {
-        if gathering.wants(summary.lowest, summary.highest) {
-            scan_block(history, summary.start, &history.files().block(summary)?.data, gathering)?;
-        }
-    }
-    Ok(())
-}
-
-/// `data` is in memory or has passed its block's checksum, so its frames are not checked again.
-fn scan_block(
-    history: &History,
-    start: u64,
-    data: &[u8],
-    gathering: &mut Gathering,
-) -> StoreResult<()> {
-    let mut at = 0;
-    while at < data.len() {
-        let size = offer_frame(&data[at..], gathering);
-        at += size.ok_or_else(|| history.bad_frame(start + at as u64))?;
-    }
-    gathering.trim();
-    Ok(())
 }
 
 /// A frame's body is an item's encoding, but for an entry's links. Returns the frame's size.

@@ -48,6 +48,7 @@ pub use self::holdups::Holdup;
 use self::ledger::{Books, Ledger, Ruling, Subject};
 use self::lobby::{Lobby, Obstacle, Visit, Visitor};
 use self::recover::Recovery;
+use self::scan::Stretches;
 use crate::api::{InDoubt, Request, Ticket};
 use crate::context::Context;
 use crate::message::{Errand, Standing};
@@ -61,6 +62,7 @@ pub struct Owner<S> {
     heat: Heat,
     machine: Machine,
     lobby: Lobby,
+    stretches: Stretches,
     /// Errands that came while there was no leader to take them, with when and from whom.
     stranded: VecDeque<(Moment, NodeId, Errand)>,
     /// When this replica last knew of a leader.
@@ -94,6 +96,7 @@ impl<S: Store> Owner<S> {
             heat: Heat::default(),
             machine: Machine::new(),
             lobby: Lobby::default(),
+            stretches: Stretches::default(),
             stranded: VecDeque::new(),
             last_led: now,
             ask_floor_at: now,
@@ -188,7 +191,7 @@ impl<S: Store> Owner<S> {
             self.last_led = cx.now;
             self.send_errands(leader, cx);
         }
-        Ok(())
+        self.stretches.answer_ready(&mut self.store, cx)
     }
 
     /// The requests that a leader's courier now has for its gateway.
@@ -255,6 +258,7 @@ impl<S: Store> Owner<S> {
         let next_floor = self.leading.as_ref().and_then(|leading| leading.desk.next_floor());
         let raise_at = next_floor.and_then(|time| cx.passes_at(time));
         let deliver_at = self.leading.as_ref().map(|leading| leading.courier.next_wakeup(cx));
-        [raise_at, deliver_at].into_iter().flatten().fold(self.group.next_wakeup(), Moment::min)
+        let times = [raise_at, deliver_at, self.stretches.next_wakeup(cx.now)];
+        times.into_iter().flatten().fold(self.group.next_wakeup(), Moment::min)
     }
 }

@@ -6,7 +6,7 @@ use hopwire_model::{Entry, HistoryId, Moment, Seq, Store, StoreResult};
 use super::ledger::{Ledger, Subject};
 use super::lobby::{Obstacle, Visit, Visitor};
 use super::{Owner, scan};
-use crate::api::{Counter, Found, Query, Receipt};
+use crate::api::{Counter, Found, Query, Receipt, Scan};
 use crate::context::Context;
 use crate::message::{Message, Read};
 use crate::timing::RUN_PATIENCE;
@@ -50,10 +50,7 @@ impl<S: Store> Owner<S> {
             cx.send(read.gateway, Message::HeldUp { read: read.serial, by });
         }
         match obstacle {
-            None => {
-                let found = Box::new(self.find(&read.query, read.at, cx.me.replica())?);
-                cx.send(read.gateway, Message::Found { read: read.serial, found });
-            }
+            None => self.answer(&read, cx)?,
             Some(obstacle) if cx.now < until => {
                 cx.count(Counter::ReadWaited);
                 self.wait(obstacle, Visitor { visit: Visit::Read(read), until }, cx);
@@ -64,8 +61,9 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    fn find(&mut self, query: &Query, cut: HistoryId, replica: u8) -> StoreResult<Found> {
-        Ok(match query {
+    fn answer(&mut self, read: &Read, cx: &mut Context) -> StoreResult<()> {
+        let cut = read.at;
+        let found = match &read.query {
             Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
             Query::History { object, after, limit } => {
                 let fetch = |after, count| self.store.entries(object, after, count);
@@ -77,8 +75,15 @@ impl<S: Store> Owner<S> {
                     receipt.map(|(history_id, record)| Box::new(Receipt { history_id, record })),
                 )
             }
-            Query::Scan(_, wanted) => scan::find(wanted, cut, replica, &mut self.store)?,
-        })
+            Query::Scan(_, Scan::Kind { kind, after, limit }) => {
+                scan::list(kind, after.as_ref(), *limit, cut, &mut self.store)?
+            }
+            Query::Scan(_, Scan::Stretch { after, bytes }) => {
+                return self.stretches.begin(read, *after, *bytes, &mut self.store);
+            }
+        };
+        cx.send(read.gateway, Message::Found { read: read.serial, found: Box::new(found) });
+        Ok(())
     }
 }
 

@@ -1,17 +1,65 @@
-//! Reads of a whole controller at a cut, a page at a time. A page is small enough that serving it
-//! is one ordinary turn of the replica's thread, and names its own end, so the next can come from
-//! any replica.
+//! Reads of a whole controller at a cut, a page at a time. A page names its own end, so the next
+//! can come from any replica. A page of a list is one ordinary turn of the replica's thread. A
+//! stretch is gathered by the store, in the background.
 
-use hopwire_model::{Archive, Entry, HistoryId, ObjectId, StoreResult};
+use std::collections::VecDeque;
+
+use hopwire_model::{Archive, Entry, Gathering, HistoryId, Moment, NodeId, ObjectId, StoreResult};
 
 use super::ledger::Ledger;
 use super::lobby::Obstacle;
-use crate::api::{Found, Scan};
+use crate::api::Found;
+use crate::context::Context;
+use crate::message::{Message, Read};
+use crate::timing::STRETCH_POLL;
 
 /// About one block of the history file.
 const STRETCH_BYTES_MAX: u32 = 512 << 10;
 /// Each may cost a read from disk.
 const OBJECTS_MAX: u32 = 256;
+/// Each may hold a block or two in memory.
+const STRETCHES_MAX: usize = 32;
+
+/// The reads whose stretches the store is gathering, oldest first: each one's gateway and serial.
+#[derive(Default)]
+pub struct Stretches(VecDeque<(NodeId, u64)>);
+
+impl Stretches {
+    /// A read that finds no room is dropped. Its gateway will ask another replica.
+    pub fn begin(
+        &mut self,
+        read: &Read,
+        after: HistoryId,
+        bytes: u32,
+        archive: &mut impl Archive,
+    ) -> StoreResult<()> {
+        let asker = (read.gateway, read.serial);
+        if self.0.len() >= STRETCHES_MAX || self.0.contains(&asker) {
+            return Ok(());
+        }
+        self.0.push_back(asker);
+        archive.begin_stretch(Gathering::new(after, read.at, STRETCH_BYTES_MAX.min(bytes) as usize))
+    }
+
+    pub fn answer_ready(
+        &mut self,
+        archive: &mut impl Archive,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        while let Some(&(gateway, read)) = self.0.front()
+            && let Some(stretch) = archive.poll_stretch()?
+        {
+            self.0.pop_front();
+            let found = Box::new(Found::Stretch { replica: cx.me.replica(), stretch });
+            cx.send(gateway, Message::Found { read, found });
+        }
+        Ok(())
+    }
+
+    pub fn next_wakeup(&self, now: Moment) -> Option<Moment> {
+        (!self.0.is_empty()).then(|| now + STRETCH_POLL)
+    }
+}
 
 /// What could still add anything here at or below `cut`. A committed add that waits for its
 /// sequence number waits behind such a vote, so it needs no check of its own.
@@ -24,32 +72,15 @@ pub fn obstacle(ledger: &Ledger, cut: HistoryId) -> Option<Obstacle> {
     early.find_map(|vote| vote.changes().next()).map(Obstacle::Subject)
 }
 
-pub fn find(
-    scan: &Scan,
-    cut: HistoryId,
-    replica: u8,
-    archive: &mut impl Archive,
-) -> StoreResult<Found> {
-    match scan {
-        Scan::Stretch { after, bytes } => {
-            let stretch = archive.stretch(*after, cut, STRETCH_BYTES_MAX.min(*bytes) as usize)?;
-            Ok(Found::Stretch { replica, stretch })
-        }
-        Scan::Kind { kind, after, limit } => {
-            let prefix = format!("{kind}:");
-            let after = after.as_ref().map_or("", ObjectId::as_str).max(&prefix);
-            list(kind, after, (*limit).clamp(1, OBJECTS_MAX) as usize, cut, archive)
-        }
-    }
-}
-
-fn list(
+pub fn list(
     kind: &str,
-    after: &str,
-    limit: usize,
+    after: Option<&ObjectId>,
+    limit: u32,
     cut: HistoryId,
     archive: &mut impl Archive,
 ) -> StoreResult<Found> {
+    let (prefix, limit) = (format!("{kind}:"), limit.clamp(1, OBJECTS_MAX) as usize);
+    let after = after.map_or("", ObjectId::as_str).max(&prefix);
     let mut ids = archive.objects(after, limit)?;
     ids.retain(|id| id.kind() == kind);
     let mut stopped_at = ids.get(limit - 1).cloned();

@@ -7,8 +7,8 @@ use std::path::Path;
 use hopwire_audit::{Export, Exporter, Programs, Source};
 use hopwire_model::encoding::decode;
 use hopwire_model::{
-    Archive, Checkpoints, ControllerId, Digest, Entry, HistoryId, Item, ObjectId, Placement, Seq,
-    Time, Topology, Transaction,
+    Archive, Checkpoints, ControllerId, Digest, Entry, Gathering, HistoryId, Item, ObjectId,
+    Placement, Seq, Time, Topology, Transaction,
 };
 use hopwire_store::Options;
 
@@ -92,12 +92,11 @@ impl Books {
         let copy = tempfile::tempdir().unwrap();
         let mut cp = std::process::Command::new("cp");
         cp.arg("-R").arg(data_dir.join("data")).arg(copy.path()).output().unwrap();
-        let Ok(mut opened) = hopwire_store::open(copy.path(), Options::default()) else {
+        let Ok(opened) = hopwire_store::open(copy.path(), Options::default()) else {
             return false;
         };
-        let all =
-            opened.store.stretch(HistoryId::default(), HistoryId::cut_at(Time::MAX), usize::MAX);
-        let all = all.unwrap();
+        let all = Gathering::new(HistoryId::default(), HistoryId::cut_at(Time::MAX), usize::MAX);
+        let all = opened.store.stretch(all).unwrap();
         let saved: Vec<Item> =
             all.rows().unwrap().iter().map(|row| decode(row.1).unwrap()).collect();
         self.share_of(controller).all(|item| saved.contains(&item))

@@ -2,6 +2,7 @@
 //! their caller. The replica holds one handle to it, and the machine another.
 
 use std::cell::{Ref, RefCell};
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -32,6 +33,7 @@ struct Inner {
     chunk_bytes: usize,
     exports: [Bytes; REPLICAS as usize],
     imported: Vec<Chunk>,
+    stretches: VecDeque<Stretch>,
 }
 
 impl MemoryStore {
@@ -97,12 +99,16 @@ impl Archive for MemoryStore {
         Ok(())
     }
 
-    fn stretch(&mut self, after: HistoryId, cut: HistoryId, bytes: usize) -> StoreResult<Stretch> {
-        let mut gathering = Gathering::new(after, cut, bytes);
+    fn begin_stretch(&mut self, mut gathering: Gathering) -> StoreResult<()> {
         for item in self.contents().additions.iter().map(Addition::item) {
             gathering.offer(item.history_id(), &[&encode(&item)]);
         }
-        Ok(gathering.finish())
+        self.0.borrow_mut().stretches.push_back(gathering.finish());
+        Ok(())
+    }
+
+    fn poll_stretch(&mut self) -> StoreResult<Option<Stretch>> {
+        Ok(self.0.borrow_mut().stretches.pop_front())
     }
 
     fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {

@@ -15,6 +15,7 @@ pub fn tiny() -> Options {
         cache_bytes: 0,
         log_segment_bytes: 1500,
         block_bytes: 2000,
+        is_scratch: false,
     }
 }
 

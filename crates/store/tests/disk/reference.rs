@@ -159,7 +159,13 @@ impl Reference {
         let mut found = Vec::<Item>::new();
         while after < cut {
             let bytes = rng.random_range(0..20_000);
-            let stretch = store.stretch(after, cut, bytes)?;
+            store.begin_stretch(Gathering::new(after, cut, bytes))?;
+            let stretch = loop {
+                match store.poll_stretch()? {
+                    Some(stretch) => break stretch,
+                    None => std::thread::yield_now(),
+                }
+            };
             let rows = stretch.rows().unwrap();
             let before_last = rows.iter().filter(|(id, _)| *id < stretch.through);
             assert!(before_last.map(|(_, item)| item.len()).sum::<usize>() <= bytes);
