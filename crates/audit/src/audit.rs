@@ -7,7 +7,7 @@ use hopwire_model::{HistoryId, Transaction};
 use rayon::prelude::*;
 
 use crate::digest::Fingerprint;
-use crate::past::Past;
+use crate::past::{Before, Past};
 use crate::replay::Case;
 use crate::source::Pass;
 use crate::workspace::{Progress, Workspace};
@@ -18,6 +18,8 @@ use crate::{
 
 /// A record with this much wrong with it needs a person more than it needs a longer list.
 const FINDINGS_MAX: usize = 100;
+/// The most that a core takes on at a time.
+const SHARE_TRANSACTIONS: usize = 8;
 
 pub struct Audit {
     /// Transactions up to here are not run again. They are still read and otherwise checked,
@@ -27,6 +29,8 @@ pub struct Audit {
     pub against: Option<KeptDigest>,
     /// Where it keeps its place, and goes on from if it has been there before.
     pub workspace: PathBuf,
+    /// The workspace will be deleted afterwards, so nothing in it needs to be durable.
+    pub is_temporary: bool,
     /// For the latest states of objects. Others are read back from the workspace.
     pub memory_bytes: usize,
 }
@@ -57,7 +61,8 @@ impl Audit {
         if self.against.as_ref().is_some_and(|kept| kept.at > end) {
             return Err(Error::BeyondTheCut { what: "the kept digest", end });
         }
-        let (mut workspace, saved) = Workspace::open(&self.workspace, self.memory_bytes)?;
+        let (mut workspace, saved) =
+            Workspace::open(&self.workspace, self.memory_bytes, self.is_temporary)?;
         let resumed_at = saved.as_ref().map(|saved| saved.digest.at);
         let mut progress = match saved {
             Some(saved) => self.resume(saved, source)?,
@@ -72,7 +77,7 @@ impl Audit {
             }
         }
         self.advance(end, source, &mut pass, &mut workspace, &mut progress)?;
-        workspace.save(&progress)?;
+        workspace.leave(&progress)?;
 
         let Progress { digest, entries, replayed, totals, mut findings, .. } = progress;
         if digest.at == end {
@@ -119,11 +124,11 @@ impl Audit {
                 return Ok(ControlFlow::Break(()));
             }
             self.take(window, &workspace.past, &programs, progress)?;
-            workspace.save_if_due(progress).map(ControlFlow::Continue)
+            workspace.keep_saving(progress).map(ControlFlow::Continue)
         });
         // These come between windows, when the past and the progress agree.
         if let Err(Error::Interrupted | Error::Cluster(_)) = streamed {
-            workspace.save(progress)?;
+            workspace.leave(progress)?;
         }
         streamed
     }
@@ -135,12 +140,17 @@ impl Audit {
         programs: &Programs,
         progress: &mut Progress,
     ) -> Result<()> {
-        progress.entries += past.add(&window.transactions)?;
-        let examine = |transaction| self.examine(&transaction, past, programs);
-        let examined: Vec<_> =
-            window.transactions.into_par_iter().map(examine).collect::<Result<_>>()?;
+        let before = past.add(&window.transactions)?;
+        progress.entries += before.iter().map(|entries| entries.len() as u64).sum::<u64>();
+        let cases = window.transactions.into_par_iter().zip(before);
+        // One transaction can be a hundred times the work of the next, so shares are kept small.
+        let examined: Vec<_> = cases
+            .with_max_len(SHARE_TRANSACTIONS)
+            .map(|(transaction, before)| self.examine(&transaction, &before, past, programs))
+            .collect();
         window.findings.into_iter().for_each(|finding| note(&mut progress.findings, finding));
-        for Examined { fingerprint, findings, changes } in examined {
+        for examined in examined {
+            let Examined { fingerprint, findings, changes } = examined?;
             progress.digest.add(&fingerprint);
             progress.last = Some((fingerprint.id, fingerprint.hash));
             progress.replayed += u64::from(fingerprint.id > self.from);
@@ -156,23 +166,22 @@ impl Audit {
     fn examine(
         &self,
         transaction: &Transaction,
+        before: &[Before],
         past: &Past,
         programs: &Programs,
     ) -> Result<Examined> {
         let Transaction { id, entries, .. } = transaction;
-        let before = entries.iter().map(|(object, _)| past.entry_at(object, id.previous()));
-        let before: Vec<_> = before.collect::<Result<_>>()?;
         let mut findings = Vec::new();
-        for ((object, entry), before) in entries.iter().zip(&before) {
-            findings.extend(chain::check(object, before.as_ref(), entry));
+        for ((object, entry), before) in entries.iter().zip(before) {
+            findings.extend(chain::check(object, before.get(), entry));
         }
-        let case = Case { transaction, before: &before, past, programs };
+        let case = Case { transaction, before, past, programs };
         case.check_whole(&mut findings);
         case.check_nothing_is_missing(&mut findings)?;
         if *id > self.from {
             case.replay(&mut findings)?;
         }
-        let changes = (self.sums.iter().map(|sum| sum.change(transaction, &before)).enumerate())
+        let changes = (self.sums.iter().map(|sum| sum.change(transaction, before)).enumerate())
             .filter(|(_, amount)| *amount != 0)
             .map(|(place, amount)| (place, message_of(transaction), amount))
             .collect();

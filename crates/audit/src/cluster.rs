@@ -1,49 +1,38 @@
 //! The record of a running cluster, merged from a stream of each controller's.
 
-use std::collections::VecDeque;
-use std::fmt::Display;
-use std::time::Duration;
-
-use futures_util::future::try_join_all;
-use hopwire_client::{Client, Replica};
-use hopwire_model::{ControllerId, HistoryId, Placement, Stretch, Topology, encoding};
+use hopwire_client::Client;
+use hopwire_model::{ControllerId, HistoryId, Placement, Topology, Transaction};
 use rayon::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::error::malformed;
 use crate::source::{Reading, decode_item};
-use crate::{Check, Error, Programs, Result, Source, Window};
+use crate::stream::{Origin, Stream};
+use crate::{Check, Error, Finding, Programs, Result, Source, Window};
 
-/// With two in hand, a window uses up about one stretch of every controller, so that the next
-/// stretches are all fetched at once.
-const STRETCHES_HELD: usize = 2;
-/// Failures in a row, after which a controller's own replicas count as out of this machine's reach.
-const DIRECT_FAILURES_MAX: u8 = 3;
+/// Of encoded items. Enough that the cores seldom wait for each other at a window's end.
+const WINDOW_BYTES: usize = 12 << 20;
+const FETCHING_THREADS: usize = 2;
 
 pub struct Cluster {
     runtime: Runtime,
     topology: Topology,
     end: HistoryId,
     programs: Programs,
-    streams: Vec<Stream>,
-    /// Where the last window ended.
-    position: HistoryId,
+    origins: Vec<Origin>,
+    /// Where the last window ended, and each controller's stream from there.
+    streams: Option<(HistoryId, Vec<Stream>)>,
 }
 
-struct Stream {
-    controller: ControllerId,
-    /// Its own replicas, followers first. Asking them keeps bulk off the links between nodes.
-    direct: Client,
-    direct_failures: u8,
-    /// Any node can pass a request on. `None` if only one replica's disk will do.
-    relay: Option<Client>,
-    held: VecDeque<Stretch>,
-}
+/// An item's identifier, the controller that gave it, and its encoding.
+type Row<'a> = (HistoryId, ControllerId, &'a [u8]);
 
 impl Cluster {
     /// Reads up to `end`, or else the present. With `replica`, only from that one of each
     /// controller's three.
     pub fn open(client: &Client, end: Option<HistoryId>, replica: Option<u8>) -> Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build();
+        let runtime =
+            Builder::new_multi_thread().worker_threads(FETCHING_THREADS).enable_all().build();
         let runtime = runtime.map_err(|error| Error::Workspace(error.to_string()))?;
         let end = match end {
             Some(end) => end,
@@ -55,10 +44,17 @@ impl Cluster {
         let controllers = controllers.ok_or_else(|| malformed("no cluster has that size"))?;
         // Which controller owns what does not depend on the placement.
         let topology = Topology { controllers, placement: Placement::Spread };
-        let streams = (topology.controller_ids().zip(replicas))
-            .map(|(controller, replicas)| Stream::new(controller, client, replicas, replica))
+        let origins = (topology.controller_ids().zip(replicas))
+            .map(|(controller, replicas)| Origin::new(controller, client, replicas, replica))
             .collect::<Result<_>>()?;
-        Ok(Self { runtime, topology, end, programs, streams, position: HistoryId::default() })
+        Ok(Self { runtime, topology, end, programs, origins, streams: None })
+    }
+
+    /// Each fetches its share of a window ahead, so the next window is there when it is wanted.
+    fn start_streams(&self, after: HistoryId) -> Vec<Stream> {
+        let (_entered, ahead_bytes) = (self.runtime.enter(), WINDOW_BYTES / self.origins.len());
+        let start = |origin: &Origin| Stream::start(origin.clone(), after, self.end, ahead_bytes);
+        self.origins.iter().map(start).collect()
     }
 }
 
@@ -80,31 +76,55 @@ impl Source for Cluster {
     }
 
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window> {
-        for stream in &mut self.streams {
-            stream.held.retain(|stretch| after == self.position && stretch.through > after);
-        }
-        self.position = after;
-        let refills = self.streams.iter_mut().map(|stream| stream.refill(after, self.end));
-        let reached = self.runtime.block_on(try_join_all(refills))?;
-        let through = reached.into_iter().fold(through, HistoryId::min);
-
+        let mut streams = match self.streams.take() {
+            Some((position, streams)) if position == after => streams,
+            _ => self.start_streams(after),
+        };
+        let through = fill(&mut streams, after, through.min(self.end))?;
         let mut rows = Vec::new();
-        for stream in &self.streams {
-            for stretch in &stream.held {
-                let all = stretch.rows().map_err(malformed)?.into_iter();
-                let wanted = all.filter(|(id, _)| after < *id && *id <= through);
-                rows.extend(wanted.map(|(id, item)| (stream.controller, id, item)));
-            }
+        for (controller, stream) in self.topology.controller_ids().zip(&streams) {
+            rows.extend(stream.rows(after, through).map(|(id, item)| (id, controller, item)));
         }
-        let topology = self.topology;
-        let read = |(controller, id, item)| read_row(topology, controller, id, item);
-        self.position = through;
-        Ok(Window::of(through, rows.into_par_iter().map(read).collect()))
+        // Sorted while they are small, so that an item is decoded straight into its transaction.
+        rows.par_sort_by_key(|(id, ..)| *id);
+        let (topology, groups) = (self.topology, rows.par_chunk_by(|a, b| a.0 == b.0));
+        let (transactions, findings): (Vec<_>, Vec<_>) =
+            groups.map(|rows| read_transaction(topology, rows)).unzip();
+        streams.iter_mut().for_each(|stream| stream.release(through));
+        self.streams = Some((through, streams));
+        let transactions = transactions.into_iter().flatten().collect();
+        Ok(Window { through, transactions, findings: findings.concat() })
     }
 }
 
+/// Extends whichever stream is furthest behind, until that has brought a window's worth. Returns
+/// how far they all reach.
+fn fill(streams: &mut [Stream], after: HistoryId, through: HistoryId) -> Result<HistoryId> {
+    let mut bytes = 0;
+    loop {
+        let last = streams.iter_mut().min_by_key(|stream| stream.reach());
+        let last = last.expect("a cluster has a controller");
+        if last.reach() >= through || (last.reach() > after && bytes >= WINDOW_BYTES) {
+            return Ok(last.reach().min(through));
+        }
+        bytes += last.extend()?;
+    }
+}
+
+/// `rows` share an identifier. There is no transaction if none of them can be decoded.
+fn read_transaction(topology: Topology, rows: &[Row]) -> (Option<Transaction>, Vec<Finding>) {
+    let mut findings = Vec::new();
+    let items = rows.iter().filter_map(|row| {
+        let (item, finding) = read_row(topology, *row);
+        findings.extend(finding);
+        item
+    });
+    let found = Transaction::of(rows[0].0, items);
+    ((found.records.len() + found.entries.len() > 0).then_some(found), findings)
+}
+
 /// An item on a controller that does not own it is one that no reader would ever find.
-fn read_row(topology: Topology, controller: ControllerId, id: HistoryId, item: &[u8]) -> Reading {
+fn read_row(topology: Topology, (id, controller, item): Row) -> Reading {
     let Some(item) = decode_item(item).filter(|item| item.history_id() == id) else {
         let detail = format!("controller {controller} holds something that cannot be decoded");
         return (None, Some(Check::Form.failed(detail).in_transaction(id)));
@@ -115,60 +135,4 @@ fn read_row(topology: Topology, controller: ControllerId, id: HistoryId, item: &
         Check::Form.failed(detail).at_item(&item)
     });
     (Some(item), misplaced)
-}
-
-impl Stream {
-    fn new(
-        controller: ControllerId,
-        client: &Client,
-        mut replicas: Vec<Replica>,
-        only: Option<u8>,
-    ) -> Result<Self> {
-        let (direct, relay) = match only {
-            Some(only) => {
-                (client.with_nodes(replicas.get(usize::from(only)).map(|r| &r.url))?, None)
-            }
-            None => {
-                replicas.sort_by_key(|replica| (!replica.ready, replica.leader));
-                let direct = client.with_nodes(replicas.iter().map(|replica| &replica.url))?;
-                (direct.with_patience(Duration::ZERO), Some(client.clone()))
-            }
-        };
-        Ok(Self { controller, direct, direct_failures: 0, relay, held: VecDeque::new() })
-    }
-
-    /// Returns how far the stretches in hand reach.
-    async fn refill(&mut self, after: HistoryId, end: HistoryId) -> Result<HistoryId> {
-        let reached = self.held.back().map_or(after, |last| last.through);
-        if self.held.len() >= STRETCHES_HELD || reached >= end {
-            return Ok(reached);
-        }
-        let bytes = self.fetch(&reached.to_string(), &end.to_string()).await?;
-        let stretch: Stretch = encoding::decode(&bytes).map_err(malformed)?;
-        let through = stretch.through;
-        if through <= reached {
-            return Err(malformed("a stretch that ends before it starts"));
-        }
-        self.held.push_back(stretch);
-        Ok(through)
-    }
-
-    async fn fetch(&mut self, after: &str, end: &str) -> Result<bytes::Bytes> {
-        let controller = self.controller.0;
-        let Some(relay) = &self.relay else {
-            return Ok(self.direct.stretch(controller, after, end, true).await?);
-        };
-        if self.direct_failures < DIRECT_FAILURES_MAX {
-            if let Ok(bytes) = self.direct.stretch(controller, after, end, false).await {
-                self.direct_failures = 0;
-                return Ok(bytes);
-            }
-            self.direct_failures += 1;
-        }
-        Ok(relay.stretch(controller, after, end, false).await?)
-    }
-}
-
-fn malformed(what: impl Display) -> Error {
-    hopwire_client::Error::Malformed(what.to_string()).into()
 }

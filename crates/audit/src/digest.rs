@@ -12,6 +12,7 @@ use std::path::Path;
 use hopwire_model::{Digest, HistoryId, ObjectId, Transaction, encoding};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::error::At;
 use crate::source::Pass;
@@ -42,8 +43,8 @@ struct Signposts {
 pub(crate) struct Fingerprint {
     pub id: HistoryId,
     pub hash: Digest,
-    /// A bucket, and what to add to it.
-    marks: Vec<(usize, u64)>,
+    /// A bucket, and what to add to it. Inline, since one thread has to read them all.
+    marks: SmallVec<[(usize, u64); 6]>,
 }
 
 /// A digest from an earlier day. Only the root is needed to catch a forgery.

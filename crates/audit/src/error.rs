@@ -35,6 +35,11 @@ impl From<StoreError> for Error {
     }
 }
 
+/// The cluster has said something that no node would.
+pub(crate) fn malformed(what: impl Display) -> Error {
+    hopwire_client::Error::Malformed(what.to_string()).into()
+}
+
 /// Names the file that an error came from.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T>;

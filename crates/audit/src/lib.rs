@@ -23,6 +23,7 @@ mod past;
 mod programs;
 mod replay;
 mod source;
+mod stream;
 mod sums;
 mod workspace;
 

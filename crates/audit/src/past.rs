@@ -3,9 +3,9 @@
 //!
 //! It is kept in the same store that a replica uses, split by object so that all cores can read.
 
+use std::array;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
@@ -17,23 +17,32 @@ use rayon::prelude::*;
 
 use crate::{Error, Result};
 
-const SHARDS: usize = 32;
+pub(crate) const SHARDS: usize = 32;
 /// Small, since each shard holds some in memory while the disk catches up.
 const BLOCK_BYTES: usize = 64 << 10;
-const SAVE_POLL: Duration = Duration::from_millis(2);
+/// A window's entries are dealt out to the shards in about this many pieces at once.
+const DEALERS: usize = 64;
 
 pub(crate) struct Past(Vec<Mutex<Shard>>);
+
+/// The entry before another in its history. It stays empty for the first.
+pub(crate) type Before = OnceLock<Entry>;
+
+/// An entry for a shard, and where to put the one before it.
+type Dealt<'a> = (&'a (ObjectId, Entry), &'a Before);
 
 struct Shard {
     store: FileStore,
     /// Shards are saved one by one, so after a crash some are ahead of the audit as a whole.
     saved_through: HistoryId,
+    /// Of the last checkpoint that was begun.
+    position: LogPosition,
 }
 
 impl Past {
-    pub fn open(dir: &Path, cache_bytes: usize) -> Result<Self> {
-        let cache_bytes = cache_bytes / SHARDS;
-        let options = Options { cache_bytes, block_bytes: BLOCK_BYTES, ..Options::default() };
+    pub fn open(dir: &Path, cache_bytes: usize, is_scratch: bool) -> Result<Self> {
+        let (cache_bytes, block_bytes) = (cache_bytes / SHARDS, BLOCK_BYTES);
+        let options = Options { cache_bytes, block_bytes, is_scratch, ..Options::default() };
         let open = |number| Shard::open(&dir.join(format!("past-{number}")), options.clone());
         let shards = (0..SHARDS).into_par_iter().map(|number| open(number).map(Mutex::new));
         shards.collect::<Result<_>>().map(Self)
@@ -49,28 +58,30 @@ impl Past {
         Ok(self.shard(shard_of(object)).store.entry_at(object, cut)?)
     }
 
-    /// Returns how many entries that was.
-    pub fn add(&self, transactions: &[Transaction]) -> Result<u64> {
-        let mut shares = vec![Vec::new(); SHARDS];
-        for found in transactions.iter().flat_map(|transaction| &transaction.entries) {
-            shares[shard_of(&found.0)].push(found);
-        }
-        shares.par_iter().enumerate().try_for_each(|(number, share)| {
+    /// Returns what came before each entry of each transaction. Appending finds that anyway,
+    /// where a later search for it would have to go back through a hot object's history.
+    pub fn add(&self, transactions: &[Transaction]) -> Result<Vec<Vec<Before>>> {
+        let blanks = |found: &Transaction| vec![Before::new(); found.entries.len()];
+        let before: Vec<_> = transactions.par_iter().map(blanks).collect();
+        let piece = transactions.len() / DEALERS + 1;
+        let deals: Vec<_> =
+            transactions.par_chunks(piece).zip(before.par_chunks(piece)).map(deal).collect();
+        (0..SHARDS).into_par_iter().with_max_len(1).try_for_each(|number| {
             let mut shard = self.shard(number);
-            share.iter().try_for_each(|(object, entry)| shard.add(object, entry))
+            deals.iter().flat_map(|deal| &deal[number]).try_for_each(|dealt| shard.add(*dealt))
         })?;
-        Ok(shares.iter().map(|share| share.len() as u64).sum())
+        Ok(before)
     }
 
-    /// Makes it durable, which also lets the caches give up what was added.
-    pub fn save(&self, through: HistoryId) -> Result<()> {
-        let begun = (0..SHARDS).map(|number| self.shard(number).begin_save(through));
-        for (number, position) in begun.collect::<Result<Vec<_>>>()?.into_iter().enumerate() {
-            while self.shard(number).store.checkpointed()? != position {
-                std::thread::sleep(SAVE_POLL);
-            }
-        }
-        Ok(())
+    /// Starts making one shard durable, which also lets its cache give up what was added.
+    /// It has had everything up to `through`, and is not being saved already.
+    pub fn begin_save(&self, number: usize, through: HistoryId) -> Result<()> {
+        self.shard(number).begin_save(through)
+    }
+
+    /// How many shards are being saved.
+    pub fn saving(&self) -> Result<usize> {
+        (0..SHARDS).map(|number| self.shard(number).is_saving().map(usize::from)).sum()
     }
 
     fn shard(&self, number: usize) -> MutexGuard<'_, Shard> {
@@ -78,32 +89,62 @@ impl Past {
     }
 }
 
+/// Freeing millions of states would take one thread seconds.
+impl Drop for Past {
+    fn drop(&mut self) {
+        self.0.par_drain(..).with_max_len(1).for_each(drop);
+    }
+}
+
 impl Shard {
     fn open(dir: &Path, options: Options) -> Result<Self> {
         let unusable = |error: &dyn std::error::Error| Error::Workspace(error.to_string());
         let opened = hopwire_store::open(dir, options).map_err(|error| unusable(&error))?;
+        let position = opened.checkpoint.as_ref().map(|saved| saved.position).unwrap_or_default();
         let saved = opened.checkpoint.map(|checkpoint| decode(&checkpoint.memory)).transpose();
         let saved_through = saved.map_err(|error| unusable(&error))?.unwrap_or_default();
-        Ok(Self { store: opened.store, saved_through })
+        Ok(Self { store: opened.store, saved_through, position })
     }
 
-    /// The store takes no gaps, and a forged history may have them.
-    fn add(&mut self, object: &ObjectId, entry: &Entry) -> Result<()> {
+    fn add(&mut self, ((object, entry), before): Dealt) -> Result<()> {
+        let mut last = self.store.head(object)?;
+        // The store takes no gaps, and a forged history may have them.
+        let seq = Seq(last.as_ref().map_or(0, |head| head.seq.0) + 1);
+        // The shard was ahead after a crash, or one transaction has two entries for the object.
+        if last.as_ref().is_some_and(|head| head.history_id >= entry.history_id) {
+            last = self.store.entry_at(object, entry.history_id.previous())?;
+        }
+        if let Some(last) = last {
+            before.set(last).expect("each entry is dealt once");
+        }
         if entry.history_id > self.saved_through {
-            let seq = Seq(self.store.head(object)?.map_or(0, |head| head.seq.0) + 1);
             let (request, version) = (RequestKey::default(), entry.version.clone());
             self.store.append(object, Entry { seq, request, version, ..*entry })?;
         }
         Ok(())
     }
 
-    fn begin_save(&mut self, through: HistoryId) -> Result<LogPosition> {
+    fn begin_save(&mut self, through: HistoryId) -> Result<()> {
         self.saved_through = self.saved_through.max(through);
-        let position = LogPosition { term: 0, index: self.store.checkpointed()?.index + 1 };
+        self.position.index += 1;
         let memory = encode(&self.saved_through).into();
-        self.store.begin_checkpoint(Checkpoint { position, memory })?;
-        Ok(position)
+        Ok(self.store.begin_checkpoint(Checkpoint { position: self.position, memory })?)
     }
+
+    fn is_saving(&mut self) -> Result<bool> {
+        Ok(self.store.checkpointed()? != self.position)
+    }
+}
+
+fn deal<'a>(
+    (transactions, before): (&'a [Transaction], &'a [Vec<Before>]),
+) -> [Vec<Dealt<'a>>; SHARDS] {
+    let mut shares = array::from_fn(|_| Vec::new());
+    let entries = transactions.iter().flat_map(|transaction| &transaction.entries);
+    for dealt @ ((object, _), _) in entries.zip(before.iter().flatten()) {
+        shares[shard_of(object)].push(dealt);
+    }
+    shares
 }
 
 /// Not by slot: all of one firm's objects may share that.

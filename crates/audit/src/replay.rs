@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 
 use hopwire_model::{
-    Change, Claim, Entry, HistoryId, ObjectId, Record, Transaction, Verdict, Version, Write, value,
+    Change, Claim, HistoryId, ObjectId, Record, Transaction, Verdict, Version, Write, value,
 };
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
+use smallvec::SmallVec;
 
-use crate::past::Past;
+use crate::past::{Before, Past};
 use crate::{Check, Error, Finding, Programs, Result};
 
 thread_local! {
@@ -18,7 +19,7 @@ thread_local! {
 pub(crate) struct Case<'a> {
     pub transaction: &'a Transaction,
     /// The entry before each of its entries.
-    pub before: &'a [Option<Entry>],
+    pub before: &'a [Before],
     pub past: &'a Past,
     pub programs: &'a Programs,
 }
@@ -32,10 +33,11 @@ impl Case<'_> {
                 .push(Check::Whole.failed("it has a second record").on(&record.call.object, *id));
         }
         let record = records.first();
+        let listed = sorted(record.iter().flat_map(|record| &record.appended));
         for (index, (object, entry)) in entries.iter().enumerate() {
             let fault = match record {
                 None => "its transaction has no record",
-                Some(record) if !record.appended.contains(object) => "the record does not list it",
+                Some(_) if listed.binary_search(&object).is_err() => "the record does not list it",
                 Some(record) if record.call.key != entry.request => "it names another request",
                 _ if index > 0 && entries[index - 1].0 == *object => "it was appended twice",
                 _ => continue,
@@ -71,8 +73,9 @@ impl Case<'_> {
         for claim in appends() {
             findings.extend(self.compare(claim, record)?);
         }
+        let changed = sorted(appends().map(|claim| &claim.object));
         for (object, entry) in entries {
-            if appends().all(|claim| claim.object != *object) {
+            if changed.binary_search(&object).is_err() {
                 let detail = "run again, the program does not change this object";
                 findings.push(Check::Replay.failed(detail).at_entry(object, entry));
             }
@@ -106,7 +109,7 @@ impl Case<'_> {
             let detail = "run again, the program changes this object too";
             return self.where_due(Check::Replay.failed(detail).on(object, id), object).map(Some);
         };
-        let (before, entry) = (self.before[place].as_ref(), &self.transaction.entries[place].1);
+        let (before, entry) = (self.before[place].get(), &self.transaction.entries[place].1);
         let version = claim.applied_to(before.map_or(&Version::default(), |e| &e.version), id);
         let change = match (&claim.write, before) {
             (Some(Write::Put(_)), None) => Change::Created,
@@ -140,13 +143,14 @@ impl Case<'_> {
     /// A pinned read is always of a cut below the transaction's own identifier.
     fn read(&self, Need { object, at }: &Need) -> Result<Version> {
         let just_before = self.transaction.id.previous();
-        let entry = match (at, self.place_of(object)) {
-            (None, Some(place)) => self.before[place].clone(),
-            _ => self
-                .past
-                .entry_at(object, at.map_or(just_before, |at| HistoryId::min(at, just_before)))?,
+        let version = match (at, self.place_of(object)) {
+            (None, Some(place)) => self.before[place].get().map(|entry| entry.version.clone()),
+            _ => {
+                let cut = at.map_or(just_before, |at| HistoryId::min(at, just_before));
+                self.past.entry_at(object, cut)?.map(|entry| entry.version)
+            }
         };
-        Ok(entry.map(|entry| entry.version).unwrap_or_default())
+        Ok(version.unwrap_or_default())
     }
 }
 
@@ -163,6 +167,13 @@ impl World for JustBefore<'_> {
     fn read(&mut self, need: &Need) -> Option<Version> {
         self.case.read(need).map_err(|error| self.failure = Some(error)).ok()
     }
+}
+
+/// For searching. One transaction may append to hundreds of objects.
+fn sorted<'a>(objects: impl Iterator<Item = &'a ObjectId>) -> SmallVec<[&'a ObjectId; 8]> {
+    let mut objects: SmallVec<_> = objects.collect();
+    objects.sort_unstable();
+    objects
 }
 
 fn describe(verdict: &Verdict) -> String {

@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 
 use hopwire_model::schema::Type;
-use hopwire_model::{Entry, Transaction, Version};
+use hopwire_model::{Transaction, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::past::Before;
 use crate::{Check, Error, Finding, Programs, Result};
 
 /// Tallies to be added up over all objects.
@@ -49,13 +50,13 @@ impl Sum {
     }
 
     /// By how much `transaction` changes it. A destroyed object takes its tallies with it.
-    pub(crate) fn change(&self, transaction: &Transaction, before: &[Option<Entry>]) -> i128 {
+    pub(crate) fn change(&self, transaction: &Transaction, before: &[Before]) -> i128 {
         let changes = transaction.entries.iter().zip(before).map(|((object, entry), before)| {
             let share = |version: &Version| -> i128 {
                 let terms = self.terms.iter().filter(|(kind, _)| kind == object.kind());
                 terms.map(|(_, index)| i128::from(version.tally(*index))).sum()
             };
-            share(&entry.version) - before.as_ref().map_or(0, |before| share(&before.version))
+            share(&entry.version) - before.get().map_or(0, |before| share(&before.version))
         });
         changes.sum()
     }

@@ -1,4 +1,8 @@
 //! The folder in which an audit keeps its place.
+//!
+//! Saving goes on beside the audit, a few shards of the past at a time, so that neither the cores
+//! nor others who share the disk wait for it. The progress noted when a round of saving began is
+//! written when the round ends. So the past is never behind it.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
@@ -9,10 +13,12 @@ use hopwire_model::{Digest, HistoryId, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::past::Past;
+use crate::past::{Past, SHARDS};
 use crate::{ClusterDigest, Error, Finding, Result, Total};
 
 const SAVE_EVERY: Duration = Duration::from_secs(30);
+const SAVING_AT_ONCE: usize = 4;
+const SAVE_POLL: Duration = Duration::from_millis(2);
 /// Until it is saved, an entry may take about this much memory that no cache can give up.
 const UNSAVED_ENTRY_BYTES: usize = 256;
 
@@ -34,15 +40,29 @@ pub(crate) struct Progress {
 pub(crate) struct Workspace {
     path: PathBuf,
     pub past: Past,
+    is_temporary: bool,
     unsaved_entries_max: u64,
     saved_entries: u64,
     saved_at: Instant,
+    round: Option<Round>,
+}
+
+/// A saving of every shard, and the progress as it began.
+struct Round {
+    progress: Vec<u8>,
+    entries: u64,
+    began: Instant,
+    shards_begun: usize,
 }
 
 impl Workspace {
     /// Returns the progress of the audit that last worked here, if any did.
-    pub fn open(dir: &Path, memory_bytes: usize) -> Result<(Self, Option<Progress>)> {
-        let (path, past) = (dir.join("standing"), Past::open(dir, memory_bytes)?);
+    pub fn open(
+        dir: &Path,
+        memory_bytes: usize,
+        is_temporary: bool,
+    ) -> Result<(Self, Option<Progress>)> {
+        let (path, past) = (dir.join("standing"), Past::open(dir, memory_bytes, is_temporary)?);
         let progress = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             read => Some(decode(&read.at(&path)?).filter(|saved| past.reaches(saved.digest.at))),
@@ -52,33 +72,127 @@ impl Workspace {
         let workspace = Self {
             path,
             past,
+            is_temporary,
             unsaved_entries_max: (memory_bytes / UNSAVED_ENTRY_BYTES) as u64,
             saved_entries: progress.as_ref().map_or(0, |saved| saved.entries),
             saved_at: Instant::now(),
+            round: None,
         };
         Ok((workspace, progress))
     }
 
-    pub fn save_if_due(&mut self, progress: &Progress) -> Result<()> {
-        let is_due = progress.entries - self.saved_entries >= self.unsaved_entries_max
-            || self.saved_at.elapsed() >= SAVE_EVERY;
-        if is_due { self.save(progress) } else { Ok(()) }
+    /// For between windows. It waits only if the disk has fallen so far behind that memory would
+    /// pass its bound.
+    pub fn keep_saving(&mut self, progress: &Progress) -> Result<()> {
+        let unsaved = progress.entries - self.saved_entries;
+        let is_old = !self.is_temporary && self.saved_at.elapsed() >= SAVE_EVERY;
+        if self.round.is_none() && (is_old || unsaved >= self.unsaved_entries_max / 2) {
+            self.round = Some(Round::begin(progress));
+        }
+        match unsaved >= self.unsaved_entries_max {
+            true => self.finish_round(progress),
+            false => self.advance_round(progress, SAVING_AT_ONCE),
+        }
     }
 
-    /// The past goes first, so that it is never behind the progress.
-    pub fn save(&mut self, progress: &Progress) -> Result<()> {
-        self.past.save(progress.digest.at)?;
-        let body = encoding::encode(progress);
+    /// Saves all of `progress`, if anyone will come back for it.
+    pub fn leave(&mut self, progress: &Progress) -> Result<()> {
+        if self.is_temporary {
+            return Ok(());
+        }
+        self.finish_round(progress)?;
+        self.round = Some(Round::begin(progress));
+        self.finish_round(progress)
+    }
+
+    fn finish_round(&mut self, progress: &Progress) -> Result<()> {
+        while self.round.is_some() {
+            self.advance_round(progress, SHARDS)?;
+            std::thread::sleep(SAVE_POLL);
+        }
+        Ok(())
+    }
+
+    fn advance_round(&mut self, now: &Progress, at_once: usize) -> Result<()> {
+        let Some(round) = &mut self.round else { return Ok(()) };
+        let saving = self.past.saving()?;
+        let is_done = saving == 0 && round.shards_begun == SHARDS;
+        for number in (round.shards_begun..SHARDS).take(at_once.saturating_sub(saving)) {
+            self.past.begin_save(number, now.digest.at)?;
+            round.shards_begun += 1;
+        }
+        if let Some(round) = self.round.take_if(|_| is_done) {
+            self.write_standing(&round.progress)?;
+            (self.saved_entries, self.saved_at) = (round.entries, round.began);
+        }
+        Ok(())
+    }
+
+    fn write_standing(&self, body: &[u8]) -> Result<()> {
         let draft = self.path.with_extension("new");
         let mut file = File::create(&draft).at(&draft)?;
-        file.write_all(&[&Digest::of(&body).0[..], &body].concat()).at(&draft)?;
-        file.sync_all().and_then(|()| fs::rename(&draft, &self.path)).at(&draft)?;
-        (self.saved_entries, self.saved_at) = (progress.entries, Instant::now());
-        Ok(())
+        file.write_all(&[&Digest::of(body).0[..], body].concat()).at(&draft)?;
+        file.sync_all().and_then(|()| fs::rename(&draft, &self.path)).at(&draft)
+    }
+}
+
+impl Round {
+    fn begin(progress: &Progress) -> Self {
+        let (entries, progress) = (progress.entries, encoding::encode(progress));
+        Self { progress, entries, began: Instant::now(), shards_begun: 0 }
     }
 }
 
 fn decode(bytes: &[u8]) -> Option<Progress> {
     let (hash, body) = bytes.split_first_chunk()?;
     encoding::decode(body).ok().filter(|_| Digest::of(body) == Digest(*hash))
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Change, Entry, Item, Seq, Time, Transaction, Version};
+
+    use super::*;
+
+    const OBJECTS: u64 = 100;
+    const WINDOW: u64 = 10;
+
+    /// The objects take turns, so the entry before is always `OBJECTS` transactions back.
+    fn transaction(time: u64) -> Transaction {
+        let history_id = HistoryId::cut_at(Time(time));
+        let (request, version, hash) = ("key".into(), Version::default(), Digest::default());
+        let entry =
+            Entry { seq: Seq(0), history_id, request, change: Change::Added, version, hash };
+        let object = format!("cell:{}", time % OBJECTS).parse().unwrap();
+        Transaction::of(history_id, [Item::Entry(object, entry)])
+    }
+
+    fn take_window(workspace: &mut Workspace, progress: &mut Progress) {
+        let times = progress.entries + 1..=progress.entries + WINDOW;
+        let window: Vec<_> = times.clone().map(transaction).collect();
+        for (time, before) in times.zip(workspace.past.add(&window).unwrap()) {
+            let found = before[0].get().map(|entry| (entry.history_id.time.0, entry.seq.0));
+            assert_eq!(found, (time > OBJECTS).then(|| (time - OBJECTS, (time - 1) / OBJECTS)));
+        }
+        progress.entries += WINDOW;
+        progress.digest.at = HistoryId::cut_at(Time(progress.entries));
+        workspace.keep_saving(progress).unwrap();
+        assert!(progress.entries - workspace.saved_entries <= workspace.unsaved_entries_max);
+    }
+
+    #[test]
+    fn an_audit_that_crashes_while_saving_goes_on_from_its_last_whole_round() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut saved_entries = 0;
+        for _crash in 0..3 {
+            let (mut workspace, saved) =
+                Workspace::open(dir.path(), 200 * UNSAVED_ENTRY_BYTES, false).unwrap();
+            let mut progress = saved.unwrap_or_default();
+            assert_eq!(progress.entries, saved_entries);
+            while workspace.saved_entries == saved_entries || workspace.round.is_none() {
+                take_window(&mut workspace, &mut progress);
+            }
+            saved_entries = workspace.saved_entries;
+        }
+    }
 }

@@ -72,6 +72,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         sums: sums.collect::<Result<_, _>>()?,
         against,
         workspace: args.work.clone().unwrap_or_else(|| temporary.path().into()),
+        is_temporary: args.work.is_none(),
         memory_bytes: (args.cache as usize) << 20,
     };
     anyhow::ensure!(

@@ -1,0 +1,151 @@
+//! One controller's record, fetched a stretch at a time and ahead of its reader.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopwire_client::{Client, Replica};
+use hopwire_model::{ControllerId, HistoryId, Stretch, encoding};
+use tokio::sync::mpsc;
+
+use crate::Result;
+use crate::error::malformed;
+
+/// About what a replica gives at a time.
+const STRETCH_BYTES: usize = 512 << 10;
+/// Failures in a row, after which a controller's own replicas count as out of this machine's reach.
+const DIRECT_FAILURES_MAX: u8 = 3;
+
+/// Whom to ask.
+#[derive(Clone)]
+pub(crate) struct Origin {
+    controller: ControllerId,
+    /// Its own replicas, followers first. Asking them keeps bulk off the links between nodes.
+    direct: Client,
+    direct_failures: u8,
+    /// Any node can pass a request on. `None` if only one replica's disk will do.
+    relay: Option<Client>,
+}
+
+pub(crate) struct Stream {
+    ahead: mpsc::Receiver<Result<Page>>,
+    held: VecDeque<Page>,
+    reach: HistoryId,
+}
+
+/// A stretch whose rows have been found to lie within it.
+struct Page {
+    through: HistoryId,
+    data: Vec<u8>,
+    /// Each item's identifier, and where its encoding is in `data`.
+    rows: Vec<(HistoryId, Range<usize>)>,
+}
+
+impl Origin {
+    pub fn new(
+        controller: ControllerId,
+        client: &Client,
+        mut replicas: Vec<Replica>,
+        only: Option<u8>,
+    ) -> Result<Self> {
+        let (direct, relay) = match only {
+            Some(only) => {
+                (client.with_nodes(replicas.get(usize::from(only)).map(|r| &r.url))?, None)
+            }
+            None => {
+                replicas.sort_by_key(|replica| (!replica.ready, replica.leader));
+                let direct = client.with_nodes(replicas.iter().map(|replica| &replica.url))?;
+                (direct.with_patience(Duration::ZERO), Some(client.clone()))
+            }
+        };
+        Ok(Self { controller, direct, direct_failures: 0, relay })
+    }
+
+    /// Goes on until `end`, the first error, or the reader's leaving.
+    async fn send_pages(
+        mut self,
+        mut after: HistoryId,
+        end: HistoryId,
+        pages: mpsc::Sender<Result<Page>>,
+    ) {
+        while after < end
+            && let Ok(place) = pages.reserve().await
+        {
+            let bytes = self.fetch(&after.to_string(), &end.to_string()).await;
+            let page = bytes.and_then(|bytes| Page::decode(&bytes, after));
+            after = page.as_ref().map_or(end, |page| page.through);
+            place.send(page);
+        }
+    }
+
+    async fn fetch(&mut self, after: &str, end: &str) -> Result<Bytes> {
+        let controller = self.controller.0;
+        let Some(relay) = &self.relay else {
+            return Ok(self.direct.stretch(controller, after, end, true).await?);
+        };
+        if self.direct_failures < DIRECT_FAILURES_MAX {
+            if let Ok(bytes) = self.direct.stretch(controller, after, end, false).await {
+                self.direct_failures = 0;
+                return Ok(bytes);
+            }
+            self.direct_failures += 1;
+        }
+        Ok(relay.stretch(controller, after, end, false).await?)
+    }
+}
+
+impl Stream {
+    /// Fetches on the current runtime.
+    pub fn start(origin: Origin, after: HistoryId, end: HistoryId, ahead_bytes: usize) -> Self {
+        let (pages, ahead) = mpsc::channel(ahead_bytes / STRETCH_BYTES + 2);
+        tokio::spawn(origin.send_pages(after, end, pages));
+        Self { ahead, held: VecDeque::new(), reach: after }
+    }
+
+    /// How far the stretches in hand go.
+    pub fn reach(&self) -> HistoryId {
+        self.reach
+    }
+
+    /// Waits for the next stretch, and returns its size. The end has not been reached.
+    pub fn extend(&mut self) -> Result<usize> {
+        let page = self.ahead.blocking_recv().expect("pages go on to the end, or to an error")?;
+        let bytes = page.data.len();
+        self.reach = page.through;
+        self.held.push_back(page);
+        Ok(bytes)
+    }
+
+    pub fn rows(
+        &self,
+        after: HistoryId,
+        through: HistoryId,
+    ) -> impl Iterator<Item = (HistoryId, &[u8])> {
+        self.held.iter().flat_map(move |Page { data, rows, .. }| {
+            let wanted = rows.iter().filter(move |(id, _)| after < *id && *id <= through);
+            wanted.map(|(id, item)| (*id, &data[item.clone()]))
+        })
+    }
+
+    /// Lets go of the stretches that have been read to their ends.
+    pub fn release(&mut self, through: HistoryId) {
+        self.held.retain(|page| page.through > through);
+    }
+}
+
+impl Page {
+    fn decode(bytes: &[u8], after: HistoryId) -> Result<Self> {
+        let stretch: Stretch = encoding::decode(bytes).map_err(malformed)?;
+        let (through, rows) = (stretch.through, stretch.rows().map_err(malformed)?);
+        if through <= after || rows.iter().any(|(id, _)| *id <= after || *id > through) {
+            return Err(malformed("a stretch that does not follow the one before it"));
+        }
+        let mut data = Vec::with_capacity(bytes.len());
+        let rows = rows.into_iter().map(|(id, item)| {
+            data.extend_from_slice(item);
+            (id, data.len() - item.len()..data.len())
+        });
+        Ok(Self { through, rows: rows.collect(), data })
+    }
+}
