@@ -3,16 +3,20 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::crypto::ring;
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use crate::Error;
+
+/// Left to itself, rustls asks the socket for 4 KiB at a time.
+const READ_BYTES: usize = 16 << 10;
 
 /// The authorities that `https` nodes are checked against. The default trusts none.
 #[derive(Clone, Default)]
@@ -29,11 +33,7 @@ impl Trust {
         if roots.is_empty() {
             return Err(unusable("it holds no certificate".into()));
         }
-        #[expect(
-            deprecated,
-            reason = "ring has no post-quantum exchange, but is small and builds anywhere"
-        )]
-        let builder = ClientConfig::builder_with_provider(ring::default_provider().into());
+        let builder = ClientConfig::builder_with_provider(provider().into());
         let builder = builder.with_protocol_versions(&[&TLS13]).expect("ring has TLS 1.3");
         let mut config = builder.with_root_certificates(roots).with_no_client_auth();
         config.alpn_protocols = vec![b"h2".into()];
@@ -44,10 +44,21 @@ impl Trust {
         &self,
         host: &str,
         socket: TcpStream,
-    ) -> Result<TlsStream<TcpStream>, String> {
+    ) -> Result<TlsStream<BufReader<TcpStream>>, String> {
         let connector = self.0.as_ref().ok_or("https needs the cluster's ca.pem (--ca)")?;
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
         let name = name.map_err(|error| error.to_string())?;
+        let socket = BufReader::with_capacity(READ_BYTES, socket);
         connector.connect(name, socket).await.map_err(|error| error.to_string())
     }
+}
+
+/// The key exchanges that nodes take. Offering another first would cost a round trip.
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum exchange, but is small and builds anywhere"
+)]
+fn provider() -> CryptoProvider {
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    CryptoProvider { kx_groups, ..ring::default_provider() }
 }

@@ -75,8 +75,10 @@ impl Tls {
             for_clients.with_single_cert(chain.clone(), key.clone_key()).map_err(unfit)?;
         for_clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         let for_peers = server().with_client_cert_verifier(verifier);
-        let for_peers =
+        let mut for_peers =
             for_peers.with_single_cert(chain.clone(), key.clone_key()).map_err(unfit)?;
+        // Diallers never resume.
+        for_peers.send_tls13_tickets = 0;
         let dialler =
             tls13(ClientConfig::builder_with_provider(provider())).with_root_certificates(roots);
         let mut dialler = dialler.with_client_auth_cert(chain, key).map_err(unfit)?;
@@ -145,12 +147,15 @@ fn check_seat(
     verify_server_name(&ParsedCertificate::try_from(certificate)?, &server_name(node, cluster))
 }
 
+/// Left to itself, rustls would insist on P-384, even at the price of another round trip. In ring
+/// that takes four times as long as all the rest of a handshake.
 #[expect(
     deprecated,
     reason = "ring has no post-quantum exchange, but is small and builds anywhere"
 )]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 fn tls13<Side: ConfigSide>(

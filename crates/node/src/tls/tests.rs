@@ -67,3 +67,21 @@ fn keys_are_written_privately_and_refused_once_they_are_not() {
     fs::set_permissions(&key, Permissions::from_mode(0o604)).unwrap();
     assert!(matches!(authority.load(&config, SEAT), Err(KeyError::Exposed(_))));
 }
+
+#[tokio::test]
+async fn a_client_with_the_librarys_defaults_is_not_led_to_a_slow_curve() {
+    let (authority, config) = (TestAuthority::new(), example());
+    let tls = authority.tls(&config, SEAT);
+    let key = rcgen::KeyPair::from_pem(&fs::read_to_string(authority.keys.node_key(SEAT)).unwrap());
+    assert_eq!(key.unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+
+    #[expect(deprecated)]
+    let defaults = ClientConfig::builder_with_provider(ring::default_provider().into());
+    let client = tls13(defaults).with_root_certificates(authority.keys.roots().unwrap());
+    let client = TlsConnector::from(Arc::new(client.with_no_client_auth()));
+    let (near, far) = tokio::io::duplex(READ_BYTES);
+    let name = server_name(SEAT, config.cluster_id);
+    let (near, _far) = tokio::join!(client.connect(name, near), tls.for_clients.accept(far));
+    let group = near.unwrap().get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_eq!(group.name(), rustls::NamedGroup::X25519);
+}
