@@ -7,7 +7,7 @@ use hopwire_model::{Digest, HistoryId, Item};
 use rayon::prelude::*;
 
 use super::rows::{ENTRIES, TRANSACTIONS, row};
-use super::table::{Cell, Row, Table};
+use super::table::{Cell, Columns, Table};
 use super::{FORMAT, MANIFEST, Manifest, Part, module_path, part_path};
 use crate::error::At;
 use crate::source::{Reading, decode_item};
@@ -66,17 +66,18 @@ impl Export {
         if Digest::of(&bytes).to_string() != hash {
             return Err("its hash is not the one in the manifest; copy it again").at(&path);
         }
-        let rows = table.decode(bytes.into()).at(&path)?;
-        let read = |(index, cells)| self.read_row(table, number, index, &cells);
-        Ok(rows.into_par_iter().enumerate().map(read).collect())
+        let columns = table.decode(bytes.into()).at(&path)?;
+        let read = |index| self.read_row(table, number, &columns, index);
+        Ok((0..columns.rows()).into_par_iter().map(read).collect())
     }
 
-    fn read_row(&self, table: &Table, number: usize, index: usize, cells: &Row) -> Reading {
+    fn read_row(&self, table: &Table, number: usize, columns: &Columns, index: usize) -> Reading {
         let failed = |what: &str| {
             let path = part_path("".as_ref(), table, number);
             Check::Form.failed(format_args!("row {} of {} {what}", index + 1, path.display()))
         };
-        let Some(item) = cells.last().and_then(Cell::bytes).and_then(|b| decode_item(b)) else {
+        let encoded = columns.row(index).next_back().and_then(Cell::bytes);
+        let Some(item) = encoded.and_then(|bytes| decode_item(bytes)) else {
             return (None, Some(failed("cannot be decoded")));
         };
         let start = number.checked_sub(1).map_or(HistoryId::default(), |last| self.ends[last]);
@@ -85,7 +86,8 @@ impl Export {
             return (None, Some(failed("does not belong in that file").at_item(&item)));
         }
         let derived = row(&item, &self.programs);
-        let altered = cells.iter().zip(&derived).position(|(found, derived)| found != derived);
+        let altered =
+            columns.row(index).zip(&derived).position(|(found, derived)| found != derived);
         let finding = altered.map(|column| {
             let (name, _) = table.columns[column];
             failed(&format!("shows in `{name}` what was not recorded")).at_item(&item)
@@ -112,9 +114,8 @@ impl Source for Export {
             || self.read_table(&TRANSACTIONS, number, &part.transactions),
             || self.read_table(&ENTRIES, number, &part.entries),
         );
-        let mut readings = records?;
-        readings.append(&mut entries?);
         let is_wanted = |item: &Item| after < item.history_id() && item.history_id() <= through;
+        let mut readings: Vec<_> = records?.into_par_iter().chain(entries?).collect();
         readings.retain(|(item, _)| item.as_ref().is_none_or(is_wanted));
         Ok(Window::of(through, readings))
     }

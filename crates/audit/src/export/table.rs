@@ -36,6 +36,25 @@ pub enum Cell {
 
 pub type Row = Vec<Cell>;
 
+/// A table as it was read. Turning it into rows would be most of the work, and on one core.
+pub struct Columns(Vec<Vec<Cell>>);
+
+impl Columns {
+    pub fn rows(&self) -> usize {
+        self.0.iter().map(Vec::len).max().unwrap_or(0)
+    }
+
+    pub fn row(&self, index: usize) -> impl DoubleEndedIterator<Item = &Cell> {
+        self.0.iter().map(move |cells| cells.get(index).unwrap_or(&Cell::Null))
+    }
+}
+
+impl Drop for Columns {
+    fn drop(&mut self) {
+        self.0.par_drain(..).for_each(drop);
+    }
+}
+
 impl Cell {
     pub fn text(text: impl ToString) -> Self {
         Self::Bytes(text.to_string().into())
@@ -93,7 +112,7 @@ impl Table {
         file.into_inner()
     }
 
-    pub fn decode(&self, bytes: Bytes) -> Result<Vec<Row>> {
+    pub fn decode(&self, bytes: Bytes) -> Result<Columns> {
         let file = SerializedFileReader::new(bytes)?;
         let found = file.metadata().file_metadata().schema_descr().columns();
         let is_ours = found.len() == self.columns.len()
@@ -118,12 +137,7 @@ impl Table {
                 Cell::Bytes(value.data().to_vec().into())
             }),
         };
-        let columns: Vec<_> =
-            self.columns.par_iter().enumerate().map(read).collect::<Result<_>>()?;
-        let count = columns.iter().map(Vec::len).max().unwrap_or(0);
-        let mut columns: Vec<_> = columns.into_iter().map(Vec::into_iter).collect();
-        let row = |_| columns.iter_mut().map(|cells| cells.next().unwrap_or(Cell::Null)).collect();
-        Ok((0..count).map(row).collect())
+        self.columns.par_iter().enumerate().map(read).collect::<Result<_>>().map(Columns)
     }
 }
 
