@@ -102,6 +102,7 @@ impl Node {
             trust_disk: false,
             tuning: Default::default(),
             busy_votes: Settings::BUSY_VOTES,
+            letters_max: Settings::LETTERS_MAX,
         };
         let replica =
             Replica::start(settings, Saved { log, ..Saved::default() }, store, Moment(0))?;
