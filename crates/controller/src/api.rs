@@ -9,6 +9,8 @@ use hopwire_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::admission::Rank;
+
 /// Chosen by whoever makes a request, to recognise its answer. The upper half of the numbers are
 /// for requests that a node makes of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,9 +19,9 @@ pub struct Ticket(pub u64);
 #[derive(Clone, Debug)]
 pub enum Request {
     /// Runs a transaction. The call has been checked against the program's schema.
-    Send { call: Call, timeout: Duration },
+    Send { call: Call, rank: Rank, timeout: Duration },
     /// Reads at a cut; without one, at a cut that covers everything acknowledged so far.
-    Read { query: Query, at: Option<HistoryId>, timeout: Duration },
+    Read { query: Query, at: Option<HistoryId>, rank: Rank, timeout: Duration },
     /// Asks for a cut that covers everything acknowledged so far.
     Now { timeout: Duration },
     /// Changes the directory.
@@ -123,8 +125,9 @@ pub enum Failure {
     Unreachable(ControllerId),
     #[error("this node cannot tell the time without a majority of the directory; try another")]
     NoClock,
-    #[error("this node has more work than it can finish in time; send again later")]
-    Overloaded,
+    /// `None` for a node of the directory.
+    #[error("the cluster has more work than it can finish in time; send again later")]
+    Overloaded(Option<ControllerId>),
     #[error("not decided in time; send again with the same key")]
     Unknown,
     #[error("this key was already used with another message or other arguments")]
@@ -173,6 +176,7 @@ pub enum Counter {
     Queued,
     TurnedAway,
     Shed,
+    ShedForAnother,
     Committed,
     Retried,
     AnsweredFromReceipt,

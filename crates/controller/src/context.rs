@@ -7,8 +7,8 @@ use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::admission::{Gate, Rank, Refusals};
-use crate::api::{Answer, Counter, Counters, Ticket};
+use crate::admission::{Bars, Gate, Notices, Rank, Tolerance};
+use crate::api::{Answer, Counter, Counters, Failure, Ticket};
 use crate::links::Links;
 use crate::message::{Errand, Message, Run};
 use crate::replica::{Output, Settings};
@@ -26,7 +26,8 @@ pub struct Context {
     pub directory: Subscriber,
     pub links: Links,
     pub gate: Gate,
-    pub refusals: Refusals,
+    pub bars: Bars,
+    notices: Notices,
     pub random: ChaCha8Rng,
     pub counters: Counters,
     pub tracer: Tracer,
@@ -45,6 +46,7 @@ impl Context {
         me: NodeId,
         topology: Topology,
         seed: u64,
+        tolerance: Tolerance,
         catalog: Option<Catalog>,
         now: Moment,
     ) -> Self {
@@ -55,8 +57,9 @@ impl Context {
             now,
             directory: Subscriber::new(me, topology, random.random(), catalog, now),
             links: Links::new(me, topology),
-            gate: Gate::default(),
-            refusals: Refusals::default(),
+            gate: Gate::new(tolerance),
+            bars: Bars::default(),
+            notices: Notices::default(),
             counters: Counters::new(),
             tracer: Tracer::default(),
             outputs: VecDeque::new(),
@@ -111,17 +114,38 @@ impl Context {
         self.links.alive_from(best)
     }
 
-    /// Whether the controller that a program is bound for has just turned its like away.
-    pub fn would_be_refused(&self, run: &Run) -> bool {
-        self.refusals.would_refuse(self.topology.owner(run.next_object()), run.rank, self.now)
+    /// The refusal that a program would meet where it is bound, as far as this node has heard.
+    pub fn foresee_refusal(&mut self, run: &Run) -> Option<Failure> {
+        if self.bars.is_empty() {
+            return None;
+        }
+        let owner = Some(self.topology.owner(run.next_object()));
+        (!run.rank.passes(self.bars.of(owner))).then(|| {
+            self.count(Counter::ShedForAnother);
+            Failure::Overloaded(owner)
+        })
     }
 
-    pub fn admits(&mut self, rank: Rank) -> bool {
-        let is_admitted = self.gate.admits(rank);
-        if !is_admitted {
-            self.count(Counter::Shed);
+    pub fn admit(&mut self, rank: Rank) -> Result<(), Failure> {
+        if self.gate.admits(rank) {
+            return Ok(());
         }
-        is_admitted
+        self.count(Counter::Shed);
+        Err(self.overloaded())
+    }
+
+    pub fn overloaded(&self) -> Failure {
+        Failure::Overloaded(self.me.controller())
+    }
+
+    /// For a gateway that has just sent work here.
+    pub fn tell_bar(&mut self, gateway: NodeId) {
+        if let Some(bar) = self.gate.bar()
+            && self.links.knows(gateway)
+            && self.notices.is_due(gateway, self.now)
+        {
+            self.send_unhurried(gateway, Message::Bar(bar));
+        }
     }
 
     pub fn count(&mut self, counter: Counter) {

@@ -25,6 +25,7 @@ mod replica;
 mod timing;
 pub mod trace;
 
+pub use admission::{Bars, Rank, Tolerance};
 pub use api::{
     Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Scan, Status,
     Ticket,

@@ -53,6 +53,8 @@ pub enum Message {
         life: u64,
         sent: u64,
     },
+    /// The sender has room only for ranks below this.
+    Bar(Rank),
     AskStatus {
         survey: u64,
     },
@@ -189,8 +191,6 @@ pub enum Ending {
     /// Trying again would only make matters worse: a node is overloaded, or an object's queue will
     /// not drain in time.
     TurnedAway(Failure),
-    /// This controller is overloaded, and has no room for this rank.
-    Shed(ControllerId, Rank),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -394,5 +394,6 @@ pub struct Read {
     pub gateway: NodeId,
     pub serial: u64,
     pub query: Query,
+    pub rank: Rank,
     pub at: HistoryId,
 }

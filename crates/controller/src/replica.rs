@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use hopwire_directory::{Catalog, Directory, SubscriberEvent};
 use hopwire_model::{
-    Caller, Checkpoint, LogWrite, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult, Time,
-    Topology, WriteNumber,
+    Checkpoint, LogWrite, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult, Time, Topology,
+    WriteNumber,
 };
 use rand::Rng;
 
-use crate::admission::Lag;
+use crate::admission::{Bars, Lag, Tolerance};
 use crate::api::{Answer, Request, Status, Ticket};
 use crate::context::Context;
 use crate::duty::Duty;
@@ -33,6 +33,7 @@ pub struct Settings {
     pub busy_votes: usize,
     /// A controller's room for waiting letters.
     pub letters_max: usize,
+    pub tolerance: Tolerance,
 }
 
 impl Settings {
@@ -86,9 +87,10 @@ pub struct Replica<S> {
 
 impl<S: Store> Replica<S> {
     pub fn start(settings: Settings, saved: Saved, store: S, now: Moment) -> StoreResult<Self> {
-        let Settings { me, topology, seed, trust_disk, tuning, busy_votes, letters_max } = settings;
+        let Settings { me, topology, seed, trust_disk, tuning, busy_votes, letters_max, tolerance } =
+            settings;
         let Saved { log, checkpoint, catalog } = saved;
-        let mut cx = Context::new(me, topology, seed, catalog, now);
+        let mut cx = Context::new(me, topology, seed, tolerance, catalog, now);
         cx.busy_votes = busy_votes;
         cx.letters_max = letters_max;
         let group = hopwire_consensus::Settings {
@@ -148,10 +150,9 @@ impl<S: Store> Replica<S> {
         self.drain_loopback()
     }
 
-    /// Whether there is room for a read. It counts toward the caller's rate, as a send does.
-    pub fn admits(&mut self, caller: &Caller) -> bool {
-        let rank = self.cx.gate.rank(&caller.name, &mut self.cx.random);
-        self.cx.admits(rank)
+    /// What this node and others have room for. A request that would not pass need not be made.
+    pub fn bars(&self) -> &Bars {
+        &self.cx.bars
     }
 
     /// A connection to `peer` was reset or refused.
@@ -210,6 +211,7 @@ impl<S: Store> Replica<S> {
             && self.gateway.is_idle()
             && self.cx.links.is_idle()
             && !self.cx.has_unhurried()
+            && self.cx.bars.is_empty()
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -263,7 +265,7 @@ impl<S: Store> Replica<S> {
                 }
                 self.gateway.handle_report(controller, attempt, standing, cx);
             }
-            (Message::Read(read), Duty::Owner(owner)) => owner.handle_read(read, cx)?,
+            (Message::Read(read), Duty::Owner(owner)) => owner.handle_read(read, from, cx)?,
             (Message::Found { read, found }, _) => self.gateway.handle_found(read, *found),
             (Message::HeldUp { read, by }, _) => self.gateway.handle_held_up(read, by),
             (Message::LeaderIs(leader), _) => cx.links.learn_leader(leader),
@@ -272,6 +274,11 @@ impl<S: Store> Replica<S> {
             (Message::Echo { life, sent }, _) => {
                 if life == self.life {
                     self.lag.handle_echo(from.replica(), cx.now.since(Moment(sent)), cx.now);
+                }
+            }
+            (Message::Bar(bar), _) => {
+                if from.controller() != cx.me.controller() {
+                    cx.bars.set(from.controller(), Some(bar), cx.now);
                 }
             }
             (Message::AskStatus { survey }, _) => {
@@ -328,6 +335,8 @@ impl<S: Store> Replica<S> {
             self.lag.excuse();
         }
         cx.gate.tick(self.lag.current(cx.now), cx.now);
+        cx.bars.set(cx.me.controller(), cx.gate.bar(), cx.now);
+        cx.bars.forget_stale(cx.now);
     }
 
     fn advance_subscriber(&mut self) {

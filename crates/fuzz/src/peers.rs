@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_controller::{Message, Query, Request};
+use hopwire_controller::{Message, Query, Rank, Request};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{Call, NodeId, Seq, State};
@@ -32,7 +32,7 @@ pub fn busy_world() -> World {
     world.run_for(400 * TURN);
     for (node, cell) in GATEWAYS.into_iter().zip(CELLS) {
         let call = probe_call(cell, "open", &[]);
-        world.ask(node, Request::Send { call, timeout: AFTERMATH });
+        world.ask(node, Request::Send { call, rank: Rank::FIRST, timeout: AFTERMATH });
     }
     make_requests(&mut world, "first");
     world.run_for(20 * TURN);
@@ -45,10 +45,13 @@ pub fn make_requests(world: &mut World, key: &str) {
     for ((node, cell), step) in GATEWAYS.into_iter().zip(CELLS).zip(steps) {
         let call = Call { key: key.into(), ..probe_call(cell, "run", &[step]) };
         let (object, key) = (call.object.clone(), call.receipt_key());
-        world.request(node, Request::Send { call, timeout: AFTERMATH });
+        world.request(node, Request::Send { call, rank: Rank::FIRST, timeout: AFTERMATH });
         let receipt = Query::Receipt { object: object.clone(), key };
         for query in [receipt, Query::History { object, after: Seq(0), limit: 9 }] {
-            world.request(node, Request::Read { query, at: None, timeout: AFTERMATH });
+            world.request(
+                node,
+                Request::Read { query, at: None, rank: Rank::FIRST, timeout: AFTERMATH },
+            );
         }
         world.request(node, Request::Survey);
     }

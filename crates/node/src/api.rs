@@ -5,6 +5,7 @@ mod activity;
 mod catalog;
 mod cluster;
 mod crowd;
+mod door;
 mod feed;
 mod input;
 mod openapi;
@@ -32,6 +33,7 @@ use serde::Serialize;
 
 use self::access::Enquiries;
 pub use self::crowd::CONNECTIONS_MAX;
+use self::door::Door;
 use self::places::{Place, Places};
 use self::problem::Problem;
 pub use self::problem::error_codes;
@@ -47,6 +49,7 @@ pub struct Api {
     metrics: Arc<Metrics>,
     /// For transactions and reads only: an overloaded node must still obey its operator.
     places: Places,
+    door: Door,
     enquiries: Enquiries,
 }
 
@@ -60,8 +63,16 @@ impl Api {
         replica: ReplicaHandle,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
-        let (places, enquiries) = Default::default();
-        Arc::new(Self { me, config, replica, metrics, places, enquiries })
+        let (places, door) = (Places::new(me), Door::new(me, replica.bars()));
+        Arc::new(Self {
+            me,
+            config,
+            replica,
+            metrics,
+            places,
+            door,
+            enquiries: Enquiries::default(),
+        })
     }
 }
 

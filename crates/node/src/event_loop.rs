@@ -116,6 +116,7 @@ impl<'a> EventLoop<'a> {
         self.hand_over()?;
         self.replica.advance(clock::now(), clock::wall())?;
         self.obey();
+        self.publish_bars();
         let now = clock::now();
         if let Some(time) = self.replica.time_if_current(now) {
             self.surroundings.inbox.touch.send_replace(Some(Touch { at: now, time }));
@@ -180,7 +181,6 @@ impl<'a> EventLoop<'a> {
                 }
                 self.replica.handle_request(ticket, request, now)?;
             }
-            Input::Admit(caller, reply) => drop(reply.send(self.replica.admits(&caller))),
             Input::Status(reply) => drop(reply.send(self.replica.status(clock::now()))),
             Input::Gather(wanted, gatherer) => self.gather(wanted, gatherer),
             Input::Cut(nodes) => self.surroundings.peers.cut(&nodes),
@@ -212,6 +212,13 @@ impl<'a> EventLoop<'a> {
         }
         if !writes.is_empty() {
             self.log.write(writes);
+        }
+    }
+
+    fn publish_bars(&mut self) {
+        let (published, bars) = (&self.surroundings.inbox.bars, self.replica.bars());
+        if *published.borrow() != *bars {
+            published.send_replace(bars.clone());
         }
     }
 

@@ -3,17 +3,15 @@
 
 use std::sync::Arc;
 
-use hopwire_controller::{Answer, Failure, Request, Status};
+use hopwire_controller::{Answer, Bars, Failure, Request, Status};
 use hopwire_directory::Catalog;
-use hopwire_model::{Caller, Moment, NodeId, Time};
+use hopwire_model::{Moment, NodeId, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::observe::{Glance, Parent, Wanted};
 
 pub enum Input {
     Request(Request, Option<Parent>, oneshot::Sender<Answer>),
-    /// Whether there is room for a read by this caller.
-    Admit(Caller, oneshot::Sender<bool>),
     Status(oneshot::Sender<Status>),
     /// Asks every node for a glance.
     Gather(Wanted, mpsc::Sender<Glance>),
@@ -33,6 +31,7 @@ pub struct Inbox {
     pub inputs: mpsc::UnboundedReceiver<Input>,
     pub catalog: watch::Sender<Arc<Catalog>>,
     pub touch: watch::Sender<Option<Touch>>,
+    pub bars: watch::Sender<Bars>,
 }
 
 /// The handlers' end.
@@ -40,14 +39,16 @@ pub struct ReplicaHandle {
     inputs: mpsc::UnboundedSender<Input>,
     catalog: watch::Receiver<Arc<Catalog>>,
     touch: watch::Receiver<Option<Touch>>,
+    bars: watch::Receiver<Bars>,
 }
 
 pub fn channel() -> (ReplicaHandle, Inbox) {
     let (inputs, received) = mpsc::unbounded_channel();
     let (published, catalog) = watch::channel(Arc::default());
     let (touched, touch) = watch::channel(None);
-    let inbox = Inbox { inputs: received, catalog: published, touch: touched };
-    (ReplicaHandle { inputs, catalog, touch }, inbox)
+    let (barred, bars) = watch::channel(Bars::default());
+    let inbox = Inbox { inputs: received, catalog: published, touch: touched, bars: barred };
+    (ReplicaHandle { inputs, catalog, touch, bars }, inbox)
 }
 
 impl ReplicaHandle {
@@ -63,10 +64,8 @@ impl ReplicaHandle {
         answer.await.unwrap_or(Answer::Failed(Failure::Unknown))
     }
 
-    pub async fn admits(&self, caller: &Caller) -> bool {
-        let (reply, is_admitted) = oneshot::channel();
-        let _ = self.inputs.send(Input::Admit(caller.clone(), reply));
-        is_admitted.await.unwrap_or(false)
+    pub fn bars(&self) -> watch::Receiver<Bars> {
+        self.bars.clone()
     }
 
     /// `None` if the replica has just stopped.

@@ -152,6 +152,7 @@ fn start_replica<'a>(
         trust_disk: trust_disk && !is_empty,
         busy_votes: Settings::BUSY_VOTES,
         letters_max: Settings::LETTERS_MAX,
+        tolerance: Default::default(),
         tuning: Default::default(),
     };
     let cache = directory.catalog_cache();

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopwire_check::{Call, probe};
-use hopwire_controller::Answer;
+use hopwire_controller::{Answer, Rank};
 use hopwire_model::NodeId;
 use hopwire_sim::world::{Notice, Traffic, World};
 use hopwire_sim::{Plan, await_drained, interface};
@@ -70,7 +70,7 @@ fn offer(world: &mut World, object: &str, message: &str, steps: &[String], rando
     let (object, message, key) =
         (object.into(), message.into(), random.random::<u64>().to_string());
     let call = Call::Send { object, message, key, arguments: json!({"tag": 1, "steps": steps}) };
-    let request = interface::request(&call, Duration::from_secs(5));
+    let request = interface::request(&call, Rank::FIRST, Duration::from_secs(5));
     world.request(owner.replicas()[random.random_range(0..3)], request);
 }
 

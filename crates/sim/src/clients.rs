@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use hopwire_check::{Call, Record, Reply, Workload};
-use hopwire_controller::{Answer, Request, Ticket};
+use hopwire_controller::{Answer, Rank, Request, Ticket};
 use hopwire_model::NodeId;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -16,9 +16,13 @@ use crate::interface;
 use crate::plan::{Plan, Stream};
 use crate::world::World;
 
+/// What the clients are ranked as making, and so about where a courier stands among them.
+const CALLS_A_SECOND: f32 = 100.0;
+
 pub struct Clients {
     pub workload: Workload,
     random: ChaCha8Rng,
+    ranks: ChaCha8Rng,
     open: BTreeMap<Ticket, OpenCall>,
     timeouts_ms: &'static [u64],
 }
@@ -34,6 +38,7 @@ impl Clients {
         Self {
             workload: Workload::new(plan.seed, plan.cells.clone()),
             random: plan.random(Stream::Clients),
+            ranks: plan.random(Stream::Ranks),
             open: BTreeMap::new(),
             timeouts_ms: plan.timeouts_ms,
         }
@@ -61,9 +66,10 @@ impl Clients {
     /// As the HTTP API does, a node that lacks the program refreshes its catalog first.
     fn put(&mut self, open: OpenCall, world: &mut World) {
         let knows = world.catalog(open.node).and_then(|c| c.program_for(interface::KIND)).is_some();
+        let rank = Rank::draw(CALLS_A_SECOND, &mut self.ranks);
         let request = match open.call {
             Call::Send { .. } if !knows => Request::Refresh,
-            _ => interface::request(&open.call, ms(self.random.pick(self.timeouts_ms))),
+            _ => interface::request(&open.call, rank, ms(self.random.pick(self.timeouts_ms))),
         };
         match world.request(open.node, request) {
             Some(ticket) => drop(self.open.insert(ticket, open)),

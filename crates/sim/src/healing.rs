@@ -35,6 +35,7 @@ fn out_of_service(world: &World, status: &Status) -> Option<&'static str> {
         (status.leader.is_none(), "has no leader"),
         (world.unanswered(status.node) > 0, "has not answered every request"),
         (status.pending > 0, "still has holds"),
+        (world.knows_of_a_bar(status.node), "still turns work away"),
     ])
 }
 

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use hopwire_check::{Call, Reply, probe};
-use hopwire_controller::{Answer, Failure, Found, Query, Receipt, Request};
+use hopwire_controller::{Answer, Failure, Found, Query, Rank, Receipt, Request};
 use hopwire_model::schema::Kind;
 use hopwire_model::{Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Seq, Verdict};
 use serde_json::{Value, json};
@@ -20,7 +20,7 @@ fn cell() -> &'static Kind {
     SCHEMA.kind(KIND).expect("the probe has cells")
 }
 
-pub fn request(call: &Call, timeout: Duration) -> Request {
+pub fn request(call: &Call, rank: Rank, timeout: Duration) -> Request {
     let caller = Caller { role: Role::Operator, name: "operator".into() };
     let id = |object: &str| object.parse::<ObjectId>().expect("a well-formed id");
     let cut = |at: &Option<String>| at.as_ref().map(|at| at.parse().expect("one that we gave"));
@@ -30,18 +30,28 @@ pub fn request(call: &Call, timeout: Duration) -> Request {
             let arguments = signature.encode_arguments(arguments).expect("its arguments");
             let (object, message, key) = (id(object), message.into(), key.into());
             let call = hopwire_model::Call { object, message, arguments, caller, key };
-            Request::Send { call, timeout }
+            Request::Send { call, rank, timeout }
         }
         Call::Get { object, at } => {
-            Request::Read { query: Query::Object(id(object)), at: cut(at), timeout }
+            Request::Read { query: Query::Object(id(object)), at: cut(at), rank, timeout }
         }
         Call::History { object, after, limit, at } => {
             let (object, after, limit) = (id(object), Seq(*after), *limit as u32);
-            Request::Read { query: Query::History { object, after, limit }, at: cut(at), timeout }
+            Request::Read {
+                query: Query::History { object, after, limit },
+                at: cut(at),
+                rank,
+                timeout,
+            }
         }
         Call::Receipt { object, key } => {
             let key = ReceiptKey::new(&id(object), &caller, key);
-            Request::Read { query: Query::Receipt { object: id(object), key }, at: None, timeout }
+            Request::Read {
+                query: Query::Receipt { object: id(object), key },
+                at: None,
+                rank,
+                timeout,
+            }
         }
         Call::Now => Request::Now { timeout },
     }
@@ -103,7 +113,7 @@ fn entry_view(object: &str, entry: &Entry) -> Value {
 fn failed(failure: &Failure) -> (u16, Value) {
     match failure {
         Failure::Contended(_) => problem(429, "aborted", "contended"),
-        Failure::Overloaded => problem(429, "aborted", "overloaded"),
+        Failure::Overloaded(_) => problem(429, "aborted", "overloaded"),
         Failure::Unreachable(_) | Failure::NoClock => problem(503, "aborted", "unreachable"),
         Failure::Unknown => problem(504, "unknown", "undecided"),
         Failure::KeyReused => problem(409, "rejected", "key_reused"),

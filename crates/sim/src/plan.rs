@@ -7,13 +7,17 @@ use std::time::Duration;
 
 use hopwire_check::Shape;
 use hopwire_consensus::Tuning;
-use hopwire_controller::Settings;
+use hopwire_controller::{Settings, Tolerance};
 use hopwire_model::{Placement, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::chance::{Chance, ms, us};
 use crate::faults::Fault;
+
+/// A simulated processor is never full. These nodes take any jitter for overload, so that they
+/// refuse work in the middle of the faults.
+const TOUCHY: Tolerance = Tolerance { lag: Duration::from_millis(8), trickle: 0 };
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -28,6 +32,7 @@ pub struct Plan {
     pub chunk_bytes: usize,
     pub busy_votes: usize,
     pub letters_max: usize,
+    pub tolerance: Tolerance,
     pub cells: Shape,
     /// The most calls that clients make at about the same time.
     pub burst: u32,
@@ -71,6 +76,7 @@ impl Plan {
             chunk_bytes: random.pick(&[1 << 9, 1 << 12, 1 << 20]),
             busy_votes: [0, 3, Settings::BUSY_VOTES][(seed % 3) as usize],
             letters_max: Settings::LETTERS_MAX,
+            tolerance: if seed % 5 == 4 { TOUCHY } else { Tolerance::default() },
             cells: Shape {
                 hot: random.pick(&[1, 2, 4, 10]),
                 escrows: random.pick(&[1, 2, 4]),
@@ -102,6 +108,7 @@ impl Plan {
             turn_delay: us(100),
             chunk_bytes: 1 << 20,
             busy_votes: Settings::BUSY_VOTES,
+            tolerance: Tolerance::default(),
             faults: Vec::new(),
             ..Self::draw_any(seed)
         }
@@ -120,6 +127,7 @@ pub(crate) enum Stream {
     Clients,
     Faults,
     Pace,
+    Ranks,
 }
 
 /// Tiny limits force the paths that a real cluster takes once an hour.

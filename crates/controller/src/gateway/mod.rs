@@ -36,9 +36,11 @@ pub struct Gateway {
 impl Gateway {
     pub fn handle_request(&mut self, ticket: Ticket, request: Request, cx: &mut Context) {
         match request {
-            Request::Send { call, timeout } => self.transactions.begin(ticket, call, timeout, cx),
-            Request::Read { query, at, timeout } => {
-                self.reads.begin(ticket, Some(query), at, timeout, &mut self.answers, cx);
+            Request::Send { call, rank, timeout } => {
+                self.transactions.begin(ticket, call, rank, timeout, cx)
+            }
+            Request::Read { query, at, rank, timeout } => {
+                self.reads.begin(ticket, Some((query, rank)), at, timeout, &mut self.answers, cx);
             }
             Request::Now { timeout } => {
                 self.reads.begin(ticket, None, None, timeout, &mut self.answers, cx)

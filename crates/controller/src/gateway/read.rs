@@ -6,6 +6,7 @@ use std::time::Duration;
 use hopwire_model::{ControllerId, HistoryId, Moment, NodeId};
 
 use super::answers::Answers;
+use crate::admission::Rank;
 use crate::api::{Answer, Failure, Found, Query, Ticket};
 use crate::context::Context;
 use crate::message::{Message, Read};
@@ -21,7 +22,7 @@ pub struct Reads {
 struct OpenRead {
     ticket: Ticket,
     /// `None` if the client only wants a fresh cut.
-    query: Option<Query>,
+    query: Option<(Query, Rank)>,
     at: Option<HistoryId>,
     /// Whether the client chose the cut.
     is_pinned: bool,
@@ -36,14 +37,18 @@ impl Reads {
     pub fn begin(
         &mut self,
         ticket: Ticket,
-        query: Option<Query>,
+        query: Option<(Query, Rank)>,
         at: Option<HistoryId>,
         timeout: Duration,
         answers: &mut Answers,
         cx: &mut Context,
     ) {
         if self.open.len() >= READS_MAX {
-            return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
+            return cx.answer(ticket, Answer::Failed(cx.overloaded()));
+        }
+        if let Some((_, rank)) = query {
+            // It was let in a moment ago, and now only counts toward the load.
+            cx.gate.admits(rank);
         }
         let serial = cx.serial();
         let deadline = cx.now + timeout;
@@ -96,7 +101,7 @@ impl OpenRead {
         if self.is_pinned && at.time > fresh + FUTURE_SLACK {
             return self.fail(Failure::FutureCut, cx);
         }
-        let Some(query) = &self.query else {
+        let Some((query, rank)) = &self.query else {
             answers.hold(self.ticket, Answer::Now(at), at, self.deadline);
             return false;
         };
@@ -109,7 +114,7 @@ impl OpenRead {
             Some(asked) => cx.links.alive_after(asked),
         };
         if let Some(next) = next {
-            let read = Read { gateway: cx.me, serial, query: query.clone(), at };
+            let read = Read { gateway: cx.me, serial, query: query.clone(), rank: *rank, at };
             cx.send_watched(next, Message::Read(Box::new(read)));
             self.asked = Some(next);
             self.ask_at = cx.now + 2 * RESEND_AFTER;

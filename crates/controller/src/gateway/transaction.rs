@@ -93,7 +93,7 @@ impl Transaction {
             contested: Vec::new(),
             loan: None,
             insisted_at: BTreeSet::new(),
-            obstacle: Failure::Overloaded,
+            obstacle: cx.overloaded(),
             may_have_committed: false,
             give_up_at: cx.now + GIVE_UP_AFTER,
             deadline: cx.now + timeout,
@@ -137,10 +137,6 @@ impl Transaction {
             Ending::Stopped(_) if journey.launch < self.launches => {}
             Ending::Stopped(failure) => self.rest(failure, cx),
             Ending::TurnedAway(failure) => self.fail(failure, cx),
-            Ending::Shed(by, rank) => {
-                cx.refusals.note(by, rank, cx.now);
-                self.fail(Failure::Overloaded, cx);
-            }
         }
         None
     }
@@ -216,8 +212,10 @@ impl Transaction {
         let borrower = self.loan.as_ref().filter(|_| contested.len() == 1).map(|l| l.borrower);
         let run =
             Run { contested, borrower, keeps_reads, ..Run::new(cx.me, invocation, journey, rank) };
+        if let Some(failure) = cx.foresee_refusal(&run) {
+            return self.fail(failure, cx);
+        }
         match cx.next_stop(&run) {
-            _ if cx.would_be_refused(&run) => self.fail(Failure::Overloaded, cx),
             Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),
             None => self.rest(Failure::Unreachable(cx.topology.owner(&self.call.object)), cx),
         }

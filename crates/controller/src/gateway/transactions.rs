@@ -12,7 +12,8 @@ use hopwire_model::{AttemptId, Call, ControllerId};
 use super::answers::Answers;
 use super::leftovers::Leftovers;
 use super::transaction::Transaction;
-use crate::api::{Answer, Counter, Failure, Ticket};
+use crate::admission::Rank;
+use crate::api::{Answer, Counter, Ticket};
 use crate::context::Context;
 use crate::message::{Ending, Homecoming, Standing};
 
@@ -35,13 +36,19 @@ pub struct Transactions {
 }
 
 impl Transactions {
-    pub fn begin(&mut self, ticket: Ticket, call: Call, timeout: Duration, cx: &mut Context) {
-        let rank = cx.gate.rank(&call.caller.name, &mut cx.random);
+    pub fn begin(
+        &mut self,
+        ticket: Ticket,
+        call: Call,
+        rank: Rank,
+        timeout: Duration,
+        cx: &mut Context,
+    ) {
         let place = self.places.entry(call.caller.name.clone()).or_default();
         let is_full = self.open.len() + self.leftovers.count() >= TRANSACTIONS_MAX
             || Arc::strong_count(place) > TRANSACTIONS_PER_CALLER_MAX;
-        if !cx.admits(rank) || is_full {
-            return cx.answer(ticket, Answer::Failed(Failure::Overloaded));
+        if let Err(failure) = if is_full { Err(cx.overloaded()) } else { cx.admit(rank) } {
+            return cx.answer(ticket, Answer::Failed(failure));
         }
         let mut transaction =
             Box::new(Transaction::new(ticket, call, rank, place.clone(), timeout, cx));

@@ -16,12 +16,15 @@ use hopwire_model::{ControllerId, HistoryId, Moment, ObjectId, Time};
 use super::agenda::Agenda;
 use super::ledger::Ledger;
 use super::mailbag::{self, Mailbag, Poster, Waiting};
+use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Request, Ticket};
 use crate::context::Context;
 use crate::timing::{DELIVERY_TIMEOUT, RESEND_AFTER, TICK};
 
 /// To each controller, so that one that is unreachable delays no letter but its own.
 const DELIVERIES_MAX: usize = 32;
+/// About how many are made, one after another. It ranks a courier among the callers.
+const DELIVERIES_A_SECOND_IN_TURN: f32 = 10.0;
 /// Cluster time is only known a little way ahead.
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
 
@@ -89,7 +92,7 @@ impl Courier {
             let Some((letter, poster)) = round.out.remove(&ticket) else { continue };
             round.agenda.insert(again_at, letter, poster);
             match answer {
-                Answer::Failed(Failure::Overloaded) => round.resume_at = again_at,
+                Answer::Failed(Failure::Overloaded(_)) => round.resume_at = again_at,
                 Answer::Failed(_) => cx.count(Counter::DeliveryFailed),
                 _ => cx.count(Counter::DeliverySettled),
             }
@@ -120,7 +123,9 @@ impl Courier {
                     continue;
                 }
                 let (ticket, call) = (cx.own_ticket(), letter::delivery(&letter));
-                deliveries.push((ticket, Request::Send { call, timeout: DELIVERY_TIMEOUT }));
+                let rate = (round.out.len() + 1) as f32 * DELIVERIES_A_SECOND_IN_TURN;
+                let rank = Rank::draw(rate, &mut cx.random);
+                deliveries.push((ticket, Request::Send { call, rank, timeout: DELIVERY_TIMEOUT }));
                 round.out.insert(ticket, (letter, waiting.poster));
             }
         }

@@ -23,10 +23,12 @@ impl<S: Store> Owner<S> {
             cx.send(from, Message::LeaderIs(leader));
         }
         // Its own gateway has admitted it already.
-        if from != cx.me && !cx.admits(run.rank) {
-            let shed = Ending::Shed(cx.topology.owner(run.next_object()), run.rank);
-            go_home(*run, shed, cx);
-            return Ok(());
+        if from != cx.me {
+            cx.tell_bar(run.gateway);
+            if let Err(failure) = cx.admit(run.rank) {
+                go_home(*run, Ending::TurnedAway(failure), cx);
+                return Ok(());
+            }
         }
         self.host(run, cx.now + RUN_PATIENCE, cx)
     }
@@ -166,8 +168,8 @@ pub fn load_program(machine: &mut Machine, program: Digest, cx: &Context) -> boo
 
 /// Sends a program to the owner of the next object it needs.
 fn hop(mut run: Box<Run>, cx: &mut Context) {
-    if cx.would_be_refused(&run) {
-        return go_home(*run, Ending::TurnedAway(Failure::Overloaded), cx);
+    if let Some(failure) = cx.foresee_refusal(&run) {
+        return go_home(*run, Ending::TurnedAway(failure), cx);
     }
     cx.count(Counter::Hopped);
     run.detours = 0;

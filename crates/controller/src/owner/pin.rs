@@ -1,7 +1,7 @@
 //! Reads pinned to a cut. Any replica answers one, from its ledger alone, once nothing at or
 //! below the cut can still change.
 
-use hopwire_model::{Entry, HistoryId, Moment, Seq, Store, StoreResult};
+use hopwire_model::{Entry, HistoryId, Moment, NodeId, Seq, Store, StoreResult};
 
 use super::ledger::{Ledger, Subject};
 use super::lobby::{Obstacle, Visit, Visitor};
@@ -26,7 +26,17 @@ pub fn obstacle(ledger: &Ledger, subject: Subject, cut: HistoryId) -> Option<Obs
 }
 
 impl<S: Store> Owner<S> {
-    pub fn handle_read(&mut self, read: Box<Read>, cx: &mut Context) -> StoreResult<()> {
+    pub fn handle_read(
+        &mut self,
+        read: Box<Read>,
+        from: NodeId,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        // Answering costs little more than refusing would, so only its gateway ever refuses a read.
+        if from != cx.me {
+            cx.gate.admits(read.rank);
+            cx.tell_bar(read.gateway);
+        }
         self.serve_read(read, cx.now + RUN_PATIENCE, cx)
     }
 

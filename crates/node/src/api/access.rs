@@ -6,8 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::FromRequestParts;
-use hopwire_controller::{Answer, Failure};
+use axum::extract::{FromRequestParts, RawPathParams};
 use hopwire_directory::{Catalog, Credential};
 use hopwire_model::{Caller, Digest, Moment, Role, Time};
 use http::request::Parts;
@@ -15,8 +14,9 @@ use http::{HeaderMap, header};
 use tokio::sync::{Mutex, Semaphore};
 
 use super::crowd::Visit;
+use super::door::Pass;
 use super::problem::{Code, Problem};
-use super::{Api, catalog};
+use super::{Api, catalog, input};
 use crate::clock;
 use crate::inbox::Touch;
 
@@ -74,10 +74,10 @@ impl Rule {
         }
         self.check_touch(touch.map(|(_, age)| age), hash == api.config.operator_token_hash)?;
         self.check_role(credential.caller.role)?;
-        // A send is ranked when it begins, because its rank travels with it.
-        let is_read = matches!(self, Self::Callers | Self::Auditors);
-        if is_read && !api.replica.admits(&credential.caller).await {
-            return Err(Problem::instead_of(Answer::Failed(Failure::Overloaded)));
+        // A send knocks for itself, since it may be sent back and have to knock again.
+        if matches!(self, Self::Callers | Self::Auditors) {
+            let pass = let_read_in(api, &credential.caller, request).await?;
+            request.extensions.insert(pass);
         }
         request.extensions.insert(Authorized(credential.caller));
         Ok(())
@@ -138,6 +138,22 @@ impl FromRequestParts<Arc<Api>> for Authorized {
     }
 }
 
+impl FromRequestParts<Arc<Api>> for Pass {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
+        parts.extensions.remove().ok_or_else(no_token)
+    }
+}
+
+/// An id that is not sound is left for the handler to reject.
+async fn let_read_in(api: &Api, caller: &Caller, request: &mut Parts) -> Result<Pass, Problem> {
+    let parameters = RawPathParams::from_request_parts(request, &()).await.ok();
+    let id = parameters.iter().flatten().find(|&(name, _)| name == "id");
+    let owner = id.and_then(|(_, id)| Some(api.config.topology().owner(&id.parse().ok()?)));
+    api.door.knock(caller, owner, input::timeout(&request.headers)?).enter().await
+}
+
 /// The token in `cluster.toml`. The directory hears of it only if it is expired or revoked.
 pub fn founding_credential(api: &Api) -> Credential {
     Credential {
@@ -180,8 +196,10 @@ fn no_token() -> Problem {
 }
 
 pub fn out_of_touch() -> Problem {
-    Code::Unreachable.because(
-        "without a majority of the directory this node can neither check tokens nor tell the \
+    Code::Unreachable
+        .because(
+            "without a majority of the directory this node can neither check tokens nor tell the \
          time; try another",
-    )
+        )
+        .at(None)
 }

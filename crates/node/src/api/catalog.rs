@@ -117,7 +117,7 @@ pub async fn refreshed(api: &Api) -> Result<Arc<Catalog>, Problem> {
         Answer::Directory(Ok(())) => Ok(api.replica.catalog()),
         _ => Err(Code::Unreachable.because(
             "this node cannot ask the directory for the latest programs and tokens; try another",
-        )),
+        ).at(None)),
     }
 }
 

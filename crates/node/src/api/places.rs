@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use hopwire_model::{Caller, Role};
+use hopwire_model::{Caller, NodeId, Role};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::problem::{Code, Problem};
@@ -21,6 +21,7 @@ const BYTES_PER_PLACE: usize = 4 << 10;
 const SCANS: usize = 8;
 
 pub struct Places {
+    me: NodeId,
     taken: Arc<Mutex<Taken>>,
     scans: Semaphore,
 }
@@ -33,6 +34,7 @@ struct Taken {
 
 /// Given back when it is dropped.
 pub struct Place {
+    me: NodeId,
     taken: Arc<Mutex<Taken>>,
     member: Option<CompactString>,
     count: usize,
@@ -43,21 +45,19 @@ struct Unsent {
     _place: Place,
 }
 
-impl Default for Places {
-    fn default() -> Self {
-        Self { taken: Arc::default(), scans: Semaphore::new(SCANS) }
-    }
-}
-
 impl Places {
+    pub fn new(me: NodeId) -> Self {
+        Self { me, taken: Arc::default(), scans: Semaphore::new(SCANS) }
+    }
+
     pub fn take(&self, caller: &Caller) -> Result<Place, Problem> {
         let member = (caller.role == Role::Member).then(|| caller.name.clone());
-        let mut place = Place { taken: self.taken.clone(), member, count: 0 };
+        let mut place = Place { me: self.me, taken: self.taken.clone(), member, count: 0 };
         place.make_room_for(0).map(|()| place)
     }
 
     pub fn take_for_scan(&self) -> Result<SemaphorePermit<'_>, Problem> {
-        self.scans.try_acquire().map_err(|_| full())
+        self.scans.try_acquire().map_err(|_| full(self.me))
     }
 }
 
@@ -68,11 +68,11 @@ impl Place {
             return Ok(());
         }
         let mut taken = lock(&self.taken);
-        let left_free = PLACES.checked_sub(taken.in_all + lacking).ok_or_else(full)?;
+        let left_free = PLACES.checked_sub(taken.in_all + lacking).ok_or_else(|| full(self.me))?;
         if let Some(member) = &self.member {
             let held = taken.by_member.entry(member.clone()).or_default();
             if *held + lacking > left_free {
-                return Err(full());
+                return Err(full(self.me));
             }
             *held += lacking;
         }
@@ -109,8 +109,8 @@ fn lock(taken: &Mutex<Taken>) -> MutexGuard<'_, Taken> {
     taken.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn full() -> Problem {
-    Code::Overloaded.because("this node has too many open requests; wait")
+fn full(me: NodeId) -> Problem {
+    Code::Overloaded.because("this node has too many open requests; wait").at(me.controller())
 }
 
 #[cfg(test)]
@@ -123,7 +123,7 @@ mod tests {
 
     #[test]
     fn large_bodies_and_unread_answers_leave_no_room_until_they_are_done_with() {
-        let (places, operator) = (Places::default(), caller(Role::Operator, "olga"));
+        let (places, operator) = (Places::new(NodeId(0)), caller(Role::Operator, "olga"));
         let mut place = places.take(&operator).unwrap();
         place.make_room_for((PLACES - 1) * BYTES_PER_PLACE).unwrap();
         assert!(places.take(&operator).is_err());
@@ -135,7 +135,7 @@ mod tests {
 
     #[test]
     fn firms_that_take_all_they_can_leave_room_for_another() {
-        let places = Places::default();
+        let places = Places::new(NodeId(0));
         let hoard = |firm: &str| -> Vec<Place> {
             std::iter::from_fn(|| places.take(&caller(Role::Member, firm)).ok()).collect()
         };

@@ -4,12 +4,11 @@
 //! its own time at a cut from then, and a new owner sees nothing from before. To a member, an
 //! object that is another's is an object that was never created.
 
-use std::time::Duration;
-
 use hopwire_controller::Failure;
 use hopwire_directory::Catalog;
 use hopwire_model::{Caller, Entry, HistoryId, ObjectId, Role, Seq};
 
+use super::door::Pass;
 use super::problem::{Code, Problem};
 use super::read::{self, ENTRIES_MAX, catalog_for};
 use super::{Api, catalog};
@@ -35,16 +34,15 @@ pub async fn own_history(
     object: &ObjectId,
     (mut after, limit): (Seq, u32),
     at: Option<HistoryId>,
-    timeout: Duration,
+    pass: Pass,
 ) -> Result<(HistoryId, Vec<Entry>), Problem> {
-    let (at, is_owner) = is_last_owner(api, member, object, at, timeout).await?;
+    let (at, is_owner) = is_last_owner(api, member, object, at, pass).await?;
     if !is_owner {
         return Ok((at, Vec::new()));
     }
     let mut wanted = limit;
     loop {
-        let (_, mut entries) =
-            read::entries(api, object, (after, wanted), Some(at), timeout).await?;
+        let (_, mut entries) = read::entries(api, object, (after, wanted), Some(at), pass).await?;
         let Some(last) = entries.last().map(|entry| entry.seq) else { return Ok((at, entries)) };
         let catalog = catalog_for(api, object, &entries).await?;
         entries.retain(|entry| {
@@ -64,7 +62,7 @@ pub fn discreet(api: &Api, failure: Failure) -> Problem {
     match failure {
         Failure::Contended(object) => Code::Contended
             .because("too many transactions want one of these objects at once; send again later")
-            .at(api.config.topology().owner(&object)),
+            .at(Some(api.config.topology().owner(&object))),
         other => other.into(),
     }
 }
@@ -74,13 +72,13 @@ async fn is_last_owner(
     member: &Caller,
     object: &ObjectId,
     at: Option<HistoryId>,
-    timeout: Duration,
+    pass: Pass,
 ) -> Result<(HistoryId, bool), Problem> {
-    let (at, last) = read::last_entry(api, object, at, timeout).await?;
+    let (at, last) = read::last_entry(api, object, at, pass).await?;
     let living = match last {
         Some(destroy) if destroy.version.state.is_none() => {
             let the_one_before = (Seq(destroy.seq.0.saturating_sub(2)), 1);
-            read::entries(api, object, the_one_before, Some(at), timeout).await?.1
+            read::entries(api, object, the_one_before, Some(at), pass).await?.1
         }
         last => last.into_iter().collect(),
     };

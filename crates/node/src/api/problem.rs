@@ -65,9 +65,12 @@ pub struct Problem {
     /// The object at fault, where one is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     object: Option<String>,
-    /// The controller at fault, where one is known.
+    /// The controller at fault, where one is known. Null stands for the directory.
     #[serde(skip_serializing_if = "Option::is_none")]
-    controller: Option<u16>,
+    #[schema(value_type = Option<u16>)]
+    controller: Option<Option<u16>>,
+    #[serde(skip)]
+    retry_after_seconds: u16,
 }
 
 /// Every code that the API itself can answer with.
@@ -89,6 +92,7 @@ impl Code {
             message: message.to_string(),
             object: None,
             controller: None,
+            retry_after_seconds: 1,
         }
     }
 
@@ -123,12 +127,21 @@ impl Problem {
         }
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.code == Code::Overloaded
+    }
+
     pub fn about(self, object: impl Display) -> Self {
         Self { object: Some(object.to_string()), ..self }
     }
 
-    pub fn at(self, controller: ControllerId) -> Self {
-        Self { controller: Some(controller.0), ..self }
+    /// `None` is the directory.
+    pub fn at(self, controller: Option<ControllerId>) -> Self {
+        Self { controller: Some(controller.map(|controller| controller.0)), ..self }
+    }
+
+    pub fn retry_after(self, seconds: u16) -> Self {
+        Self { retry_after_seconds: seconds, ..self }
     }
 }
 
@@ -136,9 +149,11 @@ impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         match &failure {
             Failure::Contended(object) => Code::Contended.because(&failure).about(object),
-            Failure::Unreachable(controller) => Code::Unreachable.because(&failure).at(*controller),
-            Failure::NoClock => Code::Unreachable.because(failure),
-            Failure::Overloaded => Code::Overloaded.because(failure),
+            Failure::Unreachable(controller) => {
+                Code::Unreachable.because(&failure).at(Some(*controller))
+            }
+            Failure::NoClock => Code::Unreachable.because(failure).at(None),
+            Failure::Overloaded(controller) => Code::Overloaded.because(&failure).at(*controller),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),
             Failure::NoProgram => Code::UnknownKind.because(failure),
@@ -181,7 +196,7 @@ impl IntoResponse for Problem {
         let mut response = super::json(self.code.status(), &self);
         let headers = response.headers_mut();
         if self.outcome == Outcome::Aborted {
-            headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+            headers.insert(header::RETRY_AFTER, self.retry_after_seconds.into());
         } else if self.code == Code::Unauthorized {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

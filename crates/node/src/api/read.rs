@@ -3,7 +3,6 @@
 //! `Hopwire-Timeout-Ms`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use hopwire_controller::{Answer, Found, Query, Request};
@@ -14,6 +13,7 @@ use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::Authorized;
+use super::door::Pass;
 use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
 use super::send::{self, Committed, Refused};
@@ -98,14 +98,14 @@ struct Now {
 )]
 pub async fn object(
     State(api): Shared,
-    Timeout(timeout): Timeout,
+    pass: Pass,
     Authorized(caller): Authorized,
     InPath(id): InPath<String>,
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
     let place = api.places.take(&caller)?;
-    let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?, timeout).await?;
+    let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?, pass).await?;
     let entry = match entry {
         Some(entry) if entry.version.state.is_some() => entry,
         _ if caller.role == Role::Member => return Err(privacy::not_found(&object)),
@@ -136,7 +136,7 @@ pub async fn object(
 )]
 pub async fn history(
     State(api): Shared,
-    Timeout(timeout): Timeout,
+    pass: Pass,
     Authorized(caller): Authorized,
     InPath(id): InPath<String>,
     InQuery(page): InQuery<Page>,
@@ -148,11 +148,9 @@ pub async fn history(
     let at = input::cut(page.at.as_deref())?;
     let (at, entries) = match caller.role {
         Role::Member => {
-            privacy::own_history(&api, &caller, &object, (after, limit), at, timeout).await?
+            privacy::own_history(&api, &caller, &object, (after, limit), at, pass).await?
         }
-        Role::Operator | Role::Auditor => {
-            entries(&api, &object, (after, limit), at, timeout).await?
-        }
+        Role::Operator | Role::Auditor => entries(&api, &object, (after, limit), at, pass).await?,
     };
     let catalog = catalog_for(&api, &object, &entries).await?;
     let views = entries.iter().map(|entry| EntryView {
@@ -178,14 +176,14 @@ pub async fn history(
 )]
 pub async fn receipt(
     State(api): Shared,
-    Timeout(timeout): Timeout,
+    pass: Pass,
     Authorized(caller): Authorized,
     InPath((id, key)): InPath<(String, String)>,
 ) -> Reply {
     let object = input::object_id(&id)?;
     let key = ReceiptKey::new(&object, &caller, &input::key(&key)?);
     let _place = api.places.take(&caller)?;
-    let (_, found) = read(&api, Query::Receipt { object, key }, None, timeout).await?;
+    let (_, found) = read(&api, Query::Receipt { object, key }, None, pass).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
     receipt.map(|found| send::settled(&found, &[])).ok_or_else(|| Code::NotFound.because(unsettled))
@@ -205,13 +203,9 @@ pub async fn owner(State(api): Shared, InPath(id): InPath<String>) -> Reply {
     get, path = "/v1/now", tag = "objects", params(Timeout),
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
-pub async fn now(
-    State(api): Shared,
-    Timeout(timeout): Timeout,
-    Authorized(caller): Authorized,
-) -> Reply {
+pub async fn now(State(api): Shared, pass: Pass, Authorized(caller): Authorized) -> Reply {
     let _place = api.places.take(&caller)?;
-    match api.replica.ask(Request::Now { timeout }).await {
+    match api.replica.ask(Request::Now { timeout: pass.timeout }).await {
         Answer::Now(cut) => ok(&Now { history_id: cut.to_string() }),
         other => Err(Problem::instead_of(other)),
     }
@@ -221,9 +215,9 @@ pub async fn last_entry(
     api: &Api,
     object: &ObjectId,
     at: Option<HistoryId>,
-    timeout: Duration,
+    pass: Pass,
 ) -> Result<(HistoryId, Option<Entry>), Problem> {
-    let (at, found) = read(api, Query::Object(object.clone()), at, timeout).await?;
+    let (at, found) = read(api, Query::Object(object.clone()), at, pass).await?;
     let Found::Object(entry) = found else { unreachable!("an object was asked for") };
     Ok((at, entry))
 }
@@ -233,10 +227,10 @@ pub async fn entries(
     object: &ObjectId,
     (after, limit): (Seq, u32),
     at: Option<HistoryId>,
-    timeout: Duration,
+    pass: Pass,
 ) -> Result<(HistoryId, Vec<Entry>), Problem> {
     let (at, found) =
-        read(api, Query::History { object: object.clone(), after, limit }, at, timeout).await?;
+        read(api, Query::History { object: object.clone(), after, limit }, at, pass).await?;
     let Found::History(entries) = found else { unreachable!("a history was asked for") };
     Ok((at, entries))
 }
@@ -245,9 +239,10 @@ async fn read(
     api: &Api,
     query: Query,
     at: Option<HistoryId>,
-    timeout: Duration,
+    pass: Pass,
 ) -> Result<(HistoryId, Found), Problem> {
-    match api.replica.ask(Request::Read { query, at, timeout }).await {
+    let Pass { rank, timeout } = pass;
+    match api.replica.ask(Request::Read { query, at, rank, timeout }).await {
         Answer::Found { at, found } => Ok((at, found)),
         other => Err(Problem::instead_of(other)),
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use futures_util::future::try_join_all;
-use hopwire_controller::{Answer, Found, Query, Request, Scan};
+use hopwire_controller::{Answer, Found, Query, Rank, Request, Scan};
 use hopwire_model::encoding::encode;
 use hopwire_model::{ControllerId, Entry, HistoryId, NodeId, ObjectId, Stretch};
 use http::header;
@@ -196,11 +196,9 @@ async fn ask(
     at: HistoryId,
     timeout: Duration,
 ) -> Result<Found, Problem> {
-    match api
-        .replica
-        .ask(Request::Read { query: Query::Scan(of, scan), at: Some(at), timeout })
-        .await
-    {
+    // Scans are bounded by their number, and a page needs an answer from every controller.
+    let (query, rank) = (Query::Scan(of, scan), Rank::FIRST);
+    match api.replica.ask(Request::Read { query, at: Some(at), rank, timeout }).await {
         Answer::Found { found, .. } => Ok(found),
         other => Err(Problem::instead_of(other)),
     }

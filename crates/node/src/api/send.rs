@@ -1,18 +1,21 @@
 //! Sending a message to an object: the path of every transaction.
 
+use std::time::Duration;
+
 use axum::extract::{Request as HttpRequest, State};
 use axum::response::Response;
 use bytes::Bytes;
-use hopwire_controller::{Answer, Receipt, Request};
+use hopwire_controller::{Answer, Failure, Receipt, Request};
 use hopwire_directory::Catalog;
 use hopwire_model::schema::{Kind, Senders};
-use hopwire_model::{Call, HistoryId, NodeId, ObjectId, Role, Verdict, value};
+use hopwire_model::{Call, Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Verdict, value};
 use http::StatusCode;
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::access::Authorized;
+use super::door::Pass;
 use super::input::{self, InPath};
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, catalog, json, privacy};
@@ -57,6 +60,15 @@ struct Run<'a> {
     route: &'a [NodeId],
 }
 
+/// A request that has arrived whole.
+struct Sending {
+    object: ObjectId,
+    message: String,
+    body: Vec<u8>,
+    key: RequestKey,
+    parent: Option<Parent>,
+}
+
 /// Runs a transaction, exactly once for each key.
 #[utoipa::path(
     post, path = "/v1/objects/{id}/{message}", tag = "objects",
@@ -91,16 +103,39 @@ pub async fn send(
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
-    let (role, arguments) = (caller.role, input::parse_json(&body)?);
-    let arguments = encode_arguments(&api, role, &object, &message, arguments).await?;
-    let call = Call { object, message: message.into(), arguments, caller, key };
-    let answer = api.replica.ask_under(parent, Request::Send { call, timeout }).await;
+    let sending = Sending { object, message, body, key, parent };
+    let role = caller.role;
+    let answer = sending.put(&api, &caller, timeout).await.inspect_err(|problem| {
+        if problem.is_overloaded() {
+            api.metrics.count_refusal();
+        }
+    })?;
     api.metrics.count_send(&answer, clock::now().since(began));
     match answer {
         Answer::Settled { receipt, .. } if role == Role::Member => Ok(settled(&receipt, &[])),
         Answer::Failed(failure) if role == Role::Member => Err(privacy::discreet(&api, failure)),
         Answer::Settled { receipt, route } => Ok(settled(&receipt, &route)),
         other => Err(Problem::instead_of(other)),
+    }
+}
+
+impl Sending {
+    /// The body is parsed only once there is room, so that a refusal costs little.
+    async fn put(self, api: &Api, caller: &Caller, timeout: Duration) -> Result<Answer, Problem> {
+        let Self { object, message, body, key, parent } = self;
+        let mut knock = api.door.knock(caller, Some(api.config.topology().owner(&object)), timeout);
+        let mut pass = knock.enter().await?;
+        let arguments = input::parse_json(&body)?;
+        let arguments = encode_arguments(api, caller.role, &object, &message, arguments).await?;
+        let call = Call { object, message: message.into(), arguments, caller: caller.clone(), key };
+        loop {
+            let Pass { rank, timeout } = pass;
+            let request = Request::Send { call: call.clone(), rank, timeout };
+            match api.replica.ask_under(parent, request).await {
+                Answer::Failed(Failure::Overloaded(by)) => pass = knock.enter_again(by).await?,
+                answer => return Ok(answer),
+            }
+        }
     }
 }
 

@@ -48,7 +48,7 @@ impl TestNode {
         let (operator_token_hash, rehearsal) = (Digest::of(b"sesame"), self.rehearsal);
         let config =
             ClusterConfig { operator_token_hash, rehearsal, ..crate::config::tests::example() };
-        let (replica, Inbox { mut inputs, catalog, touch }) = inbox::channel();
+        let (replica, Inbox { mut inputs, catalog, touch, .. }) = inbox::channel();
         let mut known = Catalog::default();
         known.record(self.credentials.clone()).unwrap();
         catalog.send_replace(Arc::new(known));
@@ -56,14 +56,7 @@ impl TestNode {
         let answer = self.answer.clone();
         tokio::spawn(async move {
             while let Some(input) = inputs.recv().await {
-                let (request, reply) = match input {
-                    Input::Request(request, _, reply) => (request, reply),
-                    Input::Admit(_, reply) => {
-                        let _ = reply.send(true);
-                        continue;
-                    }
-                    _ => continue,
-                };
+                let Input::Request(request, _, reply) = input else { continue };
                 let _ = reply.send(match (request, &answer) {
                     (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
                     _ => answer.clone(),
@@ -146,13 +139,21 @@ async fn each_failure_has_its_status_and_names_what_is_at_fault() {
     let hot = Failure::Contended("escrow:hot".parse().unwrap());
     for (failure, status, mut expected) in [
         (hot, 429, json!({"outcome": "aborted", "code": "contended", "object": "escrow:hot"})),
-        (Failure::Overloaded, 429, json!({"outcome": "aborted", "code": "overloaded"})),
+        (
+            Failure::Overloaded(Some(ControllerId(2))),
+            429,
+            json!({"outcome": "aborted", "code": "overloaded", "controller": 2}),
+        ),
         (
             Failure::Unreachable(ControllerId(1)),
             503,
             json!({"outcome": "aborted", "code": "unreachable", "controller": 1}),
         ),
-        (Failure::NoClock, 503, json!({"outcome": "aborted", "code": "unreachable"})),
+        (
+            Failure::NoClock,
+            503,
+            json!({"outcome": "aborted", "code": "unreachable", "controller": null}),
+        ),
         (Failure::Unknown, 504, json!({"outcome": "unknown", "code": "undecided"})),
         (Failure::KeyReused, 409, json!({"outcome": "rejected", "code": "key_reused"})),
         (Failure::FutureCut, 400, json!({"outcome": "rejected", "code": "future_identifier"})),

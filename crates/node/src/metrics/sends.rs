@@ -58,7 +58,7 @@ impl Ending {
                 Verdict::Refused { .. } => Self::Refused,
             },
             Answer::Failed(Failure::Contended(_)) => Self::Contended,
-            Answer::Failed(Failure::Overloaded) => Self::Overloaded,
+            Answer::Failed(Failure::Overloaded(_)) => Self::Overloaded,
             Answer::Failed(Failure::Unreachable(_) | Failure::NoClock) => Self::Unreachable,
             Answer::Failed(Failure::Unknown) => Self::Unknown,
             _ => Self::Rejected,
@@ -91,6 +91,11 @@ impl Metrics {
         self.sends.endings[Ending::of(answer) as usize].inc();
         let bucket = (seconds / FIRST_BOUND_SECONDS).log(GROWTH).ceil() as usize;
         self.sends.waits[bucket.min(BUCKETS - 1)].inc();
+    }
+
+    /// Those refused at the door would only hide how long the rest took.
+    pub fn count_refusal(&self) {
+        self.sends.endings[Ending::Overloaded as usize].inc();
     }
 
     pub fn send_counts(&self) -> SendCounts {

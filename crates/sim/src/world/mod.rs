@@ -185,6 +185,10 @@ impl World {
         &self.machine(node).disk.log
     }
 
+    pub fn knows_of_a_bar(&self, node: NodeId) -> bool {
+        self.process(node).is_some_and(|process| !process.replica.bars().is_empty())
+    }
+
     pub fn unanswered(&self, node: NodeId) -> usize {
         self.process(node).map_or(0, |process| process.unanswered.len())
     }

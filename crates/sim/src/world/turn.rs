@@ -42,6 +42,7 @@ impl World {
             trust_disk: false,
             busy_votes: self.plan.busy_votes,
             letters_max: self.plan.letters_max,
+            tolerance: self.plan.tolerance,
             tuning: self.plan.tuning.clone(),
         };
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));

@@ -16,11 +16,12 @@ fn transactions_that_end_leave_no_reservation_behind() {
         world.ask(GATEWAY, append(&[&first, &second], &format!("warm {key}")));
     }
     for number in 0..40 {
-        let Request::Send { call, .. } = append(&[&first, &second], &number.to_string()) else {
+        let Request::Send { call, rank, .. } = append(&[&first, &second], &number.to_string())
+        else {
             unreachable!();
         };
         let timeout = ms(20 + 10 * number as u64);
-        world.request(NodeId::DIRECTORY[number % 3], Request::Send { call, timeout });
+        world.request(NodeId::DIRECTORY[number % 3], Request::Send { call, rank, timeout });
     }
     let notices = world.run_for(ms(430));
     assert_eq!(notices.len(), 40);

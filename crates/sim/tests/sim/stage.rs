@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopwire_check::{Call, probe};
 use hopwire_consensus::Tuning;
-use hopwire_controller::{Answer, Found, Receipt, Request};
+use hopwire_controller::{Answer, Found, Rank, Receipt, Request};
 use hopwire_model::{ControllerId, NodeId, Verdict};
 use hopwire_sim::world::{Cut, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained, interface};
@@ -55,7 +55,7 @@ pub fn open_cells(world: &mut World) -> [String; 3] {
 pub fn send(object: &str, message: &str, steps: &[String], key: &str) -> Request {
     let (object, message, key) = (object.into(), message.into(), key.into());
     let arguments = json!({ "tag": 1, "steps": steps });
-    interface::request(&Call::Send { object, message, arguments, key }, ms(5_000))
+    interface::request(&Call::Send { object, message, arguments, key }, Rank::FIRST, ms(5_000))
 }
 
 /// One transaction that appends to each of `cells`.
@@ -65,13 +65,13 @@ pub fn append(cells: &[&String], key: &str) -> Request {
 }
 
 pub fn get(object: &str) -> Request {
-    interface::request(&Call::Get { object: object.into(), at: None }, ms(5_000))
+    interface::request(&Call::Get { object: object.into(), at: None }, Rank::FIRST, ms(5_000))
 }
 
 /// The keys of the requests that appended to `object`, in order.
 pub fn history(world: &mut World, object: &str) -> Vec<String> {
     let call = Call::History { object: object.into(), after: 0, limit: 100, at: None };
-    match world.ask(OTHER_GATEWAY, interface::request(&call, ms(5_000))) {
+    match world.ask(OTHER_GATEWAY, interface::request(&call, Rank::FIRST, ms(5_000))) {
         Answer::Found { found: Found::History(entries), .. } => {
             entries.iter().map(|entry| entry.request.to_string()).collect()
         }

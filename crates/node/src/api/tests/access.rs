@@ -62,7 +62,7 @@ fn node() -> TestNode {
         credential("expired", Role::Operator),
         credential("revoked", Role::Operator),
     ];
-    TestNode { credentials, rehearsal: true, ..TestNode::answering(Failure::Overloaded) }
+    TestNode { credentials, rehearsal: true, ..TestNode::answering(Failure::Overloaded(None)) }
 }
 
 async fn status(node: &TestNode, line: &str, token: Option<&str>) -> u16 {

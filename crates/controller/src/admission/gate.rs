@@ -1,0 +1,134 @@
+//! Moves a node's bar so that its lag stays near a target.
+//!
+//! It acts at the first sign of a queue. A transaction passes through about ten of them, so one of
+//! 100 ms at each node is already past the timeouts, and from there on every step is repeated.
+//! Acting early costs clients little, because a barred request waits outside before it is refused.
+//!
+//! The gate sees only what it admits, since gateways refuse on its behalf. So it never asks how
+//! much is offered, only what share of the admitted to drop or to add.
+
+use std::time::Duration;
+
+use hopwire_model::Moment;
+
+use super::Rank;
+
+/// How often the bar moves.
+const PERIOD: Duration = Duration::from_millis(50);
+/// The most that one move multiplies or divides the admitted work by.
+const STEP_MAX: f32 = 2.0;
+/// The bar is lifted once it is this many times the worst rank that comes.
+const CLEARANCE: u32 = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tolerance {
+    /// The lag that an overloaded node steers toward.
+    pub lag: Duration,
+    /// So few requests in a period cannot be the cause of any lag.
+    pub trickle: usize,
+}
+
+impl Default for Tolerance {
+    fn default() -> Self {
+        Self { lag: Duration::from_millis(50), trickle: 10 }
+    }
+}
+
+pub struct Gate {
+    tolerance: Tolerance,
+    bar: Option<Rank>,
+    /// In this period.
+    admitted: Vec<Rank>,
+    /// Whether the last period admitted more than a trickle.
+    was_busy: bool,
+    /// The last period's lag, in multiples of the target.
+    last_strain: f32,
+    /// For how many periods there has been no queue to speak of.
+    calm_for: f32,
+    period_began: Moment,
+}
+
+impl Gate {
+    pub fn new(tolerance: Tolerance) -> Self {
+        Self {
+            tolerance,
+            bar: None,
+            admitted: Vec::new(),
+            was_busy: false,
+            last_strain: 0.0,
+            calm_for: 0.0,
+            period_began: Moment(0),
+        }
+    }
+
+    pub fn bar(&self) -> Option<Rank> {
+        self.bar
+    }
+
+    pub fn admits(&mut self, rank: Rank) -> bool {
+        let is_admitted = rank.passes(self.bar);
+        if is_admitted && rank != Rank::FIRST {
+            self.admitted.push(rank);
+        }
+        is_admitted
+    }
+
+    /// Whether enough is arriving for lag to be worth watching closely.
+    pub fn is_busy(&self) -> bool {
+        self.bar.is_some() || self.was_busy
+    }
+
+    /// Whether it has refused all that it can.
+    pub fn is_shut(&self) -> bool {
+        self.bar.is_some() && !self.was_busy
+    }
+
+    pub fn tick(&mut self, lag: Duration, now: Moment) {
+        if now < self.period_began + PERIOD {
+            return;
+        }
+        let strain = lag.div_duration_f32(self.tolerance.lag);
+        self.was_busy = self.admitted.len() > self.tolerance.trickle;
+        self.calm_for = if strain < 0.5 { self.calm_for + 1.0 } else { 0.0 };
+        let factor = self.factor(strain);
+        self.bar = match self.bar {
+            None if strain <= 1.0 || !self.was_busy => None,
+            Some(bar) if !self.was_busy => self.raised(bar, factor.max(1.1)),
+            Some(bar) if factor >= 1.0 => self.raised(bar, factor),
+            _ => self.lowered(factor.min(1.0)),
+        };
+        self.admitted.clear();
+        (self.last_strain, self.period_began) = (strain, now);
+    }
+
+    /// What to multiply the admitted work by. It steers mostly by where the lag is heading: a
+    /// change takes a few periods to show, and a long queue that is draining needs no more help.
+    fn factor(&self, strain: f32) -> f32 {
+        let rise = strain.max(0.5) - self.last_strain.max(0.5);
+        let excess = (strain - 1.0).min(4.0);
+        let exponent = 0.02 * self.calm_for - 0.04 * excess - 0.3 * rise;
+        exponent.exp().clamp(1.0 / STEP_MAX, STEP_MAX)
+    }
+
+    fn lowered(&mut self, factor: f32) -> Option<Rank> {
+        let kept = self.quantile(factor)?;
+        Some(self.bar.map_or(kept, |bar| kept.min(Rank((bar.0 as f32 * factor).ceil() as u32))))
+    }
+
+    /// Ranks are no denser above the bar than below it. So a band as wide as the one that holds
+    /// the worst tenth of the admitted lets in at most another tenth.
+    fn raised(&mut self, bar: Rank, factor: f32) -> Option<Rank> {
+        let worst = self.admitted.iter().max().map_or(0, |rank| rank.0);
+        let band = self.quantile(2.0 - factor).map_or(0, |rank| worst - rank.0);
+        let raised = bar.0.saturating_add(band).max((bar.0 as f32 * factor).ceil() as u32);
+        let is_needless = raised == u32::MAX || (self.was_busy && raised / CLEARANCE > worst);
+        (!is_needless).then_some(Rank(raised))
+    }
+
+    /// The bar that this share of the admitted would have passed.
+    fn quantile(&mut self, share: f32) -> Option<Rank> {
+        let last = self.admitted.len().checked_sub(1)?;
+        let place = ((self.admitted.len() as f32 * share).round() as usize).min(last);
+        Some(*self.admitted.select_nth_unstable(place).1)
+    }
+}

@@ -1,0 +1,84 @@
+//! The door on a paused clock, with the test setting the bars.
+
+use axum::response::IntoResponse;
+use futures_util::future::join_all;
+use hopwire_model::{Moment, Role};
+use tokio::time::sleep;
+
+use super::*;
+
+const BUSY: Group = Some(ControllerId(1));
+const IDLE: Group = Some(ControllerId(2));
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Told {
+    waited: Duration,
+    /// `None` if it was let in.
+    retry_after: Option<String>,
+}
+
+/// A door that has heard that `BUSY` has room for a hundred a second from each caller.
+fn barred_door() -> (Door, watch::Sender<Bars>) {
+    let mut bars = Bars::default();
+    bars.set(BUSY, Some(Rank::bar_at(100.0)), Moment(0));
+    let (sender, bars) = watch::channel(bars);
+    (Door::new(NodeId(0), bars), sender)
+}
+
+async fn offer(door: &Door, firm: &str, owner: Group, rate: u32, seconds: u32) -> Vec<Told> {
+    let caller = &Caller { role: Role::Member, name: firm.into() };
+    let request = |number: u32| async move {
+        sleep(SECOND * number / rate).await;
+        let knock = door.knock(caller, owner, 5 * SECOND);
+        let refusal = knock.enter().await.err().map(IntoResponse::into_response);
+        let retry_after = refusal.map(|it| it.headers()["retry-after"].to_str().unwrap().into());
+        Told { waited: knock.began.elapsed(), retry_after }
+    };
+    join_all((0..rate * seconds).map(request)).await
+}
+
+fn admitted(told: &[Told]) -> usize {
+    told.iter().filter(|told| told.retry_after.is_none()).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bar_that_soon_lifts_costs_time_and_no_refusals() {
+    let (door, bars) = barred_door();
+    let lift = async {
+        sleep(SECOND * 7 / 10).await;
+        bars.send_replace(Bars::default());
+    };
+    let (told, ()) = tokio::join!(offer(&door, "acme", BUSY, 500, 2), lift);
+    assert_eq!(admitted(&told), told.len());
+    assert!(told.iter().any(|told| told.waited > SECOND / 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_stays_over_its_share_gets_that_and_is_refused_the_rest_at_once() {
+    let (door, _bars) = barred_door();
+    let told = offer(&door, "acme", BUSY, 350, 12).await;
+    let lasting = &told[2 * 350..];
+    assert!((800..1_200).contains(&admitted(lasting)), "{}", admitted(lasting));
+    assert!(lasting.iter().all(|told| told.waited.is_zero()));
+    assert!(lasting.iter().flat_map(|told| &told.retry_after).all(|seconds| seconds == "3"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_holds_up_neither_other_callers_nor_its_own_work_elsewhere() {
+    let (door, _bars) = barred_door();
+    let (_, other, elsewhere) = tokio::join!(
+        offer(&door, "bolt", BUSY, 1_000, 3),
+        offer(&door, "acme", BUSY, 50, 3),
+        offer(&door, "bolt", IDLE, 50, 3),
+    );
+    let is_untouched = |told: &Told| told.waited.is_zero() && told.retry_after.is_none();
+    assert!(other.iter().chain(&elsewhere).all(is_untouched));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_has_calmed_down_may_wait_again() {
+    let (door, _bars) = barred_door();
+    offer(&door, "acme", BUSY, 500, 3).await;
+    sleep(SECOND).await;
+    assert_eq!(admitted(&offer(&door, "acme", BUSY, 150, 1).await), 150);
+}
