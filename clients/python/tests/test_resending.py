@@ -1,5 +1,6 @@
 """The client against scripted servers: what it resends, where, and what it concludes."""
 
+import asyncio
 import json
 import threading
 import time
@@ -10,7 +11,7 @@ from typing import Any
 
 import pytest
 
-from hopwire import Aborted, Client, Unknown
+from hopwire import Aborted, AsyncClient, Client, Unknown
 
 Answer = tuple[int, Any, dict[str, str]]
 SAVED = {"outcome": "committed", "history_id": "0a", "result": None, "hops": 1, "attempts": 1}
@@ -84,6 +85,21 @@ def test_an_overloaded_cluster_is_left_alone_for_as_long_as_it_asks() -> None:
         began = time.monotonic()
         client.send("a:b", "m")
         assert time.monotonic() - began >= 1
+
+
+def test_resends_to_an_overloaded_cluster_stop_when_the_budget_is_spent() -> None:
+    async def send_many(url: str) -> None:
+        async with AsyncClient(url, "t", patience=2) as client:
+            for _ in range(300):
+                sends.append(asyncio.create_task(client.send("a:b", "m")))
+                await asyncio.sleep(0.002)
+            await asyncio.wait(sends)
+
+    sends: list[asyncio.Task[Any]] = []
+    with serve(OVERLOADED) as (url, keys):
+        asyncio.run(send_many(url))
+    assert all(isinstance(send.exception(), Aborted) for send in sends)
+    assert 300 < len(keys) < 550
 
 
 def test_one_nodes_trouble_does_not_delay_a_resend_to_another() -> None:

@@ -3,6 +3,7 @@
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { ResendBudget } from "./budget.js";
 import { Aborted, HopwireError, Refused, Rejected, Unknown } from "./errors.js";
 import { headerText, type Request, success } from "./http.js";
 import { Node } from "./node.js";
@@ -24,6 +25,7 @@ export class Cluster {
   readonly #headers: Record<string, string>;
   readonly #timeoutMs: number;
   readonly #patienceMs: number;
+  readonly #budget = new ResendBudget();
   #isClosed = false;
 
   constructor(options: Options) {
@@ -57,6 +59,10 @@ export class Cluster {
         // A later abort or rejection says nothing of an earlier send that may yet commit.
         throw doubt ?? failure;
       }
+      if (failure.code === "overloaded") {
+        if (await this.#budget.waitForTurn(waitMs, deadline)) continue;
+        throw doubt ?? failure;
+      }
       // Random, so that clients that failed together do not return together.
       await sleep(waitMs + Math.random() * Math.max(longest, waitMs / 2));
     }
@@ -74,6 +80,7 @@ export class Cluster {
       if (this.#nodes.length > 1) for (const node of this.#nodes) node.probeIfDue(this.#headers);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers } };
       const response = await this.#bestNode().exchange(signed, this.#timeoutMs + GRACE_MS);
+      if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
       if (response.status < 500 || this.#bestNode().standingFailure > -Infinity) {
         waitMs = response.retryAfterMs;

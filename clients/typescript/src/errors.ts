@@ -9,8 +9,8 @@ export class HopwireError extends Error {
   status?: number;
   /** The object at fault, where one is known. */
   object?: string;
-  /** The controller at fault, where one is known. */
-  controller?: number;
+  /** The controller at fault, where one is known. Null stands for the directory. */
+  controller?: number | null;
 
   constructor(code: string, message: string) {
     super(message ? `${message} (${code})` : code);

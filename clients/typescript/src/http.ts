@@ -21,7 +21,7 @@ interface Problem {
   code?: string;
   message?: string;
   object?: string;
-  controller?: number;
+  controller?: number | null;
   historyId?: string;
 }
 

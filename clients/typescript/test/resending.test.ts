@@ -76,6 +76,14 @@ test("an overloaded cluster is left alone for as long as it asks", async () => {
   assert.ok(performance.now() - began >= 999);
 });
 
+test("resends to an overloaded cluster stop when the budget is spent", async () => {
+  const { url, keys } = await serve([OVERLOADED]);
+  const client = new Client({ urls: url, token, patienceMs: 2000 });
+  const send = () => assert.rejects(client.send("a:b", "m"), { code: "overloaded" });
+  await Promise.all(Array.from({ length: 300 }, send));
+  assert.ok(keys.length > 300 && keys.length < 550, `${keys.length} sends`);
+});
+
 test("one node's trouble does not delay a resend to another", async () => {
   const { url } = await serve([CUT_OFF, COMMITTED]);
   await new Client({ urls: [url, url], token }).send("a:b", "m");

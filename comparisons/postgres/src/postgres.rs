@@ -119,7 +119,7 @@ impl<'a> Postgres<'a> {
             start: Instant::now(),
             window: WARM_UP..WARM_UP + Duration::from_secs(seconds),
             patience: PATIENCE,
-            accepts_overloaded: false,
+            manners: Default::default(),
             watches_servers: true,
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use clap::value_parser;
 use hopwire_model::{Placement, REGIONS};
 
+use crate::drive::Manners;
 use crate::fault::{Fault, FaultKind};
 use crate::job::{Mix, Share, Workload, scaled};
 
@@ -120,6 +121,9 @@ pub struct Args {
     /// Do not resend a request that is told `overloaded`, so that the load stays what --rate says
     #[arg(long, help_heading = TUNING)]
     pub accept_overloaded: bool,
+    /// Resend such a request after 0.2 to 0.6 s, with no regard for Retry-After or for a budget
+    #[arg(long, conflicts_with = "accept_overloaded", help_heading = TUNING)]
+    pub impolite: bool,
     /// Beside the traffic, one more firm sends this many resends and status queries a second
     #[arg(long, value_name = "RATE", value_parser = between(1.0, 1e7), help_heading = TUNING)]
     pub flood: Option<f64>,
@@ -151,6 +155,14 @@ impl Args {
 
     pub(crate) fn rate(&self) -> f64 {
         self.rate.unwrap_or((40_000.0 * self.scale).round())
+    }
+
+    pub(crate) fn manners(&self) -> Manners {
+        match (self.accept_overloaded, self.impolite) {
+            (true, _) => Manners::Accepting,
+            (_, true) => Manners::Impolite,
+            _ => Manners::Polite,
+        }
     }
 
     pub(crate) fn controllers(&self) -> u16 {

@@ -208,7 +208,7 @@ impl<'a> Bench<'a> {
             start: Instant::now() + wait,
             window: Duration::from_secs(warm_up)..Duration::from_secs(warm_up + seconds),
             patience: Duration::from_secs(patience_seconds),
-            accepts_overloaded: self.args.accept_overloaded,
+            manners: self.args.manners(),
             watches_servers: share.index == 0,
         })
     }

@@ -8,6 +8,8 @@ use crate::{Client, Problem};
 
 const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// An `Instant` cannot be as far off as a `Duration` can.
+const PATIENCE_MAX: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// Random, growing pauses, so that clients that failed together do not return together.
 pub(crate) struct Backoff<'a> {
@@ -23,6 +25,10 @@ impl<'a> Backoff<'a> {
 
     /// Waits before another try, or returns false if patience would have run out by then.
     pub async fn pause(&mut self, problem: Option<&Problem>) -> bool {
+        if let Some(problem) = problem.filter(|problem| problem.code == "overloaded") {
+            let deadline = self.started + self.client.patience.min(PATIENCE_MAX);
+            return self.client.budget.wait_for_turn(problem.retry_after, deadline).await;
+        }
         let asked = problem.and_then(|problem| self.asked_by(problem)).unwrap_or_default();
         if self.started.elapsed() + asked >= self.client.patience {
             return false;
@@ -32,7 +38,7 @@ impl<'a> Backoff<'a> {
         true
     }
 
-    /// A node in trouble speaks only for itself. Overload and contention are everywhere.
+    /// A node in trouble speaks only for itself. Contention is everywhere.
     fn asked_by(&self, problem: &Problem) -> Option<Duration> {
         let has_another = || self.client.best_endpoint().health().standing_failure().is_none();
         problem.retry_after.filter(|_| problem.status < Some(500) || !has_another())

@@ -14,7 +14,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::backoff::Backoff;
 use crate::endpoint::Endpoint;
-use crate::{Error, Problem, Trust};
+use crate::{Error, Problem, ResendBudget, Trust};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
@@ -30,6 +30,7 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 #[derive(Clone)]
 pub struct Client {
     pub(crate) endpoints: Arc<[Endpoint]>,
+    pub(crate) budget: Arc<ResendBudget>,
     authorization: HeaderValue,
     timeout: Duration,
     timeout_header: HeaderValue,
@@ -64,6 +65,7 @@ impl Client {
         Ok(Self {
             silence: silence_for(&endpoints),
             endpoints,
+            budget: Arc::default(),
             authorization: authorization(token.as_ref())?,
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
@@ -143,7 +145,11 @@ impl Client {
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
         self.send_probes();
-        self.ask(self.best_endpoint(), method, path, key, body.into()).await
+        let response = self.ask(self.best_endpoint(), method, path, key, body.into()).await?;
+        if !matches!(response.status, 429 | 500..) {
+            self.budget.earn();
+        }
+        Ok(response)
     }
 
     pub(crate) async fn ask(

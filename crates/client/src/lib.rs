@@ -3,6 +3,7 @@
 
 mod answer;
 mod backoff;
+mod budget;
 mod choice;
 mod client;
 mod endpoint;
@@ -17,6 +18,7 @@ mod tokens;
 mod trust;
 
 pub use answer::{Cluster, Deployed, Entry, InDoubt, Node, Object};
+pub use budget::ResendBudget;
 pub use client::{Client, Response};
 pub use error::Error;
 pub use http::Method;

@@ -11,6 +11,7 @@ from typing import Any, TypedDict
 
 import aiohttp
 
+from ._budget import ResendBudget
 from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._http import Request, header_text
 from ._node import Node
@@ -60,6 +61,7 @@ class Cluster:
         ca = options.get("ca") or os.environ.get("HOPWIRE_CA")
         self._trust = ssl.create_default_context(cafile=ca) if ca else None
         self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
+        self._budget = ResendBudget()
         self._session: aiohttp.ClientSession | None = None
         self._is_closed = False
 
@@ -76,6 +78,10 @@ class Cluster:
             if isinstance(answer, Unknown) and request.method == "POST":
                 doubt = answer
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
+            if may_pass and answer.code == "overloaded":
+                if await self._budget.wait_for_turn(wait, deadline):
+                    continue
+                may_pass = False
             if not may_pass or monotonic() + wait >= deadline:
                 # A later abort or rejection says nothing of an earlier send that may yet commit.
                 raise doubt or answer
@@ -100,6 +106,8 @@ class Cluster:
                     node.probe_if_due(session)
                 node = self._best_node()
                 response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+            if response.status < 500 and response.status != 429:
+                self._budget.earn()
             # A node in trouble speaks only for itself. Overload and contention are everywhere.
             if response.status < 500 or self._best_node().standing_failure() > -math.inf:
                 wait = response.retry_after

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Fate, Lane, Record, Run};
+use super::{Fate, Lane, Manners, Record, Run};
 use crate::figures::Usage;
 use crate::job::{Mix, Population, RequestNo, RunName, Traffic};
 use crate::progress::Progress;
@@ -39,7 +39,7 @@ pub struct Plan {
     /// The measured part, counted from `start`. What comes before is the warm-up.
     pub window: Range<Duration>,
     pub patience: Duration,
-    pub accepts_overloaded: bool,
+    pub manners: Manners,
     pub watches_servers: bool,
 }
 

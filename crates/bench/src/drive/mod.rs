@@ -15,3 +15,4 @@ pub use generator::{Arrival, Plan, Target, generate};
 pub use load::{LOAD_KEY_PREFIX, load};
 pub use nodes::Nodes;
 pub use record::{Fate, Lane, Record, Run, fingerprint};
+pub use settle::Manners;

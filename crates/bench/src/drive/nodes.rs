@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hopwire_client::{Client, Cluster, Trust};
+use hopwire_client::{Client, Cluster, ResendBudget, Trust};
 use hopwire_model::{REGIONS, REPLICAS};
 
 use crate::job::FirmNo;
@@ -77,6 +77,7 @@ impl Nodes {
 
 /// One generator thread's connections.
 pub struct Router {
+    pub budget: ResendBudget,
     nodes: Vec<Destination>,
     /// By region and then by controller, every node in order of preference.
     preferences: Vec<Vec<Vec<usize>>>,
@@ -101,6 +102,7 @@ impl Router {
             (0..nodes.controllers).map(|owner| preference(&nodes.all, region, owner)).collect()
         };
         Ok(Self {
+            budget: ResendBudget::default(),
             nodes: nodes.all.iter().map(destination).collect::<Result<_>>()?,
             preferences: (0..REGIONS).map(from).collect(),
             member_tokens: nodes.member_tokens.clone(),

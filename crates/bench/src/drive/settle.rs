@@ -13,8 +13,17 @@ use crate::figures::DEADLINE;
 
 const PAUSE_FIRST: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(640);
-/// A cluster that says it has too much to do is not asked again at once.
-const PAUSE_OVERLOADED: Duration = Duration::from_millis(320);
+const PAUSE_IMPOLITE: Duration = Duration::from_millis(320);
+
+/// What a client does when it is told `overloaded`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Manners {
+    /// As the clients in this repository do: it obeys `Retry-After`, and resends within a budget.
+    #[default]
+    Polite,
+    Accepting,
+    Impolite,
+}
 
 pub struct Request<A> {
     pub object: String,
@@ -24,7 +33,7 @@ pub struct Request<A> {
     /// The client's region.
     pub region: u8,
     pub scheduled: Instant,
-    pub accepts_overloaded: bool,
+    pub manners: Manners,
 }
 
 impl<A: Serialize> Request<A> {
@@ -37,13 +46,18 @@ impl<A: Serialize> Request<A> {
         record: &mut Record,
     ) -> Option<Outcome> {
         let give_up = self.scheduled + patience;
-        let answer = timeout_at(give_up, self.resend(router, record)).await.ok().flatten();
+        let answer = timeout_at(give_up, self.resend(router, give_up, record)).await.ok().flatten();
         record.wait_us = self.scheduled.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
         answer.filter(|answer| note_final_answer(record, answer) == Fate::WronglyRefused)
     }
 
     /// Keeps `record.fate` true at every await, since the caller may stop waiting at any of them.
-    async fn resend(&self, router: &Router, record: &mut Record) -> Option<Outcome> {
+    async fn resend(
+        &self,
+        router: &Router,
+        give_up: Instant,
+        record: &mut Record,
+    ) -> Option<Outcome> {
         let (mut in_doubt, mut failures, mut pause) = (false, 0, PAUSE_FIRST);
         let gateway = router.gateway_for(self.controller);
         loop {
@@ -59,18 +73,25 @@ impl<A: Serialize> Request<A> {
                     in_doubt = true;
                     problem
                 }
-                answer => return Some(answer),
+                answer => {
+                    router.budget.earn();
+                    return Some(answer);
+                }
             };
             record.fate = if in_doubt { Fate::Unknown } else { Fate::Aborted };
             match (problem.status, problem.code.as_str()) {
                 // The router keeps away from a silent node by itself.
                 (None, _) => {}
                 (_, "contended") => self.note_contended(record),
-                (_, "overloaded") if self.accepts_overloaded => {
+                (_, "overloaded") if self.manners == Manners::Accepting => {
                     record.overloaded = true;
                     return None;
                 }
-                (_, "overloaded") => pause = pause.max(PAUSE_OVERLOADED),
+                (_, "overloaded") if self.manners == Manners::Polite => {
+                    router.budget.wait_for_turn(problem.retry_after, give_up).await.then_some(())?;
+                    continue;
+                }
+                (_, "overloaded") => pause = pause.max(PAUSE_IMPOLITE),
                 _ => failures += 1,
             }
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;

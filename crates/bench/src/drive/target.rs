@@ -33,7 +33,7 @@ impl Target for Nodes {
 
     async fn settle(
         router: &Router,
-        Plan { name, population, patience, accepts_overloaded, .. }: &Plan,
+        Plan { name, population, patience, manners, .. }: &Plan,
         arrival: Arrival,
         record: &mut Record,
     ) -> Option<String> {
@@ -45,7 +45,7 @@ impl Target for Nodes {
             key: name.key(arrival.request),
             region: arrival.region,
             scheduled: arrival.scheduled,
-            accepts_overloaded: *accepts_overloaded,
+            manners: *manners,
         };
         let answer = request.settle(router, *patience, record).await?;
         Some(format!("{} to {} was {answer}", request.key, request.object))
