@@ -336,7 +336,7 @@ impl<S: Store> Replica<S> {
         }
         cx.gate.tick(self.lag.current(cx.now), cx.now);
         cx.bars.set(cx.me.controller(), cx.gate.bar(), cx.now);
-        cx.bars.forget_stale(cx.now);
+        cx.bars.tick(cx.topology.controllers, cx.now);
     }
 
     fn advance_subscriber(&mut self) {

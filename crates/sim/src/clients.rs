@@ -16,9 +16,6 @@ use crate::interface;
 use crate::plan::{Plan, Stream};
 use crate::world::World;
 
-/// What the clients are ranked as making, and so about where a courier stands among them.
-const CALLS_A_SECOND: f32 = 100.0;
-
 pub struct Clients {
     pub workload: Workload,
     random: ChaCha8Rng,
@@ -66,7 +63,10 @@ impl Clients {
     /// As the HTTP API does, a node that lacks the program refreshes its catalog first.
     fn put(&mut self, open: OpenCall, world: &mut World) {
         let knows = world.catalog(open.node).and_then(|c| c.program_for(interface::KIND)).is_some();
-        let rank = Rank::draw(CALLS_A_SECOND, &mut self.ranks);
+        let rank = Rank::behind(
+            self.open.values().filter(|other| other.node == open.node).count(),
+            &mut self.ranks,
+        );
         let request = match open.call {
             Call::Send { .. } if !knows => Request::Refresh,
             _ => interface::request(&open.call, rank, ms(self.random.pick(self.timeouts_ms))),

@@ -103,6 +103,7 @@ impl Node {
             tuning: Default::default(),
             busy_votes: Settings::BUSY_VOTES,
             letters_max: Settings::LETTERS_MAX,
+            tolerance: Default::default(),
         };
         let replica =
             Replica::start(settings, Saved { log, ..Saved::default() }, store, Moment(0))?;

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use hopwire_bench::job::{
     Opening, Population, RequestNo, RunName, Share, Trade, Traffic, Workload, openings,
 };
-use hopwire_controller::{Answer, Request, Ticket};
+use hopwire_controller::{Answer, Rank, Request, Ticket};
 use hopwire_directory::Command;
 use hopwire_local::TALLYHALL;
 use hopwire_model::{Call, Caller, Moment, NodeId, Placement, Role, Schema, Topology, Verdict};
@@ -135,7 +135,7 @@ impl Bench {
             caller: Caller { role: Role::Operator, name: "operator".into() },
             key: key.into(),
         };
-        let request = Request::Send { call, timeout: Duration::from_secs(10) };
+        let request = Request::Send { call, rank: Rank::FIRST, timeout: Duration::from_secs(10) };
         self.cluster.request(gateway, Ticket(number as u64), request);
         Ok(())
     }

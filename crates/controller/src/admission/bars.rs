@@ -12,9 +12,12 @@ const TELL_EVERY: Duration = Duration::from_millis(100);
 /// Nobody is told that a bar has gone. By then it was too high to matter.
 const BELIEVED_FOR: Duration = Duration::from_millis(500);
 
-/// By controller, with `None` for the directory: each bar, and until when it is believed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Bars(BTreeMap<Option<ControllerId>, (Rank, Moment)>);
+pub struct Bars {
+    /// By controller, with `None` for the directory: each bar, and until when it is believed.
+    each: BTreeMap<Option<ControllerId>, (Rank, Moment)>,
+    common: Option<(Rank, Option<ControllerId>)>,
+}
 
 /// When each gateway was last told this node's bar.
 #[derive(Default)]
@@ -22,22 +25,31 @@ pub struct Notices(HashMap<NodeId, Moment>);
 
 impl Bars {
     pub fn of(&self, controller: Option<ControllerId>) -> Option<Rank> {
-        self.0.get(&controller).map(|&(bar, _)| bar)
+        self.each.get(&controller).map(|&(bar, _)| bar)
     }
 
     pub fn set(&mut self, controller: Option<ControllerId>, bar: Option<Rank>, now: Moment) {
         match bar {
-            Some(bar) => self.0.insert(controller, (bar, now + BELIEVED_FOR)),
-            None => self.0.remove(&controller),
+            Some(bar) => self.each.insert(controller, (bar, now + BELIEVED_FOR)),
+            None => self.each.remove(&controller),
         };
     }
 
-    pub(crate) fn forget_stale(&mut self, now: Moment) {
-        self.0.retain(|_, (_, until)| now < *until);
+    /// A bar that over a fifth of the controllers, and at least two, are at or below, with one of
+    /// them. Most programs that do not pass it would be turned back somewhere on their way.
+    pub fn common(&self) -> Option<(Rank, Option<ControllerId>)> {
+        self.common
+    }
+
+    pub(crate) fn tick(&mut self, controllers: u16, now: Moment) {
+        self.each.retain(|_, (_, until)| now < *until);
+        let mut bars: Vec<_> = self.each.iter().map(|(&of, &(bar, _))| (bar, of)).collect();
+        bars.sort_unstable();
+        self.common = bars.get(usize::from(controllers / 5).max(1)).copied();
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.each.is_empty()
     }
 }
 
@@ -60,9 +72,19 @@ mod tests {
     fn a_bar_is_believed_of_its_own_controller_and_not_for_ever() {
         let (mut bars, busy, now) = (Bars::default(), Some(ControllerId(3)), Moment(0));
         bars.set(busy, Some(Rank(50)), now);
-        bars.forget_stale(now + TELL_EVERY);
+        bars.tick(6, now + TELL_EVERY);
         assert_eq!((bars.of(busy), bars.of(Some(ControllerId(4)))), (Some(Rank(50)), None));
-        bars.forget_stale(now + BELIEVED_FOR);
+        bars.tick(6, now + BELIEVED_FOR);
         assert!(bars.is_empty());
+    }
+
+    #[test]
+    fn one_full_controller_does_not_bar_work_for_the_others_but_many_do() {
+        let (mut bars, now) = (Bars::default(), Moment(0));
+        for (controller, common) in [(1, None), (2, None), (3, Some(Rank(30)))] {
+            bars.set(Some(ControllerId(controller)), Some(Rank(u32::from(controller) * 10)), now);
+            bars.tick(12, now);
+            assert_eq!(bars.common().map(|(bar, _)| bar), common);
+        }
     }
 }

@@ -7,6 +7,9 @@
 //! The gate sees only what it admits, since gateways refuse on its behalf. So it never asks how
 //! much is offered, only what share of the admitted to drop or to add.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use hopwire_model::Moment;
@@ -19,6 +22,13 @@ const PERIOD: Duration = Duration::from_millis(50);
 const STEP_MAX: f32 = 2.0;
 /// The bar is lifted once it is this many times the worst rank that comes.
 const CLEARANCE: u32 = 8;
+
+/// The share of the admitted to drop in a period for each target's worth of lag above the target,
+/// and for each by which the lag has risen. Both are small, because the window does the quick part.
+const PER_EXCESS: f32 = 0.04;
+const PER_RISE: f32 = 0.1;
+/// The share to add in a period for each period of calm before it.
+const PER_CALM_PERIOD: f32 = 0.01;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tolerance {
@@ -101,12 +111,11 @@ impl Gate {
         (self.last_strain, self.period_began) = (strain, now);
     }
 
-    /// What to multiply the admitted work by. It steers mostly by where the lag is heading: a
-    /// change takes a few periods to show, and a long queue that is draining needs no more help.
+    /// What to multiply the admitted work by.
     fn factor(&self, strain: f32) -> f32 {
         let rise = strain.max(0.5) - self.last_strain.max(0.5);
         let excess = (strain - 1.0).min(4.0);
-        let exponent = 0.02 * self.calm_for - 0.04 * excess - 0.3 * rise;
+        let exponent = PER_CALM_PERIOD * self.calm_for - PER_EXCESS * excess - PER_RISE * rise;
         exponent.exp().clamp(1.0 / STEP_MAX, STEP_MAX)
     }
 
@@ -115,12 +124,14 @@ impl Gate {
         Some(self.bar.map_or(kept, |bar| kept.min(Rank((bar.0 as f32 * factor).ceil() as u32))))
     }
 
-    /// Ranks are no denser above the bar than below it. So a band as wide as the one that holds
-    /// the worst tenth of the admitted lets in at most another tenth.
+    /// Only the callers that press on the bar will use more room, so the smaller their share of
+    /// the admitted, the further it must move.
     fn raised(&mut self, bar: Rank, factor: f32) -> Option<Rank> {
+        let near = bar.0.saturating_sub(Rank::ONE).min(bar.0 / 5 * 4);
+        let pressing = self.admitted.iter().filter(|rank| rank.0 >= near).count();
+        let share = (pressing as f32 / self.admitted.len().max(1) as f32).max(0.2);
+        let raised = (bar.0 as f32 * (1.0 + (factor - 1.0) / share).min(STEP_MAX)).ceil() as u32;
         let worst = self.admitted.iter().max().map_or(0, |rank| rank.0);
-        let band = self.quantile(2.0 - factor).map_or(0, |rank| worst - rank.0);
-        let raised = bar.0.saturating_add(band).max((bar.0 as f32 * factor).ceil() as u32);
         let is_needless = raised == u32::MAX || (self.was_busy && raised / CLEARANCE > worst);
         (!is_needless).then_some(Rank(raised))
     }

@@ -23,8 +23,6 @@ use crate::timing::{DELIVERY_TIMEOUT, RESEND_AFTER, TICK};
 
 /// To each controller, so that one that is unreachable delays no letter but its own.
 const DELIVERIES_MAX: usize = 32;
-/// About how many are made, one after another. It ranks a courier among the callers.
-const DELIVERIES_A_SECOND_IN_TURN: f32 = 10.0;
 /// Cluster time is only known a little way ahead.
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
 
@@ -123,8 +121,7 @@ impl Courier {
                     continue;
                 }
                 let (ticket, call) = (cx.own_ticket(), letter::delivery(&letter));
-                let rate = (round.out.len() + 1) as f32 * DELIVERIES_A_SECOND_IN_TURN;
-                let rank = Rank::draw(rate, &mut cx.random);
+                let rank = Rank::behind(round.out.len(), &mut cx.random);
                 deliveries.push((ticket, Request::Send { call, rank, timeout: DELIVERY_TIMEOUT }));
                 round.out.insert(ticket, (letter, waiting.poster));
             }

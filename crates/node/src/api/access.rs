@@ -14,7 +14,7 @@ use http::{HeaderMap, header};
 use tokio::sync::{Mutex, Semaphore};
 
 use super::crowd::Visit;
-use super::door::Pass;
+use super::door::{Knock, Pass};
 use super::problem::{Code, Problem};
 use super::{Api, catalog, input};
 use crate::clock;
@@ -54,16 +54,25 @@ pub struct Enquiries {
 }
 
 impl Rule {
-    pub async fn enforce(self, api: &Api, request: &mut Parts) -> Result<(), Problem> {
+    /// What it returns must be kept until the request is answered.
+    pub async fn enforce<'a>(
+        self,
+        api: &'a Api,
+        request: &mut Parts,
+    ) -> Result<Option<Knock<'a>>, Problem> {
         let admitted = self.admit(api, request).await;
-        if self == Self::Public { Ok(()) } else { admitted }
+        if self == Self::Public { Ok(None) } else { admitted }
     }
 
-    async fn admit(self, api: &Api, request: &mut Parts) -> Result<(), Problem> {
+    async fn admit<'a>(
+        self,
+        api: &'a Api,
+        request: &mut Parts,
+    ) -> Result<Option<Knock<'a>>, Problem> {
         let hash = token_hash(&request.headers)?;
         let credential = match credential(api, &api.replica.catalog(), hash) {
             Some(credential) => credential,
-            None if self == Self::Public => return Ok(()),
+            None if self == Self::Public => return Ok(None),
             // Boxed, so that the future of every request does not carry room for it.
             None => Box::pin(api.enquiries.ask_after(api, hash)).await?,
         };
@@ -75,12 +84,14 @@ impl Rule {
         self.check_touch(touch.map(|(_, age)| age), hash == api.config.operator_token_hash)?;
         self.check_role(credential.caller.role)?;
         // A send knocks for itself, since it may be sent back and have to knock again.
-        if matches!(self, Self::Callers | Self::Auditors) {
-            let pass = let_read_in(api, &credential.caller, request).await?;
-            request.extensions.insert(pass);
-        }
+        let knock = match self {
+            Self::Callers | Self::Auditors => {
+                Some(let_read_in(api, &credential.caller, request).await?)
+            }
+            _ => None,
+        };
         request.extensions.insert(Authorized(credential.caller));
-        Ok(())
+        Ok(knock)
     }
 
     /// The founding token can look at a node that has never reached the directory.
@@ -147,11 +158,17 @@ impl FromRequestParts<Arc<Api>> for Pass {
 }
 
 /// An id that is not sound is left for the handler to reject.
-async fn let_read_in(api: &Api, caller: &Caller, request: &mut Parts) -> Result<Pass, Problem> {
+async fn let_read_in<'a>(
+    api: &'a Api,
+    caller: &Caller,
+    request: &mut Parts,
+) -> Result<Knock<'a>, Problem> {
     let parameters = RawPathParams::from_request_parts(request, &()).await.ok();
     let id = parameters.iter().flatten().find(|&(name, _)| name == "id");
     let owner = id.and_then(|(_, id)| Some(api.config.topology().owner(&id.parse().ok()?)));
-    api.door.knock(caller, owner, input::timeout(&request.headers)?).enter().await
+    let mut knock = api.door.knock(caller, owner, input::timeout(&request.headers)?);
+    request.extensions.insert(knock.enter().await?);
+    Ok(knock)
 }
 
 /// The token in `cluster.toml`. The directory hears of it only if it is expired or revoked.

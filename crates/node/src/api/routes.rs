@@ -84,7 +84,7 @@ fn route<T: 'static>(
     let guard = move |State(api): Shared, request: Request| async move {
         let (mut parts, body) = request.into_parts();
         match rule.enforce(&api, &mut parts).await {
-            Ok(()) => handler.call(Request::from_parts(parts, body), api).await,
+            Ok(_inside) => handler.call(Request::from_parts(parts, body), api.clone()).await,
             Err(problem) => problem.into_response(),
         }
     };

@@ -1,22 +1,25 @@
 //! One caller's requests that wait for one bar, first come first served.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::ops::Range;
+use std::sync::Mutex;
 use std::time::Duration;
 
+use hopwire_controller::Rank;
 use tokio::time::{Instant, sleep, timeout_at};
 
-/// The bar may move at any time, so the first in line looks at it this often.
-const LOOK_EVERY: Duration = Duration::from_millis(10);
-/// The turns that a line may have saved up, since a busy node looks late.
-const SAVED_FOR: Duration = Duration::from_millis(50);
+use super::lock;
+
+/// How often the first in line looks for room.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A caller is within its share when none of its requests has been turned away for this long.
-const REOPENS_AFTER: Duration = Duration::from_millis(500);
+const REOPENS_AFTER: Duration = Duration::from_secs(1);
+const RETRY_AFTER_SECONDS_MAX: u64 = 4;
 
 #[derive(Default)]
 pub struct Line {
-    /// When the last turn was. Whoever holds this is first in line, and Tokio's lock is fair.
-    front: tokio::sync::Mutex<Option<Instant>>,
-    closed_until: Mutex<Option<Instant>>,
+    /// Whoever holds this is first in line. Tokio's lock is fair.
+    front: tokio::sync::Mutex<()>,
+    closed: Mutex<Option<Range<Instant>>>,
 }
 
 impl Line {
@@ -24,45 +27,40 @@ impl Line {
         self.front.try_lock().is_ok()
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.closed_until().is_some_and(|until| Instant::now() < until)
-    }
-
     /// Sends away all who wait, and those who come after.
     pub fn close(&self) {
-        *self.closed_until() = Some(Instant::now() + REOPENS_AFTER);
+        let now = Instant::now();
+        *lock(&self.closed) = Some(self.closed_since().unwrap_or(now)..now + REOPENS_AFTER);
     }
 
     /// A line stays closed for as long as requests keep coming to it.
     pub fn turns_away(&self) -> bool {
-        let is_closed = self.is_closed();
-        if is_closed {
-            self.close();
-        }
-        is_closed
+        self.closed_since().inspect(|_| self.close()).is_some()
     }
 
-    /// Whether this request's turn came in time. `pace` gives the turns a second.
-    pub async fn wait(&self, pace: impl Fn() -> f32, until: Instant) -> bool {
-        Instant::now() < until && timeout_at(until, self.take_turn(pace)).await.unwrap_or(false)
+    /// The longer an overload has lasted, the longer it is likely to.
+    pub fn retry_after_seconds(&self) -> u16 {
+        let lasted = self.closed_since().map_or(0, |since| since.elapsed().as_secs());
+        (1 + lasted / 4).min(RETRY_AFTER_SECONDS_MAX) as u16
     }
 
-    async fn take_turn(&self, pace: impl Fn() -> f32) -> bool {
-        let joined = Instant::now();
-        let mut last_turn = self.front.lock().await;
-        let since = last_turn.unwrap_or(joined).max(joined);
-        while !self.is_closed() {
-            let (turn, now) = (since + Duration::from_secs_f32(pace().recip()), Instant::now());
-            if turn <= now {
-                *last_turn = Some(turn.max(now - SAVED_FOR));
-                return true;
+    /// Gets to the front, and there tries until it has a rank that passes, or time is up.
+    pub async fn wait(&self, try_rank: impl Fn() -> Option<Rank>, until: Instant) -> Option<Rank> {
+        let take_turn = async {
+            let _front = self.front.lock().await;
+            while self.closed_since().is_none() && Instant::now() < until {
+                if let Some(rank) = try_rank() {
+                    return Some(rank);
+                }
+                sleep(LOOK_EVERY).await;
             }
-            sleep(LOOK_EVERY.min(turn - now)).await;
-        }
-        false
+            None
+        };
+        timeout_at(until, take_turn).await.ok()?
     }
 
-    fn closed_until(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.closed_until.lock().unwrap_or_else(PoisonError::into_inner)
+    fn closed_since(&self) -> Option<Instant> {
+        let closed = lock(&self.closed);
+        closed.as_ref().filter(|closed| Instant::now() < closed.end).map(|closed| closed.start)
     }
 }

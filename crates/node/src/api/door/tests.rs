@@ -3,13 +3,13 @@
 use axum::response::IntoResponse;
 use futures_util::future::join_all;
 use hopwire_model::{Moment, Role};
-use tokio::time::sleep;
 
 use super::*;
 
 const BUSY: Group = Some(ControllerId(1));
 const IDLE: Group = Some(ControllerId(2));
 const SECOND: Duration = Duration::from_secs(1);
+const TIME_INSIDE: Duration = Duration::from_millis(100);
 
 struct Told {
     waited: Duration,
@@ -17,22 +17,27 @@ struct Told {
     retry_after: Option<String>,
 }
 
-/// A door that has heard that `BUSY` has room for a hundred a second from each caller.
+/// A door that has heard that `BUSY` has room for about a hundred a second from each caller.
 fn barred_door() -> (Door, watch::Sender<Bars>) {
     let mut bars = Bars::default();
-    bars.set(BUSY, Some(Rank::bar_at(100.0)), Moment(0));
+    bars.set(BUSY, Some(Rank::bar_at(10)), Moment(0));
     let (sender, bars) = watch::channel(bars);
     (Door::new(NodeId(0), bars), sender)
 }
 
-async fn offer(door: &Door, firm: &str, owner: Group, rate: u32, seconds: u32) -> Vec<Told> {
-    let caller = &Caller { role: Role::Member, name: firm.into() };
+fn firm(name: &str) -> Caller {
+    Caller { role: Role::Member, name: name.into() }
+}
+
+async fn offer(door: &Door, name: &str, owner: Group, rate: u32, seconds: u32) -> Vec<Told> {
     let request = |number: u32| async move {
         sleep(SECOND * number / rate).await;
-        let knock = door.knock(caller, owner, 5 * SECOND);
+        let mut knock = door.knock(&firm(name), owner, 5 * SECOND);
         let refusal = knock.enter().await.err().map(IntoResponse::into_response);
         let retry_after = refusal.map(|it| it.headers()["retry-after"].to_str().unwrap().into());
-        Told { waited: knock.began.elapsed(), retry_after }
+        let told = Told { waited: knock.began.elapsed(), retry_after };
+        sleep(TIME_INSIDE).await;
+        told
     };
     join_all((0..rate * seconds).map(request)).await
 }
@@ -58,9 +63,11 @@ async fn a_caller_that_stays_over_its_share_gets_that_and_is_refused_the_rest_at
     let (door, _bars) = barred_door();
     let told = offer(&door, "acme", BUSY, 350, 12).await;
     let lasting = &told[2 * 350..];
-    assert!((800..1_200).contains(&admitted(lasting)), "{}", admitted(lasting));
+    assert!((900..=1_010).contains(&admitted(lasting)), "{}", admitted(lasting));
     assert!(lasting.iter().all(|told| told.waited.is_zero()));
-    assert!(lasting.iter().flat_map(|told| &told.retry_after).all(|seconds| seconds == "3"));
+    let mut asked: Vec<_> = told.iter().filter_map(|told| told.retry_after.as_deref()).collect();
+    asked.dedup();
+    assert_eq!(asked, ["1", "2", "3"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -81,4 +88,16 @@ async fn a_caller_that_has_calmed_down_may_wait_again() {
     offer(&door, "acme", BUSY, 500, 3).await;
     sleep(SECOND).await;
     assert_eq!(admitted(&offer(&door, "acme", BUSY, 150, 1).await), 150);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_sent_back_after_a_failover_may_wait_but_not_for_ever() {
+    let (door, _bars) = barred_door();
+    let mut knock = door.knock(&firm("acme"), IDLE, 60 * SECOND);
+    knock.enter().await.unwrap();
+    sleep(2 * PATIENCE).await;
+    knock.enter_again(BUSY).await.unwrap();
+    while knock.enter_again(BUSY).await.is_ok() {
+        assert!(knock.began.elapsed() <= 3 * PATIENCE);
+    }
 }
