@@ -212,6 +212,7 @@ impl<S: Store> Replica<S> {
             && self.cx.links.is_idle()
             && !self.cx.has_unhurried()
             && self.cx.bars.is_empty()
+            && !self.cx.gate.is_busy()
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -273,7 +274,7 @@ impl<S: Store> Replica<S> {
             (Message::Probe { life, sent }, _) => cx.send(from, Message::Echo { life, sent }),
             (Message::Echo { life, sent }, _) => {
                 if life == self.life {
-                    self.lag.handle_echo(from.replica(), cx.now.since(Moment(sent)), cx.now);
+                    self.lag.handle_echo(from.replica(), Moment(sent), cx.now);
                 }
             }
             (Message::Bar(bar), _) => {
@@ -321,8 +322,9 @@ impl<S: Store> Replica<S> {
     fn watch_lag(&mut self) {
         let leader = self.duty.group().leader(self.cx.now);
         let cx = &mut self.cx;
+        self.lag.watch_closely(leader.is_some() && cx.gate.is_busy(), cx.now);
         if let Some(leader) = leader
-            && self.lag.probe_is_due(cx.gate.is_busy(), cx.now)
+            && self.lag.probe_is_due(cx.now)
         {
             let me = cx.me.replica();
             for sibling in

@@ -17,7 +17,7 @@ use crate::faults::Fault;
 
 /// A simulated processor is never full. These nodes take any jitter for overload, so that they
 /// refuse work in the middle of the faults.
-const TOUCHY: Tolerance = Tolerance { lag: Duration::from_millis(8), trickle: 0 };
+const TOUCHY: Tolerance = Tolerance { lag: Duration::from_millis(8), trickle: 0.2 };
 
 #[derive(Clone, Debug)]
 pub struct Plan {

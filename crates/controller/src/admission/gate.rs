@@ -22,6 +22,7 @@ const PERIOD: Duration = Duration::from_millis(50);
 const STEP_MAX: f32 = 2.0;
 /// The bar is lifted once it is this many times the worst rank that comes.
 const CLEARANCE: u32 = 8;
+const PERIODS_OF_FLOW: f32 = 4.0;
 
 /// The share of the admitted to drop in a period for each target's worth of lag above the target,
 /// and for each by which the lag has risen. Both are small, because the window does the quick part.
@@ -35,12 +36,12 @@ pub struct Tolerance {
     /// The lag that an overloaded node steers toward.
     pub lag: Duration,
     /// So few requests in a period cannot be the cause of any lag.
-    pub trickle: usize,
+    pub trickle: f32,
 }
 
 impl Default for Tolerance {
     fn default() -> Self {
-        Self { lag: Duration::from_millis(50), trickle: 10 }
+        Self { lag: Duration::from_millis(50), trickle: 10.0 }
     }
 }
 
@@ -49,8 +50,8 @@ pub struct Gate {
     bar: Option<Rank>,
     /// In this period.
     admitted: Vec<Rank>,
-    /// Whether the last period admitted more than a trickle.
-    was_busy: bool,
+    /// Admitted in a period, over the last few. One alone says little: a window fills in bursts.
+    flow: f32,
     /// The last period's lag, in multiples of the target.
     last_strain: f32,
     /// For how many periods there has been no queue to speak of.
@@ -64,7 +65,7 @@ impl Gate {
             tolerance,
             bar: None,
             admitted: Vec::new(),
-            was_busy: false,
+            flow: 0.0,
             last_strain: 0.0,
             calm_for: 0.0,
             period_began: Moment(0),
@@ -85,12 +86,21 @@ impl Gate {
 
     /// Whether enough is arriving for lag to be worth watching closely.
     pub fn is_busy(&self) -> bool {
-        self.bar.is_some() || self.was_busy
+        self.bar.is_some() || !self.is_trickle()
     }
 
     /// Whether it has refused all that it can.
     pub fn is_shut(&self) -> bool {
-        self.bar.is_some() && !self.was_busy
+        self.bar.is_some() && self.is_trickle()
+    }
+
+    fn is_trickle(&self) -> bool {
+        self.flow <= self.tolerance.trickle
+    }
+
+    /// Whether this period's ranks are enough to judge by.
+    fn has_sample(&self) -> bool {
+        self.admitted.len() as f32 > self.tolerance.trickle
     }
 
     pub fn tick(&mut self, lag: Duration, now: Moment) {
@@ -98,12 +108,12 @@ impl Gate {
             return;
         }
         let strain = lag.div_duration_f32(self.tolerance.lag);
-        self.was_busy = self.admitted.len() > self.tolerance.trickle;
+        self.flow += (self.admitted.len() as f32 - self.flow) / PERIODS_OF_FLOW;
         self.calm_for = if strain < 0.5 { self.calm_for + 1.0 } else { 0.0 };
         let factor = self.factor(strain);
         self.bar = match self.bar {
-            None if strain <= 1.0 || !self.was_busy => None,
-            Some(bar) if !self.was_busy => self.raised(bar, factor.max(1.1)),
+            None if strain <= 1.0 || self.is_trickle() => None,
+            Some(bar) if self.is_trickle() => self.raised(bar, factor.max(1.1)),
             Some(bar) if factor >= 1.0 => self.raised(bar, factor),
             _ => self.lowered(factor.min(1.0)),
         };
@@ -120,8 +130,8 @@ impl Gate {
     }
 
     fn lowered(&mut self, factor: f32) -> Option<Rank> {
-        let kept = self.quantile(factor)?;
-        Some(self.bar.map_or(kept, |bar| kept.min(Rank((bar.0 as f32 * factor).ceil() as u32))))
+        let scaled = self.bar.map(|bar| Rank((bar.0 as f32 * factor).ceil() as u32));
+        scaled.into_iter().chain(self.quantile(factor)).min()
     }
 
     /// Only the callers that press on the bar will use more room, so the smaller their share of
@@ -132,13 +142,13 @@ impl Gate {
         let share = (pressing as f32 / self.admitted.len().max(1) as f32).max(0.2);
         let raised = (bar.0 as f32 * (1.0 + (factor - 1.0) / share).min(STEP_MAX)).ceil() as u32;
         let worst = self.admitted.iter().max().map_or(0, |rank| rank.0);
-        let is_needless = raised == u32::MAX || (self.was_busy && raised / CLEARANCE > worst);
+        let is_needless = raised == u32::MAX || (self.has_sample() && raised / CLEARANCE > worst);
         (!is_needless).then_some(Rank(raised))
     }
 
     /// The bar that this share of the admitted would have passed.
     fn quantile(&mut self, share: f32) -> Option<Rank> {
-        let last = self.admitted.len().checked_sub(1)?;
+        let last = self.has_sample().then(|| self.admitted.len() - 1)?;
         let place = ((self.admitted.len() as f32 * share).round() as usize).min(last);
         Some(*self.admitted.select_nth_unstable(place).1)
     }

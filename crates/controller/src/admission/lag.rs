@@ -18,6 +18,9 @@ const READING_LIFE: Duration = Duration::from_millis(500);
 pub struct Lag {
     siblings: [Option<Sibling>; REPLICAS as usize],
     probed_at: Option<Moment>,
+    /// Since when it has been probing often. Other probes serve only to find the shortest round
+    /// trip: a late one may have sat out a fault, and no newer one would soon correct it.
+    watching_since: Option<Moment>,
     /// How late the last two ticks were.
     lateness: [Duration; 2],
 }
@@ -31,9 +34,14 @@ struct Sibling {
 }
 
 impl Lag {
+    pub fn watch_closely(&mut self, is_worth_it: bool, now: Moment) {
+        self.watching_since = is_worth_it.then(|| self.watching_since.unwrap_or(now));
+    }
+
     /// Whether to send probes now.
-    pub fn probe_is_due(&mut self, is_busy: bool, now: Moment) -> bool {
-        let interval = if is_busy { PROBE_WHEN_BUSY } else { PROBE_WHEN_QUIET };
+    pub fn probe_is_due(&mut self, now: Moment) -> bool {
+        let interval =
+            if self.watching_since.is_some() { PROBE_WHEN_BUSY } else { PROBE_WHEN_QUIET };
         let is_due = self.probed_at.is_none_or(|last| now >= last + interval);
         if is_due {
             self.probed_at = Some(now);
@@ -45,11 +53,15 @@ impl Lag {
         self.lateness = [self.lateness[1], lateness];
     }
 
-    pub fn handle_echo(&mut self, replica: u8, round_trip: Duration, now: Moment) {
+    pub fn handle_echo(&mut self, replica: u8, sent: Moment, now: Moment) {
+        let round_trip = now.since(sent);
         let first = Sibling { shortest: round_trip, latest: [round_trip; 2], heard_at: now };
         let sibling = self.siblings[usize::from(replica)].get_or_insert(first);
         sibling.shortest = sibling.shortest.min(round_trip);
-        sibling.latest = [sibling.latest[1], round_trip];
+        sibling.latest = match self.watching_since {
+            Some(since) if sent >= since => [sibling.latest[1], round_trip],
+            _ => [sibling.shortest; 2],
+        };
         sibling.heard_at = now;
     }
 
