@@ -48,6 +48,17 @@ Each was planted alone. A star marks a test written for this review.
 | A follower commits an entry of an earlier term | `nothing_applied_is_lost_or_changed_and_the_group_heals`, on its fixed seeds |
 | A continuation's footprint is not checked | \*`a_continuation_that_has_read_one_object_twice_is_not_resumed`, and one more |
 
+## A second pass
+By another reader, of the same code, the VM's letters, and the changes that followed: bookmarks,
+prepares sent ahead, barriers, and the heads kept in their table. It found nothing that loses data or
+gives a wrong answer.
+
+| What | How it was seen | Fix |
+|---|---|---|
+| A second attempt was referred to the owner of the tally that the first had lost on, even if it had gone another way and never met that owner. Its gateway panicked | `a_second_attempt_is_not_referred_to_an_owner_that_it_no_longer_visits`. No seed in 1,500 reached it: the probe's steps hardly branch | It must still claim that object (`gateway/tactic.rs`) |
+| The room for letters counted only those that had committed | 260,000 got into 250,000 places | [A share for each firm](letters.md#a-share-for-each-firm) |
+| A program whose way home was cut was launched down the same way for ever | `one_way.rs` | [Grey failures](grey-failures.md) |
+
 ## Changes to fault tests
 Every change to an existing line of the simulator, the checker, `chaos`, the process tests and the
 probe was read, up to 6578f21. None needed restoring.

@@ -87,7 +87,7 @@ by the receiver's window for 20.3 s, with a window that was hardly ever zero. Se
 segment, and sent only at each 200 ms probe. Segments between nodes are now capped at 16,000 bytes.
 In run 5 no link was limited for more than 2.2 s in all, and nothing was dropped. But the trickle came
 in only one run of four, so one clean run does not prove the reading.
-Nodes still do not notice a link that is clogged in one direction only.
+Nodes have since learned to [notice such a link](grey-failures.md).
 
 ## Wrong guesses
 

@@ -8,7 +8,7 @@ had coverage guidance, and none followed an input past its decoder into the code
 
 ## What was built
 
-Ten targets in `crates/fuzz`. `cargo test` gives each a fixed run of mutations, and
+Twelve targets in `crates/fuzz`. `cargo test` gives each a fixed run of mutations, and
 `scripts/fuzz SECONDS` gives the same functions to libFuzzer, on a stable toolchain and with no
 sanitizer. Seeds are made afresh from what the real code writes, since saved ones would rot.
 Those for the two ports are written by hand.
@@ -24,7 +24,16 @@ Those for the two ports are written by hand.
 **Out of scope: a peer that lies.** Peers prove that they have the cluster's secret. One that sends
 a well-formed falsehood, such as a commit below an object's last identifier, can trip an assertion,
 and that is meant. So the message target cuts every link and stalls every disk. What is forged is
-decoded and judged, but never committed, and the rulings inside a log entry are not fuzzed.
+decoded and judged, but never committed.
+
+Two targets came later:
+
+- **Rulings** replaces one entry of a real log, and applies the whole to a ledger and an archive. Here a
+  falsehood does reach the assertions. So the target lists the seven that name a contradiction, and any
+  other panic, such as an index or an overflow, is a finding.
+- **TLS** goes to both ports of a cluster that uses it. Raw bytes get no further than the first message,
+  since the rest is encrypted. So the target also speaks TLS itself, with the input as its certificate,
+  which must never be let in, or as what it says inside. What a node that *dials* is told is not fuzzed.
 
 ## Runs
 
@@ -44,7 +53,7 @@ include libraries.
 | `files` | 75 + 11 + 75 | 60,623 | 2,783 |
 | `chunks` | 75 + 75 | 68,275 | 2,290 |
 
-These are short runs, made before TLS was built. No target speaks TLS.
+These are short runs, made before TLS was built.
 Both of libFuzzer's findings came only in a target's second run.
 
 ## Findings

@@ -40,3 +40,21 @@ slow at once, when each sync anywhere takes 1 to 256 ms at random, when the lead
 
 A disk with fewer than three syncs in 3 s is not judged. At first its last five counted for ever, which
 would have kept the lead from an idle group's preferred seat until the load came back.
+
+## A link that fails one way
+
+A node was trusted for as long as anything came from it. So in one run everything that hopped over a
+clogged link was stuck for 20 s, while the way back was busy. Three things now deal with that. Each has
+a test that failed without it; none has been run on real machines.
+
+- **Only a pong shows that a node hears** (`controller/src/hearing.rs`). A second after it was given
+  work it is pinged, and after three pings unanswered it is avoided until it answers one: 1.9 s in all.
+  The existing test for silence takes 450 ms, but holding every busy link to that would cost seven
+  pings a second on each, and would take a loaded node for a deaf one. This ping waits for company.
+- **A program that is lost twice starts in another region.** Writing the test showed a case that no
+  ping of the gateway's can find: the last stop cannot send the program home. Every launch took the
+  same way, and the client never got a commit. It now takes 1.5 s, each time. Moving at the first
+  relaunch would be quicker, but an overload causes those too, and would then cross the regions.
+- **A connection that trickles is reset** (`node/src/peer/clog.rs`), once its socket has been full for
+  3 s and has taken under 1 MB a second. TCP itself gives up only if nothing moves. The patience doubles
+  each time, since on a link that is merely slow a large message would otherwise never arrive.

@@ -210,6 +210,8 @@ pub enum Counter {
     DeliverySettled,
     DeliveryFailed,
     LettersTurnedAway,
+    FoundDeaf,
+    RelaunchedElsewhere,
 }
 
 pub type Counters = std::collections::BTreeMap<Counter, u64>;

@@ -18,6 +18,7 @@ mod api;
 mod context;
 mod duty;
 mod gateway;
+mod hearing;
 mod links;
 mod message;
 mod owner;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use hopwire_model::{ControllerId, Moment, NodeId, REPLICAS, Topology};
 
+use crate::hearing::Hearing;
 use crate::timing::{PING_AFTER, SUSPECT_AFTER};
 
 #[derive(Clone, Copy, Default)]
@@ -30,6 +31,7 @@ pub struct Links {
     /// Includes every node whose link is not quiet.
     watched: BTreeSet<NodeId>,
     leaders: Vec<NodeId>,
+    pub hearing: Hearing,
 }
 
 impl Links {
@@ -40,6 +42,7 @@ impl Links {
             links: vec![Link::Quiet; topology.nodes().len()],
             watched: BTreeSet::new(),
             leaders: topology.controller_ids().map(leader).collect(),
+            hearing: Hearing::default(),
         }
     }
 
@@ -48,6 +51,7 @@ impl Links {
     }
 
     pub fn watch(&mut self, node: NodeId, now: Moment) {
+        self.hearing.watch(node, now);
         if let link @ Link::Quiet = &mut self.links[usize::from(node.0)] {
             *link = Link::Awaited { since: now };
             self.watched.insert(node);
@@ -65,10 +69,11 @@ impl Links {
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
         matches!(self.links[usize::from(node.0)], Link::Suspect { .. })
+            || self.hearing.is_deaf(node)
     }
 
     pub fn is_idle(&self) -> bool {
-        self.watched.is_empty()
+        self.watched.is_empty() && self.hearing.is_idle()
     }
 
     /// The nodes to ping now.

@@ -11,7 +11,7 @@ use hopwire_model::{
 use rand::Rng;
 
 use crate::admission::{Bars, Lag, Tolerance};
-use crate::api::{Answer, Request, Status, Ticket};
+use crate::api::{Answer, Counter, Request, Status, Ticket};
 use crate::context::Context;
 use crate::duty::Duty;
 use crate::gateway::Gateway;
@@ -271,6 +271,7 @@ impl<S: Store> Replica<S> {
             (Message::HeldUp { read, by }, _) => self.gateway.handle_held_up(read, by),
             (Message::LeaderIs(leader), _) => cx.links.learn_leader(leader),
             (Message::Ping, _) => cx.send(from, Message::Pong),
+            (Message::Pong, _) => cx.links.hearing.handle_pong(from),
             (Message::Probe { life, sent }, _) => cx.send(from, Message::Echo { life, sent }),
             (Message::Echo { life, sent }, _) => {
                 if life == self.life {
@@ -300,8 +301,8 @@ impl<S: Store> Replica<S> {
             (Message::Directory(message), Duty::Directory(directory, store)) => {
                 directory.handle_message(from, message, cx.now, store)?;
             }
-            // A pong has done its work by arriving. The rest were sent to the wrong sort of node.
-            (Message::Pong | Message::Directory(_), _) | (_, Duty::Directory(..)) => {}
+            // These were sent to the wrong sort of node.
+            (Message::Directory(_), _) | (_, Duty::Directory(..)) => {}
         }
         Ok(())
     }
@@ -309,6 +310,12 @@ impl<S: Store> Replica<S> {
     fn tick(&mut self) -> StoreResult<()> {
         for node in self.cx.links.tick(self.cx.now) {
             self.cx.send(node, Message::Ping);
+        }
+        for (node, is_found_deaf) in self.cx.links.hearing.tick(self.cx.now) {
+            self.cx.send_unhurried(node, Message::Ping);
+            if is_found_deaf {
+                self.cx.count(Counter::FoundDeaf);
+            }
         }
         self.watch_lag();
         self.cx.send_overdue();

@@ -17,6 +17,8 @@ pub const STRETCH_POLL: Duration = ms(1);
 pub const PING_AFTER: Duration = ms(150);
 /// Silence after a ping, after which a node is avoided.
 pub const SUSPECT_AFTER: Duration = ms(300);
+/// How long after it was given work a node is pinged even if it is not silent.
+pub const PROVE_AFTER: Duration = ms(1_000);
 
 /// How long an unanswered prepare, withdrawal, inquiry or read waits to be sent again.
 pub const RESEND_AFTER: Duration = ms(200);

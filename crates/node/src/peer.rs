@@ -5,6 +5,7 @@
 //! carries both directions. That halves the sockets, lets acknowledgements ride on replies, and
 //! lets a replacement machine be answered before anybody knows its address.
 
+mod clog;
 mod connection;
 mod delay;
 mod halves;
@@ -235,6 +236,9 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         }
         let flushed = link.poll_flush(&network.address(node), context, &network.metrics);
         link.is_unflushed = flushed.is_pending();
+        if link.drop_if_clogged() {
+            warn!(%node, "dropping a connection that hardly moves");
+        }
         flushed
     }
 

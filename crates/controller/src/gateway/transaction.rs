@@ -215,7 +215,7 @@ impl Transaction {
         if let Some(failure) = cx.foresee_refusal(&run) {
             return self.fail(failure, cx);
         }
-        match cx.next_stop(&run) {
+        match first_stop(&run, self.launches - first_launch, cx) {
             Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),
             None => self.rest(Failure::Unreachable(cx.topology.owner(&self.call.object)), cx),
         }
@@ -372,4 +372,15 @@ impl Transaction {
     pub fn is_answered(&self) -> bool {
         matches!(self.phase, Phase::Answered)
     }
+}
+
+/// A program that is lost twice may be lost on a link that this node cannot see, such as the way
+/// home. It stays in the region where it starts, so from another it meets none of the same links.
+fn first_stop(run: &Run, times_lost: u16, cx: &mut Context) -> Option<NodeId> {
+    let usual = cx.next_stop(run)?;
+    if times_lost < 2 {
+        return Some(usual);
+    }
+    cx.count(Counter::RelaunchedElsewhere);
+    (1..times_lost).try_fold(usual, |stop, _| cx.links.alive_after(stop))
 }

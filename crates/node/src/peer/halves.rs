@@ -7,6 +7,7 @@ use std::net::Shutdown;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -41,6 +42,14 @@ impl Writer {
     /// TLS may have taken more than the socket had room for.
     pub fn poll_flush(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.0.borrow_mut()).poll_flush(context)
+    }
+
+    /// Ends both directions, and discards what the kernel still holds instead of sending it first.
+    pub fn abort(&self) {
+        let stream = self.0.borrow();
+        let socket = SockRef::from(stream.socket());
+        let _ = socket.set_linger(Some(Duration::ZERO));
+        let _ = socket.shutdown(Shutdown::Both);
     }
 }
 

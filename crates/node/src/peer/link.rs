@@ -8,9 +8,10 @@ use std::task::{Context, Poll, ready};
 
 use tokio::task::Id;
 
+use super::clog::Clog;
 use super::halves::Writer;
-use crate::frame;
 use crate::metrics::Metrics;
+use crate::{clock, frame};
 
 /// A frame is taken while less than this waits in frames of its own sort, whatever its size.
 const QUEUE_BYTES_MAX: usize = 8 << 20;
@@ -28,6 +29,7 @@ pub struct Link {
     large_bytes: usize,
     /// Oldest first.
     connections: Vec<Connection>,
+    clog: Clog,
     pub failed_dials: u32,
     pub is_dialling: bool,
     pub is_unflushed: bool,
@@ -44,6 +46,8 @@ pub struct Connection {
     /// Frames that were begun on this connection, and so cannot go on another.
     batch: Vec<u8>,
     written: usize,
+    /// All that the socket has ever taken.
+    taken: u64,
 }
 
 impl Link {
@@ -109,11 +113,25 @@ impl Link {
             self.large_bytes = 0;
         }
     }
+
+    /// Called after each flush. The connection's reader reports its end, and it is dialled again.
+    pub fn drop_if_clogged(&mut self) -> bool {
+        let full = self.connections.iter().rfind(|connection| !connection.batch.is_empty());
+        let Some(full) = full.filter(|_| self.is_unflushed) else {
+            self.clog.note_drained();
+            return false;
+        };
+        let is_clogged = self.clog.note_full(full.taken, clock::now());
+        if is_clogged {
+            full.writer.abort();
+        }
+        is_clogged
+    }
 }
 
 impl Connection {
     pub fn new(id: Id, address: Rc<str>, writer: Writer) -> Self {
-        Self { id, address, writer, batch: Vec::new(), written: 0 }
+        Self { id, address, writer, batch: Vec::new(), written: 0, taken: 0 }
     }
 
     fn poll_finish_batch(&mut self, context: &mut Context<'_>, metrics: &Metrics) -> Poll<()> {
@@ -124,6 +142,7 @@ impl Connection {
                 break;
             };
             self.written += count;
+            self.taken += count as u64;
             metrics.peer_writes.inc();
             metrics.peer_bytes_sent.inc_by(count as u64);
         }

@@ -6,6 +6,7 @@ mod large;
 mod letters;
 mod loans;
 mod lost_coordinator;
+mod one_way;
 mod reservations;
 mod seeds;
 mod stage;

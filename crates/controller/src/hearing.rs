@@ -1,0 +1,51 @@
+//! Which nodes no longer hear this one, though it may still hear them.
+//!
+//! Any message shows that a node is alive, but only a pong shows that the way there is open. So a
+//! node that is being given work is pinged now and then, however much it has to say.
+
+use std::collections::BTreeMap;
+
+use hopwire_model::{Moment, NodeId};
+
+use crate::timing::{PROVE_AFTER, SUSPECT_AFTER};
+
+/// The nodes that have been given work since their last pong.
+#[derive(Default)]
+pub struct Hearing(BTreeMap<NodeId, Unproven>);
+
+struct Unproven {
+    ping_at: Moment,
+    pings: u32,
+}
+
+/// Counted, and not timed, so that a pause of this node is not blamed on others.
+const PINGS_UNANSWERED_MAX: u32 = 3;
+
+impl Hearing {
+    pub fn watch(&mut self, node: NodeId, now: Moment) {
+        self.0.entry(node).or_insert(Unproven { ping_at: now + PROVE_AFTER, pings: 0 });
+    }
+
+    pub fn handle_pong(&mut self, node: NodeId) {
+        self.0.remove(&node);
+    }
+
+    pub fn is_deaf(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|unproven| unproven.pings > PINGS_UNANSWERED_MAX)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The nodes to ping now, each with whether it has just been found deaf.
+    pub fn tick(&mut self, now: Moment) -> Vec<(NodeId, bool)> {
+        let due = self.0.iter_mut().filter(|(_, unproven)| now >= unproven.ping_at);
+        let ping = |(&node, unproven): (&NodeId, &mut Unproven)| {
+            unproven.ping_at = now + SUSPECT_AFTER;
+            unproven.pings = unproven.pings.saturating_add(1);
+            (node, unproven.pings == PINGS_UNANSWERED_MAX + 1)
+        };
+        due.map(ping).collect()
+    }
+}
