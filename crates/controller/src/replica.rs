@@ -135,6 +135,13 @@ impl<S: Store> Replica<S> {
         self.cx.tracer.begin(ticket, now);
     }
 
+    /// Looks over messages that are about to be handled, which makes handling them cheaper.
+    pub fn anticipate<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
+        if let Some(owner) = self.duty.owner() {
+            owner.anticipate_messages(messages);
+        }
+    }
+
     pub fn handle_message(
         &mut self,
         from: NodeId,

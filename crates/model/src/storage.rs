@@ -49,6 +49,10 @@ pub trait Archive {
         Ok(self.head(object)?.map(|head| head.version).unwrap_or_default())
     }
 
+    /// Says which heads are about to be asked for. It changes no answer, but a store can then wait
+    /// for memory once, and not once for each.
+    fn anticipate(&self, _objects: &[&ObjectId]) {}
+
     /// The last entry at or below `cut`.
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>>;
 

@@ -132,6 +132,10 @@ impl<'a> EventLoop<'a> {
             let Synced { number, took } = synced?;
             self.replica.handle_synced(number, took);
         }
+        self.replica.anticipate(arrived.from_peers.iter().filter_map(|event| match event {
+            PeerEvent::Message { message: Wire::Replica(message), .. } => Some(message),
+            _ => None,
+        }));
         for event in arrived.from_peers.drain(..) {
             match event {
                 PeerEvent::Message { from, message } => {

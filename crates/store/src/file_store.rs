@@ -193,6 +193,10 @@ impl Archive for FileStore {
         }
     }
 
+    fn anticipate(&self, objects: &[&ObjectId]) {
+        self.live.heads.anticipate(objects);
+    }
+
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {
         let Some(head) = self.live.head(object)? else { return Ok(None) };
         Chain { history: &self.live.history, object }.entry_at(head, cut)

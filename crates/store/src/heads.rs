@@ -8,6 +8,7 @@
 //! and is its own key: an entry's frame begins with its object's id. The next entry overwrites it.
 
 use std::hash::BuildHasher;
+use std::hint::black_box;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -22,6 +23,9 @@ const SHARDS: usize = 256;
 const INLINE_BYTES: usize = 168;
 /// A table is about half empty.
 const SLOT_BYTES: usize = 2 * size_of::<Head>();
+const ANTICIPATED_AT_ONCE: usize = 64;
+
+type Batch<T> = SmallVec<[T; ANTICIPATED_AT_ONCE]>;
 
 pub(crate) struct Heads {
     shards: Vec<Shard>,
@@ -71,14 +75,31 @@ impl Heads {
     }
 
     pub fn get(&mut self, object: &ObjectId) -> Option<Stored<'_>> {
-        let hash = self.hasher.hash_one(object.as_str().as_bytes());
+        let hash = self.hash(object);
         let head = self.shards[shard_of(hash)].heads.find_mut(hash, |head| head.is_of(object))?;
         head.used_since_sweep = true;
         Some(head.stored())
     }
 
+    /// Draws these heads into the processor's cache. Each loop is short and takes the same branches
+    /// every time, so that the processor runs ahead and has many loads under way at once.
+    pub fn anticipate(&self, objects: &[&ObjectId]) {
+        for objects in objects.chunks(ANTICIPATED_AT_ONCE) {
+            let hashes: Batch<u64> = objects.iter().map(|object| self.hash(object)).collect();
+            let likeliest = |&hash: &u64| self.shards[shard_of(hash)].heads.iter_hash(hash).next();
+            let heads: Batch<&Head> = hashes.iter().filter_map(likeliest).collect();
+            for Head { offset, body, .. } in heads {
+                black_box((*offset, [0, 56, 112].map(|place| body.get(place).copied())));
+            }
+        }
+    }
+
+    fn hash(&self, object: &ObjectId) -> u64 {
+        self.hasher.hash_one(object.as_str().as_bytes())
+    }
+
     pub fn insert(&mut self, object: &ObjectId, stored: Stored, is_destroyed: bool) {
-        let hash = self.hasher.hash_one(object.as_str().as_bytes());
+        let hash = self.hash(object);
         let rehash = |head: &Head| self.hasher.hash_one(head.stored().object());
         let (shard, budget) = (&mut self.shards[shard_of(hash)], self.shard_budget_bytes);
         // A shard full of heads that cannot go yet is not swept again until it has grown.

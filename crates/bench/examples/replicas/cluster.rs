@@ -117,13 +117,18 @@ impl Node {
         answers: &mut Vec<(Ticket, Answer)>,
     ) -> Result<()> {
         let began = thread_time()?;
+        let mut decoded = Vec::new();
         for Packet { from, messages, .. } in self.arrived.drain(..) {
             let mut rest = &messages[..];
             while !rest.is_empty() {
                 let message;
                 (message, rest) = decode_prefix(rest)?;
-                self.replica.handle_message(from, message, now)?;
+                decoded.push((from, message));
             }
+        }
+        self.replica.anticipate(decoded.iter().map(|(_, message)| message));
+        for (from, message) in decoded {
+            self.replica.handle_message(from, message, now)?;
         }
         for (ticket, request) in self.requests.drain(..) {
             self.replica.handle_request(ticket, request, now)?;

@@ -27,6 +27,7 @@ impl<S: Store> Owner<S> {
                 Event::Write(write) => cx.outputs.push_back(Output::Write(write)),
                 Event::Apply(entry) => {
                     let rulings = self.rulings_in(&entry)?;
+                    self.anticipate_rulings(&rulings);
                     rulings.into_iter().try_for_each(|ruling| self.apply(ruling, cx))?;
                     self.lobby.rouse_at_floor(self.ledger.floor());
                 }

@@ -5,6 +5,7 @@
 //! goes through the log into the ledger, and only then is it reported, by [`applying`].
 
 mod agenda;
+mod anticipation;
 mod appends;
 mod applying;
 mod courier;

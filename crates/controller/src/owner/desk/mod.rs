@@ -288,6 +288,10 @@ impl Desk {
         }
     }
 
+    pub fn vote(&self, attempt: AttemptId) -> Option<&Vote> {
+        self.pending.get(&attempt).map(|pending| &*pending.vote)
+    }
+
     /// In no particular order.
     pub fn holders(&self) -> impl Iterator<Item = &Prepare> {
         self.pending.values().map(|pending| &pending.vote.prepare)
