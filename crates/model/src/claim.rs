@@ -22,7 +22,9 @@ pub struct Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TallyClaim {
     pub index: u8,
+    #[serde(with = "crate::encoding::bound")]
     pub min: i64,
+    #[serde(with = "crate::encoding::bound")]
     pub max: i64,
     pub delta: i64,
 }

@@ -120,7 +120,7 @@ impl State {
 /// replaced. It covers what was written as well as by whom, because the replacement may be the same
 /// attempt, run again by the next leader with another result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revision(#[serde(with = "postcard::fixint::le")] u64);
+pub struct Revision(#[serde(with = "crate::encoding::word")] u64);
 
 impl Revision {
     /// The revision of an object that was never created.

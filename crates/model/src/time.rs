@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Time(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct Time(#[serde(with = "crate::encoding::word")] pub u64);
 
 /// A reading of one process's monotonic clock, in nanoseconds. It never leaves that process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,7 +63,7 @@ pub struct AttemptId {
     /// The time its coordinator suggested. No participant proposes a lower one.
     pub time: Time,
     /// Unique in the cluster, and never zero.
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::encoding::word")]
     pub serial: u64,
 }
 
@@ -79,7 +79,7 @@ impl AttemptId {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HistoryId {
     pub time: Time,
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::encoding::word")]
     pub serial: u64,
 }
 
