@@ -4,15 +4,12 @@
 //! cycle, and the oldest transaction always gets through.
 
 use hopwire_model::{Claim, TallyClaim, Version};
-use smallvec::SmallVec;
 
 use super::escrow::Spread;
+use super::holders::Holders;
 use super::loans::Terms;
 use super::queue::{Queue, Reservation};
 use crate::message::{Age, Mode, Prepare};
-
-/// In order of arrival, so the one that leaves is near the front. Most objects have just one.
-type Holders<T> = SmallVec<[T; 1]>;
 
 /// The holds on one object, and its reservations.
 #[derive(Default)]
@@ -93,10 +90,10 @@ impl Holds {
     ) -> Access {
         let reserved = barring.clone().filter(|r| r.mode.exclusive || mode.exclusive);
         let writers = self.writers.iter().filter(|(_, terms)| !claimant.shares_with(*terms));
-        let readers = mode.exclusive.then(|| self.shared.iter().copied()).into_iter().flatten();
-        let rivals = reserved.map(|r| r.age).chain(writers.map(|(age, _)| *age)).chain(readers);
+        let readers = mode.exclusive.then(|| self.shared.iter()).into_iter().flatten();
+        let rivals = reserved.map(|r| r.age).chain(writers.map(|(age, _)| age)).chain(readers);
         let reserved = barring.flat_map(|r| r.mode.tallies.iter().map(|&claim| (r.age, claim)));
-        let others = self.adds.iter().copied().chain(reserved);
+        let others = self.adds.iter().chain(reserved);
         let tally =
             |&c: &TallyClaim| tally_access(claimant, c, latest.tally(c.index), others.clone());
         mode.tallies.iter().map(tally).fold(claimant.against(rivals), Access::max)
@@ -110,21 +107,21 @@ impl Holds {
     pub fn take(&mut self, age: Age, mode: &Mode, terms: Option<Terms>) {
         self.queue.cancel(age);
         if mode.exclusive {
-            let is_fellow = |(_, other): &_| Claimant::Voter(age, terms).shares_with(*other);
+            let is_fellow = |(_, other)| Claimant::Voter(age, terms).shares_with(other);
             assert!(self.writers.iter().all(is_fellow), "one writer at a time, or one loan");
             self.writers.push((age, terms));
         } else {
             self.shared.push(age);
-            self.adds.extend(mode.tallies.iter().map(|&claim| (age, claim)));
+            mode.tallies.iter().for_each(|&claim| self.adds.push((age, claim)));
         }
     }
 
     pub fn release(&mut self, age: Age, mode: &Mode, terms: Option<Terms>) {
         if mode.exclusive {
-            remove(&mut self.writers, (age, terms));
+            self.writers.remove((age, terms));
         } else {
-            remove(&mut self.shared, age);
-            mode.tallies.iter().for_each(|&claim| remove(&mut self.adds, (age, claim)));
+            self.shared.remove(age);
+            mode.tallies.iter().for_each(|&claim| self.adds.remove((age, claim)));
         }
     }
 
@@ -152,9 +149,4 @@ fn tally_access(
     let is_rival =
         |other: TallyClaim| (is_unsure && other.delta != 0) || spread.endangers(claim, other);
     claimant.against(others.filter(|&(_, other)| is_rival(other)).map(|(age, _)| age))
-}
-
-fn remove<T: PartialEq>(holders: &mut Holders<T>, holder: T) {
-    let place = holders.iter().position(|other| *other == holder);
-    holders.remove(place.expect("only a holder releases"));
 }

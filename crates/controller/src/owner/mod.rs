@@ -16,6 +16,7 @@ mod entries;
 mod errands;
 mod escrow;
 mod heat;
+mod holders;
 mod holds;
 mod holdups;
 mod hop;
