@@ -77,6 +77,10 @@ impl<S: Store> Owner<S> {
             let rewrites = vote.prepare.claims.iter().filter(|claim| claim.rewrites());
             rewrites.for_each(|claim| self.heat.note_rewrite(&claim.object));
         }
+        if let Ruling::Abort { contested, .. } = &ruling {
+            let writes = contested.iter().filter(|contest| contest.mode.exclusive);
+            writes.for_each(|contest| self.heat.note_rewrite(&contest.object));
+        }
         let letters = self.ledger.take_letter_news();
         if let Some(leading) = &mut self.leading {
             leading.desk.handle_applied(&ruling, resolved.as_deref());

@@ -3,6 +3,9 @@
 //! A rewrite holds its object for about two round trips, so even one every few seconds starts to
 //! collide. Every replica applies every rewrite, so each keeps its own count, outside the log.
 //! Replicas may disagree, and that costs only time.
+//!
+//! A rewrite that lost its vote counts too. Few commit while the object is still held for each, so
+//! a sudden rush would lose twice and start to queue before commits alone showed the heat.
 
 use foldhash::HashMap;
 use hopwire_model::{Claim, ObjectId};

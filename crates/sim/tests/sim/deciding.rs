@@ -2,7 +2,7 @@
 
 use hopwire_check::probe;
 use hopwire_controller::{Answer, Counter, Found, Request};
-use hopwire_model::{Entry, Verdict, value};
+use hopwire_model::{Entry, NodeId, Verdict, value};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use serde_json::Value;
 
@@ -108,4 +108,22 @@ fn a_second_attempt_is_not_referred_to_an_owner_that_it_no_longer_visits() {
     world.run_for(ms(2_000));
     let coverage = world.coverage();
     assert_eq!([Counter::Retried, Counter::DeliverySettled].map(|c| coverage.times(c)), [1, 1]);
+}
+
+/// Were only commits counted as heat, most would lose twice first, and then queue one by one.
+#[test]
+fn a_rush_of_rewrites_on_a_cold_cell_finishes_at_the_owner_after_one_lost_vote() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let mut notices = Vec::new();
+    for number in 0..300 {
+        world.request(NodeId::DIRECTORY[number % 3], append(&[&cell], &number.to_string()));
+        notices.extend(world.run_for(ms(1)));
+    }
+    notices.extend(world.run_for(ms(500)));
+    let attempts = notices.iter().filter_map(|notice| match notice {
+        Notice::Answered(_, Answer::Settled { receipt, .. }) => Some(receipt.record.attempts),
+        _ => None,
+    });
+    assert_eq!(attempts.filter(|&attempts| attempts <= 2).count(), 300);
 }
