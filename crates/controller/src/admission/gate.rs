@@ -104,13 +104,14 @@ impl Gate {
     }
 
     pub fn tick(&mut self, lag: Duration, now: Moment) {
-        if now < self.period_began + PERIOD {
+        let periods = now.since(self.period_began).div_duration_f32(PERIOD);
+        if periods < 1.0 {
             return;
         }
         let strain = lag.div_duration_f32(self.tolerance.lag);
         self.flow += (self.admitted.len() as f32 - self.flow) / PERIODS_OF_FLOW;
         self.calm_for = if strain < 0.5 { self.calm_for + 1.0 } else { 0.0 };
-        let factor = self.factor(strain);
+        let factor = self.factor(strain, periods);
         self.bar = match self.bar {
             None if strain <= 1.0 || self.is_trickle() => None,
             Some(bar) if self.is_trickle() => self.raised(bar, factor.max(1.1)),
@@ -122,9 +123,10 @@ impl Gate {
     }
 
     /// What to multiply the admitted work by.
-    fn factor(&self, strain: f32) -> f32 {
+    fn factor(&self, strain: f32, periods: f32) -> f32 {
         let rise = strain.max(0.5) - self.last_strain.max(0.5);
-        let excess = (strain - 1.0).min(4.0);
+        // A node that is far behind takes long turns, and so gets few chances to act.
+        let excess = (strain - 1.0).min(4.0) * periods.min(4.0);
         let exponent = PER_CALM_PERIOD * self.calm_for - PER_EXCESS * excess - PER_RISE * rise;
         exponent.exp().clamp(1.0 / STEP_MAX, STEP_MAX)
     }

@@ -9,10 +9,11 @@
 //! would only hide that. Its barred requests are refused at once until it is within its share.
 
 mod line;
+mod party;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use self::line::Line;
+use self::party::{Inside, Party};
 use super::problem::Problem;
 
 /// It leaves a request that gets in at last the time to settle within 2 s.
@@ -40,20 +42,11 @@ pub struct Door {
     callers: Mutex<HashMap<CompactString, Arc<Party>>>,
 }
 
-/// One caller's requests.
-#[derive(Default)]
-struct Party {
-    /// Each that is inside has a clone, so the count is theirs plus one.
-    inside: Arc<()>,
-    /// One for each bar, so that a full controller does not hold up work for the others.
-    lines: Mutex<BTreeMap<Group, Arc<Line>>>,
-}
-
 /// One request's efforts to get in. Once in, it counts against its caller until this is dropped.
 pub struct Knock<'a> {
     door: &'a Door,
     party: Arc<Party>,
-    inside: Option<Arc<()>>,
+    inside: Option<Inside>,
     /// Whose bars it must pass: this node's, its object's, and that of whoever last sent it back.
     needs: [Group; 3],
     began: Instant,
@@ -90,9 +83,9 @@ impl Door {
 
 impl Knock<'_> {
     pub async fn enter(&mut self) -> Result<Pass, Problem> {
-        let rank = self.rank();
+        let rank = self.party.next_rank();
         let Some((bar, by)) = self.lowest_bar() else { return Ok(self.go_in(rank)) };
-        let line = self.line_for(by);
+        let line = self.party.line_for(by);
         if rank.passes(Some(bar)) && line.is_empty() {
             return Ok(self.go_in(rank));
         }
@@ -102,7 +95,7 @@ impl Knock<'_> {
     /// After the request went in, and a controller further along had no room for it.
     pub async fn enter_again(&mut self, sent_back_by: Group) -> Result<Pass, Problem> {
         (self.inside, self.needs[2]) = (None, sent_back_by);
-        self.wait_in(&self.line_for(sent_back_by), sent_back_by, PAUSE_AFTER_RETURN).await
+        self.wait_in(&self.party.line_for(sent_back_by), sent_back_by, PAUSE_AFTER_RETURN).await
     }
 
     async fn wait_in(&mut self, line: &Line, by: Group, pause: Duration) -> Result<Pass, Problem> {
@@ -112,6 +105,7 @@ impl Knock<'_> {
         {
             return Ok(self.go_in(rank));
         }
+        self.party.note_refusal();
         Err(Problem::from(Failure::Overloaded(by)).retry_after(line.retry_after_seconds()))
     }
 
@@ -123,7 +117,7 @@ impl Knock<'_> {
             sleep(pause).await;
         }
         let try_rank = || {
-            let (rank, bar) = (self.rank(), self.lowest_bar().map(|(bar, _)| bar));
+            let (rank, bar) = (self.party.next_rank(), self.lowest_bar().map(|(bar, _)| bar));
             rank.passes(bar).then_some(rank)
         };
         let rank = line.wait(try_rank, until).await;
@@ -134,22 +128,14 @@ impl Knock<'_> {
         rank
     }
 
-    fn rank(&self) -> Rank {
-        Rank::behind(Arc::strong_count(&self.party.inside) - 1, &mut rand::rng())
-    }
-
     fn lowest_bar(&self) -> Option<(Rank, Group)> {
         let bars = self.door.bars.borrow();
         let needed = self.needs.into_iter().filter_map(|group| Some((bars.of(group)?, group)));
         needed.chain(bars.common()).min()
     }
 
-    fn line_for(&self, group: Group) -> Arc<Line> {
-        lock(&self.party.lines).entry(group).or_default().clone()
-    }
-
     fn go_in(&mut self, rank: Rank) -> Pass {
-        self.inside = Some(self.party.inside.clone());
+        self.inside = Some(self.party.let_in());
         Pass { rank, timeout: self.timeout.saturating_sub(self.began.elapsed()) }
     }
 }

@@ -1,0 +1,55 @@
+//! One caller's requests at this gateway, and the rank that they earn its next.
+//!
+//! A bar holds at each gateway, so a firm that floods them all could take many times the share of
+//! a large one that uses three. Therefore the more of a caller's requests are refused, the more
+//! its open ones count. At ten times its share it gets a tenth of it, and pushing never pays.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use hopwire_controller::Rank;
+
+use super::line::Line;
+use super::{Group, lock};
+
+/// The share of refusals is taken over about this many requests.
+const REQUESTS_REMEMBERED: f32 = 64.0;
+const WEIGHT_MAX: f32 = 16.0;
+
+#[derive(Default)]
+pub struct Party {
+    /// Each request that is inside has a clone, so the count is theirs plus one.
+    inside: Arc<()>,
+    refused_share: Mutex<f32>,
+    /// One for each bar, so that a full controller does not hold up work for the others.
+    lines: Mutex<BTreeMap<Group, Arc<Line>>>,
+}
+
+/// Counts against its caller until it is dropped.
+pub struct Inside(#[expect(dead_code)] Arc<()>);
+
+impl Party {
+    pub fn next_rank(&self) -> Rank {
+        let open = (Arc::strong_count(&self.inside) - 1) as f32;
+        let weight = (1.0 - *lock(&self.refused_share)).sqrt().recip().min(WEIGHT_MAX);
+        Rank::behind((open * weight) as usize, &mut rand::rng())
+    }
+
+    pub fn let_in(&self) -> Inside {
+        self.remember(0.0);
+        Inside(self.inside.clone())
+    }
+
+    pub fn note_refusal(&self) {
+        self.remember(1.0);
+    }
+
+    pub fn line_for(&self, group: Group) -> Arc<Line> {
+        lock(&self.lines).entry(group).or_default().clone()
+    }
+
+    fn remember(&self, refusals: f32) {
+        let mut share = lock(&self.refused_share);
+        *share += (refusals - *share) / REQUESTS_REMEMBERED;
+    }
+}
