@@ -10,6 +10,7 @@
 
 mod line;
 mod party;
+mod ramp;
 #[cfg(test)]
 mod tests;
 
@@ -24,7 +25,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use self::line::Line;
-use self::party::{Inside, Party};
+use self::party::Party;
+use self::ramp::Ramp;
 use super::problem::Problem;
 
 /// It leaves a request that gets in at last the time to settle within 2 s.
@@ -38,6 +40,7 @@ type Group = Option<ControllerId>;
 pub struct Door {
     me: NodeId,
     bars: watch::Receiver<Bars>,
+    ramp: Ramp,
     /// Entries stay: there are no more of them than tokens.
     callers: Mutex<HashMap<CompactString, Arc<Party>>>,
 }
@@ -46,7 +49,7 @@ pub struct Door {
 pub struct Knock<'a> {
     door: &'a Door,
     party: Arc<Party>,
-    inside: Option<Inside>,
+    inside: Option<[Arc<()>; 2]>,
     /// Whose bars it must pass: this node's, its object's, and that of whoever last sent it back.
     needs: [Group; 3],
     began: Instant,
@@ -65,7 +68,7 @@ pub struct Pass {
 
 impl Door {
     pub fn new(me: NodeId, bars: watch::Receiver<Bars>) -> Self {
-        Self { me, bars, callers: Mutex::default() }
+        Self { me, bars, ramp: Ramp::new(), callers: Mutex::default() }
     }
 
     pub fn knock(
@@ -83,10 +86,14 @@ impl Door {
 
 impl Knock<'_> {
     pub async fn enter(&mut self) -> Result<Pass, Problem> {
-        let rank = self.party.next_rank();
-        let Some((bar, by)) = self.lowest_bar() else { return Ok(self.go_in(rank)) };
+        let (rank, lowest) = (self.party.next_rank(), self.lowest_bar());
+        let has_room = self.door.ramp.has_room();
+        if has_room && lowest.is_none() {
+            return Ok(self.go_in(rank));
+        }
+        let (bar, by) = lowest.map_or((None, self.needs[0]), |(bar, by)| (Some(bar), by));
         let line = self.party.line_for(by);
-        if rank.passes(Some(bar)) && line.is_empty() {
+        if has_room && rank.passes(bar) && line.is_empty() {
             return Ok(self.go_in(rank));
         }
         self.wait_in(&line, by, Duration::ZERO).await
@@ -118,7 +125,7 @@ impl Knock<'_> {
         }
         let try_rank = || {
             let (rank, bar) = (self.party.next_rank(), self.lowest_bar().map(|(bar, _)| bar));
-            rank.passes(bar).then_some(rank)
+            (rank.passes(bar) && self.door.ramp.has_room()).then_some(rank)
         };
         let rank = line.wait(try_rank, until).await;
         self.waited += joined.elapsed();
@@ -135,7 +142,7 @@ impl Knock<'_> {
     }
 
     fn go_in(&mut self, rank: Rank) -> Pass {
-        self.inside = Some(self.party.let_in());
+        self.inside = Some([self.party.let_in(), self.door.ramp.let_in()]);
         Pass { rank, timeout: self.timeout.saturating_sub(self.began.elapsed()) }
     }
 }

@@ -25,9 +25,6 @@ pub struct Party {
     lines: Mutex<BTreeMap<Group, Arc<Line>>>,
 }
 
-/// Counts against its caller until it is dropped.
-pub struct Inside(#[expect(dead_code)] Arc<()>);
-
 impl Party {
     pub fn next_rank(&self) -> Rank {
         let open = (Arc::strong_count(&self.inside) - 1) as f32;
@@ -35,9 +32,10 @@ impl Party {
         Rank::behind((open * weight) as usize, &mut rand::rng())
     }
 
-    pub fn let_in(&self) -> Inside {
+    /// The request counts against its caller until this is dropped.
+    pub fn let_in(&self) -> Arc<()> {
         self.remember(0.0);
-        Inside(self.inside.clone())
+        self.inside.clone()
     }
 
     pub fn note_refusal(&self) {

@@ -101,3 +101,17 @@ async fn a_request_that_is_sent_back_after_a_failover_may_wait_but_not_for_ever(
         assert!(knock.began.elapsed() <= 3 * PATIENCE);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sudden_burst_goes_in_gradually_though_nothing_bars_it() {
+    let door = &Door::new(NodeId(0), watch::channel(Bars::default()).1);
+    let request = |_| async move {
+        let mut knock = door.knock(&firm("acme"), IDLE, 5 * SECOND);
+        knock.enter().await.unwrap();
+        let waited = knock.began.elapsed();
+        sleep(TIME_INSIDE).await;
+        waited
+    };
+    let waits = join_all((0..2_000).map(request)).await;
+    assert_eq!(waits.iter().filter(|waited| **waited < TIME_INSIDE).count(), 256);
+}
