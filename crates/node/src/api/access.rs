@@ -153,11 +153,12 @@ impl FromRequestParts<Arc<Api>> for Pass {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
+        input::timeout(&parts.headers)?;
         parts.extensions.remove().ok_or_else(no_token)
     }
 }
 
-/// An id that is not sound is left for the handler to reject.
+/// An id or a timeout that is not sound is left for the handlers that use it to reject.
 async fn let_read_in<'a>(
     api: &'a Api,
     caller: &Caller,
@@ -166,7 +167,8 @@ async fn let_read_in<'a>(
     let parameters = RawPathParams::from_request_parts(request, &()).await.ok();
     let id = parameters.iter().flatten().find(|&(name, _)| name == "id");
     let owner = id.and_then(|(_, id)| Some(api.config.topology().owner(&id.parse().ok()?)));
-    let mut knock = api.door.knock(caller, owner, input::timeout(&request.headers)?);
+    let timeout = input::timeout(&request.headers).unwrap_or(input::TIMEOUT_DEFAULT);
+    let mut knock = api.door.knock(caller, owner, timeout);
     request.extensions.insert(knock.enter().await?);
     Ok(knock)
 }

@@ -21,7 +21,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
 /// an oversized body is read and thrown away first.
 const DISCARD_BYTES_MAX: usize = 64 << 20;
-const TIMEOUT_DEFAULT: Duration = Duration::from_secs(5);
+pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(5);
 const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 
 pub struct InPath<T>(pub T);
