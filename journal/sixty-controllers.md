@@ -28,13 +28,13 @@ are dear, which on loopback they are not. Each replica now stamps a passing prog
 fell behind for a moment and refused some work. Clients resent it. Each resend crossed the network to be
 refused again, 21 million times at each replica, and that kept it behind: it changed leader nine times, and
 one replica needed a snapshot. We had copied DAGOR's ranks and left out its other half, in which callers
-learn the bar and refuse on the callee's behalf. That is now `admission/refusals.rs`. The run was stopped
+learn the bar and refuse on the callee's behalf. Gateways then remembered
+refusals, which was not enough; [they are now told the bar](overload.md). The run was stopped
 before its check, so it says nothing about right answers.
 
 ## Not tried
 
-- Making resends cheaper or rarer: asking the gate before the body is read, a budget for each client's
-  resends, a `Retry-After` that grows. The benchmark's clients resend after 0.2 to 0.6 s, not the 1 s they are told.
+- The [later overload control](overload.md#the-second-design) at this size.
 - Splitting a firm over several homes. It is the real cure, but it is the program's choice, and the
   benchmark's firms each have one.
 - A second thread on a full replica. Here it would not have helped, as the thread was not the limit.
