@@ -5,12 +5,15 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use hopwire_controller::replay;
+use hopwire_controller::{Rank, Request, replay};
 use hopwire_model::NodeId;
 use hopwire_sim::MemoryStore;
 
 use crate::Target;
 use crate::peers::{busy_world, make_requests};
+use crate::programs::probe_call;
+
+const SETTLING: Duration = Duration::from_secs(1);
 
 /// A leader is trusted not to lie, so a replica whose log contradicts itself is right to stop. It
 /// must stop at one of these, which say what was wrong, and not at an index or an overflow.
@@ -36,9 +39,11 @@ pub struct Rulings {
 impl Rulings {
     pub fn new() -> Self {
         let mut world = busy_world();
+        let call = probe_call("cell:a", "run", &["post cell:b 0 append cell:b"]);
+        world.request(NodeId(3), Request::Send { call, rank: Rank::FIRST, timeout: SETTLING });
         for key in ["second", "third"] {
             make_requests(&mut world, key);
-            world.run_for(Duration::from_secs(1));
+            world.run_for(SETTLING);
         }
         let entries = world.log(NodeId(3)).entries.iter().map(|entry| entry.data.to_vec());
         Self { log: entries.filter(|data| !data.is_empty()).collect() }
