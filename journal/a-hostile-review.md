@@ -50,7 +50,8 @@ Each was planted alone. A star marks a test written for this review.
 
 ## A second pass
 By another reader, of the same code, the VM's letters, and the changes that followed: bookmarks,
-prepares sent ahead, barriers, and the heads kept in their table. It found nothing that loses data or
+prepares sent ahead, barriers, loans, scans in the background, and the heads kept in their table.
+It found nothing that loses data or
 gives a wrong answer.
 
 | What | How it was seen | Fix |

@@ -56,6 +56,18 @@ include libraries.
 These are short runs, made before TLS was built.
 Both of libFuzzer's findings came only in a target's second run.
 
+The script was later run whole, as `scripts/fuzz 60`, on the commit that added the last two targets.
+It had the lowest priority on a busy machine, started from the seeds alone, and found nothing.
+
+| Target | Inputs | Edges | Target | Inputs | Edges |
+|---|---|---|---|---|---|
+| `arguments` | 988,954 | 1,145 | `handshake` | 12,634 | 5,571 |
+| `catalog` | 604,673 | 988 | `http` | 22,662 | 18,850 |
+| `chunks` | 48,728 | 1,789 | `message` | 217,414 | 15,856 |
+| `config` | 727,089 | 2,550 | `module` | 148,256 | 8,812 |
+| `continuation` | 126,613 | 2,194 | `rulings` | 730,948 | 1,705 |
+| `files` | 24,189 | 2,138 | `tls` | 7,902 | 7,660 |
+
 ## Findings
 
 | What | Found by | Reach |
@@ -89,3 +101,6 @@ from its future. The file seeds never touched a link, and 600 HTTP inputs were t
 
 The last is not left to the fuzzer: with that check removed, two tests in `vm/tests/vm/hostile.rs`
 fail every time ([the review](a-hostile-review.md)).
+
+The two later targets' mutation tests each caught the bug planted for them: a tally's index that is not
+checked as it is applied, and a peer port that asks for no certificate.
