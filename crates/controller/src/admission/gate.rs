@@ -131,9 +131,11 @@ impl Gate {
         exponent.exp().clamp(1.0 / STEP_MAX, STEP_MAX)
     }
 
+    /// A hiccup must not shut the largest caller out, so at most half of its window goes.
     fn lowered(&mut self, factor: f32) -> Option<Rank> {
+        let least = Rank((self.worst().0 as f32 / STEP_MAX) as u32);
         let scaled = self.bar.map(|bar| Rank((bar.0 as f32 * factor).ceil() as u32));
-        scaled.into_iter().chain(self.quantile(factor)).min()
+        scaled.into_iter().chain(self.quantile(factor).map(|kept| kept.max(least))).min()
     }
 
     /// Only the callers that press on the bar will use more room, so the smaller their share of
@@ -143,9 +145,13 @@ impl Gate {
         let pressing = self.admitted.iter().filter(|rank| rank.0 >= near).count();
         let share = (pressing as f32 / self.admitted.len().max(1) as f32).max(0.2);
         let raised = (bar.0 as f32 * (1.0 + (factor - 1.0) / share).min(STEP_MAX)).ceil() as u32;
-        let worst = self.admitted.iter().max().map_or(0, |rank| rank.0);
-        let is_needless = raised == u32::MAX || (self.has_sample() && raised / CLEARANCE > worst);
+        let is_needless =
+            raised == u32::MAX || (self.has_sample() && raised / CLEARANCE > self.worst().0);
         (!is_needless).then_some(Rank(raised))
+    }
+
+    fn worst(&self) -> Rank {
+        self.admitted.iter().copied().max().unwrap_or(Rank::FIRST)
     }
 
     /// The bar that this share of the admitted would have passed.

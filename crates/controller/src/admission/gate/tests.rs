@@ -111,3 +111,13 @@ fn lag_that_a_trickle_of_requests_cannot_have_caused_bars_nothing() {
         gate.tick(Duration::from_secs(1), Moment(0) + PERIOD * period);
     }
 }
+
+#[test]
+fn one_long_hiccup_costs_the_largest_caller_only_half_of_its_window() {
+    let mut gate = Gate::new(Tolerance::default());
+    for open in [[1; 80].as_slice(), &[200; 20]].concat() {
+        gate.admits(Rank::bar_at(open));
+    }
+    gate.tick(Duration::from_millis(400), Moment(0) + PERIOD);
+    assert_eq!(gate.bar(), Some(Rank::bar_at(100)));
+}

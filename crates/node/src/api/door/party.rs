@@ -1,8 +1,8 @@
 //! One caller's requests at this gateway, and the rank that they earn its next.
 //!
 //! A bar holds at each gateway, so a firm that floods them all could take many times the share of
-//! a large one that uses three. Therefore the more of a caller's requests are refused, the more
-//! its open ones count. At ten times its share it gets a tenth of it, and pushing never pays.
+//! a large one that uses three. Therefore a caller's open requests count for more once nearly all
+//! its others are refused. At forty times its share it gets a tenth of it, and pushing never pays.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -14,6 +14,8 @@ use super::{Group, lock};
 
 /// The share of refusals is taken over about this many requests.
 const REQUESTS_REMEMBERED: f32 = 64.0;
+/// A large firm is often somewhat over its share through no fault of its own.
+const ADMITTED_SHARE_FAIR: f32 = 0.25;
 const WEIGHT_MAX: f32 = 16.0;
 
 #[derive(Default)]
@@ -28,7 +30,8 @@ pub struct Party {
 impl Party {
     pub fn next_rank(&self) -> Rank {
         let open = (Arc::strong_count(&self.inside) - 1) as f32;
-        let weight = (1.0 - *lock(&self.refused_share)).sqrt().recip().min(WEIGHT_MAX);
+        let admitted_share = 1.0 - *lock(&self.refused_share);
+        let weight = (ADMITTED_SHARE_FAIR / admitted_share).sqrt().clamp(1.0, WEIGHT_MAX);
         Rank::behind((open * weight) as usize, &mut rand::rng())
     }
 

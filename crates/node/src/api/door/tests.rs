@@ -59,15 +59,23 @@ async fn a_bar_that_soon_lifts_costs_time_and_no_refusals() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_caller_that_stays_over_its_share_gets_less_than_that_and_is_refused_at_once() {
+async fn a_caller_that_stays_over_its_share_gets_that_and_is_refused_the_rest_at_once() {
     let (door, _bars) = barred_door();
     let told = offer(&door, "acme", BUSY, 350, 12).await;
     let lasting = &told[2 * 350..];
-    assert!((200..=500).contains(&admitted(lasting)), "{}", admitted(lasting));
+    assert!((800..=1_010).contains(&admitted(lasting)), "{}", admitted(lasting));
     assert!(lasting.iter().all(|told| told.waited.is_zero()));
     let mut asked: Vec<_> = told.iter().filter_map(|told| told.retry_after.as_deref()).collect();
     asked.dedup();
     assert_eq!(asked, ["1", "2", "3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_floods_gets_less_than_its_share() {
+    let (door, _bars) = barred_door();
+    let told = offer(&door, "bolt", BUSY, 2_000, 6).await;
+    let in_four_seconds = admitted(&told[2 * 2_000..]);
+    assert!((1..200).contains(&in_four_seconds), "{in_four_seconds}");
 }
 
 #[tokio::test(start_paused = true)]
