@@ -15,7 +15,7 @@ Read these in order.
 | [One round trip](one-round-trip.md) | Run on the nearest replica, and let a follower report the vote | Fresher reads did nothing for hot objects. With no link delay, cold tails got slower |
 | [Adds share an object](adds-share-an-object.md) | A claim on a tally is a range, so adds do not conflict | Age alone did not guarantee progress: a transaction over 200 objects starved |
 | [Finishing at the owner](finishing-at-the-owner.md) | Run a rewrite again at the hot object's leader | Queued locks, built first, only made the failure orderly. Two hot objects still queue |
-| [Overload](overload.md) | Watch queueing delay, and refuse the same requests on every node | The first control law oscillated, and a starved node read its lag as zero |
+| [Overload](overload.md) | Give each caller a window, and let what exceeds it wait outside | We blamed resends for a collapse to 5%, but the gate had been open |
 | [CPU per transaction](cpu-per-transaction.md) | A busy node rests between turns | The aim of 300 µs is missed. Relaying looked like a large gain in overload, and was 3% |
 | [Sixty controllers](sixty-controllers.md) | The job at its full size, on separate machines | One firm's controller set the limit, and resends kept it down for nine minutes |
 | [Against PostgreSQL](against-postgresql.md) | Compare with the sharded PostgreSQL that its own experts would write | Its CPU went on flushes, not on messages as guessed. Its hot rows cap `skewed` on any hardware |

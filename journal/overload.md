@@ -1,5 +1,7 @@
 # Overload
 
+The first half tells of the first design and how it failed. [The second](#the-second-design) is what runs.
+
 ## The problem
 
 The first version had one defence: 4,096 open transactions per node. On a saturated machine, offered
@@ -65,9 +67,9 @@ On the same cluster, beside 3,000 a second of ordinary traffic, a firm flooding 
 
 ## At twelve controllers, resends defeat it
 
-[The tables](../docs/results-overload.md) are from one 32-core machine that sustained 22,008 a second.
+These runs, at `21bc596`, are from one 32-core machine that sustained 22,008 a second.
 Offered 66,000 by clients that accept a refusal, it settled 30,354. Offered the same by clients that
-resend, it settled **1,130**. That is not mended. What we saw:
+resend, it settled **1,130**. What we saw:
 
 - **Resends multiply the load.** Each request was sent 7.7 times, and the nodes said `overloaded`
   8.6 million times, against 0.6 million without resends.
@@ -88,9 +90,62 @@ Our guess was that the benchmark's clients were to blame, since they ignore `Ret
 right. Pausing for 1 to 1.5 s, they got 19,359 a second, but it was down to 9,805 after 15 s and still
 falling. Waits were normal only 11 s after the end, when the last of them had given up.
 
-None of these has been tried:
+## The second design
 
-- Ask the gate before reading the body, so that a refusal costs only its headers.
-- Give clients a budget for resends, as a share of what succeeds. No pause bounds the load while new
-  requests keep coming and each old one is kept for 10 s.
-- Let `Retry-After` grow with the share that is refused. It is always 1 s.
+The small rig below is six controllers at scale 0.05 on 30 ms links, with the nodes pinned to nine cores
+and the generator to seven others. Each figure is one run of 6 to 12 s. Builds ran beside all of them.
+
+### The cause was not the resends
+
+We expected dear refusals and rude clients. But on four cores the old build, offered just 6,000 a
+second, fell to 200 within three seconds, and its profile was flat. The counters told more. Offered
+27,000 for 12 s, it **started 249,000 programs and committed 4,541**, with 101,000 relaunches and 25,000
+withdrawals. The gate was not being overwhelmed. It was open.
+
+- **It bore 250 ms at each node, and a transaction queues about ten times.** So the timeouts of 0.5 and
+  0.6 s fired before the gate did anything.
+- **It had to bear that much,** because its only other answer was a refusal, and a failover must cause none.
+- **It limited a rate.** Most of a transaction's work comes long after it is admitted, so by the time the
+  lag showed, seconds of work were already inside. And each correction was at most 15%.
+
+### The attempts
+
+| | What changed | What we saw |
+|---|---|---|
+| 1 | The gate acts at 50 ms. Barred requests wait at the gateway, unparsed, and draw a new rank. Gateways are told the bar | No collapse: 8,185 a second of 27,000 offered. But at 7,000, below capacity, **14% were not settled**. A hiccup barred the largest firm, one request was unlucky nine times, and the firm was marked as over its share |
+| 2 | Each caller waits in a line, first come first served (`ab52c54`) | 99.94% at 7,000. But 5,478 of 30,000: a node's bar swung between 1 and 10,000 a second every few seconds, and two programs in three were turned back on their way |
+| 3 | **A rank is the caller's open requests, so a bar is a window.** Gateways also apply a bar that many controllers share (`6ea64a3`) | 100% at 13,000, and **13,499 of 36,000**. Bars stayed mostly within a factor of five |
+| 4 | A caller that is often refused counts for more (`3a802ff`) | Before it, a flood of 100,000 a second cost the others 17%: it had a share at each of 21 gateways, and the largest firm at three. See the results for after |
+| 5 | A gateway's open requests may only double in 0.4 s (`cd326bd`) | Before it, a step to 40,000 cost three seconds at a third to a half of the rate, and 24,000 withdrawals. At twelve controllers about 1% of attempts are still withdrawn |
+
+The comparison of 2 and 3 is not clean. Between them we found that the builds were taking the nodes'
+cores in spite of their idle priority, since Linux shares the processor between sessions first. From the
+second run of 3 on, each node had a session of its own. The first run of 3 settled 5,265, with four
+seconds of almost nothing and then about 10,000. We chose the window for what the gates' logs showed, and
+for the reason TCP has one: it lets less in the moment answers slow down, with no measurement to wait for.
+
+**Waiting outside is what lets the gate be quick.** A queue at the door has no timeouts running, so the gate
+can overreact to a hiccup at no cost but time. Only a caller that has waited a second in vain is refused.
+
+**Clients pay for resends out of successes:** one for ten, and ten a second. We did not hold back first
+sends, as adaptive throttling does. A client that refuses its own caller's work would flatter the figures,
+and the node is the one that knows whose work to refuse.
+
+### What the tests found
+
+- **A full window looked like no traffic.** A model in the unit tests settled into bursts with empty periods
+  between them. The gate took each for a trickle that could not be the cause of lag, and raised the bar,
+  which held the queue at four times its target. It now judges by the last few periods.
+- **A healed partition looked like a queue.** A fifth of the simulator's seeds now have gates that shut at
+  8 ms, so that work is refused among the faults: 2,168 times in 1,500 seeds, and 849 on another's behalf.
+  A few of them refused work after healing, because probes that had sat out the fault were read as lag.
+  Only probes sent during the present spell of close watching count now. As a planted bug we let bars never
+  expire, and 12 seeds of 200 caught it.
+
+### Not tried
+
+- **Holding back the answer to a resend that comes too early.** It would enforce `Retry-After` on rude
+  clients, at the price of a table of refused keys and of memory for each that waits.
+- **Refusing before the router.** A refusal still costs an HTTP/2 stream, a token's hash and reading the
+  body. Leaving the body unread would reset streams, and HTTP/2 libraries hang up after too many.
+- **Stretching timeouts by the lag, and a lane for heartbeats.** With the queues short, leaders stopped changing.
