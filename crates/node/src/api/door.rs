@@ -11,6 +11,7 @@
 mod line;
 mod party;
 mod ramp;
+mod returns;
 #[cfg(test)]
 mod tests;
 
@@ -20,13 +21,14 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use hopwire_controller::{Bars, Failure, Rank};
-use hopwire_model::{Caller, ControllerId, NodeId};
+use hopwire_model::{Caller, ControllerId, NodeId, RequestKey};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use self::line::Line;
 use self::party::Party;
 use self::ramp::Ramp;
+use self::returns::{Name, Returns};
 use super::problem::Problem;
 
 /// It leaves a request that gets in at last the time to settle within 2 s.
@@ -41,6 +43,7 @@ pub struct Door {
     me: NodeId,
     bars: watch::Receiver<Bars>,
     ramp: Ramp,
+    returns: Returns,
     /// Entries stay: there are no more of them than tokens.
     callers: Mutex<HashMap<CompactString, Arc<Party>>>,
 }
@@ -49,6 +52,8 @@ pub struct Door {
 pub struct Knock<'a> {
     door: &'a Door,
     party: Arc<Party>,
+    /// Only a send has one.
+    name: Option<Name>,
     inside: Option<[Arc<()>; 2]>,
     /// Whose bars it must pass: this node's, its object's, and that of whoever last sent it back.
     needs: [Group; 3],
@@ -68,7 +73,7 @@ pub struct Pass {
 
 impl Door {
     pub fn new(me: NodeId, bars: watch::Receiver<Bars>) -> Self {
-        Self { me, bars, ramp: Ramp::new(), callers: Mutex::default() }
+        Self { me, bars, ramp: Ramp::new(), returns: Returns::new(), callers: Mutex::default() }
     }
 
     pub fn knock(
@@ -80,11 +85,27 @@ impl Door {
         let party = lock(&self.callers).entry(caller.name.clone()).or_default().clone();
         let here = self.me.controller();
         let (needs, began) = ([here, owner.or(here), here], Instant::now());
-        Knock { door: self, party, inside: None, needs, began, timeout, waited: Duration::ZERO }
+        Knock {
+            door: self,
+            party,
+            name: None,
+            inside: None,
+            needs,
+            began,
+            timeout,
+            waited: Duration::ZERO,
+        }
     }
 }
 
 impl Knock<'_> {
+    /// If this is a resend, it must also pass the bar of whoever sent it back before.
+    pub fn with_key(mut self, key: &RequestKey) -> Self {
+        let name = self.door.returns.name((Arc::as_ptr(&self.party), key));
+        self.needs[2] = self.door.returns.sent_back_by(name).unwrap_or(self.needs[2]);
+        Self { name: Some(name), ..self }
+    }
+
     pub async fn enter(&mut self) -> Result<Pass, Problem> {
         let (rank, lowest) = (self.party.next_rank(), self.lowest_bar());
         let has_room = self.door.ramp.has_room();
@@ -102,6 +123,7 @@ impl Knock<'_> {
     /// After the request went in, and a controller further along had no room for it.
     pub async fn enter_again(&mut self, sent_back_by: Group) -> Result<Pass, Problem> {
         (self.inside, self.needs[2]) = (None, sent_back_by);
+        self.name.inspect(|&name| self.door.returns.note(name, sent_back_by));
         self.wait_in(&self.party.line_for(sent_back_by), sent_back_by, PAUSE_AFTER_RETURN).await
     }
 

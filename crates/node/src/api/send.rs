@@ -123,7 +123,8 @@ impl Sending {
     /// The body is parsed only once there is room, so that a refusal costs little.
     async fn put(self, api: &Api, caller: &Caller, timeout: Duration) -> Result<Answer, Problem> {
         let Self { object, message, body, key, parent } = self;
-        let mut knock = api.door.knock(caller, Some(api.config.topology().owner(&object)), timeout);
+        let owner = api.config.topology().owner(&object);
+        let mut knock = api.door.knock(caller, Some(owner), timeout).with_key(&key);
         let mut pass = knock.enter().await?;
         let arguments = input::parse_json(&body)?;
         let arguments = encode_arguments(api, caller.role, &object, &message, arguments).await?;

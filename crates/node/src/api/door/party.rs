@@ -13,7 +13,7 @@ use super::line::Line;
 use super::{Group, lock};
 
 /// The share of refusals is taken over about this many requests.
-const REQUESTS_REMEMBERED: f32 = 64.0;
+const REQUESTS_REMEMBERED: f32 = 512.0;
 /// A large firm is often somewhat over its share through no fault of its own.
 const ADMITTED_SHARE_FAIR: f32 = 0.25;
 const WEIGHT_MAX: f32 = 16.0;

@@ -123,3 +123,16 @@ async fn a_sudden_burst_goes_in_gradually_though_nothing_bars_it() {
     let waits = join_all((0..2_000).map(request)).await;
     assert_eq!(waits.iter().filter(|waited| **waited < TIME_INSIDE).count(), 256);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_is_stopped_at_the_door_for_the_controller_that_sent_it_back() {
+    let (door, _bars) = barred_door();
+    let knock = |key: &str| door.knock(&firm("acme"), IDLE, 5 * SECOND).with_key(&key.into());
+    let mut others: Vec<_> = (0..20).map(|number| knock(&number.to_string())).collect();
+    join_all(others.iter_mut().map(Knock::enter)).await;
+    let mut first = knock("sent back");
+    first.enter().await.unwrap();
+    assert!(first.enter_again(BUSY).await.is_err());
+    assert!(knock("sent back").enter().await.is_err());
+    assert!(knock("new").enter().await.is_ok());
+}
