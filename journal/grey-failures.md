@@ -36,7 +36,12 @@ In the group's own simulator, on 30 ms links, the worst of ten seeds
 
 The old rule never replaced a leader at 60 or 100 ms. There is no election in a minute when all disks
 slow at once, when each sync anywhere takes 1 to 256 ms at random, when the leader's disk stops for
-700 ms every 3 s, or when the leader runs only once in 300 ms. It has not been run on real machines.
+700 ms every 3 s, or when the leader runs only once in 300 ms.
+
+Once on real processes, on one busy machine: `hopwire bench --controllers 4 --link-delay 30ms --scale
+0.01 --rate 2000 --seconds 25`, with 100 ms added to each of one leader's syncs partway through. Its
+group had a new term 1.5 s later, and no group had any other election. Every request settled within
+2 s. It has not been run on separate machines, nor on real processes under overload.
 
 A disk with fewer than three syncs in 3 s is not judged. At first its last five counted for ever, which
 would have kept the lead from an idle group's preferred seat until the load came back.
