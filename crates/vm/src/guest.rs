@@ -8,14 +8,15 @@
 
 use bytes::Bytes;
 use hopwire_model::schema::{Kind, Message};
-use std::sync::Arc;
-use hopwire_model::Version;
-use wasmtime::{AsContextMut, Caller, Error, Global, Instance, Memory, Store, StoreLimitsBuilder, TypedFunc, Val};
+use wasmi::{
+    F32, F64, Global, Instance, Memory, Store, StoreLimitsBuilder, TypedFunc, TypedResumableCall,
+    TypedResumableCallHostTrap, Val,
+};
 
 use crate::Need;
 use crate::continuation::Frozen;
 use crate::footprint::Handle;
-use crate::host::{Host, Transaction};
+use crate::host::{Host, Pause, Transaction};
 use crate::limits::{FUEL_MAX, MEMORY_BYTES_MAX, PAGE_BYTES, TABLE_ELEMENTS_MAX};
 use crate::patch::{self, Image};
 use crate::place::{self, Files};
@@ -37,130 +38,158 @@ pub(crate) type Entry = (usize, usize);
 
 pub(crate) struct Guest {
     store: Store<Host>,
-    mover: Arc<Mover>,
+    memory: Memory,
+    state: Global,
+    /// Each mutable global, and its initial bits.
+    globals: Vec<(Global, u64)>,
+    image: Image,
+    place: Option<Global>,
+    files: Files,
     entries: Vec<Vec<TypedFunc<(), ()>>>,
 }
 
-pub(crate) struct Mover {
-    memory: Memory,
-    state: Global,
-    globals: Vec<(Global, Val)>,
-    image: Image,
-}
+/// A program that has called `open`, and is waiting for the answer.
+pub(crate) struct Paused(TypedResumableCallHostTrap<()>);
 
-pub(crate) type Thawing = (Transaction, Need, Version, Box<Frozen>, Vec<u8>);
-
+/// Where a stretch of running ended.
 pub(crate) enum Stop {
-    Ended(Transaction, Result<(), Refusal>),
-    Frozen(Transaction, Need, Frozen),
+    Returned,
+    Refused(Refusal),
+    Wants(Need, Paused),
+    Rewound(Paused),
 }
 
 impl Guest {
     pub fn instantiate(program: &Program) -> Result<Self, InvalidModule> {
         let mut store = new_store(program);
-        let instance = program.linker.instantiate(&mut store, &program.module).unwrap();
-        let memory = instance.get_memory(&mut store, "memory").unwrap();
-        let state = instance.get_global(&mut store, STATE_GLOBAL).unwrap();
-        let globals = (program.globals.iter())
-            .map(|name| {
-                let global = instance.get_global(&mut store, name).unwrap();
-                (global, global.get(&mut store))
-            })
-            .collect();
-        let entries = program.schema.kinds.iter().map(|kind| entries(instance, &mut store, kind));
-        let entries = entries.collect::<Result<_, _>>()?;
-        let mover = Arc::new(Mover { memory, state, globals, image: Image::of(memory.data(&store)) });
+        let instance = (program.linker.instantiate_and_start(&mut store, &program.module))
+            .map_err(|error| InvalidModule::Unlinkable(error.to_string()))?;
+        let missing = |name: &str| InvalidModule::MissingExport(name.into());
+        let memory = instance.get_memory(&store, "memory").filter(|m| m.size(&store) > 0);
+        let memory = memory.ok_or_else(|| missing("memory"))?;
         store.data_mut().memory = Some(memory);
-        store.data_mut().mover = Some(mover.clone());
-        Ok(Self { store, mover, entries })
-    }
-
-    pub fn is_reusable(&self) -> bool {
-        self.mover.memory.data_size(&self.store) == self.mover.image.bytes()
-    }
-
-    pub fn begin(&mut self, entry: Entry, transaction: Transaction, world: &mut dyn crate::World) -> Stop {
-        self.mover.image.restore(self.mover.memory.data_mut(&mut self.store));
-        for (global, value) in &self.mover.globals {
-            global.set(&mut self.store, *value).unwrap();
-        }
-        self.store.set_fuel(FUEL_MAX).unwrap();
-        self.store.data_mut().transaction = Some(transaction);
-        self.call(entry, world)
-    }
-
-    pub fn thaw(&mut self, entry: Entry, mut thawing: Thawing, world: &mut dyn crate::World) -> Option<Stop> {
-        let (Mover { memory, image, .. }, frozen) = (&*self.mover, &thawing.3);
-        let growth = u64::from(frozen.pages).checked_sub(memory.size(&self.store))?;
-        if growth > 0 {
-            memory.grow(&mut self.store, growth).ok()?;
-        }
-        self.mover.set_globals(&mut self.store, &frozen.globals);
-        image.restore(memory.data_mut(&mut self.store));
-        patch::apply(&frozen.memory, memory.data_mut(&mut self.store))?;
-        thawing.4 = memory.data(&self.store)[..HEADER_BYTES + frozen.stack.len()].to_vec();
-        self.mover.prepare_move(&mut self.store, REWINDING, &frozen.stack);
-        self.store.data_mut().thawing = Some(thawing);
-        Some(self.call(entry, world))
-    }
-
-    fn call(&mut self, (kind, message): Entry, world: &mut dyn crate::World) -> Stop {
-        self.store.data_mut().world = Some(unsafe { std::mem::transmute(world) });
-        let ended = self.entries[kind][message].call(&mut self.store, ());
-        let Some((transaction, need, mut frozen)) = self.store.data_mut().freezing.take() else {
-            let transaction = self.store.data_mut().transaction.take().unwrap();
-            return Stop::Ended(transaction, ended.map_err(|error| (&error).into()));
+        let state = instance.get_global(&store, STATE_GLOBAL);
+        let state = state.filter(|state| {
+            state.ty(&store).mutability().is_mut() && state.get(&store).i32() == Some(0)
+        });
+        let global = |name: &String| {
+            let global = instance.get_global(&store, name).ok_or_else(|| missing(name))?;
+            Ok((global, to_bits(&global.get(&store))))
         };
-        let page = &self.mover.memory.data(&self.store)[..PAGE_BYTES];
-        let top = u32::from_le_bytes(*page.first_chunk().unwrap()) as usize;
-        frozen.stack = Bytes::copy_from_slice(&page[HEADER_BYTES..top]);
-        Stop::Frozen(transaction, need, frozen)
+        let entries = program.schema.kinds.iter().map(|kind| entries(instance, &store, kind));
+        Ok(Self {
+            memory,
+            state: state.ok_or_else(|| missing(STATE_GLOBAL))?,
+            globals: program.globals.iter().map(global).collect::<Result<_, InvalidModule>>()?,
+            image: Image::of(memory.data(&store)),
+            place: instance.get_global(&store, place::GLOBAL),
+            files: program.files.clone(),
+            entries: entries.collect::<Result<_, _>>()?,
+            store,
+        })
     }
-}
 
-impl Mover {
-    fn prepare_move(&self, mut store: impl AsContextMut<Data = Host>, state: i32, stack: &[u8]) {
+    /// Memory cannot shrink, so an instance that has grown cannot be made as new.
+    pub fn is_reusable(&self) -> bool {
+        self.memory.data_size(&self.store) == self.image.bytes()
+    }
+
+    /// The transaction that the program's calls to the host act on.
+    pub fn transaction(&mut self) -> &mut Option<Transaction> {
+        &mut self.store.data_mut().transaction
+    }
+
+    /// Runs a message from its beginning, on an instance as good as new.
+    pub fn begin(&mut self, entry: Entry) -> Stop {
+        self.image.restore(self.memory.data_mut(&mut self.store));
+        for (global, bits) in &self.globals {
+            set_bits(&mut self.store, *global, *bits);
+        }
+        self.set_fuel(FUEL_MAX);
+        self.call(entry)
+    }
+
+    /// Lets `open` return `handle`, and runs on.
+    pub fn answer(&mut self, paused: Paused, handle: Handle) -> Stop {
+        let ended = paused.0.resume(&mut self.store, &[Val::I32(handle as i32)]);
+        self.located(stop(ended))
+    }
+
+    /// `None` if the module does not unwind as asyncify's modules do.
+    pub fn freeze(&mut self, paused: Paused) -> Option<Frozen> {
+        let memory = self.memory.data(&self.store);
+        let mut frozen = Frozen {
+            fuel: self.store.get_fuel().ok()?,
+            pages: (memory.len() / PAGE_BYTES) as u32,
+            memory: patch::between(&self.image, memory).into(),
+            globals: self.globals.iter().map(|(g, _)| to_bits(&g.get(&self.store))).collect(),
+            stack: Bytes::new(),
+        };
+        self.prepare_move(UNWINDING, &[]);
+        let Stop::Returned = self.answer(paused, 0) else { return None };
+        let page = &self.memory.data(&self.store)[..PAGE_BYTES];
+        let top = u32::from_le_bytes(*page.first_chunk()?) as usize;
+        frozen.stack = Bytes::copy_from_slice(page.get(HEADER_BYTES..top)?);
+        Some(frozen)
+    }
+
+    /// Brings the program back to its call to `open`. `None` if `frozen` is not its own.
+    pub fn thaw(&mut self, entry: Entry, frozen: &Frozen) -> Option<Paused> {
+        let is_plausible = frozen.globals.len() == self.globals.len()
+            && frozen.fuel <= FUEL_MAX
+            && frozen.pages as usize <= MEMORY_BYTES_MAX / PAGE_BYTES
+            && frozen.stack.len() <= PAGE_BYTES - HEADER_BYTES;
+        if !is_plausible {
+            return None;
+        }
+        let growth = u64::from(frozen.pages).checked_sub(self.memory.size(&self.store))?;
+        self.memory.grow(&mut self.store, growth).ok()?;
+        self.set_globals(&frozen.globals);
+        self.image.restore(self.memory.data_mut(&mut self.store));
+        patch::apply(&frozen.memory, self.memory.data_mut(&mut self.store))?;
+
+        let borrowed = self.memory.data(&self.store)[..HEADER_BYTES + frozen.stack.len()].to_vec();
+        self.prepare_move(REWINDING, &frozen.stack);
+        let Stop::Rewound(paused) = self.call(entry) else { return None };
+        self.memory.data_mut(&mut self.store)[..borrowed.len()].copy_from_slice(&borrowed);
+        self.set_globals(&frozen.globals);
+        self.set_fuel(frozen.fuel);
+        Some(paused)
+    }
+
+    /// Sets asyncify going, with fuel that is not the program's own.
+    fn prepare_move(&mut self, state: i32, stack: &[u8]) {
         let top = HEADER_BYTES + stack.len();
-        let memory = self.memory.data_mut(store.as_context_mut());
+        let memory = self.memory.data_mut(&mut self.store);
         memory[..4].copy_from_slice(&(top as u32).to_le_bytes());
         memory[4..HEADER_BYTES].copy_from_slice(&(PAGE_BYTES as u32).to_le_bytes());
         memory[HEADER_BYTES..top].copy_from_slice(stack);
-        self.state.set(&mut store, Val::I32(state)).unwrap();
-        store.as_context_mut().set_fuel(MOVE_FUEL).unwrap();
+        set_bits(&mut self.store, self.state, state as u64);
+        self.set_fuel(MOVE_FUEL);
     }
 
-    fn set_globals(&self, mut store: impl AsContextMut, bits: &[u64]) {
-        for ((global, initial), bits) in self.globals.iter().zip(bits) {
-            let value = if initial.i32().is_some() { Val::I32(*bits as i32) } else { Val::I64(*bits as i64) };
-            global.set(&mut store, value).unwrap();
+    fn call(&mut self, (kind, message): Entry) -> Stop {
+        let ended = self.entries[kind][message].call_resumable(&mut self.store, ());
+        self.located(stop(ended))
+    }
+
+    fn located(&self, stop: Stop) -> Stop {
+        let place = || self.files.spell(self.place?.get(&self.store).i32()?.cast_unsigned());
+        match stop {
+            Stop::Refused(refusal) if refusal.is_crash() => Stop::Refused(refusal.at(place())),
+            stop => stop,
         }
     }
-}
 
-pub(crate) fn unwind(caller: &mut Caller<Host>, need: Need) -> Result<Handle, Error> {
-    let mover = caller.data().mover.clone().unwrap();
-    let globals = mover.globals.iter().map(|(g, _)| to_bits(&g.get(&mut *caller))).collect();
-    let memory = mover.memory.data(&*caller);
-    let frozen = Frozen {
-        fuel: caller.get_fuel()?,
-        pages: (memory.len() / PAGE_BYTES) as u32,
-        memory: patch::between(&mover.image, memory).into(),
-        globals,
-        stack: Bytes::new(),
-    };
-    mover.prepare_move(&mut *caller, UNWINDING, &[]);
-    let host = caller.data_mut();
-    host.freezing = Some((host.transaction.take().unwrap(), need, frozen));
-    Ok(0)
-}
+    fn set_globals(&mut self, bits: &[u64]) {
+        for ((global, _), bits) in self.globals.iter().zip(bits) {
+            set_bits(&mut self.store, *global, *bits);
+        }
+    }
 
-pub(crate) fn rewound(caller: &mut Caller<Host>) -> Result<Handle, Error> {
-    let mover = caller.data().mover.clone().unwrap();
-    let (transaction, need, version, frozen, borrowed) = caller.data_mut().thawing.take().unwrap();
-    mover.memory.data_mut(&mut *caller)[..borrowed.len()].copy_from_slice(&borrowed);
-    mover.set_globals(&mut *caller, &frozen.globals);
-    caller.set_fuel(frozen.fuel)?;
-    Ok(caller.data_mut().transaction.insert(transaction).footprint.insert(need, version)?)
+    fn set_fuel(&mut self, fuel: u64) {
+        self.store.set_fuel(fuel).expect("the engine meters fuel");
+    }
 }
 
 fn new_store(program: &Program) -> Store<Host> {
@@ -170,7 +199,7 @@ fn new_store(program: &Program) -> Store<Host> {
         .tables(1)
         .trap_on_grow_failure(true)
         .build();
-    let host = Host { schema: program.schema.clone(), limits, memory: None, transaction: None, mover: None, world: None, thawing: None, freezing: None };
+    let host = Host { schema: program.schema.clone(), limits, memory: None, transaction: None };
     let mut store = Store::new(program.module.engine(), host);
     store.limiter(|host| &mut host.limits);
     store
@@ -178,16 +207,46 @@ fn new_store(program: &Program) -> Store<Host> {
 
 fn entries(
     instance: Instance,
-    store: &mut Store<Host>,
+    store: &Store<Host>,
     kind: &Kind,
 ) -> Result<Vec<TypedFunc<(), ()>>, InvalidModule> {
     let entry = |message: &Message| {
         let name = format!("{}.{}", kind.name, message.name);
-        instance.get_typed_func(&mut *store, &name).map_err(|_| InvalidModule::MissingExport(name))
+        instance.get_typed_func(store, &name).map_err(|_| InvalidModule::MissingExport(name))
     };
     kind.messages.iter().map(entry).collect()
 }
 
+fn stop(ended: Result<TypedResumableCall<()>, wasmi::Error>) -> Stop {
+    match ended {
+        Ok(TypedResumableCall::Finished(())) => Stop::Returned,
+        Ok(TypedResumableCall::OutOfFuel(_)) => Stop::Refused(Refusal::OutOfFuel),
+        Ok(TypedResumableCall::HostTrap(call)) => match call.host_error().downcast_ref() {
+            Some(Pause::Wants(need)) => Stop::Wants(need.clone(), Paused(call)),
+            Some(Pause::Rewound) => Stop::Rewound(Paused(call)),
+            None => Stop::Refused(call.host_error().into()),
+        },
+        Err(error) => Stop::Refused((&error).into()),
+    }
+}
+
 fn to_bits(value: &Val) -> u64 {
-    value.i32().map_or_else(|| value.unwrap_i64() as u64, |number| u64::from(number as u32))
+    match value {
+        Val::I32(number) => u64::from(*number as u32),
+        Val::I64(number) => *number as u64,
+        Val::F32(number) => number.to_bits().into(),
+        Val::F64(number) => number.to_bits(),
+        _ => unreachable!("a program's globals are numbers"),
+    }
+}
+
+fn set_bits(store: &mut Store<Host>, global: Global, bits: u64) {
+    let value = match global.get(&*store) {
+        Val::I32(_) => Val::I32(bits as i32),
+        Val::I64(_) => Val::I64(bits as i64),
+        Val::F32(_) => Val::F32(F32::from_bits(bits as u32)),
+        Val::F64(_) => Val::F64(F64::from_bits(bits)),
+        _ => unreachable!("a program's globals are numbers"),
+    };
+    global.set(store, value).expect("the global is mutable, and keeps its type");
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopwire_model::{Call, HistoryId, ObjectId, Role, Schema};
-use wasmtime::{Engine, Error, Linker, Memory, StoreLimits};
+use wasmi::errors::LinkerError;
+use wasmi::{Engine, Error, Linker, Memory, StoreLimits};
 
 use crate::footprint::{Footprint, Handle};
 use crate::limits::{OBJECTS_MAX, RESULT_BYTES_MAX};
@@ -27,10 +28,6 @@ pub(crate) struct Host {
     pub memory: Option<Memory>,
     /// Absent while the stack unwinds or rewinds, when the program may do nothing else.
     pub transaction: Option<Transaction>,
-    pub mover: Option<Arc<crate::guest::Mover>>,
-    pub world: Option<*mut dyn crate::World>,
-    pub thawing: Option<crate::guest::Thawing>,
-    pub freezing: Option<(Transaction, Need, crate::continuation::Frozen)>,
 }
 
 pub(crate) struct Transaction {
@@ -48,9 +45,20 @@ impl Transaction {
     }
 }
 
-type Caller<'a> = wasmtime::Caller<'a, Host>;
+/// Why `open` handed control back to the machine. It travels as an error, from which wasmi can
+/// resume, because the world is borrowed and so cannot be kept in the store.
+#[derive(Debug, thiserror::Error)]
+#[error("the program is waiting for an object")]
+pub(crate) enum Pause {
+    Wants(Need),
+    Rewound,
+}
 
-pub(crate) fn linker(engine: &Engine) -> Result<Linker<Host>, Error> {
+impl wasmi::errors::HostError for Pause {}
+
+type Caller<'a> = wasmi::Caller<'a, Host>;
+
+pub(crate) fn linker(engine: &Engine) -> Result<Linker<Host>, LinkerError> {
     let mut linker = Linker::new(engine);
     linker
         .func_wrap(MODULE, "arguments", arguments)?
@@ -112,15 +120,8 @@ fn serve<T>(
     mut caller: Caller,
     work: impl FnOnce(&mut Transaction, &mut Window, &Schema) -> Result<T, Refusal>,
 ) -> Result<T, Error> {
-    serve_in(&mut caller, work)
-}
-
-fn serve_in<T>(
-    caller: &mut Caller,
-    work: impl FnOnce(&mut Transaction, &mut Window, &Schema) -> Result<T, Refusal>,
-) -> Result<T, Error> {
     let memory = caller.data().memory.expect("no code runs before the memory is found");
-    let (memory, host) = memory.data_and_store_mut(&mut *caller);
+    let (memory, host) = memory.data_and_store_mut(&mut caller);
     let Some(transaction) = &mut host.transaction else {
         return Err(Refusal::misuse("it called the host while being moved").into());
     };
@@ -159,11 +160,11 @@ fn now(caller: Caller) -> Result<u64, Error> {
 }
 
 /// The only call at which a program can be suspended.
-fn open(mut caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Result<Handle, Error> {
+fn open(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Result<Handle, Error> {
     if caller.data().transaction.is_none() {
-        return crate::guest::rewound(&mut caller);
+        return Err(Error::host(Pause::Rewound));
     }
-    let found = serve_in(&mut caller, |transaction, window, schema| {
+    let found = serve(caller, |transaction, window, schema| {
         let object: ObjectId = window.parse(id, id_length).ok_or(Refusal::InvalidId)?;
         if schema.kind(object.program_kind()).is_none() {
             return Err(Refusal::ForeignKind(object));
@@ -182,15 +183,7 @@ fn open(mut caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) ->
             handle => Ok(handle.ok_or(need)),
         }
     })?;
-    let need = match found {
-        Ok(handle) => return Ok(handle),
-        Err(need) => need,
-    };
-    let host = caller.data_mut();
-    match unsafe { &mut *host.world.unwrap() }.read(&need) {
-        Some(version) => Ok(host.transaction.as_mut().unwrap().footprint.insert(need, version)?),
-        None => crate::guest::unwind(&mut caller, need),
-    }
+    found.map_err(|need| Error::host(Pause::Wants(need)))
 }
 
 fn id(caller: Caller, handle: Handle, address: u32, room: u32) -> Result<u32, Error> {

@@ -9,7 +9,7 @@ use hopwire_model::{Call, Digest, Role, Schema, Verdict, Version};
 
 use crate::continuation::{Frozen, program_prefix};
 use crate::footprint::{ADDRESSED, Footprint};
-use crate::guest::{Entry, Guest, Stop};
+use crate::guest::{Entry, Guest, Paused, Stop};
 use crate::host::Transaction;
 use crate::program::Program;
 use crate::refusal::Refusal;
@@ -123,8 +123,9 @@ impl Loaded {
     ) -> Step {
         match so_far.and_then(|()| admit(&mut transaction, &self.program.schema)) {
             Ok(entry) => {
-                let stop = self.guest.begin(entry, transaction, world);
-                self.step(entry, stop)
+                *self.guest.transaction() = Some(transaction);
+                let stop = self.guest.begin(entry);
+                self.drive(entry, stop, world)
             }
             Err(refusal) => finished(transaction, Err(refusal)),
         }
@@ -151,18 +152,43 @@ impl Loaded {
         }
         let entry = find_entry(transaction.call(), schema)?;
         transaction.complete_arguments(message_at(entry, schema)).ok()?;
-        let stop = self.guest.thaw(entry, (transaction, need, version, frozen, Vec::new()), world)?;
-        Some(self.step(entry, stop))
+        let paused = self.guest.thaw(entry, &frozen)?;
+        *self.guest.transaction() = Some(transaction);
+        let stop = self.deliver(paused, need, version);
+        Some(self.drive(entry, stop, world))
     }
 
-    fn step(&mut self, entry: Entry, stop: Stop) -> Step {
-        match stop {
-            Stop::Frozen(transaction, need, frozen) => suspended(transaction, need, Some(frozen)),
-            Stop::Ended(transaction, ending) => {
-                let message = message_at(entry, &self.program.schema);
-                let ending = ending.and_then(|()| check_result(message, &transaction.result));
-                finished(transaction, ending)
+    fn drive(&mut self, entry: Entry, mut stop: Stop, world: &mut impl World) -> Step {
+        let ending = loop {
+            match stop {
+                Stop::Wants(need, paused) => match world.read(&need) {
+                    Some(version) => stop = self.deliver(paused, need, version),
+                    None => return self.suspend(paused, need),
+                },
+                Stop::Returned => break Ok(()),
+                Stop::Refused(refusal) => break Err(refusal),
+                Stop::Rewound(_) => unreachable!("only a guest without a transaction rewinds"),
             }
+        };
+        let transaction = self.guest.transaction().take().expect("a transaction is running");
+        let message = message_at(entry, &self.program.schema);
+        let ending = ending.and_then(|()| check_result(message, &transaction.result));
+        finished(transaction, ending)
+    }
+
+    fn deliver(&mut self, paused: Paused, need: Need, version: Version) -> Stop {
+        let transaction = self.guest.transaction().as_mut().expect("a transaction is running");
+        match transaction.footprint.insert(need, version) {
+            Ok(handle) => self.guest.answer(paused, handle),
+            Err(refusal) => Stop::Refused(refusal),
+        }
+    }
+
+    fn suspend(&mut self, paused: Paused, need: Need) -> Step {
+        let transaction = self.guest.transaction().take().expect("a transaction is running");
+        match self.guest.freeze(paused) {
+            Some(frozen) => suspended(transaction, need, Some(frozen)),
+            None => finished(transaction, Err(Refusal::misuse("it did not unwind when asked"))),
         }
     }
 

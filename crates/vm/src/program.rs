@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopwire_model::Schema;
-use wasmtime::{Config, Engine, Linker, Module};
+use wasmi::{CompilationMode, Config, Engine, Linker, Module};
 use wasmparser::{ExternalKind, FunctionBody, Operator, Parser, Payload, ValType};
 
 use crate::guest::Guest;
@@ -84,8 +84,17 @@ impl Program {
 
 fn engine() -> Engine {
     let mut config = Config::default();
-    config.consume_fuel(true).cranelift_nan_canonicalization(true).wasm_backtrace_max_frames(None);
-    Engine::new(&config).unwrap()
+    config
+        .consume_fuel(true)
+        // Lazy compilation is charged as fuel, to whichever transaction happens to come first.
+        .compilation_mode(CompilationMode::Eager)
+        .set_max_recursion_depth(CALL_DEPTH_MAX)
+        .set_max_stack_height(STACK_BYTES_MAX)
+        .ignore_custom_sections(true)
+        .wasm_multi_memory(false)
+        .wasm_memory64(false)
+        .wasm_tail_call(false);
+    Engine::new(&config)
 }
 
 /// What one pass over a module finds.

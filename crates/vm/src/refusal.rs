@@ -2,7 +2,7 @@
 
 use compact_str::CompactString;
 use hopwire_model::{HistoryId, ObjectId, Verdict};
-use wasmtime::Trap;
+use wasmi::TrapCode;
 
 use crate::limits::{MEMORY_BYTES_MAX, OBJECTS_MAX};
 
@@ -61,6 +61,7 @@ pub(crate) enum Refusal {
     TooLarge { what: String, limit: usize },
 }
 
+impl wasmi::errors::HostError for Refusal {}
 
 impl Refusal {
     /// A program's own refusal, from bytes that it chose.
@@ -124,16 +125,23 @@ fn is_code(code: &str) -> bool {
         && code.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'_')
 }
 
-impl From<&wasmtime::Error> for Refusal {
-    fn from(error: &wasmtime::Error) -> Self {
+impl From<&wasmi::Error> for Refusal {
+    fn from(error: &wasmi::Error) -> Self {
         if let Some(refusal) = error.downcast_ref::<Self>() {
             return refusal.clone();
         }
-        match error.downcast_ref::<Trap>() {
-            Some(Trap::OutOfFuel) => Self::OutOfFuel,
-            Some(Trap::StackOverflow) => Self::StackOverflow,
+        match error.as_trap_code() {
+            Some(TrapCode::OutOfFuel) => Self::OutOfFuel,
+            Some(TrapCode::GrowthOperationLimited) => Self::OutOfMemory,
+            Some(TrapCode::StackOverflow) => Self::StackOverflow,
             _ => Self::Trapped(error.to_string()),
         }
+    }
+}
+
+impl From<Refusal> for wasmi::Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::host(refusal)
     }
 }
 
