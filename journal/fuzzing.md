@@ -86,6 +86,10 @@ builds wasmi's portable dispatch. But so does every debug build, which means tha
 runs the dispatch that is released. A new test loops over the heaviest instructions until the fuel
 is gone. It passes with `--release`, and means something only there.
 
+**A module that unwinds, but does not rewind.** Rebuilding the committed modules moved the fixed
+mutations, and one made such a module. It was taken for a damaged continuation and dropped, so its
+gateway would have launched it until it gave up. It is now refused, like one that does not unwind.
+
 ## Can the targets fail?
 
 Four bugs were planted together, and **the first mutation tests caught none**. The message seeds

@@ -134,7 +134,7 @@ impl Guest {
     }
 
     /// Brings the program back to its call to `open`. `None` if `frozen` is not its own.
-    pub fn thaw(&mut self, entry: Entry, frozen: &Frozen) -> Option<Paused> {
+    pub fn thaw(&mut self, entry: Entry, frozen: &Frozen) -> Option<Result<Paused, Refusal>> {
         let is_plausible = frozen.globals.len() == self.globals.len()
             && frozen.fuel <= FUEL_MAX
             && frozen.pages as usize <= MEMORY_BYTES_MAX / PAGE_BYTES
@@ -150,11 +150,13 @@ impl Guest {
 
         let borrowed = self.memory.data(&self.store)[..HEADER_BYTES + frozen.stack.len()].to_vec();
         self.prepare_move(REWINDING, &frozen.stack);
-        let Stop::Rewound(paused) = self.call(entry) else { return None };
+        let Stop::Rewound(paused) = self.call(entry) else {
+            return Some(Err(Refusal::misuse("it did not rewind when asked")));
+        };
         self.memory.data_mut(&mut self.store)[..borrowed.len()].copy_from_slice(&borrowed);
         self.set_globals(&frozen.globals);
         self.set_fuel(frozen.fuel);
-        Some(paused)
+        Some(Ok(paused))
     }
 
     /// Sets asyncify going, with fuel that is not the program's own.

@@ -152,7 +152,10 @@ impl Loaded {
         }
         let entry = find_entry(transaction.call(), schema)?;
         transaction.complete_arguments(message_at(entry, schema)).ok()?;
-        let paused = self.guest.thaw(entry, &frozen)?;
+        let paused = match self.guest.thaw(entry, &frozen)? {
+            Ok(paused) => paused,
+            Err(refusal) => return Some(finished(transaction, Err(refusal))),
+        };
         *self.guest.transaction() = Some(transaction);
         let stop = self.deliver(paused, need, version);
         Some(self.drive(entry, stop, world))

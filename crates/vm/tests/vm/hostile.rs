@@ -118,6 +118,22 @@ fn a_program_that_abuses_the_host_is_refused() {
     }
 }
 
+/// Were it dropped as a damaged continuation is, its gateway would launch it again and again.
+#[test]
+fn a_program_that_unwinds_but_does_not_rewind_is_refused() {
+    let open_b = "(drop (call $open (i32.const 100) (i32.const 9) (i32.const 0) (i32.const 0)))";
+    let module =
+        module(&[("BODY", &format!("(if (i32.eqz (global.get $state)) (then {open_b}))"))]);
+    let (mut machine, program) = (Machine::new(), Digest::of(&module));
+    machine.load(program, &module).unwrap();
+    let (ledger, mut hoard) =
+        (Ledger::with_accounts(), invocation("account:a", "hoard", json!({})));
+    hoard.program = program;
+    let travelling = continuation(machine.start(&hoard, &mut ledger.visit(1)));
+    let resumed = machine.resume(&hoard, travelling, &mut ledger.visit(1));
+    assert!(matches!(&resumed, Ok(Step::Finished(end)) if outcome(end) == Err("trapped")));
+}
+
 /// Bites only with `--release`. There the interpreter goes from each instruction to the next by a
 /// call that the compiler is trusted to turn into a jump, and these are the hardest for it.
 #[test]
