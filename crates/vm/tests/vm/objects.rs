@@ -99,7 +99,7 @@ fn objects_of_another_file_are_found_by_name_and_take_messages() {
 fn fields_of_every_type_survive_being_stored() {
     let mut ledger = Ledger::with_accounts();
     ledger.send("account:z", "open", json!({"balance": -1, "firm": "Zoë 🏦", "next": "account:a"}));
-    let notes = json!(["", "x".repeat(3000), "日本"]);
+    let notes = json!(["", "x".repeat(3000), "日本", "abcdé", "abcdefg"]);
     ledger.send("account:z", "note", json!({"notes": notes}));
     let again = ledger.send("account:z", "note", json!({"notes": []}));
     assert_eq!((outcome(&again), &again.claims[0].write), (Ok(notes.clone()), &None));
