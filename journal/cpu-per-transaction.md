@@ -114,6 +114,64 @@ all the figures above include them:
 - Holds and proposals need no allocation unless shared, and messages are encoded in one buffer.
 - The leader's notice of each commit is gone: a follower knows from its own sync.
 
+## Third bottleneck: waiting for memory
+
+**The replicas' own work fell by about an eighth, which is far from the aim.** That work is about 60%
+of the busiest leader's thread, so the whole should gain some 8%. The machine was too busy to show it
+on real processes.
+
+Other builds kept its load at 60 to 150, and one binary's cost moved between 290 and 690 µs from
+second to second. So the yardstick became
+
+    cargo run --release -p hopwire-bench --example replicas
+
+It runs six controllers on real stores in one thread, by a simulated clock, on `skewed` at 20,000 a
+second with 100,000 objects a controller. There are no sockets, no HTTP and no disk under the log. To
+compare builds, I let each load, and then had them share one core for the measured rounds, so that
+they met the same noise. Ratios then mostly repeat to within 2%. Eighteen replicas in one cache are
+colder than real ones, but a real leader's profile had the same functions at its top. The processor
+is an Intel Xeon with 2 MB of L2 a core.
+
+| Change | All replicas | The busiest | Kept |
+|---|---|---|---|
+| Heads lie in their table, short fields lie in place, ids are split and checked by bytes, and new objects are sorted only for a listing | −9% | −6% | yes |
+| The SDK does not encode an object that equals its copy, and widens text four letters at a time | −1.4%, and 2% more bytes sent | −3% | yes |
+| Each batch is looked over first for the heads that it will want | −6% | −8% | yes |
+| Times move eight bytes at once, and a claim's bounds are short | −2.5%, and 3% fewer bytes logged | −2.5% | yes |
+| Holders leave in constant time, and a leader keeps its unapplied commits as differences | −4 to 0% | −5 to +3% | the first half |
+| **All that was kept**, with the protocol's changes of the same days, three times | **326, 318, 455 to 282, 276, 406 µs** | **28.6, 27.5, 39.0 to 25.0, 24.4, 36.8** | |
+| wasmtime for wasmi, on top of that | −13, −14, −10% | −12, −11, −7% | no |
+| jemalloc, glibc's allocator, or tcmalloc (without huge pages) for mimalloc | −1, −3, +9% | +3, 0, +15% | no |
+| Binaryen inlining far more, or optimising for size | 0% | 0% | no |
+
+The steps add up to more than the total. I did not find out how much of that is noise, and how much
+the protocol's changes.
+
+- **A head cost up to a microsecond to find**, which was a tenth of everything. I guessed that
+  taking away the pointer to its bytes would cure that. It took a tenth still: the gain was in the
+  allocator, which no longer frees a cold block at each append. What cured it was to ask for many
+  heads in one short loop, so that their misses overlap (`owner/anticipation.rs`). Finding them, that
+  loop included, then took 5%. The price of heads in place is a larger cache: see [storage](storage.md).
+- **The guest's own code was a wrong guess too.** Most objects were encoded again for nothing,
+  and leaving that out gained almost nothing. The interpreter's dearest step is a call, and most of
+  that is two loads, so it seems to wait for memory as well.
+- **wasmtime** is the largest gain that was left, at about 7% of a leader's thread. It bounds the stack
+  in native bytes, so the depth at which a program is refused could differ between an auditor's
+  machine and a node's. Modules would need a count of their own. It would also compile on the
+  replica's thread, and it brings some fifty crates. The port is in the commit "Try wasmtime in place
+  of wasmi, as far as it takes to measure it".
+- **Differences for unapplied commits** saved a leader one read of each head. They assumed that
+  writes commit in the order of their identifiers, which lending a hot object ended, and the gain was
+  within the noise. They were dropped before they were published.
+- **Huge pages** were in use already: mimalloc asks for them, and they held 80% of a node's memory.
+  Since heads lie in their tables they hold 55%, a few seconds after loading. Telling mimalloc to give
+  back only whole huge pages changed neither that nor the time.
+- **Bytes on disk** are as they were. Hashes and ids are most of them.
+
+What is left is flat. On the busiest leader of four controllers, as a real process at 9,000 a second:
+programs 20%, judging 15%, applying 14%, HTTP 14%, system calls 11%, decoding 5%. Nothing in the
+controller or the store is above 3% by itself.
+
 ## Next
-Give HTTP, or programs, a thread of their own on a node that is full. Keep heads and holds in one
-table, so that a claim misses the cache once. Let admission discount a node's own rests.
+A full leader needs a second thread, or less to do, more than it needs faster code. Give HTTP, or
+programs, a thread of their own on a node that is full. Let admission discount a node's own rests.

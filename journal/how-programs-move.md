@@ -18,7 +18,8 @@ These are prototypes before the project: 12 reads, 3 hops, 4 writes, about ±20%
 
 We took asyncify on wasmi. Running again from a log is simpler and smaller, but it repeats every
 step at every hop, and the requirement is that the running program move. wasmtime is faster, but took
-207 s to build against 29 s, and a packet costs more than the difference.
+207 s to build against 29 s, and a packet costs more than the difference. Tried again in the whole
+system, it [saved an eighth of the replicas' work](cpu-per-transaction.md), and still lost.
 
 ## What it costs now
 

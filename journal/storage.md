@@ -93,16 +93,23 @@ It runs flat out, with a checkpoint every 20,000. The log is not included, nor t
 | 1,000 | 6.8 µs | 5.9 µs |
 | 1,000,000 | 17.4 µs | 11.7 µs |
 
+### Heads in their table
+A head was at first a key and a pointer to its bytes. Now the bytes lie in the table, and each entry
+overwrites the last, for the reasons in [CPU per transaction](cpu-per-transaction.md). A slot is 192
+bytes and a table is half empty, so the cache grew from 160 MB to 240 MB to hold as many. The same
+run, at load 70 to 120, was resident at 320, 325, 329 and 330 MB after each 1,200,000 transactions.
+Its times, 16 to 21 µs for the caller, cannot be compared with those above at that load.
+
 ## What falls short
 - The log comes on top of the 19 to 23 µs: 50 µs a sync, which is 8 to 15 µs a transaction at one
   sync every 2 to 1 ms. Together they are over the 25 µs. Fewer syncs are the cheapest cure.
-- Cached heads are about half of the caller's time. Keeping them decoded is the thing to try.
+- Cached heads are about half of the caller's time. Most of that is waiting for memory.
 - A million entries cost six times what ten do, not the same: some twenty reads against three. All
   of these were served by the page cache. From a cold disk each is a real read on the replica's thread.
 - The longest transactions took 5 to 20 ms. Nothing on that path syncs, and the machine was
   overloaded, but I did not find the cause.
 - Runs of up to four million keys keep their filters in memory and load them at a restart. Larger
-  ones go through a 32 MB cache. That bounds memory and restart time, but misses will get dearer as
+  ones go through a 30 MB cache. That bounds memory and restart time, but misses will get dearer as
   a day's receipts (285 million at peak) outgrow it. The run above is only half an hour of peak.
 - If the disk falls about 128 MB behind, the replica's thread waits for it.
 - A peer that needs a checkpoint is sent the whole archive, even if it has most of it.
