@@ -13,8 +13,8 @@ Read these in order.
 | [The main job](the-main-job.md) | Measure the rate at which 99.9% of hot *and* of cold transactions settle in 2 s | Throughput hid the problem: 97% settled while not one hot transaction was in time |
 | [The first version](the-first-version.md) | Build the whole idea plainly, and measure everything against it | A hot object served three a second, and more load settled less |
 | [One round trip](one-round-trip.md) | Run on the nearest replica, and let a follower report the vote | Fresher reads did nothing for hot objects. With no link delay, cold tails got slower |
-| [Adds share an object](adds-share-an-object.md) | A claim on a tally is a range, so adds do not conflict | Age alone did not guarantee progress: a transaction over 200 objects starved |
-| [Finishing at the owner](finishing-at-the-owner.md) | Run a rewrite again at the hot object's leader | Queued locks, built first, only made the failure orderly. Two hot objects still queue |
+| [Adds share an object](adds-share-an-object.md) | A claim on a tally is a range, so adds do not conflict. Exact readers go to a cut, or to the owner | Age alone did not guarantee progress: a transaction over 200 objects starved |
+| [Finishing at the owner](finishing-at-the-owner.md) | Run a rewrite again at the hot object's leader, and lend it a second hot object | Queued locks, built first, only made the failure orderly. Shorter turns did not make two hot objects scale |
 | [Overload](overload.md) | Give each caller a window, and let what exceeds it wait outside | We blamed resends for a collapse to 5%, but the gate had been open |
 | [CPU per transaction](cpu-per-transaction.md) | A busy node rests between turns | The aim of 300 µs is missed. Relaying looked like a large gain in overload, and was 3% |
 | [Sixty controllers](sixty-controllers.md) | The job at its full size, on separate machines | One firm's controller set the limit, and resends kept it down for nine minutes |
@@ -49,7 +49,7 @@ Read these in order.
 | Entry | Decided | What failed |
 |---|---|---|
 | [The simulator](the-simulator.md) | Run the real replicas from a seed, and demand that they heal | Clients did not notice an acknowledgement sent before its sync, so the world checks that itself |
-| [The model check](the-model-check.md) | Four small models, with each rule taken out in turn | No hole, but a limit: two old disks in one group can lose a commit |
+| [The model check](the-model-check.md) | Five small models, with each rule taken out in turn | No hole, but a limit: two old disks in one group can lose a commit |
 | [The checker](the-checker.md) | Verify the order that identifiers claim, with none of the server's code | Its first 193 violations were a bug in AssemblyScript's `join` |
 | [Tests on real processes](tests-on-real-processes.md) | Wait for states, never for times, and plant bugs to see the tests fail | With reads not validated at all, money was still conserved |
 | [Faults on real machines](faults-on-real-machines.md) | Cut power, step clocks and fill disks on 18 machines | Admission control turned failovers into overloads |

@@ -110,4 +110,54 @@ reader is in their way. Each cell is one run of one seed. Nothing changes before
 This is not a cure for all. Sweeps shut each other out too, so six a second is about all that one
 account can serve, and 18 of 30 wide readers still failed (15 before). At half that rate of sweeps
 nothing failed before or after, but the adds made 1,200 attempts where they had made 758.
-`starvation.rs` pins the statements.
+The next section took the readers' shared turn away again.
+
+## Exact readers that do not meet the adds
+
+Every remedy above shortens a queue in which readers and adds take turns. These two need no turns.
+Each is used at a transaction's second attempt, so one that meets nobody pays nothing.
+
+**A bookmark, for one that changes nothing** (`5ce49c8`). A GET reads at a cut and blocks nobody. A
+statement could not, only because its receipt must lie at the identifier at which it read, and by the
+time it has read, the floor is past that. So the order is turned round. The receipt is voted on first,
+alone, and its proposal is the cut. The program then runs pinned to it, on any number of controllers,
+and the commit brings the true record. Recovery cannot know that record, so an inquiry aborts a bookmark.
+
+**A barrier, for one that also writes** (`eef3634`). A sweep's debit is a real conflict with other
+debits. But it need not hold the account across the link: it [finishes at the owner](finishing-at-the-owner.md).
+While the pending adds drain, new ones *wait* at the leader, where they used to get No. Then every
+waiting sweep is run, one after another in the same turn, and then the adds are voted on.
+
+The same load as above, by a new throwaway script, one run of one seed. "Before" is `4c6e484`. Its
+sweeps pay a third cell, and fared better than those above. A *wide sweep* reads both busy cells and pays.
+
+| Reader | Every | Adds that failed, of 500 | Adds' p50, ms | Readers that failed | Readers' p50, ms |
+|---|---|---|---|---|---|
+| Statement | 170 ms | 0 → 0 | 421 → 63 | 0 → 0 of 30 | 447 → 259 |
+| | 50 ms | 0 → 0 | 490 → 63 | 0 → 0 of 100 | 393 → 260 |
+| Sweep | 170 ms | 0 → 0 | 514 → 63 | 0 → 0 | 451 → 285 |
+| | 50 ms | 397 → 0 | 2,332 → 64 | 50 → 0 | 2,264 → 246 |
+| Wide | 170 ms | 76 → 0 | 1,817 → 63 | 15 → 0 | 1,860 → 287 |
+| | 50 ms | 234 → 0 | 2,185 → 63 | 81 → 0 | 2,025 → 288 |
+| Wide sweep | 170 ms | 102 → 0 | 1,859 → 931 | 19 → **20** | 1,761 → 598 |
+| | 50 ms | 420 → 0 | 2,223 → 1,008 | 69 → **89** | 2,128 → 240 |
+
+**Wide sweeps are not cured.** Only one controller can decide, so they still queue, and about two a
+second get through. So does a sweep whose amount goes to another controller, since a second run may
+not change a shared add there. With both mechanisms, 115 and 340 adds still failed for them. Now a
+reader whose turn cannot come in time is told `contended` early, and an add never is for readers
+(`5fcb3d8`). The adds wait about a second.
+
+Running every read-only transaction under a bookmark was not built: it takes three round trips where
+a vote takes one, and a transaction is known to change nothing only after it has run.
+
+**A bug that 1,500 seeds missed.** The second attempt was referred to the owner of the tally that the
+first had lost, even if the second run never went there. That crashed its gateway (`6595b8f`).
+
+| Planted | Caught by |
+|---|---|
+| A bookmarked program reads the latest, and not its cut | 134 of 600 seeds |
+| One that turns out to append is committed all the same | 72 of 600 |
+| An inquiry seals a bookmark | 21 of 600, and the model |
+| The gateway answers before the bookmark's commit is reported | The model. Not planted in the code |
+| A barrier bars nobody; readers are never turned away | One test each in `starvation.rs` |

@@ -66,9 +66,9 @@ at scale 0.02 on 6 controllers, on a machine whose load average was about 90.
 | 3,000 | 99.1 | 324 / 1,925 | |
 | 1,200, 3,000, 6,000 | 27.9, 14.4, 1.5 | never | In turn on one cluster. The generator itself fell behind |
 
-The last row is a collapse that is not explained. The guess was that a sudden rush loses its votes
+The last row is a collapse that was [explained only later](#above-the-ceiling). The guess was that a sudden rush loses its votes
 before the object is known to be hot, and then queues in front of all who come later. The simulator
-refuted that: from cold, it settled every one of 4,000 rewrites a second.
+seemed to refute that: from cold, it settled every one of 4,000 rewrites a second.
 
 ## Decisions on the way
 
@@ -84,3 +84,71 @@ refuted that: from cold, it settled every one of 4,000 rewrites a second.
 - **Considered and not built:** letting the hot object's owner coordinate, with votes that are
   conditional on the writer before. That would take two round trips and not three, but one abort would
   cascade through all that followed it, and recovery would have to follow the chain.
+
+## Two hot objects: lending the cooler one
+
+`tangle` settled about 160 hot transactions a second whatever its load. Each holds its cooler book for
+a turn of 200 ms or more, and there are 39 such books. No tuning makes that grow with the load.
+
+From a throwaway script in the simulator: 12 controllers, 40 books, 30 ms links, clients that resend
+as the benchmark's do, two seeds. 400 hot a second is `tangle` at scale 0.2.
+
+| Hot that settled, from 5 s of arrivals | 400 a second | 800 | 1,600 |
+|---|---|---|---|
+| Shorter turns (`4c6e484`) | 888, 911 | 1,002, 973 | 986, 979 |
+| With [barriers](adds-share-an-object.md) (`eef3634`) | 852, 864 | 929, 871 | 935, 925 |
+| **With loans** (just before `65e317d`) | 1,876, 1,869 | 3,372, 3,338 | 6,125, 6,138 |
+
+**Shorter turns.** A program that queued at a distant leader had no follower at home to report its
+votes, so each took two round trips. Mending that should by arithmetic have given 40%. On real
+processes, on a busy machine, it gave 2% and 11%. We take the reason to be that a turn also includes
+the decider's wait for a book that is itself in someone's turn.
+
+**Loans** (`owner/loans.rs`). All in a book's queue that have the same decider take one turn, and hold
+the book together. The decider runs each on what the last one left, so it does for the borrowed book
+what it did for its own. The longer the queue, the more share a turn.
+
+- **The decider's memory of a loan is not in its log.** That would have been a table in every
+  checkpoint. Instead the attempts that share a loan must lie within 250 ms of each other. Then a new
+  leader need only refuse loans from up to 250 ms past its inherited floor, and old ones can be dropped.
+- **Rewrites can now reach their owner out of order,** as adds do, and go through the same backlog.
+- **It bends a rule of the starting design,** that objects have no copies outside their owner. For one
+  turn, the newest version of a lent book is at its borrower. Nobody but a second run reads it there.
+- **Only one object can be lent to a transaction, and only its plain fields.** Three hot objects on
+  three controllers queue as before.
+
+[On real processes](../docs/results-one-machine.md#later-hot-objects-and-homed-placement) hot settlements
+went from about 790 to 1,730 and 1,590, and to 3,378 and 2,778 when the load doubled. Those that settle are still slow:
+the median is over a second, and about half are told `contended` at least once first.
+
+Ordinary seeds shared a loan only 10 times in 300, so every tenth seed is now a rush of tangles.
+
+| Planted | Of 150 such seeds | The model (`loans`) |
+|---|---|---|
+| A second run ignores the one before | 116 | Caught |
+| It builds on an earlier loan's version | 122 | Caught |
+| The last rewrite to *arrive* shows | 55 | Caught |
+| A new leader decides a loan at once | 2 | Caught |
+| Two borrowers share a loan | 1 | Caught |
+| Two revisions share a loan | **0**; a unit test pins it | Caught |
+| No limit of 250 ms; a loan is forgotten early | Not planted | Caught |
+
+## Above the ceiling
+
+Three things were wrong, and the largest was not in the mechanism.
+
+- **The first guess, the cold start, was a real fault after all.** Heat counted commits, and a held object commits
+  only a few times a second. In a sudden rush nearly everyone lost twice before it showed, and then
+  queued, each stalling all deciders for a turn. Of 300 rewrites sent to a cold cell in 300 ms, 57
+  settled within two attempts and half a second more. Now
+  a lost vote counts as heat too, and all 300 do (`f56a59c`).
+- **Every waiting decider ran again whenever its object stirred.** Now the first run's claims say
+  whether it must wait, and only the head of the line is looked at (`eef3634`). A test counts the runs.
+- **The leader's thread fills, and admission acted too late.** With 4 controllers on half of a busy
+  machine, 8,000 a second settled 1,221 a second, and 12,000 none. With the
+  [new admission](overload.md) and nothing else, they settled 9,090 (with a backlog) and 11,099.
+
+So what a client hears above the ceiling is `overloaded`, and not `contended`. The limit is the
+controller's thread, and a request is refused before anyone knows which objects it would touch. A line
+for each decider at each gateway was designed and not built, since admission would act before it did.
+[The figures](../docs/results-one-machine.md#later-hot-objects-and-homed-placement).

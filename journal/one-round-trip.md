@@ -70,8 +70,35 @@ settled within 2 s, apart from the hot ones of `tangle`.
 | `skewed`, homed | **3.07 (3)** | 4.33 (5) | 4.33 (5) | 1.00 (1.1) |
 | `tangle` | 1.13 (1.25) | 1.57 (2.5) | | |
 
-Homed placement **misses its median** by 4 ms. Its hops really do cross regions, so its waits come in
+Homed placement **missed its median** by 4 ms. Its hops really do cross regions, so its waits come in
 whole round trips. The median transaction makes three, and any work at all puts it over.
+
+## Homed placement: one crossing fewer
+
+Counting every way to draw three to five of twelve controllers gives the share of transactions that
+need at most five one-way crossings, the vote's two included. It must be over half.
+
+| Idea | Five or fewer | |
+|---|---|---|
+| As it was | 48% | So the median needs six |
+| Coordinate in the first object's region | 25% | The request and the answer must cross too |
+| Visit the custodians in the best order | 52% | Barely, and the order is the program's, not ours |
+| The last stop sends every prepare | 74% | A silent run might have committed, so every timeout is `unknown` |
+| **The last stop sends the distant prepares** | **68%** | Built (`2a779b3`) |
+
+Caching objects that seldom change would save whole hops. It was not built, as the project's premise
+is to move the program and not the data.
+
+The last stop names the attempt, and leaves to the gateway the prepares of the participants in the
+gateway's region. If there is none, it sends nothing. So the reason for
+[the gateway to coordinate](the-commit-protocol.md) stands: nothing commits that it has not taken up,
+it may launch a second run freely, and `aborted` is exact. **What is given up** is that a run leaves no
+trace at all. If its way home is lost, its holds stay for 800 ms, until their owners inquire. To keep
+that rare, only a first launch sends ahead, and only in its first 300 ms.
+
+At 2,000 a second on 12 controllers, one run each, the cold p50 went from 189 to **160 ms, 2.63 round
+trips**, and the p99 from 268 to 232. CPU went from 4,927 to 5,152 µs, which may be noise. With the bug
+planted that the last stop sends every prepare, 42 of 600 seeds fail, and so does the model.
 
 ## With no link delay: a miss
 

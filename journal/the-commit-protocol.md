@@ -42,7 +42,9 @@ travels instead of the answer. In return:
 - The gateway knows whether it sent a prepare, so `aborted` is exact.
 - A coordinator's death breaks the client's connection, so the client resends at once.
 
-The cost is that reads are older by one hop when they are validated.
+The cost is that reads are older by one hop when they are validated. With homed placement that hop
+crosses a region, so [later](one-round-trip.md#homed-placement-one-crossing-fewer) a finished program
+was allowed to send some of its prepares. It can then leave holds, but still cannot commit.
 
 **A No is an abort.** The design kept votes and outcomes apart. One durable No decides the attempt,
 so the ledger has a single `Abort` ruling for a No, a withdrawal, an announced abort and a fence.

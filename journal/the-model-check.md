@@ -10,7 +10,8 @@ the right order, among them two closings five seconds after the attempt.
 ## What was built
 
 Four models in `crates/spec`, in stateright, written from the code by someone who had not written
-it. Stateright was chosen over TLA+ because it runs in `cargo test` with no Java. TLA+ was not tried.
+it. A fifth, `loans`, and two cases of `commit` came later, from the author of their code.
+Stateright was chosen over TLA+ because it runs in `cargo test` with no Java. TLA+ was not tried.
 
 One model of everything was never attempted: one attempt with two participants already has 41,634
 states, and attempts multiply. So each model assumes what another shows. `receipt` gives an attempt
@@ -25,6 +26,9 @@ one fate, which is `commit`'s result. `commit` has a log that only loses uncommi
 | | 1 voter and a decider | 4,094 |
 | | 2 voters and a decider (`--ignored`, 11 s) | 819,472 |
 | | 3 voters (`--ignored`, 9 minutes) | 25,152,688 |
+| | 2 voters, with prepares sent ahead | 42,680 |
+| | A bookmark | 154 |
+| `loans` | 3 attempts, 2 deciders | 67,814 |
 | `receipt` | 2 sends, 3 attempts | 375,392 |
 | `adds` | 3 attempts, 5 kinds of claim, 1 pinned read | 23,712 |
 | `rejoin` | 4 terms | 505,441 |
