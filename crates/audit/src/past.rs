@@ -18,6 +18,8 @@ use rayon::prelude::*;
 use crate::{Error, Result};
 
 pub(crate) const SHARDS: usize = 32;
+/// How many shards are opened or saved at a time. More would hold up others who sync to that disk.
+pub(crate) const SYNCING_AT_ONCE: usize = 4;
 /// Small, since each shard holds some in memory while the disk catches up.
 const BLOCK_BYTES: usize = 64 << 10;
 /// A window's entries are dealt out to the shards in about this many pieces at once.
@@ -44,8 +46,8 @@ impl Past {
         let (cache_bytes, block_bytes) = (cache_bytes / SHARDS, BLOCK_BYTES);
         let options = Options { cache_bytes, block_bytes, is_scratch, ..Options::default() };
         let open = |number| Shard::open(&dir.join(format!("past-{number}")), options.clone());
-        let shards = (0..SHARDS).into_par_iter().map(|number| open(number).map(Mutex::new));
-        shards.collect::<Result<_>>().map(Self)
+        let numbers = (0..SHARDS).into_par_iter().with_min_len(SHARDS / SYNCING_AT_ONCE);
+        numbers.map(|number| open(number).map(Mutex::new)).collect::<Result<_>>().map(Self)
     }
 
     /// Whether it has everything up to `cut`.

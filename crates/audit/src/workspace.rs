@@ -13,11 +13,10 @@ use hopwire_model::{Digest, HistoryId, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::past::{Past, SHARDS};
+use crate::past::{Past, SHARDS, SYNCING_AT_ONCE};
 use crate::{ClusterDigest, Error, Finding, Result, Total};
 
 const SAVE_EVERY: Duration = Duration::from_secs(30);
-const SAVING_AT_ONCE: usize = 4;
 const SAVE_POLL: Duration = Duration::from_millis(2);
 /// Until it is saved, an entry may take about this much memory that no cache can give up.
 const UNSAVED_ENTRY_BYTES: usize = 256;
@@ -91,7 +90,7 @@ impl Workspace {
         }
         match unsaved >= self.unsaved_entries_max {
             true => self.finish_round(progress),
-            false => self.advance_round(progress, SAVING_AT_ONCE),
+            false => self.advance_round(progress, SYNCING_AT_ONCE),
         }
     }
 

@@ -19,6 +19,8 @@ use crate::{Error, Response, Trust};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW_BYTES: u32 = 16 << 20;
+/// A node makes a system call for each frame of an answer, on the thread that also serves payments.
+const FRAME_BYTES: u32 = 256 << 10;
 
 type Sender = SendRequest<Full<Bytes>>;
 
@@ -157,6 +159,7 @@ impl Endpoint {
             .keep_alive_interval(silence / 4)
             .keep_alive_timeout(silence - silence / 4)
             .initial_connection_window_size(WINDOW_BYTES)
+            .max_frame_size(FRAME_BYTES)
             .handshake(TokioIo::new(stream))
             .await
             .map_err(|error| self.unreachable(error))?;

@@ -3,6 +3,7 @@
 //! A block is a stretch of whole frames. It is the unit of writing and of copying to a peer, and
 //! its summary lets a scan for a range of identifiers pass over it unread.
 
+use std::cmp::Ordering;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -140,10 +141,12 @@ impl BlockFiles {
 }
 
 fn cut(file: &File, path: &Path, length: u64) -> StoreResult<()> {
-    if file.metadata().at(path)?.len() < length {
-        return Err(damaged(path, "it is shorter than the last checkpoint left it"));
+    match file.metadata().at(path)?.len().cmp(&length) {
+        Ordering::Less => Err(damaged(path, "it is shorter than the last checkpoint left it")),
+        // ext4 writes out the whole of a file that was once cut to nothing, when it is closed.
+        Ordering::Equal => Ok(()),
+        Ordering::Greater => file.set_len(length).at(path),
     }
-    file.set_len(length).at(path)
 }
 
 #[cfg(test)]
