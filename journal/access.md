@@ -85,6 +85,42 @@ that check tokens (the hash is not among them). A turn's messages to one peer we
 so they are one record for each 16 KiB. The raw clock needs three readings for one; all reading of
 clocks is 0.9%.
 
+## Looking again: the cost was in the handshakes
+The machine had a load average of 50 to 130 throughout, so only shares of CPU are given.
+
+**Requests.** `perf` at 9,000 a second on six controllers put 3.7% of all samples, the generator's
+included, in rustls and ring. With three controllers in overload it was 2.4% of the nodes', and 1.3%
+more in copying. Checking tokens was about 0.2%, so a cache of them has nothing to save. Members
+share the generator's connections, and always did. A turn's messages are already one record.
+
+**Handshakes.** The same profile showed big-number arithmetic that only P-384 uses. Nobody had chosen
+that curve. It is `rcgen`'s default for keys, and rustls ranks it first for the exchange, whatever
+the order in its provider: putting X25519 first only added a retry, and so a round trip. It has to be
+left out. CPU for one mutual handshake, both ends, in memory, 200 at a time:
+
+| Certificates | Exchange | Two runs, µs | |
+|---|---|---|---|
+| P-384 | P-384 | 9,499, 9,115 | As it was |
+| P-256 | P-384 | 2,690, 3,432 | |
+| P-384 | X25519 | 4,764, 4,030 | A cluster whose keys were made before |
+| P-256 | X25519 | 617, 563 | |
+| **P-256** | **X25519** | **527, 529** | No session tickets, which diallers never used |
+| Ed25519 | X25519 | 434, 433 | With AES-128. Browsers would refuse the console |
+
+The price is 128 bits of security for 192. The 12,000 dials of a cold cluster of sixty controllers
+come to 6 s of CPU where they were 110, by arithmetic: that cluster was not started again. Each run of
+the benchmark also opens a connection from every thread to every node, some 600 at 35,000 a second,
+just as its load begins. That may be why the overloaded runs began behind. It is a guess.
+
+AES-128 would save 0.06 µs on a record of 1,500 bytes, of 0.94, so AES-256 stays. The Rust client now
+reads its socket 16 KiB at a time, as nodes do. That was not timed apart.
+
+**Measuring it.** What settles in overload is the noisiest figure there is. `scripts/measure-tls`
+compares CPU below the limit, and then walks each cluster up and down a staircase of rates, in turn.
+One short trial on the busy machine (`--scale 0.01 --controllers 3 --rate 6000 --pairs 1`) gave +0.2%
+for the servers' CPU, +9% for the generator's and 9% less rate. The two clusters' CPU differed by up
+to 22% in its other pairs, so that shows only that the script works.
+
 ## Seen to fail
 Each of these was done to the code, and failed the test named for it: a route without a decision, a
 route with a looser rule, no expiry, no limit on staleness, no check of the owner in reads, no check of

@@ -15,7 +15,7 @@ averages are given. Repeats differed by up to half.
 Prototypes before the project put a 150-byte version at 0.5 µs in an append-only file, against 5.2
 in `rocksdb`, 7 in `lsm-tree`, 10 in `fjall` and 18 in `redb`. Four appends through any of those
 use most or all of the budget. So entries and records are checksummed frames in one file, filled
-in memory and written in 512 KB blocks by the store's one thread. Each block has a summary with its
+in memory and written in 512 KB blocks by the store's one writing thread. Each block has a summary with its
 least and greatest identifier, so that a scan by identifier can skip it.
 
 Entry n points back to n - 1, and to n - 1 with its low bits cleared. Those pointers follow from

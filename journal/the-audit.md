@@ -11,6 +11,7 @@ mean something; wall times do not. The alternatives below were reasoned about, a
 
 Later, [on a quiet machine](../docs/results-one-machine.md), `scripts/measure-audit` **missed both targets**:
 60,020 a second, using half the cores, and a cold p99 52% higher beside audits on the same machine.
+[The second pass](#the-second-pass) is what was done about that.
 
 ## Replay against what was recorded, so that it need not be serial
 A transaction's inputs are already in the record: they are earlier entries. If every transaction
@@ -41,8 +42,8 @@ would read each block once, where this reads most blocks two or three times. But
 continue an identifier, and a page is *complete* for its span, which makes the merge trivial and
 gives the change feed its guarantee for nothing: no node remembers a reader.
 
-A replica copies items without decoding them. Streaming one replica's 148 MB took 424 ms of its
-thread, HTTP included: about 1.5 ms a page.
+A replica copies items without decoding them. At first it did that on its own thread, and streaming
+148 MB took 424 ms of it, HTTP included: about 1.5 ms a page.
 
 Completeness needs more than the floor: no pending vote may have a proposal at or below the cut. With
 that condition removed, the feed's test failed on its first run, at a transaction that was not whole.
@@ -82,7 +83,73 @@ about 200,000 a second if all 32 are real. That arithmetic was wrong: the busy m
 One pair of runs at scale 0.05 gave a cold p99 of 1,020 ms alone and 185 ms beside audits, which says
 only how noisy the machine was.
 
+## The second pass
+Again the machine was busy, with a load average of 70 to 140. The runs had 16 of its cores, and
+priority there. The record is 2 million objects loaded and about 430,000 transactions on six
+controllers, the same mix as on the quiet machine.
+
+### Speed
+`perf` put the programs at well under a third of the CPU. The rest, and the idle cores, came from these:
+
+| What | Now |
+|---|---|
+| One thread fetched a window and only then decoded it | Each controller's stream fetches a window ahead |
+| A window was one page of each controller, so with few of them the cores met every few milliseconds | 12 MB, however many there are |
+| Items were sorted after decoding, at some 200 bytes each | Rows are sorted, and decoded straight into their transaction |
+| The entry before each entry was searched for under a lock, back through a hot object's history | Appending finds it anyway, and hands it on |
+| Two checks were quadratic in a transaction's entries, of which loading makes hundreds | Binary searches |
+| Everything stopped for each save, and for a last one in a folder about to be deleted | Four shards save at a time, beside the work. A temporary folder gets no last save |
+| One thread freed millions of states | All do |
+
+They were made together, so their shares are not known.
+
+| Auditor | A second | CPU µs each | Cores busy, of 16 |
+|---|---|---|---|
+| Before | 22,000 | 268 | 5.9 |
+| With the above | 64,500, 61,600 | 154, 156 | 9.9, 9.6 |
+| With the cheaper store and VM of the same day | 80,300, 78,800 | 112, 114 | 9.0, 9.0 |
+
+In the last run's 5.4 s, examining took 3.1 s and storing entries 1.6 s, both on all cores. The serial
+fold took 64 ms and saving 6. Storing is not overlapped with examining, since each would wait for the
+other's locks. Decoding the next window fills the gaps.
+
+### Beside the traffic
+**Scans have left the replica's thread.** Reading from followers had spared nobody: a follower runs
+programs, votes and answers clients. Now the replica only notes which blocks exist, and a thread of the
+store's, at a low priority, gathers the page. The controller polls for it each millisecond, as it does
+for checkpoints, so it still has no thread of its own. FRAMES
+
+**The auditor's disk was the nodes' disk.** A loop of small writes and syncs, like a log's, ran beside it.
+With nothing else of ours running, its worst sync took 8 to 22 ms.
+
+| Auditor | Worst sync in each audit, ms | When |
+|---|---|---|
+| Before | 187 | At the last save |
+| Histories not synced in a temporary folder | 91, 101, 47, 108 | At exit |
+| Its folder in memory | 10 | |
+| New files not cut to length | 48, 44, 38 | Mostly as its 32 stores opened |
+SYNCS
+The second row was a surprise. Opening a store cut its history file to length zero, and ext4 takes that
+for a file being replaced, and writes all of it out when it is closed.
+
+**`nice` is not enough.** A thread at nice 19 still holds its core for a time slice, and the core does not
+count as idle when a node wakes. The idle scheduling class gives way at once. The script now uses it, and
+the manual says to. `--under 'nice -n 19'` measures as before.
+`scripts/measure-audit --scale 0.05 --seconds 6`, cold p99 in ms:
+
+| Version | Audits under | Alone | Beside audits |
+|---|---|---|---|
+| Before | `nice` | 93, 92, 76 | 109, 93, 109 |
+| Before the last two changes for the disk | `nice` | 89, 129, 85 | 153, 206, 175 |
+| The same | `chrt --idle` | 79, 124, 138 | 146, 132, 158 |
+FINAL
+The runs alone differ by more than the 20% in question, so none of this shows the aim met. The second
+row does show that a faster audit is a worse neighbour: it starts and ends more often, and takes more cores.
+
+Not built: slowing the pages down while a node is busy. An overloaded node already refuses them.
+
 ## Wrong guesses
+- I blamed the stall at an audit's start on 32 logs being filled with zeros. A log grows only when written.
 - I took it that a deploy, once acknowledged, is in force everywhere. A test deployed through one
   node and sent through another, which ran the old version. The audit was right to accept that, since
   the record names the version that ran. It is why the audit cannot say which version *should* have.
