@@ -109,7 +109,9 @@ They were made together, so their shares are not known.
 | With the above | 64,500, 61,600 | 154, 156 | 9.9, 9.6 |
 | With the cheaper store and VM of the same day | 80,300, 78,800 | 112, 114 | 9.0, 9.0 |
 
-In the last run's 5.4 s, examining took 3.1 s and storing entries 1.6 s, both on all cores. The serial
+With the record grown to 594,000, the final code ran at 96,000, 86,700 and 83,700 a second.
+
+In the 5.4 s of the table's last run, examining took 3.1 s and storing entries 1.6 s, both on all cores. The serial
 fold took 64 ms and saving 6. Storing is not overlapped with examining, since each would wait for the
 other's locks. Decoding the next window fills the gaps.
 
@@ -117,7 +119,9 @@ other's locks. Decoding the next window fills the gaps.
 **Scans have left the replica's thread.** Reading from followers had spared nobody: a follower runs
 programs, votes and answers clients. Now the replica only notes which blocks exist, and a thread of the
 store's, at a low priority, gathers the page. The controller polls for it each millisecond, as it does
-for checkpoints, so it still has no thread of its own. FRAMES
+for checkpoints, so it still has no thread of its own.
+Sending the page is still that thread's work. With HTTP/2 frames of 256 KiB and not 16, a whole audit
+took 1,130 to 1,280 ms of all the replicas' threads together, against 1,430 and 1,450.
 
 **The auditor's disk was the nodes' disk.** A loop of small writes and syncs, like a log's, ran beside it.
 With nothing else of ours running, its worst sync took 8 to 22 ms.
@@ -128,7 +132,8 @@ With nothing else of ours running, its worst sync took 8 to 22 ms.
 | Histories not synced in a temporary folder | 91, 101, 47, 108 | At exit |
 | Its folder in memory | 10 | |
 | New files not cut to length | 48, 44, 38 | Mostly as its 32 stores opened |
-SYNCS
+| Four stores open at a time | 14 | One audit |
+
 The second row was a surprise. Opening a store cut its history file to length zero, and ext4 takes that
 for a file being replaced, and writes all of it out when it is closed.
 
@@ -142,9 +147,10 @@ the manual says to. `--under 'nice -n 19'` measures as before.
 | Before | `nice` | 93, 92, 76 | 109, 93, 109 |
 | Before the last two changes for the disk | `nice` | 89, 129, 85 | 153, 206, 175 |
 | The same | `chrt --idle` | 79, 124, 138 | 146, 132, 158 |
-FINAL
+| With all of it | `chrt --idle` | 78, 81, 89 | 79, 103, 78 |
+
 The runs alone differ by more than the 20% in question, so none of this shows the aim met. The second
-row does show that a faster audit is a worse neighbour: it starts and ends more often, and takes more cores.
+row suggests that the faster audit was at first a worse neighbour, presumably because it starts and ends more often.
 
 Not built: slowing the pages down while a node is busy. An overloaded node already refuses them.
 

@@ -176,6 +176,10 @@ mod tests {
         progress.entries += WINDOW;
         progress.digest.at = HistoryId::cut_at(Time(progress.entries));
         workspace.keep_saving(progress).unwrap();
+        // So that a round takes the same steps on any disk.
+        while workspace.past.saving().unwrap() > 0 {
+            std::thread::sleep(SAVE_POLL);
+        }
         assert!(progress.entries - workspace.saved_entries <= workspace.unsaved_entries_max);
     }
 
