@@ -115,6 +115,9 @@ In the 5.4 s of the table's last run, examining took 3.1 s and storing entries 1
 fold took 64 ms and saving 6. Storing is not overlapped with examining, since each would wait for the
 other's locks. Decoding the next window fills the gaps.
 
+An export's columns are no longer turned into rows by one thread. An audit of those 594,000 took 5.7 s
+where it had taken 8.9, once each, and both gave the same digest.
+
 ### Beside the traffic
 **Scans have left the replica's thread.** Reading from followers had spared nobody: a follower runs
 programs, votes and answers clients. Now the replica only notes which blocks exist, and a thread of the
