@@ -1,6 +1,7 @@
 //! What nodes say to each other. Any message may be lost, delayed, repeated or overtaken.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_model::{
     AttemptId, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, RequestKey,
@@ -12,8 +13,10 @@ use smallvec::SmallVec;
 
 use crate::admission::Rank;
 use crate::api::{Failure, Found, Query, Receipt, Status};
+
 use crate::owner::Warmth;
 use crate::trace::Mark;
+use crate::traffic::Parcel;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -52,6 +55,8 @@ pub enum Message {
     Echo {
         life: u64,
         sent: u64,
+        /// How late the sender's own turns are.
+        lateness: Duration,
     },
     /// The sender has room only for ranks below this.
     Bar(Rank),
@@ -71,6 +76,17 @@ pub enum Message {
         read: u64,
         by: ControllerId,
     },
+
+    /// One of a transaction's messages, to or from a very busy replica, by way of its aide.
+    Parcel(Parcel),
+}
+
+impl Message {
+    /// The bulk of the traffic, all of which is sent again if it is lost.
+    pub fn may_be_funnelled(&self) -> bool {
+        use Message::*;
+        matches!(self, Run(_) | Home(_) | ForLeader { .. } | Relay(_) | Report { .. })
+    }
 }
 
 /// When a transaction began. It keeps this across attempts, and the older wins a conflict.
@@ -166,8 +182,10 @@ pub struct Stop {
     /// The leader that this replica had just heard from. So no prepare is ever sent to a
     /// controller without a recently confirmed leader.
     pub leader: NodeId,
-    /// Whether its controller has so much traffic that packets are worth saving.
-    pub is_busy: bool,
+    /// Its controller's pending votes, which tell whether packets are worth saving.
+    pub load: u32,
+    /// Whether the node was short of time, and so would make a poor aide.
+    pub is_behind: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,6 +13,16 @@ pub const TICK: Duration = ms(10);
 /// How often the store is asked for a stretch that it is gathering.
 pub const STRETCH_POLL: Duration = ms(1);
 
+/// How long a message that no client waits for may wait for company.
+pub const UNHURRIED_BEAT: Duration = ms(20);
+/// How often a very busy replica and its aides write to each other.
+pub const FUNNEL_BEAT: Duration = ms(3);
+/// A group batches for this part of its round trip, so replicas that are close do not wait at all.
+pub const BEATS_PER_ROUND_TRIP: u32 = 30;
+pub const BEAT_MAX: Duration = ms(4);
+/// How many beats an entry waits if it has nothing but outcomes.
+pub const BEATS_FOR_OUTCOMES: u32 = 4;
+
 /// Silence from a node that owes us work, after which it is pinged.
 pub const PING_AFTER: Duration = ms(150);
 /// Silence after a ping, after which a node is avoided.

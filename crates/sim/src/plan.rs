@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopwire_check::Shape;
 use hopwire_consensus::Tuning;
-use hopwire_controller::{Settings, Tolerance};
+use hopwire_controller::{Settings, Thrift, Tolerance};
 use hopwire_model::{Placement, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,7 +30,7 @@ pub struct Plan {
     /// The longest that input waits for a node's next turn. The longer, the larger the batches.
     pub turn_delay: Duration,
     pub chunk_bytes: usize,
-    pub busy_votes: usize,
+    pub thrift: Thrift,
     pub letters_max: usize,
     pub tolerance: Tolerance,
     pub cells: Shape,
@@ -74,7 +74,7 @@ impl Plan {
             sync_delay: us(random.pick(&[50, 1_000, 5_000, 20_000])),
             turn_delay: us(random.pick(&[0, 100, 2_000])),
             chunk_bytes: random.pick(&[1 << 9, 1 << 12, 1 << 20]),
-            busy_votes: [0, 3, Settings::BUSY_VOTES][(seed % 3) as usize],
+            thrift: [miserly(0), miserly(3), Thrift::default()][(seed % 3) as usize],
             letters_max: Settings::LETTERS_MAX,
             tolerance: if seed % 5 == 4 { TOUCHY } else { Tolerance::default() },
             cells: Shape {
@@ -107,7 +107,7 @@ impl Plan {
             sync_delay: ms(1),
             turn_delay: us(100),
             chunk_bytes: 1 << 20,
-            busy_votes: Settings::BUSY_VOTES,
+            thrift: Thrift::default(),
             tolerance: Tolerance::default(),
             faults: Vec::new(),
             ..Self::draw_any(seed)
@@ -119,6 +119,17 @@ impl Plan {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         random.set_stream(stream as u64);
         random
+    }
+}
+
+/// Does from this load on what a real replica does only when it is nearly full.
+fn miserly(load: u32) -> Thrift {
+    Thrift {
+        relay_load: load,
+        funnel_load: load,
+        aides: 1,
+        runs_per_turn: 2 + load as usize,
+        relief_margin: ms(load.into()),
     }
 }
 

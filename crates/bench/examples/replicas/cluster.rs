@@ -101,7 +101,7 @@ impl Node {
             seed: me.0.into(),
             trust_disk: false,
             tuning: Default::default(),
-            busy_votes: Settings::BUSY_VOTES,
+            thrift: Default::default(),
             letters_max: Settings::LETTERS_MAX,
             tolerance: Default::default(),
         };

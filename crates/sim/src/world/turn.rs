@@ -40,7 +40,7 @@ impl World {
             topology: self.plan.topology,
             seed: self.random.random(),
             trust_disk: false,
-            busy_votes: self.plan.busy_votes,
+            thrift: self.plan.thrift,
             letters_max: self.plan.letters_max,
             tolerance: self.plan.tolerance,
             tuning: self.plan.tuning.clone(),
