@@ -117,12 +117,16 @@ impl Context {
         NodeId::new(Some(controller), self.me.replica())
     }
 
-    /// The living replica that a program should go to next. After a detour that is one beside its
-    /// gateway again, where its votes are best reported.
+    /// The living replica that a program should go to next.
     pub fn next_stop(&self, run: &Run) -> Option<NodeId> {
         let owner = self.topology.owner(run.next_object());
-        let near_gateway = NodeId::new(Some(owner), run.gateway.replica());
-        let best = if run.needs_leader() { self.links.leader(owner) } else { near_gateway };
+        let best = if run.needs_leader() {
+            self.links.leader(owner)
+        } else if run.was_passed_on {
+            NodeId::new(Some(owner), run.gateway.replica())
+        } else {
+            self.nearest(owner)
+        };
         self.links.alive_from(best)
     }
 

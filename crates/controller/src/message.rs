@@ -114,6 +114,8 @@ pub struct Run {
     pub suspended: Option<(Need, Continuation)>,
     /// How often it was passed between replicas in search of one that could run it.
     pub detours: u8,
+    /// A full leader gave it to a follower. It goes on beside its gateway, where votes are reported.
+    pub was_passed_on: bool,
     /// The object whose pending write it is waiting for here.
     #[serde(skip)]
     pub waited_for: Option<ObjectId>,
@@ -131,6 +133,7 @@ impl Run {
             keeps_reads: false,
             suspended: None,
             detours: 0,
+            was_passed_on: false,
             waited_for: None,
         }
     }

@@ -20,7 +20,12 @@ use crate::message::{Ending, Homecoming, Message, Run, Stop};
 use crate::timing::{ELECTION_PATIENCE, RELAUNCH_AFTER, RUN_PATIENCE};
 
 impl<S: Store> Owner<S> {
-    pub fn handle_run(&mut self, run: Box<Run>, from: NodeId, cx: &mut Context) -> StoreResult<()> {
+    pub fn handle_run(
+        &mut self,
+        mut run: Box<Run>,
+        from: NodeId,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
         if let Some(leader) = self.leader(cx).filter(|&l| l != cx.me && run.needs_leader()) {
             cx.send(from, Message::LeaderIs(leader));
         }
@@ -33,12 +38,13 @@ impl<S: Store> Owner<S> {
             }
         }
         // A leader alone judges every vote, so it is the first to be full.
+        let is_plain = run.journey.launch == 1 && run.detours == 0 && run.contested.is_empty();
         if self.leading.is_some()
-            && run.detours == 0
-            && run.contested.is_empty()
+            && is_plain
             && let Some(&follower) = cx.relief.choose(&mut cx.random)
         {
             cx.count(Counter::RunPassedToFollower);
+            run.was_passed_on = true;
             detour(run, Some(follower), cx);
             return Ok(());
         }
