@@ -115,8 +115,10 @@ withdrawals. The gate was not being overwhelmed. It was open.
 | 1 | The gate acts at 50 ms. Barred requests wait at the gateway, unparsed, and draw a new rank. Gateways are told the bar | No collapse: 8,185 a second of 27,000 offered. But at 7,000, below capacity, **14% were not settled**. A hiccup barred the largest firm, one request was unlucky nine times, and the firm was marked as over its share |
 | 2 | Each caller waits in a line, first come first served (`ab52c54`) | 99.94% at 7,000. But 5,478 of 30,000: a node's bar swung between 1 and 10,000 a second every few seconds, and two programs in three were turned back on their way |
 | 3 | **A rank is the caller's open requests, so a bar is a window.** Gateways also apply a bar that many controllers share (`6ea64a3`) | 100% at 13,000, and **13,499 of 36,000**. Bars stayed mostly within a factor of five |
-| 4 | A caller that is often refused counts for more (`3a802ff`) | Before it, a flood of 100,000 a second cost the others 17%: it had a share at each of 21 gateways, and the largest firm at three. See the results for after |
+| 4 | A caller that is often refused counts for more (`3a802ff`) | Before it, a flood of 100,000 a second cost the others 17%: it had a share at each of 21 gateways, and the largest firm at three. In the end none, though other work had made the nodes faster by then |
 | 5 | A gateway's open requests may only double in 0.4 s (`cd326bd`) | Before it, a step to 40,000 cost three seconds at a third to a half of the rate, and 24,000 withdrawals. At twelve controllers about 1% of attempts are still withdrawn |
+| 6 | One cut takes at most half of the worst rank, and a caller counts for more only once three quarters are refused (`736c6a6`) | 4 had gone too far. Twelve controllers settled 33,695 of 40,000 with the busiest node at 0.65 of a core: it looked as if hiccups shut the largest firm out, and its refusals kept it out. After, 38,765 with that node at 0.98, though on a quieter machine |
+| 7 | A gateway remembers which controller sent a request back (`489c79e`) | With one controller short of processor and rude clients, 774,000 programs were started for 107,000 commits. After, 292,000 for 119,000 |
 
 The comparison of 2 and 3 is not clean. Between them we found that the builds were taking the nodes'
 cores in spite of their idle priority, since Linux shares the processor between sessions first. From the
@@ -130,6 +132,10 @@ can overreact to a hiccup at no cost but time. Only a caller that has waited a s
 **Clients pay for resends out of successes:** one for ten, and ten a second. We did not hold back first
 sends, as adaptive throttling does. A client that refuses its own caller's work would flatter the figures,
 and the node is the one that knows whose work to refuse.
+
+**A busy machine still costs the largest firm.** A node that is kept off its core looks just like a full one.
+With attempt 5, and builds starving the generator so that it sent in bursts, twelve controllers settled
+only 24,600 of 36,000. We did not run the first design beside it, so we cannot say that it would have done worse.
 
 ### What the tests found
 
@@ -148,4 +154,5 @@ and the node is the one that knows whose work to refuse.
   clients, at the price of a table of refused keys and of memory for each that waits.
 - **Refusing before the router.** A refusal still costs an HTTP/2 stream, a token's hash and reading the
   body. Leaving the body unread would reset streams, and HTTP/2 libraries hang up after too many.
-- **Stretching timeouts by the lag, and a lane for heartbeats.** With the queues short, leaders stopped changing.
+- **Stretching timeouts by the lag, and a lane for heartbeats.** With the queues short, no leader
+  changed for overload in any run from the second of attempt 3 on.
