@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
 use crate::health::Health;
+use crate::unhurried::Unhurried;
 use crate::{Error, Response, Trust};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -160,7 +161,7 @@ impl Endpoint {
             .keep_alive_timeout(silence - silence / 4)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES)
-            .handshake(TokioIo::new(stream))
+            .handshake(TokioIo::new(Unhurried::new(stream)))
             .await
             .map_err(|error| self.unreachable(error))?;
         tokio::spawn(connection);

@@ -16,6 +16,7 @@ mod scan;
 mod send;
 mod tokens;
 mod trust;
+mod unhurried;
 
 pub use answer::{Cluster, Deployed, Entry, InDoubt, Node, Object};
 pub use budget::ResendBudget;
