@@ -130,7 +130,7 @@ pub struct Args {
     /// Beside the traffic, keep sending five transactions that it could starve, and time them
     #[arg(long, help_heading = TUNING)]
     pub awkward: bool,
-    /// Generator threads [default: one for each 2,000 a second, up to half the cores]
+    /// Generator threads [default: one for each 4,000 a second, or 2,000 with --url]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256), help_heading = TUNING)]
     pub threads: Option<u16>,
 
@@ -182,7 +182,9 @@ impl Args {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         // On a machine of its own, the generator has no servers to leave room for.
         let most = if self.generator.is_some() { cores } else { cores.div_ceil(2) };
-        self.threads.unwrap_or(((rate / 2_000.0).ceil() as usize).clamp(1, most) as u16)
+        // A busier thread wakes less often for each request. Over a real network packets cost more.
+        let each = if self.url.is_empty() { 4_000.0 } else { 2_000.0 };
+        self.threads.unwrap_or(((rate / each).ceil() as usize).clamp(1, most) as u16)
     }
 }
 
