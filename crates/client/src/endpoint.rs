@@ -7,14 +7,17 @@ use bytes::Bytes;
 use http::header::RETRY_AFTER;
 use http::uri::{Authority, Scheme};
 use http::{HeaderMap, Request, Uri};
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Either, Full};
+use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::health::Health;
+use crate::pipeline::Outgoing;
 use crate::unhurried::Unhurried;
 use crate::{Error, Response, Trust};
 
@@ -23,7 +26,8 @@ const WINDOW_BYTES: u32 = 16 << 20;
 /// A node makes a system call for each frame of an answer, on the thread that also serves payments.
 const FRAME_BYTES: u32 = 256 << 10;
 
-type Sender = SendRequest<Full<Bytes>>;
+pub(crate) type Payload = Either<Full<Bytes>, Outgoing>;
+type Sender = SendRequest<Payload>;
 
 pub(crate) struct Endpoint {
     url: String,
@@ -71,11 +75,36 @@ impl Endpoint {
 
     pub async fn exchange(
         &self,
-        request: Request<Full<Bytes>>,
+        request: Request<Payload>,
         wait: Duration,
         silence: Duration,
     ) -> Result<Response, Error> {
-        let result = self.connect_and_transmit(request, wait, silence).await;
+        self.learn_from(self.connect_and_transmit(request, wait, silence).await)
+    }
+
+    /// The answers to a pipeline, if the node takes it over a connection that is open already.
+    pub async fn open_pipeline(
+        &self,
+        request: Request<Payload>,
+        wait: Duration,
+    ) -> Option<Incoming> {
+        let response = timeout(wait, self.open_sender()?.send_request(request)).await.ok()?.ok()?;
+        (response.status() == 200).then(|| response.into_body())
+    }
+
+    /// For a send that a pipeline has taken.
+    pub async fn await_line(
+        &self,
+        answer: oneshot::Receiver<Response>,
+        wait: Duration,
+    ) -> Result<Response, Error> {
+        self.learn_from(match timeout(wait, answer).await {
+            Ok(answer) => answer.map_err(|_| self.no_answer("its pipeline ended")),
+            Err(_) => Err(self.no_answer(format_args!("waited {wait:?}"))),
+        })
+    }
+
+    fn learn_from(&self, result: Result<Response, Error>) -> Result<Response, Error> {
         match &result {
             Ok(response) if response.blames_the_node() => self.health().handle_failure(),
             Ok(_) => self.health().handle_success(),
@@ -86,7 +115,7 @@ impl Endpoint {
 
     async fn connect_and_transmit(
         &self,
-        request: Request<Full<Bytes>>,
+        request: Request<Payload>,
         wait: Duration,
         silence: Duration,
     ) -> Result<Response, Error> {
@@ -103,7 +132,7 @@ impl Endpoint {
     async fn transmit(
         &self,
         mut sender: Sender,
-        request: Request<Full<Bytes>>,
+        request: Request<Payload>,
     ) -> Result<Response, Error> {
         let response =
             sender.try_send_request(request).await.map_err(|mut failure| {

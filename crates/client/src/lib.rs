@@ -11,6 +11,7 @@ mod error;
 mod health;
 mod operate;
 mod outcome;
+mod pipeline;
 mod read;
 mod scan;
 mod send;
