@@ -127,10 +127,6 @@ def transact(api: Api) -> None:
         payment = {"to": "account:b", "amount": amount}
         api.expect(status, SEND, payment, {"Idempotency-Key": key}, message="pay")
     api.expect(200, SEND)
-    again = {"number": 1, "object": "account:a", "message": "pay", "key": "paid"}
-    again["arguments"] = {"to": "account:b", "amount": 1}
-    told = json.loads(api.expect(200, "POST /v1/pipeline", json.dumps(again).encode()))
-    assert told["answer"]["history_id"] == api.expect(200, RECEIPT)["history_id"]
     api.expect(422, RECEIPT, key="refused")
     api.expect(404, RECEIPT, key="never")
     api.expect(404, "GET /v1/objects/{id}", id="account:never")

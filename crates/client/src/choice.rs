@@ -18,10 +18,6 @@ impl Client {
     /// The first near node that has not failed lately, or else the one that failed longest ago.
     /// Silent ones come last.
     pub(crate) fn best_endpoint(&self) -> &Endpoint {
-        &self.endpoints[self.best_place()]
-    }
-
-    pub(crate) fn best_place(&self) -> usize {
         let rank = |endpoint: &Endpoint| {
             let health = endpoint.health();
             let round_trip = health.round_trip().filter(|_| self.prefers_nearest);
@@ -29,7 +25,8 @@ impl Client {
         };
         let best = self.endpoints.iter().map(rank).min().unwrap_or_default();
         let good_enough = (best.0, best.1.saturating_add(NEAR));
-        self.endpoints.iter().position(|endpoint| rank(endpoint) <= good_enough).unwrap_or(0)
+        let found = self.endpoints.iter().find(|endpoint| rank(endpoint) <= good_enough);
+        found.unwrap_or(&self.endpoints[0])
     }
 
     /// Starts those that are due. A client that is not used sends none.

@@ -7,22 +7,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderName, HeaderValue, Method, Request};
-use http_body_util::{Either, Full};
+use http_body_util::Full;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::backoff::Backoff;
 use crate::endpoint::Endpoint;
-use crate::pipeline::{Outgoing, Pipeline};
 use crate::{Error, Problem, ResendBudget, Trust};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
 /// Time for a node's own `unknown` to arrive, before the client stops listening.
 const GRACE: Duration = Duration::from_secs(1);
-/// After a node has declined a pipeline.
-const REOPEN_AFTER: Duration = Duration::from_secs(5);
 /// With no other node to turn to, hanging up on a busy one gains nothing.
 const SILENCE_ALONE: Duration = Duration::from_secs(12);
 
@@ -34,10 +31,8 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 pub struct Client {
     pub(crate) endpoints: Arc<[Endpoint]>,
     pub(crate) budget: Arc<ResendBudget>,
-    /// This caller's, one for each endpoint.
-    pub(crate) pipelines: Arc<[Pipeline]>,
     authorization: HeaderValue,
-    pub(crate) timeout: Duration,
+    timeout: Duration,
     timeout_header: HeaderValue,
     pub(crate) patience: Duration,
     silence: Duration,
@@ -69,7 +64,6 @@ impl Client {
         let endpoints = endpoints(urls)?;
         Ok(Self {
             silence: silence_for(&endpoints),
-            pipelines: pipelines(&endpoints),
             endpoints,
             budget: Arc::default(),
             authorization: authorization(token.as_ref())?,
@@ -92,14 +86,12 @@ impl Client {
     #[must_use]
     pub fn with_trust(mut self, trust: &Trust) -> Self {
         self.endpoints = self.endpoints.iter().map(|endpoint| endpoint.trusting(trust)).collect();
-        self.pipelines = pipelines(&self.endpoints);
         self
     }
 
     /// Speaks for another caller, over the same connections.
     pub fn with_token(mut self, token: &str) -> Result<Self, Error> {
         self.authorization = authorization(token)?;
-        self.pipelines = pipelines(&self.endpoints);
         Ok(self)
     }
 
@@ -154,14 +146,10 @@ impl Client {
     ) -> Result<Response, Error> {
         self.send_probes();
         let response = self.ask(self.best_endpoint(), method, path, key, body.into()).await?;
-        Ok(self.earn_from(response))
-    }
-
-    pub(crate) fn earn_from(&self, response: Response) -> Response {
         if !matches!(response.status, 429 | 500..) {
             self.budget.earn();
         }
-        response
+        Ok(response)
     }
 
     pub(crate) async fn ask(
@@ -174,7 +162,7 @@ impl Client {
     ) -> Result<Response, Error> {
         let content_type =
             if body.starts_with(b"\0asm") { "application/wasm" } else { "application/json" };
-        let mut request = Request::new(Either::Left(Full::new(body)));
+        let mut request = Request::new(Full::new(body));
         *request.method_mut() = method;
         *request.uri_mut() = endpoint.uri(path)?;
         let headers = request.headers_mut();
@@ -187,26 +175,7 @@ impl Client {
             key.set_sensitive(true);
             headers.insert(IDEMPOTENCY_KEY, key);
         }
-        endpoint.exchange(request, self.wait(), self.silence).await
-    }
-
-    pub(crate) fn wait(&self) -> Duration {
-        self.timeout.saturating_add(GRACE)
-    }
-
-    /// Opens the pipeline to the node in this place, and serves it to its end.
-    pub(crate) async fn run_pipeline(self, place: usize) {
-        let (endpoint, pipeline) = (&self.endpoints[place], &self.pipelines[place]);
-        let lines = Arc::default();
-        let mut request = Request::new(Either::Right(Outgoing(Arc::clone(&lines))));
-        *request.method_mut() = Method::POST;
-        *request.uri_mut() = endpoint.uri("/v1/pipeline").expect("it is a path");
-        request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
-        match endpoint.open_pipeline(request, self.wait()).await {
-            Some(answers) => pipeline.serve(&lines, answers).await,
-            None => tokio::time::sleep(REOPEN_AFTER).await,
-        }
-        pipeline.close(&lines);
+        endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await
     }
 
     /// Makes a request that is safe to repeat, until some node gives a lasting answer.
@@ -234,10 +203,6 @@ impl Client {
     pub(crate) async fn fetch(&self, path: &str) -> Result<Response, Error> {
         self.request_patiently(Method::GET, path, Bytes::new()).await
     }
-}
-
-fn pipelines(endpoints: &[Endpoint]) -> Arc<[Pipeline]> {
-    endpoints.iter().map(|_| Pipeline::default()).collect()
 }
 
 fn silence_for(endpoints: &[Endpoint]) -> Duration {

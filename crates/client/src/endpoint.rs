@@ -7,17 +7,14 @@ use bytes::Bytes;
 use http::header::RETRY_AFTER;
 use http::uri::{Authority, Scheme};
 use http::{HeaderMap, Request, Uri};
-use http_body_util::{BodyExt, Either, Full};
-use hyper::body::Incoming;
+use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::health::Health;
-use crate::pipeline::Outgoing;
 use crate::unhurried::Unhurried;
 use crate::{Error, Response, Trust};
 
@@ -26,8 +23,7 @@ const WINDOW_BYTES: u32 = 16 << 20;
 /// A node makes a system call for each frame of an answer, on the thread that also serves payments.
 const FRAME_BYTES: u32 = 256 << 10;
 
-pub(crate) type Payload = Either<Full<Bytes>, Outgoing>;
-type Sender = SendRequest<Payload>;
+type Sender = SendRequest<Full<Bytes>>;
 
 pub(crate) struct Endpoint {
     url: String,
@@ -75,36 +71,11 @@ impl Endpoint {
 
     pub async fn exchange(
         &self,
-        request: Request<Payload>,
+        request: Request<Full<Bytes>>,
         wait: Duration,
         silence: Duration,
     ) -> Result<Response, Error> {
-        self.learn_from(self.connect_and_transmit(request, wait, silence).await)
-    }
-
-    /// The answers to a pipeline, if the node takes it over a connection that is open already.
-    pub async fn open_pipeline(
-        &self,
-        request: Request<Payload>,
-        wait: Duration,
-    ) -> Option<Incoming> {
-        let response = timeout(wait, self.open_sender()?.send_request(request)).await.ok()?.ok()?;
-        (response.status() == 200).then(|| response.into_body())
-    }
-
-    /// For a send that a pipeline has taken.
-    pub async fn await_line(
-        &self,
-        answer: oneshot::Receiver<Response>,
-        wait: Duration,
-    ) -> Result<Response, Error> {
-        self.learn_from(match timeout(wait, answer).await {
-            Ok(answer) => answer.map_err(|_| self.no_answer("its pipeline ended")),
-            Err(_) => Err(self.no_answer(format_args!("waited {wait:?}"))),
-        })
-    }
-
-    fn learn_from(&self, result: Result<Response, Error>) -> Result<Response, Error> {
+        let result = self.connect_and_transmit(request, wait, silence).await;
         match &result {
             Ok(response) if response.blames_the_node() => self.health().handle_failure(),
             Ok(_) => self.health().handle_success(),
@@ -115,7 +86,7 @@ impl Endpoint {
 
     async fn connect_and_transmit(
         &self,
-        request: Request<Payload>,
+        request: Request<Full<Bytes>>,
         wait: Duration,
         silence: Duration,
     ) -> Result<Response, Error> {
@@ -132,7 +103,7 @@ impl Endpoint {
     async fn transmit(
         &self,
         mut sender: Sender,
-        request: Request<Payload>,
+        request: Request<Full<Bytes>>,
     ) -> Result<Response, Error> {
         let response =
             sender.try_send_request(request).await.map_err(|mut failure| {

@@ -11,7 +11,6 @@ mod error;
 mod health;
 mod operate;
 mod outcome;
-mod pipeline;
 mod read;
 mod scan;
 mod send;

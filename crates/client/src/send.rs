@@ -5,7 +5,6 @@ use serde::Serialize;
 
 use crate::backoff::Backoff;
 use crate::client::escaped;
-use crate::pipeline::{Offer, SendLine};
 use crate::{Client, Error, Outcome};
 
 /// A random idempotency key.
@@ -60,18 +59,6 @@ impl Client {
         arguments: &impl Serialize,
         key: &str,
     ) -> Outcome {
-        self.send_probes();
-        let (place, timeout_ms) = (self.best_place(), self.timeout.as_millis());
-        let line = SendLine { number: 0, object, message, key, timeout_ms, arguments };
-        match self.pipelines[place].offer(line) {
-            Offer::Taken(answer) => {
-                let answer = self.endpoints[place].await_line(answer, self.wait()).await;
-                let answer = answer.map(|response| self.earn_from(response));
-                return answer.map_or_else(Outcome::from_error, |it| Outcome::from_response(&it));
-            }
-            Offer::OpenNow => drop(tokio::spawn(self.clone().run_pipeline(place))),
-            Offer::Declined => {}
-        }
         let Ok(body) = serde_json::to_vec(arguments) else {
             return Outcome::from_error(Error::InvalidText("JSON"));
         };

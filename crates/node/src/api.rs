@@ -9,7 +9,6 @@ mod door;
 mod feed;
 mod input;
 mod openapi;
-mod pipeline;
 mod places;
 mod privacy;
 mod problem;
@@ -50,8 +49,6 @@ pub struct Api {
     metrics: Arc<Metrics>,
     /// For transactions and reads only: an overloaded node must still obey its operator.
     places: Places,
-    /// Apart, so that open pipelines leave room for their sends.
-    pipeline_places: Places,
     door: Door,
     enquiries: Enquiries,
 }
@@ -73,7 +70,6 @@ impl Api {
             replica,
             metrics,
             places,
-            pipeline_places: Places::new(me),
             door,
             enquiries: Enquiries::default(),
         })

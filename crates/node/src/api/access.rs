@@ -94,15 +94,6 @@ impl Rule {
         Ok(knock)
     }
 
-    /// For each further use of a request that was admitted, since its token may be revoked meanwhile.
-    pub fn admit_again(self, api: &Api, hash: Digest) -> Result<Caller, Problem> {
-        let credential = credential(api, &api.replica.catalog(), hash).ok_or_else(out_of_touch)?;
-        let touch = api.replica.touch().map(|Touch { time, at }| (time, clock::now().since(at)));
-        check_in_force(&credential, touch.map(|(time, age)| time + age))?;
-        self.check_touch(touch.map(|(_, age)| age), hash == api.config.operator_token_hash)?;
-        self.check_role(credential.caller.role).map(|()| credential.caller)
-    }
-
     /// The founding token can look at a node that has never reached the directory.
     fn check_touch(self, age: Option<Duration>, is_founding: bool) -> Result<(), Problem> {
         let is_believed = match self {

@@ -6,10 +6,9 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
 use hopwire_model::{HistoryId, ObjectId, RequestKey};
+use http::HeaderMap;
 use http::request::Parts;
-use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::Api;
@@ -83,22 +82,15 @@ pub fn key(text: &str) -> Result<RequestKey, Problem> {
 }
 
 pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
-    let number = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
-    timeout_of(headers.get("hopwire-timeout-ms").map(|value| number(value).unwrap_or(0)))
-}
-
-pub fn timeout_of(milliseconds: Option<u64>) -> Result<Duration, Problem> {
-    match milliseconds {
-        None => Ok(TIMEOUT_DEFAULT),
-        Some(0) => {
-            Err(Code::InvalidParameter.because("`Hopwire-Timeout-Ms` must be a positive integer"))
-        }
-        Some(milliseconds) => Ok(Duration::from_millis(milliseconds).min(TIMEOUT_MAX)),
+    let Some(value) = headers.get("hopwire-timeout-ms") else { return Ok(TIMEOUT_DEFAULT) };
+    match value.to_str().ok().and_then(|text| text.parse().ok()) {
+        Some(milliseconds @ 1..) => Ok(Duration::from_millis(milliseconds).min(TIMEOUT_MAX)),
+        _ => Err(Code::InvalidParameter.because("`Hopwire-Timeout-Ms` must be a positive integer")),
     }
 }
 
 /// An empty body is `null`.
-pub fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Problem> {
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     let parsed = serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes });
     parsed.map_err(|error| match error.is_data() {
         true => Code::InvalidArguments.because(error),

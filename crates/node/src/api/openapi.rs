@@ -12,14 +12,14 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::Timeout;
-use super::{activity, catalog, cluster, feed, pipeline, read, scan, send, tokens};
+use super::{activity, catalog, cluster, feed, read, scan, send, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Hopwire", description = "Send messages to objects, and read their histories."),
     paths(
         document, send::send, read::object, read::history, read::receipt, read::owner, read::now,
-        pipeline::pipeline, catalog::programs, catalog::deploy, catalog::relocate,
+        catalog::programs, catalog::deploy, catalog::relocate,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,
         feed::feed, scan::kind, scan::stretch, cluster::controllers,
         catalog::modules, catalog::module,

@@ -131,15 +131,6 @@ impl Problem {
         self.code == Code::Overloaded
     }
 
-    pub fn status(&self) -> StatusCode {
-        self.code.status()
-    }
-
-    /// For `Retry-After`.
-    pub fn wait_seconds(&self) -> Option<u16> {
-        (self.outcome == Outcome::Aborted).then_some(self.retry_after_seconds)
-    }
-
     pub fn about(self, object: impl Display) -> Self {
         Self { object: Some(object.to_string()), ..self }
     }
@@ -204,8 +195,8 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let mut response = super::json(self.code.status(), &self);
         let headers = response.headers_mut();
-        if let Some(seconds) = self.wait_seconds() {
-            headers.insert(header::RETRY_AFTER, seconds.into());
+        if self.outcome == Outcome::Aborted {
+            headers.insert(header::RETRY_AFTER, self.retry_after_seconds.into());
         } else if self.code == Code::Unauthorized {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

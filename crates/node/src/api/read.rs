@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::response::IntoResponse;
 use hopwire_controller::{Answer, Found, Query, Request};
 use hopwire_directory::Catalog;
 use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Role, Seq};
@@ -17,7 +16,7 @@ use super::access::Authorized;
 use super::door::Pass;
 use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
-use super::send::{Committed, Refused, Settled};
+use super::send::{self, Committed, Refused};
 use super::{Api, Reply, Shared, catalog, ok, ok_in, privacy};
 
 const ENTRIES_DEFAULT: u32 = 100;
@@ -187,7 +186,7 @@ pub async fn receipt(
     let (_, found) = read(&api, Query::Receipt { object, key }, None, pass).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
-    Ok(Settled::of(receipt.ok_or_else(|| Code::NotFound.because(unsettled))?).into_response())
+    receipt.map(|found| send::settled(&found, &[])).ok_or_else(|| Code::NotFound.because(unsettled))
 }
 
 /// The controller that owns an object, whether or not the object exists.

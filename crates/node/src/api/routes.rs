@@ -14,8 +14,7 @@ use super::access::{Authorized, Rule};
 use super::input::InPath;
 use super::problem::{Code, Problem};
 use super::{
-    Api, Reply, Shared, activity, catalog, cluster, feed, openapi, pipeline, read, scan, send,
-    tokens,
+    Api, Reply, Shared, activity, catalog, cluster, feed, openapi, read, scan, send, tokens,
 };
 use crate::console;
 
@@ -33,7 +32,6 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::POST, "/v1/objects/{id}/{message}", Senders, send::send),
         route(Method::POST, "/v1/objects/{id}/history", Senders, send_to_reserved_name),
         route(Method::POST, "/v1/objects/{id}/owner", Senders, send_to_reserved_name),
-        route(Method::POST, "/v1/pipeline", Senders, pipeline::pipeline),
         route(Method::GET, "/v1/objects/{id}", Callers, read::object),
         route(Method::GET, "/v1/objects/{id}/history", Callers, read::history),
         route(Method::GET, "/v1/objects/{id}/owner", Callers, read::owner),

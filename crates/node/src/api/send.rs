@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::extract::{Request as HttpRequest, State};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use bytes::Bytes;
 use hopwire_controller::{Answer, Failure, Receipt, Request};
 use hopwire_directory::Catalog;
@@ -61,19 +61,12 @@ struct Run<'a> {
 }
 
 /// A request that has arrived whole.
-pub struct Sending {
-    pub object: ObjectId,
-    pub message: String,
-    pub body: Vec<u8>,
-    pub key: RequestKey,
-    pub timeout: Duration,
-    pub parent: Option<Parent>,
-}
-
-/// It is shown as [`Committed`] or [`Refused`].
-pub struct Settled {
-    receipt: Box<Receipt>,
-    route: Vec<NodeId>,
+struct Sending {
+    object: ObjectId,
+    message: String,
+    body: Vec<u8>,
+    key: RequestKey,
+    parent: Option<Parent>,
 }
 
 /// Runs a transaction, exactly once for each key.
@@ -102,6 +95,7 @@ pub async fn send(
     InPath((id, message)): InPath<(String, String)>,
     request: HttpRequest,
 ) -> Reply {
+    let began = clock::now();
     let mut place = api.places.take(&caller)?;
     let (key, timeout) =
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
@@ -109,30 +103,26 @@ pub async fn send(
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
-    let sending = Sending { object, message, body, key, timeout, parent };
-    Ok(sending.settle(&api, caller).await?.into_response())
+    let sending = Sending { object, message, body, key, parent };
+    let role = caller.role;
+    let answer = sending.put(&api, &caller, timeout).await.inspect_err(|problem| {
+        if problem.is_overloaded() {
+            api.metrics.count_refusal();
+        }
+    })?;
+    api.metrics.count_send(&answer, clock::now().since(began));
+    match answer {
+        Answer::Settled { receipt, .. } if role == Role::Member => Ok(settled(&receipt, &[])),
+        Answer::Failed(failure) if role == Role::Member => Err(privacy::discreet(&api, failure)),
+        Answer::Settled { receipt, route } => Ok(settled(&receipt, &route)),
+        other => Err(Problem::instead_of(other)),
+    }
 }
 
 impl Sending {
-    pub async fn settle(self, api: &Api, caller: Caller) -> Result<Settled, Problem> {
-        let (role, began) = (caller.role, clock::now());
-        let answer = self.put(api, &caller).await.inspect_err(|problem| {
-            if problem.is_overloaded() {
-                api.metrics.count_refusal();
-            }
-        })?;
-        api.metrics.count_send(&answer, clock::now().since(began));
-        match answer {
-            Answer::Settled { receipt, .. } if role == Role::Member => Ok(Settled::of(receipt)),
-            Answer::Failed(failure) if role == Role::Member => Err(privacy::discreet(api, failure)),
-            Answer::Settled { receipt, route } => Ok(Settled { receipt, route }),
-            other => Err(Problem::instead_of(other)),
-        }
-    }
-
     /// The body is parsed only once there is room, so that a refusal costs little.
-    async fn put(self, api: &Api, caller: &Caller) -> Result<Answer, Problem> {
-        let Self { object, message, body, key, timeout, parent } = self;
+    async fn put(self, api: &Api, caller: &Caller, timeout: Duration) -> Result<Answer, Problem> {
+        let Self { object, message, body, key, parent } = self;
         let owner = api.config.topology().owner(&object);
         let mut knock = api.door.knock(caller, Some(owner), timeout).with_key(&key);
         let mut pass = knock.enter().await?;
@@ -150,40 +140,17 @@ impl Sending {
     }
 }
 
-impl Settled {
-    /// Without its route.
-    pub fn of(receipt: Box<Receipt>) -> Self {
-        Self { receipt, route: Default::default() }
-    }
-
-    pub fn status(&self) -> StatusCode {
-        match self.receipt.record.verdict {
-            Verdict::Returned(_) => StatusCode::OK,
-            Verdict::Refused { .. } => StatusCode::UNPROCESSABLE_ENTITY,
+pub fn settled(Receipt { history_id, record }: &Receipt, route: &[NodeId]) -> Response {
+    let run = Run { history_id: *history_id, hops: record.hops, attempts: record.attempts, route };
+    match &record.verdict {
+        Verdict::Returned(result) => {
+            let result = value::render(result);
+            json(StatusCode::OK, &Committed { outcome: "committed", result, run })
         }
-    }
-}
-
-impl Serialize for Settled {
-    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        let (Receipt { history_id, record }, route) = (&*self.receipt, &self.route);
-        let run =
-            Run { history_id: *history_id, hops: record.hops, attempts: record.attempts, route };
-        match &record.verdict {
-            Verdict::Returned(result) => {
-                Committed { outcome: "committed", result: value::render(result), run }
-                    .serialize(out)
-            }
-            Verdict::Refused { code, message } => {
-                Refused { outcome: "refused", code, message, run }.serialize(out)
-            }
+        Verdict::Refused { code, message } => {
+            let refused = Refused { outcome: "refused", code, message, run };
+            json(StatusCode::UNPROCESSABLE_ENTITY, &refused)
         }
-    }
-}
-
-impl IntoResponse for Settled {
-    fn into_response(self) -> Response {
-        json(self.status(), &self)
     }
 }
 

@@ -24,9 +24,6 @@ use crate::tls::{Stream, Tls};
 /// A firm sends all its transactions down one connection, and each waits a wide-area round trip.
 const STREAMS_MAX: u32 = 16_384;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-/// With the next, it bounds what a pipeline holds for a client that takes no answers.
-const STREAM_WINDOW_BYTES: u32 = 256 << 10;
-const STREAM_UNSENT_BYTES_MAX: usize = 64 << 10;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
 /// It also ends an idle HTTP/1.1 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -81,8 +78,6 @@ async fn serve_connection(
             // A client that gives up on all its requests at once is not attacking.
             .max_pending_accept_reset_streams(STREAMS_MAX as usize)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .max_send_buf_size(STREAM_UNSENT_BYTES_MAX)
             .max_header_list_size(HEADER_BYTES_MAX)
             .serve_connection(stream, service)
             .await

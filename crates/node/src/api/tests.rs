@@ -2,7 +2,6 @@
 
 mod access;
 mod connections;
-mod pipelines;
 
 use axum::body::Body;
 use hopwire_controller::{Answer, Failure, Request as Asked};
@@ -46,10 +45,6 @@ impl TestNode {
     }
 
     fn start(&self) -> Arc<Api> {
-        self.start_with_catalog().0
-    }
-
-    fn start_with_catalog(&self) -> (Arc<Api>, tokio::sync::watch::Sender<Arc<Catalog>>) {
         let (operator_token_hash, rehearsal) = (Digest::of(b"sesame"), self.rehearsal);
         let config =
             ClusterConfig { operator_token_hash, rehearsal, ..crate::config::tests::example() };
@@ -68,7 +63,7 @@ impl TestNode {
                 });
             }
         });
-        (Api::new(NodeId(3), Arc::new(config), replica, Arc::default()), catalog)
+        Api::new(NodeId(3), Arc::new(config), replica, Arc::default())
     }
 
     async fn ask(&self, line: &str, headers: &[(&str, &str)], body: &str) -> Told {

@@ -17,7 +17,7 @@ impl Parent {
         Self::parse(headers.get("traceparent")?.to_str().ok()?)
     }
 
-    pub fn parse(text: &str) -> Option<Self> {
+    pub(super) fn parse(text: &str) -> Option<Self> {
         let mut parts = text.split('-');
         let [version] = bytes(parts.next())?;
         let (trace_id, span_id) = (bytes(parts.next())?, bytes(parts.next())?);
