@@ -39,6 +39,9 @@ pub struct EventLoop<'a> {
     alarm: Alarm,
     arrived: Arrived,
     waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
+    /// Handlers run at once on their own thread, so these wait until the turn has published the
+    /// catalog that they may speak of.
+    answers: Vec<(oneshot::Sender<Answer>, Answer)>,
     tickets_issued: u64,
     gatherings: Gatherings,
     progress: Progress,
@@ -64,6 +67,7 @@ impl<'a> EventLoop<'a> {
             alarm: Alarm::new()?,
             arrived: Arrived::default(),
             waiting: HashMap::default(),
+            answers: Vec::new(),
             tickets_issued: 0,
             gatherings: Gatherings::default(),
             progress: Progress::default(),
@@ -120,6 +124,10 @@ impl<'a> EventLoop<'a> {
         let now = clock::now();
         if let Some(time) = self.replica.time_if_current(now) {
             self.surroundings.inbox.touch.send_replace(Some(Touch { at: now, time }));
+        }
+        for (reply, answer) in self.answers.drain(..) {
+            // The client may have gone. Its receipt is there when it comes back.
+            let _ = reply.send(answer);
         }
         self.progress.report(now, || self.replica.status(now));
         Ok(())
@@ -202,8 +210,7 @@ impl<'a> EventLoop<'a> {
                 Output::Write(write) => writes.push(write),
                 Output::Answer { ticket, answer } => {
                     let reply = self.waiting.remove(&ticket).expect("a request is answered once");
-                    // The client may have gone. Its receipt is there when it comes back.
-                    let _ = reply.send(answer);
+                    self.answers.push((reply, answer));
                 }
                 Output::Trace { ticket, trace } => {
                     self.surroundings.observer.handle_trace(ticket, &trace)
@@ -233,7 +240,7 @@ impl<'a> EventLoop<'a> {
     }
 }
 
-/// Goes to the back of the runtime's queue, behind the handlers of requests that were read along
+/// Goes to the back of the runtime's queue, behind the readers of peers that were ready along
 /// with whatever woke this task. Tokio's own `yield_now` would also poll the sockets again.
 async fn let_others_run() {
     let mut yielded = false;

@@ -1,5 +1,4 @@
-//! How the HTTP handlers reach the event loop. Both ends are on one thread, so these channels
-//! only order tasks: they make no system call.
+//! How the HTTP handlers, on their thread, reach the event loop on the replica's.
 
 use std::sync::Arc;
 

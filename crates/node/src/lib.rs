@@ -1,7 +1,7 @@
 //! One replica as a process: everything with I/O around [`hopwire_controller::Replica`].
 //!
-//! One thread runs the peer sockets, the HTTP API and the replica, so a message costs no hand-off
-//! between threads. A second thread waits for the log to sync. Follow a payment through
+//! One thread runs the peer sockets and the replica, so a message costs no hand-off between
+//! threads. A second serves clients, and a third waits for the log to sync. Follow a payment through
 //! `api::send`, `inbox`, `event_loop`, and from there to `peer` and `log_thread`.
 
 mod api;
@@ -12,6 +12,7 @@ mod data_dir;
 mod error;
 mod event_loop;
 mod frame;
+mod http_thread;
 mod inbox;
 mod listener;
 mod log_thread;

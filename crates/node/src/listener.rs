@@ -19,6 +19,18 @@ pub struct Listener {
     places: Arc<Semaphore>,
 }
 
+/// A listener on its way to another runtime.
+pub struct Detached {
+    socket: std::net::TcpListener,
+    places: Arc<Semaphore>,
+}
+
+impl Detached {
+    pub fn attach(self) -> io::Result<Listener> {
+        Ok(Listener { socket: TcpListener::from_std(self.socket)?, places: self.places })
+    }
+}
+
 impl Listener {
     /// While `places` connections hold their permits, further ones wait in the kernel's backlog.
     pub fn bind(host: &str, port: u16, places: usize) -> Result<Self, NodeError> {
@@ -42,6 +54,10 @@ impl Listener {
                 }
             }
         }
+    }
+
+    pub fn detach(self) -> io::Result<Detached> {
+        Ok(Detached { socket: self.socket.into_std()?, places: self.places })
     }
 
     #[cfg(test)]

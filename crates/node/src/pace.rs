@@ -27,7 +27,7 @@ const WINDOW: Duration = Duration::from_millis(50);
 
 /// A runtime on this thread that rests, whenever it has nothing left to run, before it looks for
 /// more. The rest blocks the thread on purpose: waiting on the sockets would end it early.
-pub fn paced_runtime(messages_sent: Counter) -> io::Result<LocalRuntime> {
+pub fn paced_runtime(mut builder: Builder, messages_sent: Counter) -> io::Result<LocalRuntime> {
     let pace = Arc::new(Mutex::new(Pace::default()));
     let waking = pace.clone();
     let wake = move || waking.lock().expect("one thread").wake(clock::now(), messages_sent.get());
@@ -36,7 +36,7 @@ pub fn paced_runtime(messages_sent: Counter) -> io::Result<LocalRuntime> {
             std::thread::sleep(rest);
         }
     };
-    Builder::new_current_thread()
+    builder
         .enable_all()
         .on_thread_unpark(wake)
         .on_thread_park(rest)

@@ -9,6 +9,7 @@ use hopwire_controller::{Replica, Saved, Settings};
 use hopwire_model::{NodeId, StoreError};
 use hopwire_store::Opened;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{error, info, warn};
 
@@ -21,7 +22,7 @@ use crate::metrics::Metrics;
 use crate::observe::{Observer, TraceOptions};
 use crate::peer::{self, Peers};
 use crate::tls::{KeyFolder, Tls};
-use crate::{NodeError, api, clock, inbox, pace};
+use crate::{NodeError, api, clock, http_thread, inbox, pace};
 
 /// A disk that needs more repairs than this within the window is not worth another.
 const REPAIRS_MAX: usize = 5;
@@ -49,7 +50,8 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
     options.listen.iter().try_for_each(|host| options.config.check_host(host))?;
     raise_open_files_limit();
     let metrics = Arc::new(Metrics::default());
-    let runtime = pace::paced_runtime(metrics.messages_sent.clone()).map_err(NodeError::System)?;
+    let runtime = pace::paced_runtime(Builder::new_current_thread(), metrics.messages_sent.clone())
+        .map_err(NodeError::System)?;
     // As a task it takes its turn in the queue. The future given to `block_on` would jump it.
     let node = runtime.spawn_local(serve(options, metrics));
     let ended = runtime.block_on(node);
@@ -68,7 +70,9 @@ async fn serve(options: NodeOptions, metrics: Arc<Metrics>) -> Result<(), NodeEr
         Peers::start(options.node, config.clone(), tls.clone(), peer_listener, metrics.clone())
             .map_err(NodeError::System)?;
     let api = api::Api::new(options.node, config.clone(), replica, metrics.clone());
-    tokio::spawn(api::serve(http_listener, tls, api));
+    let serve_clients = |listener| api::serve(listener, tls, api);
+    http_thread::start(http_listener, metrics.messages_sent.clone(), serve_clients)
+        .map_err(NodeError::System)?;
     let address = config.address(options.node);
     info!(node = %options.node, peer = address.peer, url = address.url, "listening");
 
