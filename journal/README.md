@@ -40,7 +40,7 @@ Read these in order.
 | [Letters](letters.md) | A letter is an object, and its delivery destroys it | A second run at the owner could have dropped one in silence |
 | [Access](access.md) | Hashes of tokens on every node, and ownership as a field | Read as a rival would read it, Tallyhall let a buyer take from the seller |
 | [The clients](the-client.md) | Never say `aborted` without proof | A proxy's 503 could pass for an abort |
-| [The front door](the-front-door.md) | Check a run from a stream of the record | A GET for each object took half an hour |
+| [The front door](the-front-door.md) | Clients get a thread of their own, and no batched protocol | Every request went out in two packets |
 | [The audit](the-audit.md) | Replay each transaction against the recorded past, so in parallel | An acknowledged deployment is not yet in force everywhere |
 | [The console](the-console.md) | The gateway makes the whole trace, sampled by rate | The demo's first traffic was an abort storm |
 

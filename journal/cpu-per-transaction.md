@@ -104,7 +104,7 @@ All at 30,000 a second and 4 ms at 12,000, and all but the first with relaying.
   `cargo build --profile dist` has it.
 - **Several replicas in one process** was not built. It would save sockets and syncs, and the kernel
   was only 20% of the profile at 40,000, the log's thread 1.4%. It would not help the one full thread.
-- **A batched client protocol** was not built. It could save at most HTTP's 15%.
+- **A batched client protocol** was [built later, and saved 2 to 4%](the-front-door.md).
 
 These were kept on the strength of the profile, where each was 1 to 3%. None was timed alone, and
 all the figures above include them:
