@@ -48,7 +48,8 @@ It has not run on 2-core machines.
 
 Three things came with it:
 - **Answers stopped sharing packets**, 0.97 each for 0.14. Tokio runs a task woken from another
-  thread, then all that it woke, before the next such task. Told to prefer them, it gave 0.04 to 0.07.
+  thread, then all that it woke, before the next such task. Told to prefer them, it gave 0.04 to 0.07
+  at 30,000 a second, where one thread gave 0.16 to 0.18.
 - **An answer could overtake the catalog** that its turn published. Answers now leave last.
 - **A stuck replica would have answered pings**, and clients would have waited on it for their whole
   timeout. So the clients' thread stops within 200 ms of the replica's.
@@ -99,9 +100,10 @@ streams each controller's record, as the audit does.
 
 Three generators, 6 controllers, 3.25 million entries, all on 16 cores of a machine at a load of 90:
 each generator took 2.5 to 2.9 s and 1.7 µs of CPU an entry, and the replicas 0.9 µs an entry served.
-One generator alone checked 4.5 million entries in 2.2 s, at 2.4 and 1.5 µs, within 930 MB. Only 16
-controllers' objects are in memory at once. **No run of tens of millions has been timed.** Ten minutes at
-full size leave about 116 million entries, which by these rates is 200 to 280 s of one core on each generator.
+One generator alone checked 4.5 million entries in 2.2 s, at 2.4 and 1.5 µs, and with priority 6.1 million
+in 1.7 s, at 1.4 and 1.0 µs, both within 930 MB. Only 16 controllers' objects are in memory at once.
+**No run of tens of millions has been timed.** Ten minutes at
+full size leave about 116 million entries, which by these rates is 160 to 280 s of one core on each generator.
 
 With a bug planted that dropped the adds of one transaction in 2,003, a run of 7,080 requests was
 found wrong three times: two acknowledged requests were not whole, and securities were not conserved.
