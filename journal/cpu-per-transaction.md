@@ -173,5 +173,5 @@ programs 20%, judging 15%, applying 14%, HTTP 14%, system calls 11%, decoding 5%
 controller or the store is above 3% by itself.
 
 ## Next
-A full leader needs a second thread, or less to do, more than it needs faster code. Give HTTP, or
-programs, a thread of their own on a node that is full. Let admission discount a node's own rests.
+A full leader needs a second thread, or less to do, more than it needs faster code. HTTP
+[now has one](the-front-door.md), and programs could. Let admission discount a node's own rests.
