@@ -115,7 +115,7 @@ just as its load begins. That may be why the overloaded runs began behind. It is
 AES-128 would save 0.06 µs on a record of 1,500 bytes, of 0.94, so AES-256 stays. The Rust client now
 reads its socket 16 KiB at a time, as nodes do. That was not timed apart.
 
-**Measuring it.** What settles in overload is the noisiest figure there is. `scripts/measure-tls`
+**Measuring it.** What settles in overload is the noisiest figure there is. `scripts/measure-cost`
 compares CPU below the limit, and then walks each cluster up and down a staircase of rates, in turn.
 One short trial on the busy machine (`--scale 0.01 --controllers 3 --rate 6000 --pairs 1`) gave +0.2%
 for the servers' CPU, +9% for the generator's and 9% less rate. The two clusters' CPU differed by up
