@@ -1,30 +1,75 @@
 //! What every part of a replica shares: who it is, what time it is, and the way out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use hopwire_directory::{Catalog, Subscriber};
-use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time, Topology};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time, Topology, encoding};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use smallvec::SmallVec;
 
-use crate::admission::{Bars, Gate, Notices, Rank, Tolerance};
+use crate::admission::{Bars, Gate, Notices, Rank};
 use crate::api::{Answer, Counter, Counters, Failure, Ticket};
+use crate::company::Company;
+use crate::funnel::{Funnel, Heading, Parcel};
 use crate::links::Links;
 use crate::message::{Errand, Message, Run};
+use crate::reminders::Reminders;
 use crate::replica::{Output, Settings};
-use crate::timing::TICK;
 use crate::trace::Tracer;
 
 const OWN_TICKET: u64 = 1 << 63;
 
+pub fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
+}
+
+/// How a node saves packets. A controller's load is the number of its pending votes.
+#[derive(Clone, Copy, Debug)]
+pub struct Thrift {
+    pub relay_load: u32,
+    pub funnel_load: u32,
+    pub aides: usize,
+    pub funnel_beat: Duration,
+    pub outcome_beat: Duration,
+    pub entry_gap: Duration,
+    pub lazy_entry_gap: Duration,
+    pub lazy_outcomes: bool,
+    pub relay_beat: Duration,
+    pub behind: Duration,
+}
+
+impl Default for Thrift {
+    fn default() -> Self {
+        Self {
+            relay_load: knob("K_RELAY", 300) as u32,
+            funnel_load: knob("K_FUNNEL", 300) as u32,
+            aides: knob("K_AIDES", 4) as usize,
+            funnel_beat: Duration::from_micros(knob("K_FBEAT", 3000)),
+            outcome_beat: Duration::from_micros(knob("K_OBEAT", 20000)),
+            entry_gap: Duration::from_micros(knob("K_GAP", 3000)),
+            lazy_entry_gap: Duration::from_micros(knob("K_LAZY", 10000)),
+            relay_beat: Duration::from_micros(knob("K_RBEAT", 0)),
+            behind: Duration::from_micros(knob("K_BEHIND", 8000)),
+            lazy_outcomes: knob("K_LO", 1) == 1,
+        }
+    }
+}
+
 pub struct Context {
     pub me: NodeId,
     pub topology: Topology,
-    pub busy_votes: usize,
     pub letters_max: usize,
+    pub thrift: Thrift,
+    pub funnel: Funnel,
     pub now: Moment,
     pub directory: Subscriber,
     pub links: Links,
+    pub reminders: Reminders,
+    pub runs_per_turn: usize,
+    /// The siblings that have time to spare while this replica has none.
+    pub relief: SmallVec<[NodeId; 2]>,
     pub gate: Gate,
     pub bars: Bars,
     notices: Notices,
@@ -36,20 +81,13 @@ pub struct Context {
     pub loopback: VecDeque<Message>,
     /// The answers to requests that it has made of itself.
     pub own_answers: VecDeque<(Ticket, Answer)>,
-    /// Waiting for company, and until when.
-    unhurried: BTreeMap<NodeId, (Moment, Vec<Message>)>,
+    pub company: Company,
     serial: u64,
 }
 
 impl Context {
-    pub fn new(
-        me: NodeId,
-        topology: Topology,
-        seed: u64,
-        tolerance: Tolerance,
-        catalog: Option<Catalog>,
-        now: Moment,
-    ) -> Self {
+    pub fn new(settings: &Settings, catalog: Option<Catalog>, now: Moment) -> Self {
+        let Settings { me, topology, seed, tolerance, thrift, letters_max, .. } = *settings;
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         Self {
             me,
@@ -57,6 +95,9 @@ impl Context {
             now,
             directory: Subscriber::new(me, topology, random.random(), catalog, now),
             links: Links::new(me, topology),
+            reminders: Reminders::new(topology.controllers),
+            relief: SmallVec::new(),
+            runs_per_turn: knob("K_RUNS", 128) as usize,
             gate: Gate::new(tolerance),
             bars: Bars::default(),
             notices: Notices::default(),
@@ -64,9 +105,11 @@ impl Context {
             tracer: Tracer::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
-            unhurried: BTreeMap::new(),
-            busy_votes: Settings::BUSY_VOTES,
-            letters_max: Settings::LETTERS_MAX,
+
+            letters_max,
+            company: Company::default(),
+            funnel: Funnel::new(topology.nodes().len()),
+            thrift,
             own_answers: VecDeque::new(),
             // No disk can be trusted to remember where the last life stopped counting.
             serial: u64::from(me.0) << 52 | random.random::<u64>() >> 13,
@@ -110,7 +153,8 @@ impl Context {
     /// The living replica that a program should go to next.
     pub fn next_stop(&self, run: &Run) -> Option<NodeId> {
         let owner = self.topology.owner(run.next_object());
-        let best = if run.needs_leader() { self.links.leader(owner) } else { self.nearest(owner) };
+        let near_gateway = NodeId::new(Some(owner), run.gateway.replica());
+        let best = if run.needs_leader() { self.links.leader(owner) } else { near_gateway };
         self.links.alive_from(best)
     }
 
@@ -144,7 +188,7 @@ impl Context {
             && self.links.knows(gateway)
             && self.notices.is_due(gateway, self.now)
         {
-            self.send_unhurried(gateway, Message::Bar(bar));
+            self.send_within(self.thrift.outcome_beat, gateway, Message::Bar(bar));
         }
     }
 
@@ -164,36 +208,76 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
+        self.send_within(Duration::ZERO, to, message);
+    }
+
+    /// Sends with the next message to the same node, or else within `patience`.
+    pub fn send_within(&mut self, patience: Duration, to: NodeId, message: Message) {
+        // Whom to answer is often a peer's word.
+        if !self.links.knows(to) {
+            return;
+        }
+        let may_funnel = message.may_be_funnelled() && self.is_neighbour(to);
+        let way = may_funnel.then(|| self.funnel.way_to(to, self.now, &mut self.random));
+        let Some((aide, heading)) = way.flatten() else {
+            return self.send_directly(patience, to, message);
+        };
+        if self.links.is_suspect(aide) {
+            self.funnel.dismiss(aide);
+            return self.send_directly(patience, to, message);
+        }
+        self.count(Counter::Funnelled);
+        let parcel =
+            Parcel { from: self.me, to, heading, message: encoding::encode(&message).into() };
+        let gather = match heading {
+            Heading::FromBusy => self.thrift.funnel_beat,
+            Heading::ToBusy => Duration::ZERO,
+        };
+        self.send_directly(patience.max(gather), aide, Message::Parcel(parcel));
+    }
+
+    /// Passes a parcel on as an aide, or returns what is in it if it is for this node.
+    pub fn handle_parcel(&mut self, sender: NodeId, parcel: Parcel) -> Option<(NodeId, Message)> {
+        if !self.links.knows(parcel.from) || !self.links.knows(parcel.to) {
+            return None;
+        }
+        if parcel.to != self.me {
+            let patience = match parcel.heading {
+                Heading::FromBusy => Duration::ZERO,
+                Heading::ToBusy => self.thrift.funnel_beat,
+            };
+            self.send_directly(patience, parcel.to, Message::Parcel(parcel));
+            return None;
+        }
+        // An aide's own messages need no second node.
+        let is_own = sender == parcel.from && parcel.heading == Heading::FromBusy;
+        self.funnel.note_arrival(&parcel, if is_own { self.me } else { sender }, self.now);
+        self.links.heard_from(parcel.from);
+        let message = encoding::decode(&parcel.message).ok().filter(Message::may_be_funnelled)?;
+        Some((parcel.from, message))
+    }
+
+    /// Another node of this region, and of another controller.
+    pub fn is_neighbour(&self, node: NodeId) -> bool {
+        self.topology.region(node) == self.topology.region(self.me)
+            && node.controller() != self.me.controller()
+    }
+
+    fn send_directly(&mut self, patience: Duration, to: NodeId, message: Message) {
         if to == self.me {
             self.loopback.push_back(message);
-        } else if self.links.knows(to) {
-            // Whom to answer is often a peer's word.
-            self.send_unhurried_to(to);
-            self.outputs.push_back(Output::Send { to, message });
+        } else if patience.is_zero() {
+            let messages = self.company.take_for(to).into_iter().chain([message]);
+            self.outputs.extend(messages.map(|message| Output::Send { to, message }));
+        } else {
+            self.company.wait(to, message, patience, self.now);
         }
     }
 
-    /// Sends with the next message to the same node, or else within two ticks.
-    pub fn send_unhurried(&mut self, to: NodeId, message: Message) {
-        if to == self.me || !self.links.knows(to) {
-            return self.send(to, message);
+    pub fn send_due(&mut self) {
+        for (to, messages) in self.company.take_due(self.now) {
+            self.outputs.extend(messages.into_iter().map(|message| Output::Send { to, message }));
         }
-        self.unhurried.entry(to).or_insert((self.now + TICK, Vec::new())).1.push(message);
-    }
-
-    pub fn send_overdue(&mut self) {
-        let overdue = self.unhurried.iter().filter(|(_, (due, _))| self.now >= *due);
-        let overdue: Vec<NodeId> = overdue.map(|(&to, _)| to).collect();
-        overdue.into_iter().for_each(|to| self.send_unhurried_to(to));
-    }
-
-    pub fn has_unhurried(&self) -> bool {
-        !self.unhurried.is_empty()
-    }
-
-    fn send_unhurried_to(&mut self, to: NodeId) {
-        let messages = self.unhurried.remove(&to).into_iter().flat_map(|(_, messages)| messages);
-        self.outputs.extend(messages.map(|message| Output::Send { to, message }));
     }
 
     /// Sends, and comes to suspect `to` if it stays silent.

@@ -24,6 +24,10 @@ impl<S: Store> Duty<S> {
         }
     }
 
+    pub fn backlog(&self, now: Moment) -> Duration {
+        self.owner().map_or(Duration::ZERO, |owner| owner.backlog(now))
+    }
+
     pub fn group(&self) -> &Group {
         match self {
             Self::Owner(owner) => owner.group(),

@@ -15,13 +15,16 @@
 
 mod admission;
 mod api;
+mod company;
 mod context;
 mod duty;
+mod funnel;
 mod gateway;
 mod hearing;
 mod links;
 mod message;
 mod owner;
+mod reminders;
 mod replica;
 mod timing;
 pub mod trace;
@@ -31,6 +34,7 @@ pub use api::{
     Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Scan, Status,
     Ticket,
 };
+pub use context::{Thrift, knob};
 pub use message::{Errand, Message, Standing};
 pub use owner::{Holdup, replay};
 pub use replica::{Output, Replica, Saved, Settings};

@@ -1,6 +1,7 @@
 //! What nodes say to each other. Any message may be lost, delayed, repeated or overtaken.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_model::{
     AttemptId, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, RequestKey,
@@ -12,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::admission::Rank;
 use crate::api::{Failure, Found, Query, Receipt, Status};
+use crate::funnel::Parcel;
 use crate::owner::Warmth;
 use crate::trace::Mark;
 
@@ -52,6 +54,8 @@ pub enum Message {
     Echo {
         life: u64,
         sent: u64,
+        /// How late the sender's own turns are.
+        lateness: Duration,
     },
     /// The sender has room only for ranks below this.
     Bar(Rank),
@@ -71,6 +75,17 @@ pub enum Message {
         read: u64,
         by: ControllerId,
     },
+
+    /// One of a transaction's messages, to or from a very busy replica: see [`crate::funnel`].
+    Parcel(Parcel),
+}
+
+impl Message {
+    /// The bulk of the traffic, all of which is sent again if it is lost.
+    pub fn may_be_funnelled(&self) -> bool {
+        use Message::*;
+        matches!(self, Run(_) | Home(_) | ForLeader { .. } | Relay(_) | Report { .. })
+    }
 }
 
 /// When a transaction began. It keeps this across attempts, and the older wins a conflict.
@@ -166,8 +181,8 @@ pub struct Stop {
     /// The leader that this replica had just heard from. So no prepare is ever sent to a
     /// controller without a recently confirmed leader.
     pub leader: NodeId,
-    /// Whether its controller has so much traffic that packets are worth saving.
-    pub is_busy: bool,
+    /// Its controller's pending votes, which tell whether packets are worth saving.
+    pub load: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use rand::Rng;
 
 use crate::admission::{Bars, Lag, Tolerance};
 use crate::api::{Answer, Counter, Request, Status, Ticket};
-use crate::context::Context;
+use crate::context::{Context, Thrift};
 use crate::duty::Duty;
 use crate::gateway::Gateway;
 use crate::message::Message;
@@ -29,17 +29,13 @@ pub struct Settings {
     /// The operator's word that the disk is current, so that it need not wait for both peers.
     pub trust_disk: bool,
     pub tuning: hopwire_consensus::Tuning,
-    /// The pending votes at which a controller asks gateways to spare it packets.
-    pub busy_votes: usize,
     /// A controller's room for waiting letters.
     pub letters_max: usize,
     pub tolerance: Tolerance,
+    pub thrift: Thrift,
 }
 
 impl Settings {
-    /// About 3,000 transactions a second on 30 ms links. With fewer, a relayed errand would cost
-    /// two packets in place of one.
-    pub const BUSY_VOTES: usize = 300;
     /// Each is about 150 bytes of every checkpoint.
     pub const LETTERS_MAX: usize = 250_000;
 }
@@ -87,12 +83,10 @@ pub struct Replica<S> {
 
 impl<S: Store> Replica<S> {
     pub fn start(settings: Settings, saved: Saved, store: S, now: Moment) -> StoreResult<Self> {
-        let Settings { me, topology, seed, trust_disk, tuning, busy_votes, letters_max, tolerance } =
-            settings;
         let Saved { log, checkpoint, catalog } = saved;
-        let mut cx = Context::new(me, topology, seed, tolerance, catalog, now);
-        cx.busy_votes = busy_votes;
-        cx.letters_max = letters_max;
+        let mut cx = Context::new(&settings, catalog, now);
+        let Settings { me, topology, trust_disk, mut tuning, .. } = settings;
+tuning.checkpoint_every_bytes = crate::knob("K_CKPT", 16) << 20;
         let group = hopwire_consensus::Settings {
             replica: me.replica(),
             preferred_leader: topology.preferred_leader(me).replica(),
@@ -195,6 +189,10 @@ impl<S: Store> Replica<S> {
             self.gateway.advance(&mut self.cx);
             self.deliver_letters();
             if self.cx.loopback.is_empty() && self.cx.own_answers.is_empty() {
+                if let Duty::Owner(owner) = &mut self.duty {
+                    owner.end_turn();
+                }
+                self.cx.send_due();
                 self.was_idle = self.is_idle();
                 return Ok(());
             }
@@ -210,6 +208,7 @@ impl<S: Store> Replica<S> {
         tick.min(self.duty.next_wakeup(&self.cx))
             .min(self.gateway.next_wakeup(&self.cx))
             .min(self.cx.directory.next_wakeup())
+            .min(self.cx.company.next_due())
     }
 
     /// Whether nothing is waiting for a tick.
@@ -217,7 +216,6 @@ impl<S: Store> Replica<S> {
         self.duty.owner().is_none_or(Owner::is_idle)
             && self.gateway.is_idle()
             && self.cx.links.is_idle()
-            && !self.cx.has_unhurried()
             && self.cx.bars.is_empty()
             && !self.cx.gate.is_busy()
     }
@@ -271,18 +269,29 @@ impl<S: Store> Replica<S> {
                 if let Duty::Owner(owner) = duty {
                     owner.handle_report(controller, attempt, &standing, cx)?;
                 }
+                cx.reminders.note_report(controller, attempt);
                 self.gateway.handle_report(controller, attempt, standing, cx);
             }
             (Message::Read(read), Duty::Owner(owner)) => owner.handle_read(read, from, cx)?,
             (Message::Found { read, found }, _) => self.gateway.handle_found(read, *found),
             (Message::HeldUp { read, by }, _) => self.gateway.handle_held_up(read, by),
             (Message::LeaderIs(leader), _) => cx.links.learn_leader(leader),
+            (Message::Parcel(parcel), _) => {
+                if let Some((from, message)) = cx.handle_parcel(from, parcel) {
+                    self.dispatch(from, message)?;
+                }
+            }
             (Message::Ping, _) => cx.send(from, Message::Pong),
             (Message::Pong, _) => cx.links.hearing.handle_pong(from),
-            (Message::Probe { life, sent }, _) => cx.send(from, Message::Echo { life, sent }),
-            (Message::Echo { life, sent }, _) => {
+            (Message::Probe { life, sent }, duty) => {
+                // It went past the programs that wait here, so it is charged for them.
+                let sent = sent.saturating_sub(duty.backlog(cx.now).as_nanos() as u64);
+                let lateness = self.lag.lateness() + duty.backlog(cx.now);
+                cx.send(from, Message::Echo { life, sent, lateness });
+            }
+            (Message::Echo { life, sent, lateness }, _) => {
                 if life == self.life {
-                    self.lag.handle_echo(from.replica(), Moment(sent), cx.now);
+                    self.lag.handle_echo(from.replica(), Moment(sent), lateness, cx.now);
                 }
             }
             (Message::Bar(bar), _) => {
@@ -319,13 +328,13 @@ impl<S: Store> Replica<S> {
             self.cx.send(node, Message::Ping);
         }
         for (node, is_found_deaf) in self.cx.links.hearing.tick(self.cx.now) {
-            self.cx.send_unhurried(node, Message::Ping);
+            self.cx.send_within(self.cx.thrift.outcome_beat, node, Message::Ping);
             if is_found_deaf {
                 self.cx.count(Counter::FoundDeaf);
             }
         }
         self.watch_lag();
-        self.cx.send_overdue();
+
         self.gateway.tick(&mut self.cx);
         match &mut self.duty {
             Duty::Owner(owner) => owner.tick(&mut self.cx),
@@ -347,10 +356,15 @@ impl<S: Store> Replica<S> {
                 cx.send(cx.me.sibling(sibling), Message::Probe { life: self.life, sent: cx.now.0 });
             }
         }
+        cx.relief = self
+            .lag
+            .quicker_by(cx.thrift.behind, cx.now)
+            .map(|other| cx.me.sibling(other))
+            .collect();
         if cx.gate.is_shut() {
             self.lag.excuse();
         }
-        cx.gate.tick(self.lag.current(cx.now), cx.now);
+        cx.gate.tick(self.lag.current(cx.now).max(self.duty.backlog(cx.now)), cx.now);
         cx.bars.set(cx.me.controller(), cx.gate.bar(), cx.now);
         cx.bars.tick(cx.topology.controllers, cx.now);
     }

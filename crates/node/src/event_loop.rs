@@ -113,13 +113,22 @@ impl<'a> EventLoop<'a> {
 
     fn turn(&mut self) -> StoreResult<()> {
         self.surroundings.metrics.turns.inc();
+        let began = clock::now();
+        let n = self.arrived.from_peers.len();
+        let cpu = clock::cpu_used();
         self.hand_over()?;
+        let mid = clock::now();
         self.replica.advance(clock::now(), clock::wall())?;
         self.obey();
         self.publish_bars();
         let now = clock::now();
         if let Some(time) = self.replica.time_if_current(now) {
             self.surroundings.inbox.touch.send_replace(Some(Touch { at: now, time }));
+        }
+        static LAST: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+        let last = hopwire_model::Moment(LAST.swap(now.0, std::sync::atomic::Ordering::Relaxed));
+        if now.since(began).as_millis() > 60 || began.since(last).as_millis() > 150 {
+            tracing::warn!(gap=?began.since(last), inputs=?mid.since(began), advance=?now.since(mid), n, cpu=?clock::cpu_used()-cpu, "SLOW");
         }
         self.progress.report(now, || self.replica.status(now));
         Ok(())

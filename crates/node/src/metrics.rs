@@ -26,6 +26,7 @@ pub struct Metrics {
     pub log_sync_seconds: Histogram,
     pub traces_exported: Counter,
     pub traces_dropped: Counter,
+    pub step_seconds: Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>,
     send_seconds: Histogram,
     sends: Sends,
 }
@@ -43,6 +44,9 @@ impl Default for Metrics {
             log_sync_seconds: Histogram::new(exponential_buckets(50e-6, 2.0, 17)),
             traces_exported: Counter::default(),
             traces_dropped: Counter::default(),
+            step_seconds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(1e-3, 2.0, 12))
+            }),
             send_seconds: Histogram::new(send_buckets()),
             sends: Sends::default(),
         }
@@ -92,6 +96,11 @@ impl Metrics {
         ] {
             registry.register(name, help, histogram.clone());
         }
+        registry.register(
+            "step_seconds",
+            "Time in each step of the sampled transactions",
+            self.step_seconds.clone(),
+        );
         let sends = Family::<[(&str, String); 1], Counter>::default();
         for (outcome, count) in self.send_counts().outcomes {
             sends.get_or_create(&[("outcome", outcome)]).inc_by(count);

@@ -111,6 +111,10 @@ impl Observer {
     pub fn handle_trace(&mut self, ticket: Ticket, story: &trace::Trace) {
         let Some(sampled) = self.sampled.remove(&ticket) else { return };
         let trace = Arc::new(Trace::assemble(self.me, self.config.topology(), sampled, story));
+        for span in &trace.spans {
+            let seconds = span.end_us.saturating_sub(span.start_us) as f64 / 1e6;
+            self.metrics.step_seconds.get_or_create(&[("step", span.step.name())]).observe(seconds);
+        }
         if self.exporter.as_ref().is_some_and(|queue| queue.try_send(trace.clone()).is_err()) {
             self.metrics.traces_dropped.inc();
         }

@@ -57,7 +57,9 @@ impl Pace {
         let window = now.since(self.window_began);
         if window >= WINDOW {
             let rate = (sent - self.sent_before_window) as f64 / window.as_secs_f64();
-            self.period = PERIOD_MAX.mul_f64((rate / BUSY_RATE).min(1.0).powi(2));
+            use hopwire_controller::knob;
+            self.period = Duration::from_micros(knob("K_PMAX", 4000))
+                .mul_f64((rate / knob("K_BUSY", 18000) as f64).min(1.0).powi(2));
             (self.window_began, self.sent_before_window) = (now, sent);
         }
     }

@@ -1,7 +1,7 @@
 //! Messages between nodes, over TCP or TLS.
 //!
 //! Delivery is best effort: the protocols above tolerate loss, so a full queue or a broken
-//! connection drops messages and never blocks. A connection is dialled when first needed and
+//! connection drops messages and never blocks. A connection is dialled ahead or when first needed, and
 //! carries both directions. That halves the sockets, lets acknowledgements ride on replies, and
 //! lets a replacement machine be answered before anybody knows its address.
 
@@ -114,6 +114,7 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
             Rc::new(Network { me, config, tls, addresses, moved: RefCell::default(), metrics });
         let (notifier, notices) = mpsc::unbounded_channel();
         spawn_local(connection::accept_all(listener, network.clone(), notifier.clone()));
+        spawn_local(connection::dial_ahead(network.clone(), notifier.clone()));
         spawn_local(probe::measure_forever(network.clone()));
         Ok(Self {
             network,
@@ -208,6 +209,7 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
             Notice::DialFailed(node) => {
                 return self.link(node).dial_failed().then_some(PeerEvent::Down(node));
             }
+            Notice::Likely(node) => self.dial_if_unconnected(node),
             Notice::MayDial(node) => {
                 self.link(node).is_dialling = false;
                 self.flush_soon(node);
@@ -228,18 +230,25 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
     }
 
     fn flush(&mut self, node: NodeId, context: &mut Context<'_>) -> Poll<()> {
-        let (network, link) = (&self.network, &mut self.links[usize::from(node.0)]);
-        if link.needs_dialling() {
-            link.is_dialling = true;
-            let notifier = self.notifier.clone();
-            spawn_local(connection::dial(node, link.failed_dials, network.clone(), notifier));
+        if self.link(node).has_waiting() {
+            self.dial_if_unconnected(node);
         }
+        let (network, link) = (&self.network, &mut self.links[usize::from(node.0)]);
         let flushed = link.poll_flush(&network.address(node), context, &network.metrics);
         link.is_unflushed = flushed.is_pending();
         if link.drop_if_clogged() {
             warn!(%node, "dropping a connection that hardly moves");
         }
         flushed
+    }
+
+    fn dial_if_unconnected(&mut self, node: NodeId) {
+        let link = &mut self.links[usize::from(node.0)];
+        if link.may_dial() {
+            link.is_dialling = true;
+            let (network, notifier) = (self.network.clone(), self.notifier.clone());
+            spawn_local(connection::dial(node, link.failed_dials, network, notifier));
+        }
     }
 
     fn count_if_dropped(&self, queued: bool) {

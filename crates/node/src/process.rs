@@ -150,9 +150,10 @@ fn start_replica<'a>(
         topology: options.config.topology(),
         seed: rand::random(),
         trust_disk: trust_disk && !is_empty,
-        busy_votes: Settings::BUSY_VOTES,
+
         letters_max: Settings::LETTERS_MAX,
         tolerance: Default::default(),
+        thrift: Default::default(),
         tuning: Default::default(),
     };
     let cache = directory.catalog_cache();

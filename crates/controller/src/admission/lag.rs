@@ -31,6 +31,8 @@ struct Sibling {
     /// Two, so that one hiccup is not taken for a queue.
     latest: [Duration; 2],
     heard_at: Moment,
+    /// How late its own turns are.
+    lateness: Duration,
 }
 
 impl Lag {
@@ -53,16 +55,17 @@ impl Lag {
         self.lateness = [self.lateness[1], lateness];
     }
 
-    pub fn handle_echo(&mut self, replica: u8, sent: Moment, now: Moment) {
+    pub fn handle_echo(&mut self, replica: u8, sent: Moment, lateness: Duration, now: Moment) {
         let round_trip = now.since(sent);
-        let first = Sibling { shortest: round_trip, latest: [round_trip; 2], heard_at: now };
+        let first =
+            Sibling { shortest: round_trip, latest: [round_trip; 2], heard_at: now, lateness };
         let sibling = self.siblings[usize::from(replica)].get_or_insert(first);
         sibling.shortest = sibling.shortest.min(round_trip);
         sibling.latest = match self.watching_since {
             Some(since) if sent >= since => [sibling.latest[1], round_trip],
             _ => [sibling.shortest; 2],
         };
-        sibling.heard_at = now;
+        (sibling.heard_at, sibling.lateness) = (now, lateness);
     }
 
     /// Lag that outlasts the refusal of nearly all work is not a queue: the link has got longer.
@@ -75,8 +78,20 @@ impl Lag {
     /// A leader needs only the quicker of its followers.
     pub fn current(&self, now: Moment) -> Duration {
         let heard = self.siblings.iter().flatten().filter(|s| now < s.heard_at + READING_LIFE);
-        let own = self.lateness[0].min(self.lateness[1]);
-        heard.map(Sibling::lag).min().unwrap_or_default().max(own)
+        heard.map(Sibling::lag).min().unwrap_or_default().max(self.lateness())
+    }
+
+    pub fn lateness(&self) -> Duration {
+        self.lateness[0].min(self.lateness[1])
+    }
+
+    /// The siblings whose turns are far less late than this replica's.
+    pub fn quicker_by(&self, margin: Duration, now: Moment) -> impl Iterator<Item = u8> {
+        let is_quicker = move |s: Sibling| {
+            now < s.heard_at + READING_LIFE && s.lateness + margin < self.lateness()
+        };
+        (0..REPLICAS)
+            .filter(move |&replica| self.siblings[usize::from(replica)].is_some_and(is_quicker))
     }
 }
 

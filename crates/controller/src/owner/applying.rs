@@ -38,6 +38,7 @@ impl<S: Store> Owner<S> {
                         recovery: Recovery::default(),
                         courier: Courier::new(self.ledger.mailbag(), cx),
                         proposed: VecDeque::new(),
+                        proposed_at: Default::default(),
                     });
                     self.lobby.rouse_all();
                 }

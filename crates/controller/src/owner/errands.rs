@@ -46,7 +46,7 @@ impl<S: Store> Owner<S> {
             return self.handle_errand(sender, errand, sender, cx);
         };
         cx.count(Counter::Relayed);
-        cx.send(leader, Message::ForLeader { sender, errand });
+        cx.send_within(cx.thrift.relay_beat, leader, Message::ForLeader { sender, errand });
         Ok(())
     }
 

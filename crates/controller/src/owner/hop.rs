@@ -6,8 +6,10 @@
 
 use hopwire_model::{Digest, Moment, NodeId, REPLICAS, Store, StoreResult, Time};
 use hopwire_vm::{Machine, Step};
+use rand::seq::IndexedRandom;
 
 use super::Owner;
+use super::backlog::Queued;
 use super::ledger::{Books, Subject};
 use super::lobby::{Obstacle, Visit, Visitor};
 use super::objects::{Halt, Objects};
@@ -15,7 +17,7 @@ use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::gateway::send_ahead;
 use crate::message::{Ending, Homecoming, Message, Run, Stop};
-use crate::timing::{ELECTION_PATIENCE, RUN_PATIENCE};
+use crate::timing::{ELECTION_PATIENCE, RELAUNCH_AFTER, RUN_PATIENCE};
 
 impl<S: Store> Owner<S> {
     pub fn handle_run(&mut self, run: Box<Run>, from: NodeId, cx: &mut Context) -> StoreResult<()> {
@@ -30,15 +32,48 @@ impl<S: Store> Owner<S> {
                 return Ok(());
             }
         }
-        self.host(run, cx.now + RUN_PATIENCE, cx)
+        // A leader alone judges every vote, so it is the first to be full.
+        if self.leading.is_some()
+            && run.detours == 0
+            && run.contested.is_empty()
+            && let Some(&follower) = cx.relief.choose(&mut cx.random)
+        {
+            cx.count(Counter::RunPassedToFollower);
+            detour(run, Some(follower), cx);
+            return Ok(());
+        }
+        self.host_in_turn(run, cx.now + RUN_PATIENCE, cx)
     }
 
-    pub(super) fn host(
+    pub(super) fn host_in_turn(
         &mut self,
-        mut run: Box<Run>,
+        run: Box<Run>,
         until: Moment,
         cx: &mut Context,
     ) -> StoreResult<()> {
+        if self.backlog.has_room(cx.runs_per_turn) {
+            return self.host(run, until, cx);
+        }
+        cx.count(Counter::RunBacklogged);
+        self.backlog.push(run, until, cx.now);
+        Ok(())
+    }
+
+    pub(super) fn work_off_backlog(&mut self, cx: &mut Context) -> StoreResult<()> {
+        while let Some(Queued { run, until, .. }) = self.backlog.pop_within(cx.runs_per_turn) {
+            // Its gateway has launched another by now, unless it expected it to queue.
+            let is_stale =
+                cx.now + RUN_PATIENCE >= until + RELAUNCH_AFTER && run.contested.is_empty();
+            if is_stale {
+                go_home(*run, Ending::Stopped(cx.overloaded()), cx);
+            } else {
+                self.host(run, until, cx)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn host(&mut self, mut run: Box<Run>, until: Moment, cx: &mut Context) -> StoreResult<()> {
         run.journey.mark(None, cx);
         match self.leader(cx).filter(|_| self.group.is_ready()) {
             Some(leader) if !run.needs_leader() || self.leading.is_some() => {
@@ -79,8 +114,15 @@ impl<S: Store> Owner<S> {
         }
         if load_program(&mut self.machine, run.invocation.program, cx) {
             if run.journey.stops.last().is_none_or(|stop| stop.node != cx.me) {
-                let is_busy = self.ledger.pending().len() >= cx.busy_votes;
-                run.journey.stops.push(Stop { node: cx.me, leader, is_busy });
+                if let Some(&last) = run
+                    .journey
+                    .stops
+                    .last()
+                    .filter(|stop| cx.links.knows(stop.node) && cx.is_neighbour(stop.node))
+                {
+                    cx.funnel.note_stop(last, cx.now);
+                }
+                run.journey.stops.push(Stop { node: cx.me, leader, load: self.pending() });
             }
             self.execute(run, until, cx)
         } else {
@@ -90,6 +132,7 @@ impl<S: Store> Owner<S> {
     }
 
     fn execute(&mut self, mut run: Box<Run>, until: Moment, cx: &mut Context) -> StoreResult<()> {
+        self.backlog.count_run();
         let suspended = run.suspended.take();
         cx.count(if suspended.is_some() {
             Counter::ProgramResumed

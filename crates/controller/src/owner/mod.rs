@@ -8,6 +8,7 @@ mod agenda;
 mod anticipation;
 mod appends;
 mod applying;
+mod backlog;
 mod courier;
 mod desk;
 #[cfg(test)]
@@ -34,6 +35,8 @@ mod table;
 
 use std::collections::VecDeque;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use hopwire_consensus::Group;
 use hopwire_model::{
@@ -41,6 +44,7 @@ use hopwire_model::{
 };
 use hopwire_vm::Machine;
 
+use self::backlog::Backlog;
 use self::courier::Courier;
 use self::desk::Desk;
 pub use self::entries::replay;
@@ -64,6 +68,7 @@ pub struct Owner<S> {
     heat: Heat,
     machine: Machine,
     lobby: Lobby,
+    backlog: Backlog,
     stretches: Stretches,
     /// Errands that came while there was no leader to take them, with when and from whom.
     stranded: VecDeque<(Moment, NodeId, Errand)>,
@@ -79,6 +84,21 @@ struct Leading {
     courier: Courier,
     /// Entries on their way through the log, with their rulings, which then need no decoding.
     proposed: VecDeque<(Bytes, Vec<Ruling>)>,
+    proposed_at: Moment,
+}
+
+impl Leading {
+    /// When the rulings made so far are to be proposed, if there are any.
+    fn next_entry(&self, cx: &Context) -> Option<Moment> {
+        let rulings = self.desk.rulings();
+        let can_wait = |ruling: &Ruling| matches!(ruling, Ruling::Commit { asker: None, .. });
+        let gap = if rulings.iter().all(can_wait) {
+            cx.thrift.lazy_entry_gap
+        } else {
+            cx.thrift.entry_gap
+        };
+        (!rulings.is_empty()).then(|| self.proposed_at + gap)
+    }
 }
 
 impl<S: Store> Owner<S> {
@@ -98,6 +118,7 @@ impl<S: Store> Owner<S> {
             heat: Heat::default(),
             machine: Machine::new(),
             lobby: Lobby::default(),
+            backlog: Backlog::default(),
             stretches: Stretches::default(),
             stranded: VecDeque::new(),
             last_led: now,
@@ -173,7 +194,17 @@ impl<S: Store> Owner<S> {
         self.lobby.wait(obstacle, visitor);
     }
 
+    /// How long programs are waiting for their turn to run.
+    pub fn backlog(&self, now: Moment) -> Duration {
+        self.backlog.delay(now)
+    }
+
+    pub fn end_turn(&mut self) {
+        self.backlog.end_turn();
+    }
+
     pub fn advance(&mut self, cx: &mut Context) -> StoreResult<()> {
+        self.work_off_backlog(cx)?;
         loop {
             self.advance_desk(cx)?;
             self.group.advance(cx.now, &mut self.store)?;
@@ -184,7 +215,7 @@ impl<S: Store> Owner<S> {
             }
             for Visitor { visit, until } in roused {
                 match visit {
-                    Visit::Run(run) => self.host(run, until, cx)?,
+                    Visit::Run(run) => self.host_in_turn(run, until, cx)?,
                     Visit::Read(read) => self.serve_read(read, until, cx)?,
                 }
             }
@@ -206,7 +237,8 @@ impl<S: Store> Owner<S> {
 
     /// Proposes everything ruled since the last call, as a rule in one entry.
     fn advance_desk(&mut self, cx: &mut Context) -> StoreResult<()> {
-        let Some(Leading { desk, proposed, .. }) = &mut self.leading else { return Ok(()) };
+        let Some(leading) = &mut self.leading else { return Ok(()) };
+        let desk = &mut leading.desk;
         let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
         while let Some(object) = desk.table.pop_stirred() {
             desk.judge_waiters(&object, books, cx)?;
@@ -215,8 +247,12 @@ impl<S: Store> Owner<S> {
         if let Some(passed) = cx.passed_time() {
             desk.raise_floor(passed);
         }
-        for (entry, rulings) in entries::pack(desk.take_rulings()) {
-            proposed.push_back((entry.clone(), rulings));
+        if leading.next_entry(cx).is_none_or(|due| cx.now < due) {
+            return Ok(());
+        }
+        leading.proposed_at = cx.now;
+        for (entry, rulings) in entries::pack(leading.desk.take_rulings()) {
+            leading.proposed.push_back((entry.clone(), rulings));
             self.group.propose(entry);
         }
         Ok(())
@@ -225,6 +261,7 @@ impl<S: Store> Owner<S> {
     pub fn tick(&mut self, cx: &mut Context) -> StoreResult<()> {
         self.lobby.rouse(&Obstacle::NotReady);
         self.lobby.rouse_impatient(cx.now);
+        cx.funnel.review(self.pending(), &cx.thrift, cx.now, &mut cx.random);
         // Their senders have sent them again by now, or no longer care.
         self.stranded.retain(|(since, ..)| cx.now < *since + 2 * RESEND_AFTER);
         if let Some(Leading { desk, recovery, .. }) = &mut self.leading {
@@ -251,6 +288,7 @@ impl<S: Store> Owner<S> {
 
     pub fn is_idle(&self) -> bool {
         self.lobby.is_empty()
+            && self.backlog.is_empty()
             && self.stranded.is_empty()
             && (self.leading.as_ref())
                 .is_none_or(|leading| leading.desk.is_idle() && self.ledger.pending().is_empty())
@@ -260,7 +298,14 @@ impl<S: Store> Owner<S> {
         let next_floor = self.leading.as_ref().and_then(|leading| leading.desk.next_floor());
         let raise_at = next_floor.and_then(|time| cx.passes_at(time));
         let deliver_at = self.leading.as_ref().map(|leading| leading.courier.next_wakeup(cx));
-        let times = [raise_at, deliver_at, self.stretches.next_wakeup(cx.now)];
+        let propose_at = self.leading.as_ref().and_then(|leading| leading.next_entry(cx));
+        let times = [
+            raise_at,
+            deliver_at,
+            propose_at,
+            (!self.backlog.is_empty()).then_some(cx.now),
+            self.stretches.next_wakeup(cx.now),
+        ];
         times.into_iter().flatten().fold(self.group.next_wakeup(), Moment::min)
     }
 }

@@ -16,6 +16,9 @@ use crate::message::{Commitment, Errand, Outcome, Participants, Standing};
 use crate::timing::{INQUIRE_AFTER, RESEND_AFTER};
 
 const IN_DOUBT_LISTED_MAX: usize = 100;
+/// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
+/// once would bury it in the answers.
+const INQUIRIES_PER_TICK: usize = 64;
 
 #[derive(Default)]
 pub struct Recovery {
@@ -33,6 +36,7 @@ struct Inquiry {
 impl Recovery {
     pub fn tick(&mut self, ledger: &Ledger, cx: &mut Context) {
         self.inquiries.retain(|attempt, _| ledger.pending().contains_key(attempt));
+        let mut due = Vec::new();
         for (&attempt, pending) in ledger.pending() {
             if cx.now < pending.since + INQUIRE_AFTER {
                 continue;
@@ -44,12 +48,17 @@ impl Recovery {
                 rounds: 0,
             });
             if cx.now >= inquiry.ask_at {
-                // Keen through an election, then slower: a lost majority may be gone for hours.
-                inquiry.ask_at = cx.now + RESEND_AFTER * if inquiry.rounds < 10 { 1 } else { 5 };
-                inquiry.rounds += 1;
-                for &participant in &inquiry.unsealed {
-                    cx.press_leader(participant, Errand::Inquire(attempt));
-                }
+                due.push((inquiry.ask_at, attempt));
+            }
+        }
+        due.sort_unstable();
+        for (_, attempt) in due.into_iter().take(INQUIRIES_PER_TICK) {
+            let inquiry = self.inquiries.get_mut(&attempt).expect("it was just seen");
+            // Keen through an election, then slower: a lost majority may be gone for hours.
+            inquiry.ask_at = cx.now + RESEND_AFTER * if inquiry.rounds < 10 { 1 } else { 5 };
+            inquiry.rounds += 1;
+            for &participant in &inquiry.unsealed {
+                cx.press_leader(participant, Errand::Inquire(attempt));
             }
         }
     }

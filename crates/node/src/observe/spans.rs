@@ -70,6 +70,20 @@ pub enum Step {
     Answer,
 }
 
+impl Step {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Run => "run",
+            Self::Hop => "hop",
+            Self::Wait => "wait",
+            Self::Attempt => "attempt",
+            Self::Vote => "vote",
+            Self::Pause => "pause",
+            Self::Answer => "answer",
+        }
+    }
+}
+
 struct Builder {
     me: NodeId,
     topology: Topology,

@@ -8,9 +8,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use hopwire_model::NodeId;
+use hopwire_model::{Moment, NodeId};
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
+use std::cell::Cell;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::mpsc;
@@ -38,6 +39,7 @@ const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// About once a minute, at the longest backoff.
 const DIALS_PER_WARNING: u32 = 240;
+const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(10);
 const READ_BYTES: usize = 64 << 10;
 
 /// What these tasks tell [`super::Peers`]. It takes all of them on every turn, on the same thread,
@@ -59,6 +61,8 @@ pub enum Notice<M> {
     DialFailed(NodeId),
     /// The pause after a dial is over.
     MayDial(NodeId),
+    /// Messages for this node are to be expected.
+    Likely(NodeId),
 }
 
 pub type Notices<M> = mpsc::UnboundedSender<Notice<M>>;
@@ -82,6 +86,21 @@ pub async fn dial<M: DeserializeOwned + 'static>(
     }
     sleep(BACKOFF_MAX.min(BACKOFF_MIN * 2_u32.pow(failures.min(8)))).await;
     let _ = notices.send(Notice::MayDial(node));
+}
+
+/// Has the nodes that this one is likely to work with dialled, one by one. Otherwise the first
+/// burst of work would wait for thousands of handshakes. One that is not up yet will dial us.
+pub async fn dial_ahead<M>(network: Rc<Network>, notices: Notices<M>) {
+    let (me, topology) = (network.me, network.config.topology());
+    let leads = |node| topology.preferred_leader(node) == node;
+    let is_likely = |&node: &NodeId| node.replica() == me.replica() || leads(node) || leads(me);
+    // Each starts after itself, so that no node is dialled by all at once.
+    let (earlier, later) =
+        (topology.nodes().filter(|&node| node < me), topology.nodes().filter(|&node| node > me));
+    for node in later.chain(earlier).filter(is_likely) {
+        sleep(DIAL_AHEAD_EVERY).await;
+        let _ = notices.send(Notice::Likely(node));
+    }
 }
 
 pub async fn connect(node: NodeId, purpose: Purpose, network: &Network) -> io::Result<Stream> {
@@ -156,6 +175,9 @@ async fn admit(socket: TcpStream, network: &Network) -> io::Result<(Stream, Hell
 fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
+    if let Ok(name) = std::env::var("K_CC") {
+        socket.set_tcp_congestion(name.as_bytes())?;
+    }
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_AFTER);
     socket.set_tcp_keepalive(&keepalive.with_interval(UNACKNOWLEDGED_TIMEOUT))
@@ -171,8 +193,12 @@ async fn carry<M: DeserializeOwned>(
 ) {
     let id = tokio::task::id();
     let (reader, writer) = halves::split(stream);
-    let _ = notices.send(Notice::Opened { node, connection: Connection::new(id, address, writer) });
-    let Err(cause) = read_messages(reader, node, &notices).await;
+    let connection = Connection::new(id, address, writer);
+    // Of two that were dialled at once, the higher node takes to the one that the lower uses.
+    let heard_at = (node < network.me && hopwire_controller::knob("K_ONE", 1) == 1)
+        .then(|| connection.favoured_at.clone());
+    let _ = notices.send(Notice::Opened { node, connection });
+    let Err(cause) = read_messages(reader, node, heard_at, &notices).await;
     if cause.kind() == ErrorKind::InvalidData {
         warn!(%node, %cause, "closing a connection that carried garbage");
     }
@@ -184,13 +210,21 @@ async fn carry<M: DeserializeOwned>(
 async fn read_messages<M: DeserializeOwned>(
     mut reader: Reader,
     from: NodeId,
+    heard_at: Option<Rc<Cell<Moment>>>,
     notices: &Notices<M>,
 ) -> io::Result<Infallible> {
+    let lazy = hopwire_controller::knob("K_QA", 0) == 1;
     let mut buffer = BytesMut::new();
     loop {
         buffer.reserve(READ_BYTES);
         if reader.read_buf(&mut buffer).await? == 0 {
             return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end"));
+        }
+        if lazy {
+            reader.delay_acknowledgements();
+        }
+        if let Some(heard_at) = &heard_at {
+            heard_at.set(crate::clock::now());
         }
         let has_grown = buffer.capacity() > 4 * READ_BYTES;
         while let Some((message, taken)) = frame::decode_first(&buffer)? {

@@ -24,6 +24,12 @@ pub fn split(stream: Stream) -> (Reader, Writer) {
     (Reader(shared.clone()), Writer(shared))
 }
 
+impl Reader {
+    pub fn delay_acknowledgements(&self) {
+        let _ = SockRef::from(self.0.borrow().socket()).set_tcp_quickack(false);
+    }
+}
+
 impl AsyncRead for Reader {
     fn poll_read(
         self: Pin<&mut Self>,

@@ -3,6 +3,8 @@
 //! There is usually one connection. There are two when both ends dial at once, or when a machine
 //! comes back before its old connection has timed out. All are read, and the best is written to.
 
+use hopwire_model::Moment;
+use std::cell::Cell;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
@@ -43,6 +45,7 @@ pub struct Connection {
     /// Where the other end was dialled, or says that it listens.
     address: Rc<str>,
     writer: Writer,
+    pub favoured_at: Rc<Cell<Moment>>,
     /// Frames that were begun on this connection, and so cannot go on another.
     batch: Vec<u8>,
     written: usize,
@@ -65,8 +68,12 @@ impl Link {
         has_room
     }
 
-    pub fn needs_dialling(&self) -> bool {
-        self.connections.is_empty() && !self.is_dialling && !self.queue.is_empty()
+    pub fn has_waiting(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn may_dial(&self) -> bool {
+        self.connections.is_empty() && !self.is_dialling
     }
 
     pub fn add(&mut self, connection: Connection) {
@@ -85,13 +92,14 @@ impl Link {
         self.connections.retain(|connection| *connection.address == *address);
     }
 
-    /// Whether that leaves the node out of reach. If so, what waited for it is dropped as stale.
+    /// Whether that leaves frames with no way to go. If so, they are dropped as stale.
     pub fn dial_failed(&mut self) -> bool {
-        if self.connections.is_empty() {
+        let is_stuck = self.connections.is_empty() && self.has_waiting();
+        if is_stuck {
             self.failed_dials = self.failed_dials.saturating_add(1);
             (self.queue, self.large_bytes) = (Vec::new(), 0);
         }
-        self.connections.is_empty()
+        is_stuck
     }
 
     /// Pending while the socket is full. It writes to the newest connection, and prefers the
@@ -102,7 +110,10 @@ impl Link {
         context: &mut Context<'_>,
         metrics: &Metrics,
     ) -> Poll<()> {
-        let best = self.connections.iter_mut().max_by_key(|other| *other.address == *address);
+        let best = self
+            .connections
+            .iter_mut()
+            .max_by_key(|other| (*other.address == *address, other.favoured_at.get()));
         let Some(connection) = best else { return Poll::Ready(()) };
         loop {
             ready!(connection.poll_finish_batch(context, metrics));
@@ -131,7 +142,15 @@ impl Link {
 
 impl Connection {
     pub fn new(id: Id, address: Rc<str>, writer: Writer) -> Self {
-        Self { id, address, writer, batch: Vec::new(), written: 0, taken: 0 }
+        Self {
+            id,
+            address,
+            writer,
+            favoured_at: Rc::new(Cell::new(crate::clock::now())),
+            batch: Vec::new(),
+            written: 0,
+            taken: 0,
+        }
     }
 
     fn poll_finish_batch(&mut self, context: &mut Context<'_>, metrics: &Metrics) -> Poll<()> {

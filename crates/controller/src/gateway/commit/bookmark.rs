@@ -64,7 +64,7 @@ impl Commit {
                 let home = self.shares[0].controller;
                 self.announce(&Outcome::Committed(commitment.clone()), &[home], cx);
                 self.stage = Stage::Closing(commitment);
-                self.resend_at = cx.now + RESEND_AFTER;
+                self.shares[0].resend_at = cx.now + RESEND_AFTER;
             }
             Ending::Stopped(failure) | Ending::TurnedAway(failure) => self.withdraw(failure, cx),
             _ => {

@@ -25,7 +25,6 @@ pub struct Commit {
     /// Where a bookmarked program is expected to read.
     sources: Participants,
     stage: Stage,
-    resend_at: Moment,
 }
 
 enum Stage {
@@ -52,6 +51,7 @@ struct Share {
     /// If the controller is busy, its replica in our region. It passes errands on to the leader,
     /// except those that are sent again.
     relay: Option<NodeId>,
+    resend_at: Moment,
 }
 
 pub enum Decision {
@@ -76,8 +76,7 @@ impl Commit {
 
     fn voting(record: Record, shares: Vec<Share>, cx: &Context) -> Self {
         let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
-        let (sources, resend_at) = (Participants::new(), cx.now + RESEND_AFTER);
-        Self { record, shares, sources, stage, resend_at }
+        Self { record, shares, sources: Participants::new(), stage }
     }
 
     pub fn attempt(&self) -> AttemptId {
@@ -120,7 +119,7 @@ impl Commit {
                 referral.highest_proposal = highest.unwrap_or_default();
                 cx.tell_leader(share.controller, share.errand());
                 self.stage = Stage::Referred;
-                self.resend_at = cx.now + RESEND_AFTER;
+                share.resend_at = cx.now + RESEND_AFTER;
             }
         }
     }
@@ -137,22 +136,25 @@ impl Commit {
             }
             _ => {}
         }
-        if cx.now < self.resend_at {
-            return;
-        }
-        self.resend_at = cx.now + RESEND_AFTER;
-        for share in &self.shares {
+        let attempt = self.attempt();
+        let now = cx.now;
+        for share in self.shares.iter_mut().filter(|share| now >= share.resend_at) {
             let errand = match &self.stage {
-                Stage::Voting { .. } if share.is_awaited() => share.errand(),
+                Stage::Voting { .. }
+                    if share.is_awaited() && cx.reminders.allow(share.controller, attempt, now) =>
+                {
+                    share.errand()
+                }
                 Stage::Referred if share.prepare.referral.is_some() => share.errand(),
                 Stage::Closing(commitment) => Errand::Outcome {
-                    attempt: self.attempt(),
+                    attempt,
                     outcome: Outcome::Committed(commitment.clone()),
                     asker: Some(share.prepare.coordinator),
                 },
-                Stage::Withdrawn(_) => Errand::Withdraw(self.attempt()),
+                Stage::Withdrawn(_) => Errand::Withdraw(attempt),
                 _ => continue,
             };
+            share.resend_at = now + RESEND_AFTER;
             cx.press_leader(share.controller, errand);
         }
     }
@@ -161,8 +163,9 @@ impl Commit {
     fn withdraw(&mut self, failure: Failure, cx: &mut Context) {
         cx.count(Counter::Withdrawn);
         self.stage = Stage::Withdrawn(failure);
-        self.shares.iter_mut().for_each(|share| share.proposal = None);
-        self.resend_at = cx.now;
+        for share in &mut self.shares {
+            (share.proposal, share.resend_at) = (None, cx.now);
+        }
     }
 
     fn commit(&self, commitment: Commitment, cx: &mut Context) -> Decision {
@@ -200,8 +203,11 @@ impl Commit {
                 Errand::Outcome { attempt: self.attempt(), outcome: outcome.clone(), asker };
             let (to, message) = cx.route(*controller, *relay, errand);
             // No client waits for it, and a busy replica will soon be sent something else.
-            if relay.is_some() && asker.is_none() && matches!(outcome, Outcome::Committed(_)) {
-                cx.send_unhurried(to, message);
+            if (relay.is_some() || cx.thrift.lazy_outcomes)
+                && asker.is_none()
+                && matches!(outcome, Outcome::Committed(_))
+            {
+                cx.send_within(cx.thrift.outcome_beat, to, message);
             } else {
                 cx.send(to, message);
             }

@@ -6,6 +6,7 @@ use hopwire_vm::{Finished, Invocation, Need};
 use super::Share;
 use crate::context::Context;
 use crate::message::{Age, Asker, Journey, Loan, Participants, Prepare, Referral, Stop};
+use crate::timing::RESEND_AFTER;
 
 pub struct Plan {
     pub gateway: NodeId,
@@ -93,7 +94,9 @@ impl Plan {
         cx: &Context,
     ) -> Share {
         let (record, reporter) = (&self.record, self.reporter(controller, cx));
-        let is_busy = |&node: &NodeId| self.stops.iter().any(|s| s.node == node && s.is_busy);
+        let is_busy = |&node: &NodeId| {
+            self.stops.iter().any(|s| s.node == node && s.load >= cx.thrift.relay_load)
+        };
         let is_home = controller == cx.topology.owner(&record.call.object);
         let is_party =
             |loan: &Loan| [loan.borrower, cx.topology.owner(&loan.object)].contains(&controller);
@@ -110,7 +113,13 @@ impl Plan {
             is_bookmark: false,
             loan: self.loan.clone().filter(is_party).map(Box::new),
         };
-        Share { controller, prepare, proposal: None, relay: reporter.filter(is_busy) }
+        Share {
+            controller,
+            prepare,
+            proposal: None,
+            resend_at: cx.now + RESEND_AFTER,
+            relay: reporter.filter(is_busy),
+        }
     }
 
     /// A replica in the gateway's region that has just run the program, and so is alive and in

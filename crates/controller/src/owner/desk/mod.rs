@@ -65,6 +65,10 @@ impl Desk {
             && self.room.is_clear()
     }
 
+    pub fn rulings(&self) -> &[Ruling] {
+        &self.rulings
+    }
+
     pub fn take_rulings(&mut self) -> Vec<Ruling> {
         std::mem::take(&mut self.rulings)
     }
