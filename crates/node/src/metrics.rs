@@ -15,6 +15,8 @@ use self::sends::Sends;
 pub use self::sends::{Ending, SendCounts, send_buckets};
 use crate::clock;
 
+type LabelledHistogram = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
+
 pub struct Metrics {
     pub turns: Counter,
     pub repairs: Counter,
@@ -26,7 +28,7 @@ pub struct Metrics {
     pub log_sync_seconds: Histogram,
     pub traces_exported: Counter,
     pub traces_dropped: Counter,
-    pub step_seconds: Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>,
+    pub step_seconds: LabelledHistogram,
     send_seconds: Histogram,
     sends: Sends,
 }
