@@ -1,8 +1,8 @@
 //! Messages between nodes, over TCP or TLS.
 //!
 //! Delivery is best effort: the protocols above tolerate loss, so a full queue or a broken
-//! connection drops messages and never blocks. A connection is dialled ahead or when first needed, and
-//! carries both directions. That halves the sockets, lets acknowledgements ride on replies, and
+//! connection drops messages and never blocks. A connection is dialled ahead or when first needed,
+//! and carries both directions. That halves the sockets, lets acknowledgements ride on replies, and
 //! lets a replacement machine be answered before anybody knows its address.
 
 mod clog;

@@ -2,6 +2,7 @@
 //!
 //! [`connect`] and [`admit`] are the only places where a socket becomes a trusted stream.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::rc::Rc;
@@ -11,7 +12,6 @@ use bytes::{Buf, BytesMut};
 use hopwire_model::{Moment, NodeId};
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
-use std::cell::Cell;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::mpsc;
@@ -23,9 +23,9 @@ use super::halves::{self, Reader};
 use super::handshake::{self, Hello, Purpose};
 use super::link::Connection;
 use super::{Network, probe};
-use crate::frame;
 use crate::listener::Listener;
 use crate::tls::Stream;
+use crate::{clock, frame};
 
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -222,7 +222,7 @@ async fn read_messages<M: DeserializeOwned>(
         }
         reader.delay_acknowledgements();
         if let Some(heard_at) = &heard_at {
-            heard_at.set(crate::clock::now());
+            heard_at.set(clock::now());
         }
         let has_grown = buffer.capacity() > 4 * READ_BYTES;
         while let Some((message, taken)) = frame::decode_first(&buffer)? {

@@ -4,11 +4,11 @@
 //! comes back before its old connection has timed out. All are read, and both ends write to
 //! the same one, so that acknowledgements need no packets of their own.
 
-use hopwire_model::Moment;
 use std::cell::Cell;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
+use hopwire_model::Moment;
 use tokio::task::Id;
 
 use super::clog::Clog;
@@ -30,7 +30,7 @@ pub struct Link {
     queue: Vec<u8>,
     /// How much of the queue is large frames.
     large_bytes: usize,
-    /// Oldest first.
+    /// The favoured one last, as of the last flush.
     connections: Vec<Connection>,
     clog: Clog,
     pub failed_dials: u32,
@@ -74,6 +74,11 @@ impl Link {
         !self.queue.is_empty()
     }
 
+    #[cfg(test)]
+    pub fn connections(&self) -> usize {
+        self.connections.len()
+    }
+
     pub fn may_dial(&self) -> bool {
         self.connections.is_empty() && !self.is_dialling
     }
@@ -104,25 +109,31 @@ impl Link {
         is_stuck
     }
 
-    /// Pending while the socket is full. It writes to the favoured connection, and prefers the
-    /// machine at `address`, so that a replaced machine that comes back cannot divert the traffic.
+    /// Pending while a socket is full. New frames go on the favoured connection, and to the machine
+    /// at `address` if they can, so that a replaced machine that comes back cannot divert them.
     pub fn poll_flush(
         &mut self,
         address: &str,
         context: &mut Context<'_>,
         metrics: &Metrics,
     ) -> Poll<()> {
-        let best = self
-            .connections
-            .iter_mut()
-            .max_by_key(|other| (*other.address == *address, other.favoured_at.get()));
-        let Some(connection) = best else { return Poll::Ready(()) };
-        loop {
-            ready!(connection.poll_finish_batch(context, metrics));
-            if self.queue.is_empty() {
-                return Poll::Ready(());
+        self.connections.sort_by_key(|other| (*other.address == *address, other.favoured_at.get()));
+        let Some((favoured, others)) = self.connections.split_last_mut() else {
+            return Poll::Ready(());
+        };
+        // They finish what they have begun. Nothing waits for that, since one may be dead.
+        let mut finished = Poll::Ready(());
+        for other in others.iter_mut().filter(|other| !other.batch.is_empty()) {
+            if other.poll_finish_batch(context, metrics).is_pending() {
+                finished = Poll::Pending;
             }
-            std::mem::swap(&mut self.queue, &mut connection.batch);
+        }
+        loop {
+            ready!(favoured.poll_finish_batch(context, metrics));
+            if self.queue.is_empty() {
+                return finished;
+            }
+            std::mem::swap(&mut self.queue, &mut favoured.batch);
             self.large_bytes = 0;
         }
     }
@@ -148,7 +159,7 @@ impl Connection {
             id,
             address,
             writer,
-            favoured_at: Rc::new(Cell::new(crate::clock::now())),
+            favoured_at: Rc::new(Cell::new(clock::now())),
             batch: Vec::new(),
             written: 0,
             taken: 0,

@@ -1,8 +1,10 @@
 //! Two or three transports on loopback sockets, driven by hand.
 
+mod connections;
+
 use std::future::poll_fn;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::runtime::LocalRuntime;
 
 use super::*;
@@ -207,49 +209,5 @@ fn a_replaced_machine_that_comes_back_is_turned_away_and_diverts_no_messages() {
         assert_eq!(events(&mut a, &mut replaced, 1).await, [PeerEvent::Down(A)]);
         a.send(B, &"second".into());
         assert_eq!(events(&mut a, &mut replacement, 1).await, [message(A, "second")]);
-    });
-}
-
-/// Passes connections on to `target`. The first to carry much only trickles, in that direction.
-async fn clog_once(listener: Listener, target: String) {
-    let has_clogged = Rc::new(std::cell::Cell::new(false));
-    loop {
-        let (mut said, mut to_caller) = listener.accept().await.0.into_split();
-        let called = tokio::net::TcpStream::connect(&target).await.unwrap();
-        let ((mut answered, mut to_called), has_clogged) =
-            (called.into_split(), has_clogged.clone());
-        spawn_local(async move { tokio::io::copy(&mut answered, &mut to_caller).await });
-        spawn_local(async move {
-            let (mut buffer, mut is_clogged) = (vec![0; 32 << 10], false);
-            while let Ok(count @ 1..) = said.read(&mut buffer).await {
-                to_called.write_all(&buffer[..count]).await.unwrap();
-                is_clogged |= count == buffer.len() && !has_clogged.replace(true);
-                if is_clogged {
-                    tokio::time::sleep(Duration::from_millis(200)).await;
-                }
-            }
-        });
-    }
-}
-
-#[test]
-fn a_connection_that_only_trickles_is_dropped_and_dialled_again() {
-    on_one_thread(async {
-        let mut config = example();
-        let b = listen(&mut config, B);
-        // B does not know where A is, so it cannot open a way that is clear.
-        let (mut b, target) = (start(&config, B, b), config.address(B).peer.clone());
-        spawn_local(clog_once(listen(&mut config, B), target));
-        let a = listen(&mut config, A);
-        let mut a = start(&config, A, a);
-        (0..3).for_each(|_| a.send(B, &"x".repeat(3 << 20)));
-        (0..3).for_each(|_| a.send(B, &"x".repeat(5 << 20)));
-        loop {
-            a.send(B, &"anyone there?".into());
-            let next = tokio::time::timeout(Duration::from_millis(50), events(&mut a, &mut b, 1));
-            if next.await.is_ok_and(|events| events.contains(&message(A, "anyone there?"))) {
-                break;
-            }
-        }
     });
 }
