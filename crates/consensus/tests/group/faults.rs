@@ -13,7 +13,10 @@ use crate::world::{CALM, Disk, Link, SEATS, Weather, World};
 const FAULTS_PER_SEED: usize = 80;
 const SEEDS_THAT_ONCE_FAILED: [u64; 4] = [36796, 75227, 83936, 85299];
 /// Apart from the others, so that those that once failed still do what they did then.
-const SEEDS_WITH_SLOW_DISKS: Range<u64> = 1 << 32..(1 << 32) + 100;
+const SEEDS_WITH_SLOW_DISKS: Range<u64> = 1 << 32..(1 << 32) + 150;
+/// The others cut a disk's probation short, so that it ends many times in a storm.
+const SEEDS_WITH_FULL_PROBATION: Range<u64> = (1 << 32) + 100..(1 << 32) + 150;
+const SHORT_PROBATION: Duration = Duration::from_secs(2);
 
 struct Storm {
     world: World,
@@ -35,7 +38,10 @@ impl Storm {
             election_stagger: Duration::from_millis(*[5, 150].choose(random).unwrap()),
             handover_after: Duration::from_millis(*[300, 3000].choose(random).unwrap()),
             snapshot_patience: Duration::from_secs(2),
-            disk_probation: Duration::from_secs(2),
+            disk_probation: match SEEDS_WITH_FULL_PROBATION.contains(&seed) {
+                true => Tuning::default().disk_probation,
+                false => SHORT_PROBATION,
+            },
             ..Tuning::default()
         };
         world.preferred_leader = random.random_range(0..3);
@@ -156,7 +162,7 @@ impl Storm {
         world.release_held();
         world.weather = Weather { load: 0.01, ..CALM };
         let applied_before = world.ledger.count();
-        world.run(15_000);
+        world.run(15_000 + (world.tuning.disk_probation - SHORT_PROBATION).as_millis() as u64);
         world.weather = CALM;
         world.run(500);
         assert_eq!(world.leader(), Some(world.preferred_leader), "it did not heal");

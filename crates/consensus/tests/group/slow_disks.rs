@@ -52,6 +52,16 @@ fn the_lead_does_not_return_to_a_disk_that_is_still_slow() {
 }
 
 #[test]
+fn the_lead_returns_to_a_disk_that_has_recovered_once_its_probation_is_over() {
+    let mut world = busy(1);
+    world.machine(0).group_sync_ms = 300;
+    world.run_until(5000, |world| world.leader() != Some(0)).unwrap();
+    world.machine(0).group_sync_ms = 0;
+    let away_ms = world.run_until(20_000, |world| world.leader() == Some(0)).unwrap();
+    assert!(u128::from(away_ms) >= Tuning::default().disk_probation.as_millis());
+}
+
+#[test]
 fn a_disk_that_keeps_slowing_and_recovering_seldom_has_the_lead_back() {
     let flicker = |world: &mut World| {
         world.machine(0).group_sync_ms = if world.now_ms % 8000 < 3000 { 300 } else { 0 };
@@ -80,12 +90,24 @@ fn the_lead_stays_on_a_machine_where_every_sync_is_erratic() {
     }
 }
 
+/// Two in a row, so a write can wait 1,400 ms. At 1,500 a disk counts as stalled.
 #[test]
-fn the_lead_stays_through_a_long_sync_now_and_then() {
+fn the_lead_stays_through_two_long_syncs_now_and_then() {
     let hiccup = |world: &mut World| {
         world.machine(0).group_sync_ms = if world.now_ms % 3000 < 100 { 700 } else { 2 };
     };
     assert_eq!(elections(1, 100, hiccup), 0);
+}
+
+#[test]
+fn the_lead_stays_through_one_very_long_sync_now_and_then() {
+    let hiccup = |world: &mut World| {
+        world.machine(0).group_sync_ms = 1200;
+        let writes = world.machine(0).writes;
+        world.run_until(1000, |world| world.machines[0].writes > writes).unwrap();
+        world.machine(0).group_sync_ms = 2;
+    };
+    assert_eq!(elections(1, 3000, hiccup), 0);
 }
 
 #[test]
