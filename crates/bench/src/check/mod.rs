@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hopwire_client::Client;
 use hopwire_model::{HistoryId, Item, Stretch, encoding};
@@ -32,14 +31,19 @@ use crate::progress::Progress;
 /// Only these have their objects in memory.
 const CONTROLLERS_AT_ONCE: usize = 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-/// A scan passes by the indexes that a GET uses, so this many on each controller are read both ways.
-const OBJECTS_READ_AGAIN: usize = 256;
+/// A scan passes by the indexes that a GET uses, so this many in the cluster are read both ways. In
+/// a small run that is every object that changed.
+const OBJECTS_READ_AGAIN: usize = 1 << 14;
+/// On each controller.
+const READS_AT_ONCE: usize = 256;
 
 struct Check {
     run: Arc<Run>,
     judge: Judge,
     layouts: Layouts,
     cut: HistoryId,
+    /// How many objects of each controller are read again.
+    sample: usize,
     controllers_done: AtomicU64,
     entries_read: AtomicU64,
 }
@@ -52,6 +56,7 @@ pub async fn check(nodes: &Nodes, run: Arc<Run>, sole_writer: Option<String>) ->
         judge: Judge::new(run.clone(), sole_writer),
         layouts: Layouts::of(clients[0][0].programs().await?)?,
         cut: cut.parse()?,
+        sample: OBJECTS_READ_AGAIN.div_ceil(clients.len()),
         controllers_done: AtomicU64::new(0),
         entries_read: AtomicU64::new(0),
         run,
@@ -79,8 +84,7 @@ pub async fn check(nodes: &Nodes, run: Arc<Run>, sole_writer: Option<String>) ->
 
 impl Check {
     async fn controller(self: &Arc<Self>, number: u16, clients: Vec<Client>) -> Result<Findings> {
-        let client = clients[0].clone();
-        let mut pages = Pages::new(number, clients, self.cut);
+        let mut pages = Pages::new(number, clients.clone(), self.cut);
         let mut histories = Histories::default();
         while let Some(pages) = pages.next().await? {
             let this = self.clone();
@@ -93,8 +97,12 @@ impl Check {
         }
         let this = self.clone();
         let (mut findings, sample) = spawn_blocking(move || this.close(number, histories)).await?;
-        let reads = sample.into_iter().map(|(object, head)| self.read_again(&client, object, head));
-        try_join_all(reads).await?.into_iter().flatten().for_each(|fault| findings.report(fault));
+        let mut reads = stream::iter(sample.into_iter().zip(clients.iter().cycle()))
+            .map(|((object, head), client)| self.read_again(client, object, head))
+            .buffer_unordered(READS_AT_ONCE);
+        while let Some(fault) = reads.try_next().await? {
+            fault.into_iter().for_each(|fault| findings.report(fault));
+        }
         self.controllers_done.fetch_add(1, Relaxed);
         Ok(findings)
     }
@@ -121,7 +129,7 @@ impl Check {
     fn close(&self, controller: u16, mut histories: Histories) -> (Findings, Vec<(Object, Head)>) {
         histories.close(&self.judge, Object::loaded_on(controller, &self.run.population));
         let changed = histories.heads.into_iter().filter(|(_, head)| head.seq > 1);
-        (histories.findings, changed.choose_multiple(&mut rand::rng(), OBJECTS_READ_AGAIN))
+        (histories.findings, changed.choose_multiple(&mut rand::rng(), self.sample))
     }
 
     async fn read_again(
