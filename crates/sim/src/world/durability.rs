@@ -9,7 +9,9 @@ use super::World;
 impl World {
     pub(super) fn demand_durability(&self, node: NodeId, output: &Output) {
         match output {
-            Output::Send { message: Message::Report { .. }, .. } => self.demand_majority(node),
+            Output::Send { message, .. } if is_report_by(node, message) => {
+                self.demand_majority(node)
+            }
             Output::Answer { answer: Answer::Settled { receipt, .. }, .. } => {
                 self.demand_amendment(node, &receipt.record);
             }
@@ -36,4 +38,13 @@ impl World {
             assert!(is_applied, "{node} answers before controller {home} has {record:?}");
         }
     }
+}
+
+/// An aide only passes a parcel on, and vouches for nothing in it.
+fn is_report_by(node: NodeId, message: &Message) -> bool {
+    let said = match message {
+        Message::Parcel(parcel) => parcel.peek().filter(|_| parcel.from == node),
+        _ => Some(message),
+    };
+    matches!(said, Some(Message::Report { .. }))
 }

@@ -43,6 +43,7 @@ impl Sign {
 
     fn of_message(message: &Message) -> Option<Self> {
         Some(match message {
+            Message::Parcel(parcel) => return Self::of_message(parcel.peek()?),
             Message::Run(_) | Message::Home(_) => Self::Hop,
             Message::Report { standing: Standing::Committed(_), .. } => Self::Decision,
             Message::Report { .. } => Self::Report,

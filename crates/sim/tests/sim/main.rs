@@ -1,5 +1,6 @@
 mod adds;
 mod ahead;
+mod backlog;
 mod clock;
 mod deciding;
 mod large;

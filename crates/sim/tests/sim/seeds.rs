@@ -8,7 +8,8 @@ const SEEDS_THAT_ONCE_FAILED: &[u64] = &[5, 54, 2550, 6566, 8855];
 #[test]
 fn fresh_seeds_keep_every_promise_and_reach_every_rare_path() {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-    let seeds = fresh_seeds((100 * cores).clamp(300, 500));
+    // Three in ten shed work or are a rush of tangles. That leaves 300 to 500 of the others.
+    let seeds = fresh_seeds((143 * cores).clamp(430, 715));
     println!("seeds {seeds:?}");
     let batch = Batch::run(&Vec::from_iter(seeds), None);
     assert!(batch.is_clean(), "{batch}");

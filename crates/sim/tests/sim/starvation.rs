@@ -115,13 +115,18 @@ fn settles_amid_adds_at_the_second_attempt(reader: fn(&[String; 3]) -> Vec<Strin
     let mut stream = [&add[..]; 13];
     stream[12] = &read;
     let mut busy = Busy::new(world, &stream);
-    while busy.sent < 1_000 {
+    while busy.sent < 1_500 {
         if let Some((_, Answer::Settled { receipt, .. })) = busy.step() {
             let is_add = receipt.record.call.object.as_str() == cells[1];
             assert!(receipt.record.attempts <= if is_add { 1 } else { 2 }, "{receipt:?}");
         }
     }
     busy.world
+}
+
+#[test]
+fn frequent_exact_reads_of_one_busy_cell_and_its_adds_all_settle() {
+    settles_amid_adds_at_the_second_attempt(|[busy, ..]| vec![format!("balance {busy}")]);
 }
 
 #[test]
