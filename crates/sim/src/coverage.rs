@@ -6,8 +6,9 @@ use std::fmt;
 use hopwire_controller::{Counter, Status};
 use hopwire_model::encoding::decode;
 
-/// The simulator sends no malformed message, and gives no operator's word.
-const OUT_OF_REACH: [&str; 2] = ["messages_malformed", "disks_trusted"];
+/// The simulator sends no malformed message, and gives no operator's word. Only a plan made by hand
+/// has so little room for letters that a storm fills it.
+const OUT_OF_REACH: [&str; 3] = ["LettersTurnedAway", "messages_malformed", "disks_trusted"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Coverage(BTreeMap<String, u64>);

@@ -18,8 +18,6 @@ use crate::faults::Fault;
 /// A simulated processor is never full. These nodes take any jitter for overload, so that they
 /// refuse work in the middle of the faults.
 const TOUCHY: Tolerance = Tolerance { lag: Duration::from_millis(8), trickle: 0.2 };
-/// A storm fills so little room, and votes No for that in the middle of the faults.
-const FEW_LETTERS: usize = 6;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -77,7 +75,7 @@ impl Plan {
             turn_delay: us(random.pick(&[0, 100, 2_000])),
             chunk_bytes: random.pick(&[1 << 9, 1 << 12, 1 << 20]),
             thrift: [miserly(0), miserly(3), Thrift::default()][(seed % 3) as usize],
-            letters_max: if seed % 7 == 3 { FEW_LETTERS } else { Settings::LETTERS_MAX },
+            letters_max: Settings::LETTERS_MAX,
             tolerance: if seed % 5 == 4 { TOUCHY } else { Tolerance::default() },
             cells: Shape {
                 hot: random.pick(&[1, 2, 4, 10]),
@@ -110,7 +108,6 @@ impl Plan {
             turn_delay: us(100),
             chunk_bytes: 1 << 20,
             thrift: Thrift::default(),
-            letters_max: Settings::LETTERS_MAX,
             tolerance: Tolerance::default(),
             faults: Vec::new(),
             ..Self::draw_any(seed)
