@@ -4,13 +4,13 @@
 //! also refuses what there is no room for without troubling the replica at all.
 
 use std::io;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::{Builder, Handle};
 
 use crate::listener::Listener;
+use crate::metrics::Metrics;
 use crate::pace;
 
 /// How long the replica's thread may take to show that it is running.
@@ -19,7 +19,7 @@ const STALL: Duration = Duration::from_millis(100);
 /// Call it on the replica's runtime. The thread ends when that does.
 pub fn start<F: Future<Output = ()> + 'static>(
     listener: Listener,
-    messages_sent: Counter,
+    metrics: Arc<Metrics>,
     serve: impl FnOnce(Listener) -> F + Send + 'static,
 ) -> io::Result<()> {
     let (listener, replica) = (listener.detach()?, Handle::current());
@@ -28,7 +28,7 @@ pub fn start<F: Future<Output = ()> + 'static>(
         let mut builder = Builder::new_current_thread();
         // A turn's answers all run before the connection that carries them, and so share a write.
         builder.global_queue_interval(1);
-        let runtime = pace::paced_runtime(builder, messages_sent)?;
+        let runtime = pace::paced_runtime(builder, metrics)?;
         let listener = runtime.block_on(async { listener.attach() })?;
         runtime.spawn_local(serve(listener));
         let watch = runtime.spawn_local(stall_with(replica));
@@ -79,7 +79,7 @@ mod tests {
         let port = replica.block_on(async {
             let listener = Listener::bind("127.0.0.1", 0, 8).unwrap();
             let port = listener.port();
-            start(listener, Counter::default(), greet).map(|()| port).unwrap()
+            start(listener, Arc::default(), greet).map(|()| port).unwrap()
         });
         // Nothing drives the replica's runtime now.
         let unanswered = (0..100).find_map(|_| {

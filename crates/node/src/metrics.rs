@@ -1,6 +1,7 @@
 //! What a node measures, in Prometheus's text format.
 
 mod sends;
+mod usual;
 
 use hopwire_controller::Status;
 use prometheus_client::encoding::text;
@@ -13,6 +14,7 @@ use prometheus_client::registry::Registry;
 
 use self::sends::Sends;
 pub use self::sends::{Ending, SendCounts, send_buckets};
+use self::usual::Usual;
 use crate::clock;
 
 type LabelledHistogram = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
@@ -25,6 +27,7 @@ pub struct Metrics {
     pub peer_writes: Counter,
     pub peer_bytes_sent: Counter,
     pub link_round_trip_seconds: Histogram,
+    pub usual_round_trip: Usual,
     pub log_sync_seconds: Histogram,
     pub traces_exported: Counter,
     pub traces_dropped: Counter,
@@ -43,6 +46,7 @@ impl Default for Metrics {
             peer_writes: Counter::default(),
             peer_bytes_sent: Counter::default(),
             link_round_trip_seconds: Histogram::new(round_trip_buckets()),
+            usual_round_trip: Usual::default(),
             log_sync_seconds: Histogram::new(exponential_buckets(50e-6, 2.0, 17)),
             traces_exported: Counter::default(),
             traces_dropped: Counter::default(),

@@ -50,7 +50,7 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
     options.listen.iter().try_for_each(|host| options.config.check_host(host))?;
     raise_open_files_limit();
     let metrics = Arc::new(Metrics::default());
-    let runtime = pace::paced_runtime(Builder::new_current_thread(), metrics.messages_sent.clone())
+    let runtime = pace::paced_runtime(Builder::new_current_thread(), metrics.clone())
         .map_err(NodeError::System)?;
     // As a task it takes its turn in the queue. The future given to `block_on` would jump it.
     let node = runtime.spawn_local(serve(options, metrics));
@@ -71,8 +71,7 @@ async fn serve(options: NodeOptions, metrics: Arc<Metrics>) -> Result<(), NodeEr
             .map_err(NodeError::System)?;
     let api = api::Api::new(options.node, config.clone(), replica, metrics.clone());
     let serve_clients = |listener| api::serve(listener, tls, api);
-    http_thread::start(http_listener, metrics.messages_sent.clone(), serve_clients)
-        .map_err(NodeError::System)?;
+    http_thread::start(http_listener, metrics.clone(), serve_clients).map_err(NodeError::System)?;
     let address = config.address(options.node);
     info!(node = %options.node, peer = address.peer, url = address.url, "listening");
 

@@ -1,4 +1,5 @@
-//! Measures the round trip to another region, as the yardstick for transactions' waits.
+//! Measures the round trip to another region, as the yardstick for transactions' waits and
+//! for the node's own rests.
 //!
 //! It has a connection of its own, so it never queues behind messages. It does share the injected
 //! delay, and both nodes' event loops.
@@ -38,7 +39,9 @@ async fn measure(target: NodeId, network: &Network) -> io::Result<Infallible> {
         let sent = clock::now();
         send(&mut stream, network.delay_to(target), &mut alarm).await?;
         stream.read_u8().await?;
-        network.metrics.link_round_trip_seconds.observe(clock::now().since(sent).as_secs_f64());
+        let round_trip = clock::now().since(sent);
+        network.metrics.link_round_trip_seconds.observe(round_trip.as_secs_f64());
+        network.metrics.usual_round_trip.observe(round_trip);
         alarm.sleep_until(sent + PROBE_EVERY).await;
     }
 }
