@@ -1,8 +1,8 @@
 # CPU per transaction
 
 **The aim** was 40,000 a second on one 32-core machine, at 300 µs of server CPU each.
-**It is missed.** The machine below kept up with 30,000, only just, at about 720 µs. Before this
-work's one large change, pacing, it kept up with 20,000 and not with 30,000.
+**The rate is met and the cost is missed:** the machine below kept up with 40,000 for 30 s, at 527 µs.
+Before pacing it kept up with 20,000 and not with 30,000, and with pacing alone 30,000 took 720 µs.
 
 Unless said, figures are from a 32-vCPU AMD EPYC VM (512 KB of L2 a core) that ran nothing else:
 
@@ -172,6 +172,50 @@ What is left is flat. On the busiest leader of four controllers, as a real proce
 programs 20%, judging 15%, applying 14%, HTTP 14%, system calls 11%, decoding 5%. Nothing in the
 controller or the store is above 3% by itself.
 
+## The pace again
+
+With the replicas cheaper, the period was tried again: `skewed`, 30 ms links, one run a row, of 4 or
+5 s unless said. The settings were switched in a running cluster (`scripts/trials` at the tag
+`pace-trials`), in a build that also had an early form of the ways to save packets. Compare rows only
+within a group. In the third the host withheld 1% of the CPU.
+
+| Offered | Longest period, and the rate at which it is reached | Settled | Cold within 2 s, % | CPU µs | Cold p50 / p99 ms |
+|---|---|---|---|---|---|
+| 40,000 | 4 ms at 18,000 | 39,986 | 100 | 511 | 128 / 213 |
+| | 8 ms at 18,000 | 40,175 | 100 | 488 | 144 / 180 |
+| | 8 ms at 25,000 | 40,011 | 100 | 505 | 137 / 229 |
+| | 12 ms at 25,000 | 40,220 | 100 | 483 | 158 / 211 |
+| | 8 ms at 18,000, and 6 ms between entries for 3 | 39,985 | 99.1 | 483 | 153 / 1,950 |
+| | 8 ms at 18,000, and relaying from 100 votes for 300 | 39,942 | 100 | 498 | 149 / 238 |
+| 52,000 | 4 ms at 18,000 | 47,964 | 93.0 | 486 | 237 / none |
+| | 8 ms at 18,000 | 50,110 | 95.9 | 456 | 228 / none |
+| | 4 ms, with no funnel | 46,026 | 87.3 | 492 | 238 / none |
+| | 8 ms, with no funnel | 47,487 | 90.3 | 470 | 238 / none |
+| 50,000 | 4 ms at 18,000 | 43,899 | 85.4 | 510 | 253 / none |
+| | 8 ms at 24,000 | 48,319 | 95.8 | 463 | 241 / none |
+| | 12 ms at 30,000 | 45,837 | 91.5 | 469 | 221 / none |
+| 50,000 for 15 s | 4 ms at 18,000 | 41,504 | 80.6 | 565 | 324 / none |
+| | 8 ms at 24,000 | 43,821 | 85.3 | 522 | 257 / none |
+
+I had expected the 8 ms of the first table to take a quarter off the CPU again. **It took 5%.** By now
+a transaction makes only 2 or 3 writes, so little is left for a rest to gather, and no pace will reach
+300 µs. But 8 ms settled more than 4 in every pair under overload, and 12 was no better. So the period
+now rises from nothing at 15,000 messages a second to 8 ms at 25,000, or follows the old curve where
+that is longer and [the link is long](one-round-trip.md). The old rule and the new, as built, each on
+a new cluster and before the ways to save packets:
+
+| Offered | Rule | Settled | Cold within 2 s, % | CPU µs | Cold p50 / p99 ms |
+|---|---|---|---|---|---|
+| 46,000 for 15 s | Old | 40,482 | 87.6 | 552 | 232 / none |
+| 46,000 for 15 s | New | 45,553 | 99.4 | 483 | 180 / 852 |
+| 40,000 for 30 s | New | 39,950 | 100 | 527 | 141 / 260 |
+| 8,000 | New | 7,941 | 100 | 2,260 | 70 / 80, with a link of 61 |
+| 8,000 `chain` | New | 7,998 | 100 | 1,825 | 82 / 93, with a link of 63 |
+
+The longer period costs up to 20 ms of the median at 40,000. It was not tried on separate machines,
+where a node that rests gives its core to nobody. Admission needed no change: a probe meets two
+rests, 16 ms at most, and the gate calls anything under 25 ms calm.
+
 ## Next
 A full leader needs a second thread, or less to do, more than it needs faster code. HTTP
-[now has one](the-front-door.md), and programs could. Let admission discount a node's own rests.
+[now has one](the-front-door.md), and programs could.

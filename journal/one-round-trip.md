@@ -117,3 +117,45 @@ The later build is from just before `279de71`, and has admission control and cre
 `1ffd26b`, which has neither, leaned the same way in one run: 5% more CPU on `even` and 10% on `chain`,
 whose cold p99 was 21 ms against 17. Its other four workloads were no slower. The cause has not been
 traced. A guess is that hops now wake three times as many processes, each for a smaller batch.
+
+## With no link delay: traced
+
+Once [busy nodes rested](cpu-per-transaction.md), `chain` took 17 ms against 10. Sampled traces say
+where. These are medians in ms at scale 0.2 and 8,000 a second, from two rounds of 3 s on a machine
+with nothing else to do (`scripts/trials` at the tag `pace-trials`, and the two commits before it). An
+earlier round is left out: the host withheld a seventh of the CPU, and `chain` took anything from 19 to 61.
+
+| | `even`, cold p50 | `chain`, cold p50 | Its run | Its vote | Its CPU µs |
+|---|---|---|---|---|---|
+| First version | 7.6, 8.6 | 9.3, 11.0 | | | 2,285, 2,229 |
+| With rests | | 16.8, 16.6 | 5.8, 5.7 | 8.3, 8.3 | 2,047, 1,957 |
+| No rests, as in all below | 8.0, 7.9 | 10.7, 10.9 | 2.3, 2.2 | 7.1, 6.9 | 2,590, 2,463 |
+| Outcomes wait 4 ms to share a sync, as in all below | 8.3, 7.7 | 10.9, 10.8 | 2.3, 2.1 | 7.2, 6.9 | 2,606, 2,467 |
+| Leaders report the votes | 7.8, 7.9 | 11.3, 10.8 | 2.4, 2.3 | 7.2, 7.0 | 2,603, 2,519 |
+| 1 ms between a leader's entries | 8.6, 8.4 | 11.6, 10.6 | 2.5, 2.3 | 7.5, 6.3 | 2,586, 2,533 |
+| Programs run at the leaders | 8.0, 7.4 | 10.0, 10.1 | 2.5, 2.5 | 6.0, 6.3 | 2,335, 2,338 |
+
+- **The rests were 6 ms of the 7.** A rest that only saves CPU is now at most a twelfth of the round
+  trip that the node's own probe measures, and so vanishes where there is none. A node that could not
+  otherwise keep up still rests: with no rests at all, 40,000 a second had a p50 of 107 ms against 63.
+- **The wait for the clock was nothing**, and it makes no difference who reports the vote.
+- **Most of what is left is the disk**, in both versions. A sync takes 1.2 ms when 36 processes share
+  it, and a vote waits for two, each behind the one that is already running.
+- **Running at the leaders** wins back about half of the remaining millisecond, and the CPU, which bears
+  out the guess above. It was not kept, because it gives the busiest leader all of its controller's
+  programs: of 40,000 a second 31,450 settled, against 40,916.
+- **A leader that sends before it syncs** was tried, unsafely, to see what it would be worth. The vote
+  of `even` took 5.3 and 5.9 ms against about 5.4 in other runs, and there were more messages.
+
+Needed rests first began at 12,000 messages a second. `chain` seemed to brush that, for its run took
+3.0 and 3.8 ms, and 16 and 17 when programs ran at the leaders. They begin at 15,000. As built, by
+`scripts/compare --cluster '--controllers 12' --bench '--scale 0.2 --seconds 3 --warm-up 1 --patience 3'`:
+
+| | `even` p50 / p99 | `skewed` | `chain` | CPU µs, `even` and `chain` |
+|---|---|---|---|---|
+| First version | 7.6 / 17, 7.3 / 22 | 7.8 / 17, 7.5 / 12 | 9.9 / 69, 9.5 / 19 | 1,870 and 2,207 |
+| Now | 8.4 / 19, 7.6 / 22 | 7.8 / 22, 7.8 / 13 | 11.2 / 28, 10.3 / 24 | 2,086 and 2,570 |
+
+**The aim is still missed, by up to 0.8 ms, and by 0.8 to 1.3 in `chain`.** With no delay both the old
+rule and the new kept up with 30,000 and 40,000 a second for 5 s. The new one is slower there, with a
+p50 of 45 and 81 ms against 36 and 62.
