@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from itertools import chain, pairwise
 
 from . import record
 from .client import PATIENCE_SECONDS, insist
@@ -17,7 +18,7 @@ def collect(stage, client, processes):
     folder = client.recorder.folder
     events = record.load(folder)
     sends = [event for event in events if event["op"] == "send"]
-    objects = sorted({*stage.purses, *stage.pots, *stage.dials, *(object for send in sends for object in named(send))})
+    objects = sorted({*stage.purses, *stage.pots, *stage.tills, *stage.dials, *chain(*map(named, sends))})
     with ProcessPoolExecutor(processes, PROCESSES) as pool:
 
         def share(task, items):
@@ -33,9 +34,9 @@ def collect(stage, client, processes):
         share(read_receipt, requests_in(record.load(folder)))
         share(read_history, [(object, cut) for object in objects + letters_in(record.load(folder))])
         share(read_again, past_reads(stage, client, sends, cut))
-    # From here the record can be judged, even if the feed never answers.
-    client.recorder.write({"op": "last_cut", "cut": cut})
-    finish_feed(stage, client, events, cut)
+        # From here the record can be judged, even if the feed never answers.
+        client.recorder.write({"op": "last_cut", "cut": cut})
+        share(read_feed, unread_feed(stage, events, cut))
     return cut
 
 
@@ -97,7 +98,8 @@ def past_reads(stage, client, sends, cut):
     """Every node is asked about the past, including those that have since lost their disks."""
     past = [send["body"]["history_id"] for send in sends if send["status"] == 200]
     cuts = [cut, *client.random.sample(past, 5)]
-    return [(url, object, at) for url in client.nodes.urls for object in stage.pots + stage.dials for at in cuts]
+    hot = stage.pots + stage.tills + stage.dials
+    return [(url, object, at) for url in client.nodes.urls for object in hot for at in cuts]
 
 
 def read_again(client, item):
@@ -105,8 +107,21 @@ def read_again(client, item):
     client.get(object, at, node=url, timeout=1.0)
 
 
-def finish_feed(stage, client, events, cut):
-    pages = [event["body"] for event in events if event["op"] == "feed" and event["status"] == 200]
-    follower = Follower(client, pages[-1]["next"] if pages else stage.first_cut)
+def unread_feed(stage, events, cut):
+    """The spans that the follower leapt over or never reached, in pieces."""
+    pages = (event for event in events if event["op"] == "feed" and event["status"] == 200)
+    read = sorted((page["after"], page["body"]["next"]) for page in pages)
+    commits = (event for event in events if event["op"] == "send" and event["status"] == 200)
+    marks = sorted({commit["body"]["history_id"] for commit in commits})[::200]
+    spans = []
+    for (_, start), (end, _) in pairwise([(None, stage.first_cut), *read, (cut, None)]):
+        if start < end:
+            spans += pairwise([start, *(mark for mark in marks if start < mark < end), end])
+    return spans
+
+
+def read_feed(client, span):
+    after, cut = span
+    follower = Follower(client, after)
     while not insist(lambda: follower.step(cut))["body"]["caught_up"]:
         pass

@@ -16,7 +16,7 @@ class Unanswered(Exception):
 
 
 def exchange(connection, method, path, token, body=None, headers=None, timeout=5.0):
-    """Gives the status and the decoded body. A failed connection is closed, and can be used again."""
+    """Gives the status, the decoded body and `Retry-After`. A failed connection is closed, and can be used again."""
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", **(headers or {})}
     if isinstance(body, dict):
         body = json.dumps(body).encode()
@@ -32,11 +32,12 @@ def exchange(connection, method, path, token, body=None, headers=None, timeout=5
         text = response.read()
     except (OSError, http.client.HTTPException):
         connection.close()
-        return status, {}
+        return status, {}, None
     try:
-        return response.status, json.loads(text)
+        answer = json.loads(text)
     except ValueError:
-        return response.status, {"text": text.decode(errors="replace")}
+        answer = {"text": text.decode(errors="replace")}
+    return response.status, answer, response.getheader("Retry-After")
 
 
 def connection_to(url):
@@ -46,7 +47,7 @@ def connection_to(url):
 def ask_once(url, method, path, token, body=None, timeout=2.0):
     connection = connection_to(url)
     try:
-        return exchange(connection, method, path, token, body, timeout=timeout)
+        return exchange(connection, method, path, token, body, timeout=timeout)[:2]
     finally:
         connection.close()
 
@@ -54,6 +55,16 @@ def ask_once(url, method, path, token, body=None, timeout=2.0):
 def with_query(path, **query):
     given = {name: value for name, value in query.items() if value is not None}
     return f"{path}?{urlencode(given)}" if given else path
+
+
+def abridge(page):
+    """Of another program's transactions, which may be millions, the record keeps only identifiers and a count."""
+    items = page["transactions"]
+    ours = [item for item in items if item["object"].startswith(("cell:", "letter:"))]
+    if len(ours) < len(items):
+        entries = sum(len(item["entries"]) for item in items) - sum(len(item["entries"]) for item in ours)
+        others = {"transactions": len(items) - len(ours), "entries": entries}
+        page.update(transactions=ours, others=others, identifiers=" ".join(item["history_id"] for item in items))
 
 
 class Nodes:
@@ -95,8 +106,12 @@ class Client:
         node = node or self.nodes.choose(self.random)
         token = self.tokens[event["caller"]]
         began = time.monotonic()
-        status, answer = exchange(self._connection(node), method, path, token, body, headers, timeout)
+        status, answer, retry_after = exchange(self._connection(node), method, path, token, body, headers, timeout)
         event = {**event, "node": node, "began": began, "ended": time.monotonic(), "status": status, "body": answer}
+        if retry_after:
+            event["retry_after"] = retry_after
+        if status == 200 and event.get("op") == "feed":
+            abridge(answer)
         if status == NEVER_SENT or (status == NO_ANSWER and timeout > 0.5):
             self.nodes.note_silence(node)
         if "op" in event:  # Calls without one carry secrets, or are no evidence of anything.

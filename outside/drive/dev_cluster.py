@@ -16,6 +16,7 @@ class Node:
         self.group, self.disk = description["controller"], Path(description["data_dir"])
         self._pid, self._command = description["pid"], description["command"]
         self._token, self._log, self._child = token, logs / f"{self.name}.log", None
+        self._cores = None
 
     def alive(self):
         if self._child:
@@ -43,8 +44,15 @@ class Node:
 
     def start(self):
         with self._log.open("a") as log:
-            self._child = subprocess.Popen(self._command, stdout=log, stderr=log)
+            confinement = ["taskset", "--cpu-list", self._cores] if self._cores else []
+            self._child = subprocess.Popen(confinement + self._command, stdout=log, stderr=log)
         self._pid = self._child.pid
+
+    def confine(self, cores):
+        """Also after each restart."""
+        self._cores = ",".join(map(str, cores))
+        every_thread = ["taskset", "--all-tasks", "--cpu-list", "--pid", self._cores, str(self._pid)]
+        subprocess.run(every_thread, stdout=subprocess.DEVNULL)
 
     def ready(self):
         return ask_once(self.url, "GET", "/readyz", self._token)[0] == 200
@@ -72,9 +80,9 @@ class Node:
 
 
 class DevCluster:
-    def __init__(self, hopwire, folder, controllers, link_delay):
+    def __init__(self, hopwire, folder, controllers, link_delay, placement):
         self.folder, self.nodes = folder, []
-        self._command = [hopwire, "dev", "--dir", folder, "--controllers", str(controllers)]
+        self._command = [hopwire, "dev", "--dir", folder, "--controllers", str(controllers), "--placement", placement]
         self._command += ["--link-delay", link_delay] if link_delay else []
 
     def __enter__(self):

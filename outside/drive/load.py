@@ -9,10 +9,11 @@ from .client import Client, Nodes
 from .intruders import Intruder, Leaver, Revoker
 from .readers import Follower, Reader
 from .record import Recorder
-from .sender import Sender
+from .sender import Sender, Specialist
 from .versions import Deployer
 
 SENDERS_PER_PROCESS = 12
+SPECIALISTS = ["shift"] * 4 + ["survey"] * 2 + ["tangle"]
 READERS_PER_PROCESS = 3
 PROCESSES = multiprocessing.get_context("spawn")
 
@@ -48,6 +49,8 @@ class Load:
 def members(name, stage, client):
     cuts, answered = [stage.first_cut], []
     senders = [Sender(f"{name}s{n}", stage, client(f"s{n}"), cuts, answered) for n in range(SENDERS_PER_PROCESS)]
+    for n, trade in enumerate(SPECIALISTS):
+        senders.append(Specialist(trade, f"{name}t{n}", stage, client(f"t{n}"), cuts, []))
     return senders + [Reader(stage, client(f"r{n}"), cuts) for n in range(READERS_PER_PROCESS)]
 
 

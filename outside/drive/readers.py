@@ -16,7 +16,7 @@ class Reader:
         time.sleep(0.005)
 
     def any_object(self):
-        hot = [*self.stage.pots, *self.stage.dials, self.stage.slip(self.random)]
+        hot = [*self.stage.pots, *self.stage.tills, *self.stage.dials, self.stage.slip(self.random)]
         return self.random.choice(hot if self.random.random() < 0.7 else list(self.stage.purses))
 
     def any_cut(self):
@@ -61,6 +61,13 @@ class Follower:
         event = self.client.read("feed", "/v1/feed", query=query, timeout=8)
         if event["status"] == 200:
             self.after = event["body"]["next"]
+            if at is None and "others" in event["body"] and not event["body"]["caught_up"]:
+                self.leap()
         if event["body"].get("caught_up", True):
             time.sleep(0.05)
         return event
+
+    def leap(self):
+        """Nobody in Python keeps up with a crowd, and mistakes are likeliest at the head. The rest is read later."""
+        if self.client.random.random() < 0.3:
+            self.after = max(self.after, self.client.now()["body"].get("history_id", ""))

@@ -136,5 +136,35 @@ class Sender:
         return self.random.sample([*self.stage.pots, *self.stage.dials, self.stage.slip(self.random)], count)
 
 
+class Specialist(Sender):
+    """Keeps to one kind of transaction, so that the others' waits do not thin it out."""
+
+    def __init__(self, trade, *rest):
+        super().__init__(*rest)
+        self._draw = getattr(self, trade)
+
+    def step(self):
+        purse = self.random.choice(self._purses)
+        message, arguments = self._draw(purse)
+        # A crowd trades as the operator, so it is the operator who is turned away first.
+        caller = "operator" if self.random.random() < 0.25 else self.stage.purses[purse]
+        self.settle(request(caller, purse, message, next(self._keys), **arguments))
+
+    def shift(self, _purse):
+        """Adds to two tills, and takes from the third."""
+        amounts = [self.random.randint(1, 9), self.random.randint(1, 9)]
+        return "move", {"cells": self.random.sample(self.stage.tills, 3), "amounts": [*amounts, -sum(amounts)]}
+
+    def survey(self, _purse):
+        """Reads the exact values of tallies that are being added to. Seldom, it also writes."""
+        tallies = self.stage.tills if self.random.random() < 0.8 else self.stage.pots
+        message = "look" if self.random.random() < 0.95 else "copy"
+        return message, {"cells": self.random.sample(tallies, self.random.randint(1, 3))}
+
+    def tangle(self, _purse):
+        """Rewrites two hot objects on different controllers, in either order."""
+        return "stir", {"cells": self.random.sample(self.stage.dials, 2), "salt": self.random.randrange(10**9)}
+
+
 def recent_or_old(items, random):
     return random.choice(items[-5:] if random.random() < 0.6 else items)

@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass, field
 
 from .client import insist
+from .crowd import LARGEST_FIRM
 from .versions import Deployer
 
 FIRMS = 4
@@ -15,7 +16,7 @@ SLIPS_PER_SECOND = 6
 
 @dataclass
 class Stage:
-    """Purses are cold. Pots are tallies that stay near both bounds. Dials are rewritten.
+    """Purses are cold. Pots are tallies that stay near both bounds, and tills far from them. Dials are rewritten.
 
     Every name holds the run's, so that one cluster can be checked many times.
     """
@@ -26,6 +27,7 @@ class Stage:
     firms: list = field(default_factory=list)
     purses: dict = field(default_factory=dict)  # Each purse's firm.
     pots: list = field(default_factory=list)
+    tills: list = field(default_factory=list)
     dials: list = field(default_factory=list)
     first_cut: str = ""
     began: float = 0.0
@@ -55,10 +57,10 @@ def prepare(stage, client):
     wait_until_nodes_know_the_cast(stage, client)
     stage.first_cut = insist(client.now)["body"]["history_id"]
     money = open_objects(stage, client)
+    shape = operate(client, "GET", "/v1/cluster")
     stage.began = time.monotonic()
-    client.recorder.write(
-        {"op": "stage", "prefix": stage.id(""), "firms": stage.firms, "money": money, "first_cut": stage.first_cut}
-    )
+    cast = {"prefix": stage.id(""), "firms": stage.firms, "money": money, "first_cut": stage.first_cut}
+    client.recorder.write({"op": "stage", **cast, **{name: shape[name] for name in ("controllers", "placement")}})
 
 
 def issue_tokens(stage, client):
@@ -84,9 +86,11 @@ def wait_until_nodes_know_the_cast(stage, client):
 def open_objects(stage, client):
     stage.purses = {stage.id(f"purse-{n}"): stage.firms[n % FIRMS] for n in range(FIRMS * PURSES_PER_FIRM)}
     stage.pots = on_different_controllers(stage, client, "pot")
+    stage.tills = on_different_controllers(stage, client, "till")
     stage.dials = on_different_controllers(stage, client, "dial")
     openings = [(purse, firm, 10**9, 30) for purse, firm in stage.purses.items()]
     openings += [(hot, "house", 16, 8) for hot in stage.pots + stage.dials]
+    openings += [(till, "house", 10**9, 10**6) for till in stage.tills]
     for object, firm, cap, balance in openings:
         opening = request("operator", object, "open", "open", firm=firm, cap=cap, balance=balance)
         insist(lambda: client.send(opening))
@@ -94,9 +98,10 @@ def open_objects(stage, client):
 
 
 def on_different_controllers(stage, client, name):
+    """The first is where a crowd is thickest."""
     by_controller = {}
     for number in range(40):
-        object = stage.id(f"{name}-{number}")
+        object = stage.id(f"{name}-{number}" if number else f"{name}@{LARGEST_FIRM}")
         by_controller.setdefault(operate(client, "GET", f"/v1/objects/{object}/owner")["controller"], object)
         if len(by_controller) == HOT_OBJECTS:
             break

@@ -109,6 +109,26 @@ def a_read_only_transaction_sees_another_state(record):
     rewrite_answers(request, result=[value + 1 for value in request.answer["result"]])
 
 
+@breaks(transactions.exact_reads)
+def an_exact_read_misses_an_add(record):
+    def till_before(request):
+        history = record.histories[request.arguments["cells"][0]]
+        return history.entries[history.length_at(request.history_id) - 2]["fields"]["balance"]
+
+    surveys = filter(transactions.is_survey, record.transactions)
+    request = last(surveys, lambda each: each.answer["result"][1] != till_before(each))
+    value, _, *rest = request.answer["result"]
+    rewrite_answers(request, result=[value, till_before(request), *rest])
+
+
+@breaks(transactions.tangles)
+def one_of_two_hot_objects_keeps_its_value(record):
+    request = last(record.transactions, lambda each: transactions.is_tangle(each) and "result" in each.answer)
+    dial = last(request.arguments["cells"], lambda cell: "-dial" in cell)
+    earlier = record.histories[dial].entry_before(request.history_id)
+    record.appends[request.history_id][dial]["fields"]["value"] = earlier["fields"]["value"]
+
+
 @breaks(transactions.real_time_order)
 def an_early_transaction_was_sent_late(record):
     for send in record.transactions[0].sends:
@@ -229,6 +249,32 @@ def two_letters_change_places(record):
     rewrite_answers(post, result=post.answer["result"][::-1])
 
 
+def add_hoard(record, **lie):
+    """Not every run has one."""
+    truth = {"op": "hoard", "step": 500, "saved": 200_000, "stopped_by": {"code": "contended"}, "beside": 500}
+    record.events.append(truth | lie)
+
+
+@breaks(letters.fair_shares)
+def a_firm_takes_too_many_letters(record):
+    add_hoard(record, saved=200_500)
+
+
+@breaks(letters.fair_shares)
+def a_firm_is_given_too_few_letters(record):
+    add_hoard(record, saved=199_500)
+
+
+@breaks(letters.fair_shares)
+def a_hoarder_is_told_something_else(record):
+    add_hoard(record, stopped_by={"code": "overloaded"})
+
+
+@breaks(letters.fair_shares)
+def a_hoarder_shuts_out_another_firm(record):
+    add_hoard(record, beside=0)
+
+
 @breaks(letters.one_version)
 def a_program_changes_version_on_a_hop(record):
     acknowledged(record, "sign").answer["result"][1] += 1
@@ -273,6 +319,31 @@ def an_abort_gives_no_reason(record):
     last(record.all("send")).update(status=503, body={"outcome": "aborted"})
 
 
+def abort_last_send(record, code, retry_after=None, **named):
+    body = {"outcome": "aborted", "code": code, "message": "no", **named}
+    last(record.all("send")).update(caller="operator", status=429, body=body, retry_after=retry_after)
+
+
+@breaks(service.aborts_name_their_cause)
+def unreachable_names_nothing(record):
+    abort_last_send(record, "unreachable")
+
+
+@breaks(service.aborts_name_their_cause)
+def overloaded_names_a_controller_that_does_not_exist(record):
+    abort_last_send(record, "overloaded", "1", controller=record.stage["controllers"])
+
+
+@breaks(service.aborts_name_their_cause)
+def overloaded_does_not_say_when_to_return(record):
+    abort_last_send(record, "overloaded", controller=0)
+
+
+@breaks(service.aborts_name_their_cause)
+def contended_names_nothing(record):
+    abort_last_send(record, "contended")
+
+
 @breaks(service.good_requests_are_not_rejected)
 def a_node_forgets_a_token(record):
     last(record.proper("get")).update(status=401, body={"outcome": "rejected", "code": "unauthorized"})
@@ -286,6 +357,13 @@ def the_feed_skips(record):
 @breaks(reads.feed)
 def the_feed_repeats(record):
     feed_page(record).append(feed_page(record)[-1])
+
+
+@breaks(reads.feed)
+def the_feed_repeats_another_programs_transaction(record):
+    page = last(record.feed_pages, reads.identifiers)
+    repeated = reads.identifiers(page) + reads.identifiers(page)[-1:]
+    page.update(others={"transactions": 1, "entries": 0}, identifiers=" ".join(repeated))
 
 
 @breaks(reads.feed)
@@ -319,6 +397,16 @@ def a_replica_has_another_digest(record):
 @breaks(service.audits)
 def the_audit_misses_a_transaction(record):
     last(record.all("command"), lambda command: command["purpose"] == "audit")["body"]["transactions"] -= 1
+
+
+@breaks(service.audits)
+def the_feed_and_the_audit_count_another_program_differently(record):
+    record.feed_pages[-1].setdefault("others", {"transactions": 0, "entries": 0})["transactions"] += 1
+
+
+@breaks(service.crowd_balances)
+def the_benchmark_finds_something_wrong(record):
+    record.events.append({"op": "crowd", "exit": 1, "figures": {"wrong": 1}})
 
 
 @breaks(service.recovery)

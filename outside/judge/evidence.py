@@ -165,8 +165,17 @@ class Evidence:
         }
 
     @cached_property
+    def feed_pages(self):
+        """By where they were asked to begin, since some spans are read late."""
+        return [page["body"] for page in sorted(self.proper("feed"), key=lambda page: page["after"])]
+
+    @cached_property
     def feed(self):
-        return [item for page in self.proper("feed") for item in page["body"]["transactions"]]
+        return [item for page in self.feed_pages for item in page["transactions"]]
+
+    def others(self, what):
+        """How many `transactions` or `entries` of other programs the feed gave."""
+        return sum(page["others"][what] for page in self.feed_pages if "others" in page)
 
     @cached_property
     def late_couriers(self):

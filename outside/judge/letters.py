@@ -6,6 +6,8 @@ from itertools import pairwise
 
 from . import model
 
+ONE_FIRMS_SHARE = 200_000
+
 
 def arrive_once(evidence):
     """A second delivery, or one of a letter that was never saved, is an entry that nothing accounts for."""
@@ -31,6 +33,14 @@ def arrive_in_order(evidence):
     for letters in routes.values():
         for earlier, later in pairwise(letters):
             yield arrivals[earlier.id] < arrivals[later.id], "a letter overtook another", earlier, later
+
+
+def fair_shares(evidence):
+    for hoard in evidence.all("hoard"):
+        yield hoard["saved"] <= ONE_FIRMS_SHARE, "one firm took more than its share", hoard
+        yield hoard["saved"] + hoard["step"] > ONE_FIRMS_SHARE, "one firm alone was stopped short of its share", hoard
+        yield (hoard["stopped_by"] or {}).get("code") == "contended", "it was not told `contended`", hoard
+        yield hoard["beside"] > 0, "it left no room for another firm", hoard
 
 
 def one_version(evidence):

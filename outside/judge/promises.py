@@ -44,6 +44,16 @@ PROMISES = [
         transactions.serial_order,
     ),
     Promise(
+        "An exact read beside adds is true", "promise 3",
+        "Read-only transactions over one to three tallies, which others keep adding to, get the model's values",
+        transactions.exact_reads,
+    ),
+    Promise(
+        "Two hot objects change as one", "promises 2 and 3",
+        "Rewrites of two hot objects on different controllers, taken in either order, end as the model does",
+        transactions.tangles,
+    ),
+    Promise(
         "In real-time order", "promise 3",
         "Each identifier is above all that any client had been given before the request was sent",
         transactions.real_time_order,
@@ -89,6 +99,11 @@ PROMISES = [
         letters.arrive_in_order,
     ),
     Promise(
+        "A firm gets its share of letters", "limits",
+        "One firm sets timers until it is told `contended`, which must be at 200,000. Another can then still set some",
+        letters.fair_shares,
+    ),
+    Promise(
         "One version at a time", "promise 9",
         "With a deployment every 3 s, a program gives its record's version before and after its hops. "
         "No older version delivers a letter",
@@ -115,6 +130,12 @@ PROMISES = [
         service.clear_answers,
     ),
     Promise(
+        "An abort names its cause", "table of outcomes, errors.md",
+        "`unreachable` and `overloaded` name a controller or null, and `contended` an object. "
+        "`Retry-After` is 1 to 4 s",
+        service.aborts_name_their_cause,
+    ),
+    Promise(
         "Only bad requests are rejected", "table of outcomes",
         "No node, whatever its disk, rejects a good token, a deployed program or a cut that the cluster gave out",
         service.good_requests_are_not_rejected,
@@ -134,6 +155,11 @@ PROMISES = [
         "The audit is sound against a digest from before the faults, and counts what clients counted. "
         "Replicas and an export give one digest",
         service.audits,
+    ),
+    Promise(
+        "The benchmark's books balance", "benchmark.md",
+        "Its own check of the traffic that it sent beside these clients, through the same faults, finds nothing wrong",
+        service.crowd_balances,
     ),
     Promise(
         "Nodes catch up, and holds drain", "README, operating.md",

@@ -1,7 +1,7 @@
 """The promises about histories, and about what readers see of them."""
 
 from bisect import bisect_right
-from itertools import pairwise
+from itertools import chain, pairwise
 
 
 def whole_histories(evidence):
@@ -84,6 +84,9 @@ def listings(evidence):
 def feed(evidence):
     for earlier, later in pairwise(evidence.feed):
         yield earlier["history_id"] < later["history_id"], "a repeat, or out of order", earlier, later
+    if evidence.others("transactions"):
+        for earlier, later in pairwise(chain.from_iterable(map(identifiers, evidence.feed_pages))):
+            yield earlier < later, "a repeat, or out of order, among all programs' transactions", earlier, later
     prefix, letters = evidence.stage["prefix"], {letter.id for letter in evidence.letters}
     ours = {it["history_id"]: it for it in evidence.feed if it["object"].startswith(prefix) or it["object"] in letters}
     for history_id, letter in evidence.deliveries.items():
@@ -98,6 +101,10 @@ def feed(evidence):
         item = ours.pop(request.history_id, None)
         yield item is not None and tells_of(evidence, item, request), "missing or wrong", request, request.answer, item
     yield not ours, "transactions that no client's answer accounts for", list(ours.values())[:3]
+
+
+def identifiers(page):
+    return page["identifiers"].split() if "others" in page else [item["history_id"] for item in page["transactions"]]
 
 
 def tells_of(evidence, item, request):

@@ -11,7 +11,15 @@ def describe(evidence):
     transactions = f"{len(evidence.transactions):,} transactions" if evidence.complete else "no final histories"
     faults = f"{len(evidence.all('fault'))} faults" if run["own_cluster"] else "faults from elsewhere"
     delay = f", links of {run['link_delay']}" if run["link_delay"] else ""
-    return f"commit {run['commit']}, seed {run['seed']}, {run['seconds']} s{delay}: {transactions}, {faults}"
+    shape = ""
+    if evidence.complete:
+        shape = f", {evidence.stage['controllers']} controllers, {evidence.stage['placement']}"
+        shape += ", the busiest on one core" if run["starve"] else ""
+        if others := evidence.others("transactions"):
+            transactions += f" beside {others:,} of the benchmark's"
+    if run["crowd"]:
+        transactions += f" (`{' '.join(['--rate', str(run['crowd']), *run['crowd_flags'].split()])}`)"
+    return f"commit {run['commit']}, seed {run['seed']}, {run['seconds']} s{shape}{delay}: {transactions}, {faults}"
 
 
 def text(evidence, verdicts):

@@ -14,6 +14,27 @@ def clear_answers(evidence):
             yield body.get("code") in ABORT_CODES and bool(body.get("message")), "an abort gives no reason", send
 
 
+def aborts_name_their_cause(evidence):
+    """A firm is not told the object, and `firms_apart` holds it to that."""
+    controllers = [None, *range(evidence.stage["controllers"])]
+    for call in evidence.all("send"):
+        body, code = call["body"], call["body"].get("code")
+        if body.get("outcome") != "aborted":
+            continue
+        if code in ("unreachable", "overloaded"):
+            yield body.get("controller", "missing") in controllers, "it names no controller, nor the directory", call
+        if code == "overloaded":
+            yield call.get("retry_after") in ("1", "2", "3", "4"), "no `Retry-After` of 1 to 4 s", call
+        if code == "contended" and call["caller"] == "operator":
+            yield bool(body.get("object")), "it names no object", call
+
+
+def crowd_balances(evidence):
+    for crowd in evidence.all("crowd"):
+        checked = crowd["figures"].get("checked")
+        yield crowd["exit"] == 0 and crowd["figures"].get("wrong") == 0, "its check failed; read crowd.log", checked
+
+
 def good_requests_are_not_rejected(evidence):
     """A node that answered before it had caught up would call a token, a kind or a cut unknown."""
     for call in evidence.calls:
@@ -40,7 +61,8 @@ def audits(evidence):
             report, entries = command["body"], sum(map(len, evidence.appends.values()))
             counted = report["transactions"], report["replayed"], report["entries"], report["sums"][0]["total"]
             transactions = len(evidence.transactions) + len(evidence.deliveries) + len(evidence.late_couriers)
-            due = transactions, transactions, entries, evidence.stage["money"]
+            transactions += evidence.others("transactions")
+            due = transactions, transactions, entries + evidence.others("entries"), evidence.stage["money"]
             yield counted == due, "the audit's counts and sum are not the clients'", counted, due
 
 

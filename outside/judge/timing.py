@@ -14,6 +14,12 @@ def observations(evidence):
     unreachable = [send["body"] for send in sends if send["body"].get("code") == "unreachable"]
     named = sum(body.get("controller") is not None for body in unreachable)
     yield f"{named:,} of {len(unreachable):,} `unreachable` answers named a controller"
+    for name, by_operator in (("the operator's", True), ("the firms'", False)):
+        codes = Counter(send["body"].get("code") for send in sends if (send["caller"] == "operator") == by_operator)
+        yield f"{codes['overloaded']:,} of {name} {codes.total():,} sends were told `overloaded`"
+    for crowd in evidence.all("crowd"):
+        figures = crowd["figures"]
+        yield f"the crowd offered {figures.get('offered_per_s')} a second, and settled {figures.get('settled_per_s')}"
     revoked = {event["name"]: event["ended"] for event in evidence.proper("revoke")}
     lags = [call["began"] - revoked[call["caller"]] for call in evidence.all("leaver") if call["status"] == 200]
     yield f"a revoked token last worked {max(lags, default=0):.1f} s after its revocation"

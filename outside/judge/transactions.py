@@ -64,6 +64,26 @@ def pinned_reads(evidence):
             yield from replayed(evidence, request, expected)
 
 
+def exact_reads(evidence):
+    for request, expected in evidence.replays:
+        if is_survey(request):
+            yield from replayed(evidence, request, expected)
+
+
+def is_survey(request):
+    return request.message == "look" and any("-till" in cell for cell in request.arguments["cells"])
+
+
+def tangles(evidence):
+    for request, expected in evidence.replays:
+        if is_tangle(request):
+            yield from replayed(evidence, request, expected)
+
+
+def is_tangle(request):
+    return request.message == "stir" and sum("-dial" in cell for cell in request.arguments["cells"]) == 2
+
+
 def true_refusals(evidence):
     for request, expected in evidence.replays:
         if request.answer["outcome"] == "refused":
