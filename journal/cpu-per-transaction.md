@@ -212,6 +212,11 @@ a new cluster and before the ways to save packets:
 | 8,000 | New | 7,941 | 100 | 2,260 | 70 / 80, with a link of 61 |
 | 8,000 `chain` | New | 7,998 | 100 | 1,825 | 82 / 93, with a link of 63 |
 
+`72e8036`, which has the ways to save packets too, did worse in one run each, while the host withheld
+1 to 2% of the CPU. Of 44,000 a second for 30 s only 38,383 settled. At 8,000 the cold p50 was 71 ms,
+and 87 for `chain`, which at 1.37 round trips is **over its 1.35**. Whether the host or the code is to
+blame was not found out.
+
 The longer period costs up to 20 ms of the median at 40,000. It was not tried on separate machines,
 where a node that rests gives its core to nobody. Admission needed no change: a probe meets two
 rests, 16 ms at most, and the gate calls anything under 25 ms calm.
