@@ -56,6 +56,8 @@ pub struct Group {
     election: ElectionTimer,
     leadership: Option<Leadership>,
     applied: LogPosition,
+    /// What the leader had committed at each of the last two heartbeats, the earlier first.
+    commits_heard: [u64; 2],
     checkpoints: CheckpointSchedule,
     snapshots: Snapshots,
     counters: Counters,
@@ -97,6 +99,7 @@ impl Group {
             counters: Counters { logs_repaired: is_repaired.into(), ..Counters::default() },
             now,
             needs_advance: true,
+            commits_heard: [0; 2],
             random,
             settings,
         }
@@ -177,6 +180,11 @@ impl Group {
     /// Whether it has rejoined, and applied all that was committed before it started.
     pub fn is_ready(&self) -> bool {
         self.rejoin.is_caught_up(self.applied)
+    }
+
+    /// Whether it is ready, and has not fallen behind since, as one does that was cut off.
+    pub fn is_current(&self) -> bool {
+        self.is_ready() && self.raft.raft_log.last_index() >= self.commits_heard[0]
     }
 
     pub fn status(&self, now: Moment) -> Status {

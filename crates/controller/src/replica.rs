@@ -348,7 +348,9 @@ impl<S: Store> Replica<S> {
     fn watch_lag(&mut self) {
         let leader = self.duty.group().leader(self.cx.now);
         let cx = &mut self.cx;
-        self.lag.watch_closely(leader.is_some() && cx.gate.is_busy(), cx.now);
+        // The link of a follower that is catching up is full, which says nothing of the load.
+        let is_serving = leader.is_some() && self.duty.group().is_current();
+        self.lag.watch_closely(is_serving && cx.gate.is_busy(), cx.now);
         if let Some(leader) = leader
             && self.lag.probe_is_due(cx.now)
         {

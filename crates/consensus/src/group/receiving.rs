@@ -50,6 +50,7 @@ impl Group {
             Rpc::Heartbeat { committed, unneeded } => {
                 self.step_rpc(from, term, rpc);
                 if self.hear_leader(from, term) {
+                    self.commits_heard = [self.commits_heard[1], committed.index];
                     self.learn_commit(committed);
                     self.checkpoints.note_unneeded(unneeded);
                 }

@@ -29,8 +29,8 @@ impl<S: Store> Owner<S> {
         if let Some(leader) = self.leader(cx).filter(|&l| l != cx.me && run.needs_leader()) {
             cx.send(from, Message::LeaderIs(leader));
         }
-        // Its own gateway has admitted it already.
-        if from != cx.me {
+        // Its own gateway has admitted it already, and one that is catching up only passes it on.
+        if from != cx.me && self.group.is_current() {
             cx.tell_bar(run.gateway);
             if let Err(failure) = cx.admit(run.rank) {
                 go_home(*run, Ending::TurnedAway(failure), cx);
@@ -82,12 +82,12 @@ impl<S: Store> Owner<S> {
 
     fn host(&mut self, mut run: Box<Run>, until: Moment, cx: &mut Context) -> StoreResult<()> {
         run.journey.mark(None, cx);
-        match self.leader(cx).filter(|_| self.group.is_ready()) {
+        match self.leader(cx).filter(|_| self.group.is_current()) {
             Some(leader) if !run.needs_leader() || self.leading.is_some() => {
                 return self.admit(run, leader, until, cx);
             }
             Some(leader) if leader != cx.me => detour(run, Some(leader), cx),
-            _ if self.group.is_ready() && cx.now < self.last_led + ELECTION_PATIENCE => {
+            _ if self.group.is_current() && cx.now < self.last_led + ELECTION_PATIENCE => {
                 self.delay(run, Obstacle::NotReady, until, cx);
             }
             _ => detour(run, cx.links.alive_after(cx.me), cx),
