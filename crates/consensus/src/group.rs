@@ -184,7 +184,8 @@ impl Group {
 
     /// Whether it is ready, and has not fallen behind since, as one does that was cut off.
     pub fn is_current(&self) -> bool {
-        self.is_ready() && self.raft.raft_log.last_index() >= self.commits_heard[0]
+        let has_kept_up = self.raft.raft_log.last_index() >= self.commits_heard[0];
+        self.is_ready() && (has_kept_up || self.leadership.is_some())
     }
 
     pub fn status(&self, now: Moment) -> Status {

@@ -1,6 +1,7 @@
 mod adds;
 mod ahead;
 mod backlog;
+mod catching_up;
 mod clock;
 mod deciding;
 mod large;
