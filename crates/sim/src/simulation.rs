@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopwire_check::{Counts, Reply, probe};
-use hopwire_controller::Request;
+use hopwire_controller::{Request, Settings};
 use hopwire_directory::Command;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -155,14 +155,17 @@ impl Simulation {
         clients.become_patient();
     }
 
-    /// With nothing in its way, a call has no excuse.
+    /// With nothing in its way, a call has no excuse. But distant timers keep a tiny room full.
     fn demand_new_work(&mut self) {
+        let may_be_full = self.plan.letters_max < Settings::LETTERS_MAX;
         for _ in 0..CALLS_AFTER_HEALING {
             self.call();
             self.await_answers(0);
             let exchange = self.clients.record().exchanges.last().expect("a call was made");
             let is_conclusive = matches!(exchange.reply, Reply::Http { status: ..429, .. });
-            assert!(is_conclusive, "a healed cluster turned work away: {exchange}");
+            let is_excused =
+                may_be_full && matches!(exchange.reply, Reply::Http { status: 429, .. });
+            assert!(is_conclusive || is_excused, "a healed cluster turned work away: {exchange}");
         }
     }
 

@@ -1,5 +1,6 @@
 //! Random storms.
 
+use hopwire_controller::Counter;
 use hopwire_sim::{Batch, Plan, fresh_seeds, simulate};
 
 /// A change to the code changes what a seed does, so each bug also has a scenario of its own.
@@ -13,6 +14,17 @@ fn fresh_seeds_keep_every_promise_and_reach_every_rare_path() {
     println!("seeds {seeds:?}");
     let batch = Batch::run(&Vec::from_iter(seeds), None);
     assert!(batch.is_clean(), "{batch}");
+}
+
+#[test]
+fn storms_that_fill_the_room_for_letters_keep_every_promise() {
+    let turned_away = fresh_seeds(40).map(|seed| {
+        println!("seed {seed}");
+        let mut plan = Plan { letters_max: 4, ..Plan::draw(seed) };
+        plan.cells.letters = true;
+        simulate(plan).coverage.times(Counter::LettersTurnedAway)
+    });
+    assert!(turned_away.sum::<u64>() > 0);
 }
 
 #[test]
