@@ -24,8 +24,9 @@ impl<S: Store> Duty<S> {
         }
     }
 
-    pub fn backlog(&self, now: Moment) -> Duration {
-        self.owner().map_or(Duration::ZERO, |owner| owner.backlog(now))
+    /// How long programs are waiting for their turn to run.
+    pub fn backlog_delay(&self, now: Moment) -> Duration {
+        self.owner().map_or(Duration::ZERO, |owner| owner.backlog().delay(now))
     }
 
     pub fn group(&self) -> &Group {

@@ -247,6 +247,11 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// How many programs wait for a later turn, which is then due at once.
+    pub fn backlog(&self) -> usize {
+        self.duty.owner().map_or(0, |owner| owner.backlog().len())
+    }
+
     pub fn holdups(&self) -> Vec<Holdup> {
         self.duty.owner().map_or(Vec::new(), Owner::holdups)
     }
@@ -288,8 +293,8 @@ impl<S: Store> Replica<S> {
             (Message::Pong, _) => cx.links.hearing.handle_pong(from),
             (Message::Probe { life, sent }, duty) => {
                 // It went past the programs that wait here, so it is charged for them.
-                let sent = sent.saturating_sub(duty.backlog(cx.now).as_nanos() as u64);
-                let lateness = self.lag.lateness() + duty.backlog(cx.now);
+                let sent = sent.saturating_sub(duty.backlog_delay(cx.now).as_nanos() as u64);
+                let lateness = self.lag.lateness() + duty.backlog_delay(cx.now);
                 cx.send(from, Message::Echo { life, sent, lateness });
             }
             (Message::Echo { life, sent, lateness }, _) => {
@@ -337,7 +342,6 @@ impl<S: Store> Replica<S> {
             }
         }
         self.watch_lag();
-
         self.gateway.tick(&mut self.cx);
         match &mut self.duty {
             Duty::Owner(owner) => owner.tick(&mut self.cx),
@@ -345,33 +349,31 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Probes the siblings, and sets all that depends on how far behind this replica is.
     fn watch_lag(&mut self) {
-        let leader = self.duty.group().leader(self.cx.now);
-        let cx = &mut self.cx;
-        self.lag.watch_closely(leader.is_some() && cx.gate.is_busy(), cx.now);
-        if let Some(leader) = leader
-            && self.lag.probe_is_due(cx.now)
-        {
-            let me = cx.me.replica();
-            for sibling in
-                (0..REPLICAS).filter(|&other| other != me && [me, other].contains(&leader))
-            {
-                cx.send(cx.me.sibling(sibling), Message::Probe { life: self.life, sent: cx.now.0 });
-            }
-        }
-        cx.beat = BEAT_MAX.min(self.lag.shortest_round_trip() / BEATS_PER_ROUND_TRIP);
-        cx.is_behind = self.lag.lateness() > TICK;
-        cx.relief = self
-            .lag
-            .quicker_by(cx.thrift.relief_margin, cx.now)
-            .map(|other| cx.me.sibling(other))
-            .collect();
+        self.probe_siblings();
+        let (cx, lag) = (&mut self.cx, &mut self.lag);
+        cx.beat = BEAT_MAX.min(lag.shortest_round_trip() / BEATS_PER_ROUND_TRIP);
+        cx.is_behind = lag.lateness() > TICK;
+        let quicker = lag.quicker_by(cx.thrift.relief_margin, cx.now);
+        cx.relief = quicker.map(|other| cx.me.sibling(other)).collect();
         if cx.gate.is_shut() {
-            self.lag.excuse();
+            lag.excuse();
         }
-        cx.gate.tick(self.lag.current(cx.now).max(self.duty.backlog(cx.now)), cx.now);
+        cx.gate.tick(lag.current(cx.now).max(self.duty.backlog_delay(cx.now)), cx.now);
         cx.bars.set(cx.me.controller(), cx.gate.bar(), cx.now);
         cx.bars.tick(cx.topology.controllers, cx.now);
+    }
+
+    /// A leader probes both followers, and a follower its leader.
+    fn probe_siblings(&mut self) {
+        let leader = self.duty.group().leader(self.cx.now);
+        let (me, cx) = (self.cx.me.replica(), &mut self.cx);
+        self.lag.watch_closely(leader.is_some() && cx.gate.is_busy(), cx.now);
+        let Some(leader) = leader.filter(|_| self.lag.probe_is_due(cx.now)) else { return };
+        for sibling in (0..REPLICAS).filter(|&other| other != me && [me, other].contains(&leader)) {
+            cx.send(cx.me.sibling(sibling), Message::Probe { life: self.life, sent: cx.now.0 });
+        }
     }
 
     fn advance_subscriber(&mut self) {

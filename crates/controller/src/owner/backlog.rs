@@ -46,6 +46,10 @@ impl Backlog {
         self.run_this_turn = 0;
     }
 
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }

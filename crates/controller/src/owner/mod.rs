@@ -35,8 +35,6 @@ mod table;
 
 use std::collections::VecDeque;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use hopwire_consensus::Group;
 use hopwire_model::{
@@ -191,9 +189,8 @@ impl<S: Store> Owner<S> {
         self.lobby.wait(obstacle, visitor);
     }
 
-    /// How long programs are waiting for their turn to run.
-    pub fn backlog(&self, now: Moment) -> Duration {
-        self.backlog.delay(now)
+    pub fn backlog(&self) -> &Backlog {
+        &self.backlog
     }
 
     pub fn end_turn(&mut self) {

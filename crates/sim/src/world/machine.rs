@@ -124,6 +124,7 @@ impl Process {
 
     /// Hands over all that has arrived and advances once, as a real node's event loop does.
     pub fn turn(&mut self, me: NodeId, now: Moment, wall: Time) -> StoreResult<()> {
+        let backlog = self.replica.backlog();
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message { from, bytes } => {
@@ -143,7 +144,10 @@ impl Process {
         }
         self.replica.advance(now, wall)?;
         let is_restless = self.replica.next_wakeup() <= now;
-        self.restless_turns = if is_restless { self.restless_turns + 1 } else { 0 };
+        // Working off a long backlog takes many turns, and is not spinning.
+        let is_in_vain = self.replica.backlog() >= backlog;
+        self.restless_turns =
+            if is_restless { self.restless_turns + u32::from(is_in_vain) } else { 0 };
         assert!(self.restless_turns < RESTLESS_TURNS_MAX, "{me} spins");
         Ok(())
     }

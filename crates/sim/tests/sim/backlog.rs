@@ -8,7 +8,8 @@ use hopwire_sim::world::{Notice, Sign};
 
 use crate::stage::*;
 
-const BURST: usize = 20;
+/// More turns in a row than a replica may take in vain.
+const BURST: usize = 150;
 
 /// Sends a burst to a replica that runs one program a turn, and stops it for `stall_ms` after the
 /// first. Returns how many programs were started by the time that all had committed.
