@@ -11,10 +11,8 @@ use smallvec::SmallVec;
 
 use crate::admission::{Bars, Gate, Notices, Rank};
 use crate::api::{Answer, Counter, Counters, Failure, Ticket};
-
 use crate::links::Links;
 use crate::message::{Message, Run};
-
 use crate::replica::{Output, Settings};
 use crate::trace::Tracer;
 use crate::traffic::{Company, Funnel, Reminders, Thrift};

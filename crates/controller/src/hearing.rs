@@ -9,6 +9,9 @@ use hopwire_model::{Moment, NodeId};
 
 use crate::timing::{PROVE_AFTER, SUSPECT_AFTER};
 
+/// Counted, and not timed, so that a pause of this node is not blamed on others.
+const PINGS_UNANSWERED_MAX: u32 = 3;
+
 /// The nodes that have been given work since their last pong.
 #[derive(Default)]
 pub struct Hearing(BTreeMap<NodeId, Unproven>);
@@ -17,9 +20,6 @@ struct Unproven {
     ping_at: Moment,
     pings: u32,
 }
-
-/// Counted, and not timed, so that a pause of this node is not blamed on others.
-const PINGS_UNANSWERED_MAX: u32 = 3;
 
 impl Hearing {
     pub fn watch(&mut self, node: NodeId, now: Moment) {

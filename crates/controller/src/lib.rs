@@ -15,16 +15,13 @@
 
 mod admission;
 mod api;
-
 mod context;
 mod duty;
-
 mod gateway;
 mod hearing;
 mod links;
 mod message;
 mod owner;
-
 mod replica;
 mod timing;
 pub mod trace;
@@ -35,7 +32,6 @@ pub use api::{
     Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Scan, Status,
     Ticket,
 };
-
 pub use message::{Errand, Message, Standing};
 pub use owner::{Holdup, replay};
 pub use replica::{Output, Replica, Saved, Settings};

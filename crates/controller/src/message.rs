@@ -13,7 +13,6 @@ use smallvec::SmallVec;
 
 use crate::admission::Rank;
 use crate::api::{Failure, Found, Query, Receipt, Status};
-
 use crate::owner::Warmth;
 use crate::trace::Mark;
 use crate::traffic::Parcel;
@@ -76,7 +75,6 @@ pub enum Message {
         read: u64,
         by: ControllerId,
     },
-
     /// One of a transaction's messages, to or from a very busy replica, by way of its aide.
     Parcel(Parcel),
 }

@@ -1,6 +1,5 @@
-//! Every timeout of the transaction layer. None of them bears on safety, so long as all
-//! nodes agree on [`LOAN_SPAN`]. They suit links of up to
-//! about 100 ms one way.
+//! Every timeout of the transaction layer. Only [`LOAN_SPAN`] bears on safety. They suit links of
+//! up to about 100 ms one way.
 
 use std::time::Duration;
 
@@ -59,7 +58,9 @@ pub const QUEUE_PATIENCE: Duration = ms(900);
 /// How long after it began a transaction may still get a loan. Its decider may have to wait too,
 /// and the client is to hear within two seconds.
 pub const LAST_LOAN: Duration = ms(1_200);
-/// How far apart the attempts that share a loan may be.
+/// How far apart the attempts that share a loan may be. It is held against the times that they bear
+/// and never against a clock, so any value is safe. But a lender and a decider must have the same,
+/// and old votes must obey it: to change it, raise the peers' protocol and the store's format.
 pub const LOAN_SPAN: Duration = ms(250);
 /// How long a survey waits for the slowest node.
 pub const SURVEY_TIMEOUT: Duration = ms(500);

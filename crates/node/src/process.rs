@@ -153,7 +153,6 @@ fn start_replica<'a>(
         topology: options.config.topology(),
         seed: rand::random(),
         trust_disk: trust_disk && !is_empty,
-
         letters_max: Settings::LETTERS_MAX,
         tolerance: Default::default(),
         thrift: Default::default(),
