@@ -93,7 +93,8 @@ impl Transaction {
             contested: Vec::new(),
             loan: None,
             insisted_at: BTreeSet::new(),
-            obstacle: cx.overloaded(),
+            // Until something has stood in its way, it has merely run out of time.
+            obstacle: Failure::Unknown,
             may_have_committed: false,
             give_up_at: cx.now + GIVE_UP_AFTER,
             deadline: cx.now + timeout,

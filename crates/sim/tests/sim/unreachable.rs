@@ -1,7 +1,7 @@
 //! Controller 2 is cut off just as a transaction asks for its vote.
 
-use hopwire_controller::{Answer, Failure};
-use hopwire_model::ControllerId;
+use hopwire_controller::{Answer, Failure, Request};
+use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::await_drained;
 use hopwire_sim::world::{Death, Notice, Sign};
 
@@ -76,4 +76,16 @@ fn a_read_that_waits_on_an_attempt_in_doubt_names_the_controller_that_is_lost() 
 
     let answer = world.ask(OTHER_GATEWAY, get(&near));
     assert!(names_the_lost(&answer), "{answer:?}");
+}
+
+#[test]
+fn an_idle_cluster_does_not_say_overloaded_when_a_short_deadline_passes_on_the_way() {
+    let mut world = stage();
+    let [first, _, last] = open_cells(&mut world);
+    world.pause(NodeId::new(Some(ControllerId(2)), GATEWAY.replica()), ms(200));
+    let Request::Send { call, rank, .. } = append(&[&first, &last], "hasty") else {
+        unreachable!()
+    };
+    let answer = world.ask(GATEWAY, Request::Send { call, rank, timeout: ms(50) });
+    assert!(matches!(answer, Answer::Failed(Failure::Unknown)), "{answer:?}");
 }
