@@ -175,8 +175,8 @@ controller or the store is above 3% by itself.
 ## The pace again
 
 With the replicas cheaper, the period was tried again: `skewed`, 30 ms links, one run a row, of 4 or
-5 s unless said. The settings were switched in a running cluster (`scripts/trials` at the tag
-`pace-trials`), in a build that also had an early form of the ways to save packets. Compare rows only
+5 s unless said. The settings were switched in a running cluster (`scripts/trials` at
+`8a6e463`), in a build that also had an early form of the ways to save packets. Compare rows only
 within a group. In the third the host withheld 1% of the CPU.
 
 | Offered | Longest period, and the rate at which it is reached | Settled | Cold within 2 s, % | CPU µs | Cold p50 / p99 ms |

@@ -122,7 +122,7 @@ traced. A guess is that hops now wake three times as many processes, each for a 
 
 Once [busy nodes rested](cpu-per-transaction.md), `chain` took 17 ms against 10. Sampled traces say
 where. These are medians in ms at scale 0.2 and 8,000 a second, from two rounds of 3 s on a machine
-with nothing else to do (`scripts/trials` at the tag `pace-trials`, and the two commits before it). An
+with nothing else to do (`scripts/trials` at `8a6e463`). An
 earlier round is left out: the host withheld a seventh of the CPU, and `chain` took anything from 19 to 61.
 
 | | `even`, cold p50 | `chain`, cold p50 | Its run | Its vote | Its CPU µs |
