@@ -38,3 +38,5 @@ const SEATS: usize = 3;
 fn peers_of(replica: u8) -> [u8; 2] {
     [(replica + 1) % SEATS as u8, (replica + 2) % SEATS as u8]
 }
+/// Unsafe: only to measure what it would gain.
+pub static EAGER: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);

@@ -27,6 +27,7 @@ fn rests_on(body: &Body) -> RestsOn {
         return RestsOn::Nothing;
     };
     match rpc {
+        Rpc::Append(_) if crate::EAGER.load(std::sync::atomic::Ordering::Relaxed) => RestsOn::TermAndVote,
         Rpc::Append(_)
         | Rpc::Accepted { .. }
         | Rpc::Rejected { .. }

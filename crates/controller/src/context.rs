@@ -22,7 +22,17 @@ use crate::trace::Tracer;
 const OWN_TICKET: u64 = 1 << 63;
 
 pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
+    KNOBS.with_borrow(|k| k.1.iter().find(|(n, _)| n == name).map_or(default, |(_, v)| *v))
+}
+thread_local! { static KNOBS: std::cell::RefCell<(Moment, Vec<(String, u64)>)> = Default::default(); }
+pub fn reload_knobs(now: Moment) -> bool {
+    KNOBS.with_borrow_mut(|k| {
+        if now < k.0 { return false; }
+        let text = std::fs::read_to_string("/tmp/knobs").unwrap_or_default();
+        let all = text.split_whitespace().filter_map(|w| w.split_once('=')).map(|(n, v)| (format!("K_{n}"), v.parse().unwrap()));
+        *k = (now + Duration::from_millis(300), all.collect());
+        true
+    })
 }
 
 /// How a node saves packets. A controller's load is the number of its pending votes.
@@ -154,7 +164,7 @@ impl Context {
     pub fn next_stop(&self, run: &Run) -> Option<NodeId> {
         let owner = self.topology.owner(run.next_object());
         let near_gateway = NodeId::new(Some(owner), run.gateway.replica());
-        let best = if run.needs_leader() { self.links.leader(owner) } else { near_gateway };
+        let best = if knob("K_LEAD", 0) == 1 || run.needs_leader() { self.links.leader(owner) } else { near_gateway };
         self.links.alive_from(best)
     }
 

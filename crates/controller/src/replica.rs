@@ -85,8 +85,7 @@ impl<S: Store> Replica<S> {
     pub fn start(settings: Settings, saved: Saved, store: S, now: Moment) -> StoreResult<Self> {
         let Saved { log, checkpoint, catalog } = saved;
         let mut cx = Context::new(&settings, catalog, now);
-        let Settings { me, topology, trust_disk, mut tuning, .. } = settings;
-tuning.checkpoint_every_bytes = crate::knob("K_CKPT", 16) << 20;
+        let Settings { me, topology, trust_disk, tuning, .. } = settings;
         let group = hopwire_consensus::Settings {
             replica: me.replica(),
             preferred_leader: topology.preferred_leader(me).replica(),
@@ -173,6 +172,7 @@ tuning.checkpoint_every_bytes = crate::knob("K_CKPT", 16) << 20;
     /// Whatever the batch added to the log becomes one entry.
     pub fn advance(&mut self, now: Moment, wall: Time) -> StoreResult<()> {
         self.cx.now = now;
+        if crate::context::reload_knobs(now) { self.cx.thrift = Default::default(); hopwire_consensus::EAGER.store(crate::knob("K_EAGER", 0) == 1, std::sync::atomic::Ordering::Relaxed); }
         if now >= self.next_tick {
             self.lag.note_tick(if self.was_idle {
                 Duration::ZERO

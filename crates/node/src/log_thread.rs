@@ -96,6 +96,7 @@ fn work(
         let result =
             log.write(&group).map(|()| Synced { number: last.number, took: began.elapsed() });
         metrics.log_sync_seconds.observe(began.elapsed().as_secs_f64());
+        crate::pace::SYNC.store(began.elapsed().as_micros() as u64, std::sync::atomic::Ordering::Relaxed);
         stopping |= result.is_err();
         let _ = report.send(result);
     }

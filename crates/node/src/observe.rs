@@ -115,6 +115,13 @@ impl Observer {
             let seconds = span.end_us.saturating_sub(span.start_us) as f64 / 1e6;
             self.metrics.step_seconds.get_or_create(&[("step", span.step.name())]).observe(seconds);
         }
+        if hopwire_controller::knob("K_T", 0) == 1 {
+            use std::io::Write;
+            let sum = |step| trace.spans.iter().filter(|s| s.step == step).map(|s| s.end_us - s.start_us).sum::<u64>();
+            use spans::Step::*;
+            let line = format!("[{},{},{},{},{}]\n", trace.took_us, sum(Run), sum(Attempt), sum(Answer), crate::pace::SYNC.load(std::sync::atomic::Ordering::Relaxed));
+            let _ = std::fs::OpenOptions::new().append(true).create(true).open("/tmp/traces").and_then(|mut f| f.write_all(line.as_bytes()));
+        }
         if self.exporter.as_ref().is_some_and(|queue| queue.try_send(trace.clone()).is_err()) {
             self.metrics.traces_dropped.inc();
         }

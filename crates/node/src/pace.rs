@@ -43,6 +43,8 @@ pub fn paced_runtime(messages_sent: Counter) -> io::Result<LocalRuntime> {
         .build_local(LocalOptions::default())
 }
 
+pub static SYNC: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+pub static RT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
 #[derive(Default)]
 struct Pace {
     woke_at: Moment,
@@ -59,7 +61,15 @@ impl Pace {
             let rate = (sent - self.sent_before_window) as f64 / window.as_secs_f64();
             use hopwire_controller::knob;
             self.period = Duration::from_micros(knob("K_PMAX", 4000))
-                .mul_f64((rate / knob("K_BUSY", 18000) as f64).min(1.0).powi(2));
+                .mul_f64((rate / knob("K_BUSY", 18000) as f64).min(1.0).powi(knob("K_POW", 2) as i32));
+            let div = knob("K_DIV", 0) as u32;
+            if div > 0 {
+                self.period = self.period.min(Duration::from_nanos(RT.load(std::sync::atomic::Ordering::Relaxed)) / div);
+                let floor = knob("K_FROM", 0) as f64;
+                if floor > 0.0 {
+                    self.period = self.period.max(Duration::from_millis(4).mul_f64(((rate - floor) / 6000.0).clamp(0.0, knob("K_TOP", 1) as f64)));
+                }
+            }
             (self.window_began, self.sent_before_window) = (now, sent);
         }
     }

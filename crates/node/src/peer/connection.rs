@@ -213,14 +213,13 @@ async fn read_messages<M: DeserializeOwned>(
     heard_at: Option<Rc<Cell<Moment>>>,
     notices: &Notices<M>,
 ) -> io::Result<Infallible> {
-    let lazy = hopwire_controller::knob("K_QA", 0) == 1;
     let mut buffer = BytesMut::new();
     loop {
         buffer.reserve(READ_BYTES);
         if reader.read_buf(&mut buffer).await? == 0 {
             return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end"));
         }
-        if lazy {
+        if hopwire_controller::knob("K_QA", 1) == 1 {
             reader.delay_acknowledgements();
         }
         if let Some(heard_at) = &heard_at {

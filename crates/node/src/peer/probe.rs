@@ -34,11 +34,17 @@ pub async fn measure_forever(network: Rc<Network>) {
 async fn measure(target: NodeId, network: &Network) -> io::Result<Infallible> {
     let mut stream = connection::connect(target, Purpose::Probe, network).await?;
     let mut alarm = Alarm::new()?;
+    let mut last = [0u64; 5];
     loop {
         let sent = clock::now();
         send(&mut stream, network.delay_to(target), &mut alarm).await?;
         stream.read_u8().await?;
         network.metrics.link_round_trip_seconds.observe(clock::now().since(sent).as_secs_f64());
+        last.rotate_left(1);
+        last[4] = clock::now().since(sent).as_nanos() as u64;
+        let mut sorted = last;
+        sorted.sort();
+        crate::pace::RT.store(sorted[2], std::sync::atomic::Ordering::Relaxed);
         alarm.sleep_until(sent + PROBE_EVERY).await;
     }
 }
