@@ -86,3 +86,60 @@ Read by someone who wrote none of them.
 | e7601f9, 41eedd3 | The checker's rules for letters | Yes. No rule was relaxed: deliveries go through the same model, and a receipt now counts for the audit only if read after the cut. One gap, not a loosening: the letters named in a result are paired with the request's steps, and their numbers are not compared |
 
 That tightening (292f60e) was in turn read by someone else. It only adds conditions to the two checks.
+
+## A third pass
+By a reader who had written none of f401b67..1930288, once its seven strands were merged. The merge
+failed `.ci/run` at one lint, and passed all the rest. It found nothing that loses data or gives a
+wrong answer.
+
+| What | How it was seen | Fix |
+|---|---|---|
+| Two nodes that dial at once settle on one connection. What was half written to the other stayed there, with no error and the link up | `a_message_that_was_begun_on_the_other_connection_is_finished_there` waited 60 s in vain | Every connection finishes what it has begun (`peer/link.rs`) |
+
+Sound on reading:
+
+- **`LOAN_SPAN` needs no clock**, so pauses and drift cannot touch it. It is held against the times that
+  attempts bear. Two attempts that write under one loan held the object together, or the later would
+  have been stale, so the lender has compared their times. A decider forgets a loan only when every
+  time within that span is closed. A new leader's floor is at or above every attempt decided before,
+  and it says No to all within the span of it. But all nodes must have the same value.
+- **A loan carries no tally.** A second run that looks at one narrows a range that nobody vouched for.
+- **Prepares sent ahead** cannot commit without the gateway's own, even if the program is duplicated.
+- **Rulings that wait for a beat** are told to nobody, and go with the desk if the lead is lost.
+
+Left as it is:
+
+- If only the link *to* an aide fails, a busy replica loses what comes that way for up to 0.8 s, goes
+  directly for a second, and may pick the same aide again. Reasoned, not run.
+- For 15 s after one leader has resigned over its disk, the next cannot resign over a slow one, since
+  its follower still reports slow times. It still does if its disk stalls.
+- A room full of letters whose deliveries each send *more* letters would never empty by itself.
+
+### This round's changes to fault tests
+
+| Change | As strict? |
+|---|---|
+| `Fault::SlowDisk`, and torn tails | Stricter. A crash can still lose all that was unsynced |
+| 100 more consensus seeds | Stricter. The old ones draw the same faults as before |
+| A probation of 2 s in both storms | It keeps the limits on healing as they were, but **the product's 15 s met no storm**, and nothing showed that it ends. Now 50 more consensus seeds have it, and a test waits for the lead to return |
+| `LettersTurnedAway` out of the seeds' reach | Nothing was lost, but it met no fault. Now 40 more storms have room for four letters. Only these may answer 429 once healed |
+| The trickle test's proxy | Yes: without the reset it fails. It could have passed with nothing clogged, and now asserts that too |
+| A hiccup of 700 ms, not 1,200 | The test makes *two* long syncs in a row, and two of 1,200 ms are a stall by the old rule. **One of 1,200 ms was left untested**. It now has a test, and the system passed it |
+| A tenth of seeds tangled, a fifth shedding | More paths, but **three in ten ordinary seeds fewer**. The test runs 430 to 715 in place of 300 to 500 |
+| A tiny `Thrift` in two seeds of three | **No.** A report in a parcel escaped the demand for a majority, and no fault was aimed at one. Both now look inside. 18 of the first 200 seeds have such a report |
+| The test of exact reads amid adds | Fewer attempts allowed, but **a third shorter, and its one-cell reader gone**. Both are back |
+| The gate's tests of a burst and of a pause | Replaced with the design, by the door's `a_bar_that_soon_lifts_costs_time_and_no_refusals` |
+| Healing demands that no bar is left; `Shed` must be reached | Stricter |
+| The benchmark's check in bulk | Stricter on the record, since it sees objects that nobody named. **Weaker on the indexes**: 256 objects a controller, from one replica. Now 16,384 in all, from every replica, which in a test is every one that changed. It reads only the end of each history that way; `chaos` and `outside/` read them whole |
+| Its clients are polite | Yes. A request that is given up counts as unsettled. It is an easier *load*, and `--impolite` is the old one |
+| `outside/`: a crowd, and a follower that leaps | Only adds. It leaps only beside a crowd, and what it leapt over is read afterwards |
+
+### The reviewer's own changes to tests
+- I first gave a seventh of the ordinary seeds room for six letters. 64 of 20,210 then failed, all
+  because distant timers kept the room full and a healed cluster rightly said `contended`. Excusing
+  that would have weakened those seeds, so they are as they were and the small room has its own.
+- One of those storms failed with "spins": a replica ran two programs a turn for 100 turns, as told.
+  A turn that shortens the backlog no longer counts, though it does not reset the count either.
+  `backlog.rs` shows the same with 150 programs.
+- **Unexplained:** one such storm ended with "still remembers outcomes" after 10 s of calm, and I lost
+  its seed. About 145,000 more of them passed, as did seeds 0 to 20,000 of the ordinary kind.
