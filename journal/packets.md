@@ -54,9 +54,15 @@ the median load gets a **funnel** (`traffic/funnel.rs`): four quiet neighbours t
 | **Four aides, every 3 ms** | 5,800 | 25 |
 | The same at 48,000 a second | 6,300 | 20 |
 
-There is no row without a funnel at 30,000, because that controller did not stay up. The cost is one
-more hop and up to 3 ms on each of a transaction's four messages, and more packets
-for each aide.
+Once the controller [stayed up](staying-upright.md), we took the funnel out again, at 40,000:
+
+| | The busiest leader's packets | Its followers' | Within 2 s | Cold p50 / p99, ms |
+|---|---|---|---|---|
+| With | 5,900 | 5,000 | 100% | 127 / 262 |
+| Without | 20,200 | 19,000 | 99.5% | 133 / 528 |
+
+We had expected it to fall over without, and it did not. But it missed the 99.9%. The funnel costs one
+more hop and up to 3 ms on each of a transaction's four messages, and more packets for each aide.
 
 **The first funnel failed just when it was needed.** A way was given up after 100 ms of silence, and
 aides were dismissed when their load rose. A stall of the busy replica does both, so it came out of the

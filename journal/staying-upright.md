@@ -62,6 +62,18 @@ fifth of that leader's programs, and 98% were in time. A program so passed pays 
 Its first version sent *every* program back toward its gateway after a detour. A scenario with a one-way
 link caught that: some programs are in another region precisely because the way home is cut.
 
+## A replica that heard its leader, and knew nothing
+
+After a region came back, 8% of transactions failed for 55 s. The busiest controller's replica there
+was fetching a checkpoint. It had been ready before the cut, and it heard heartbeats, so it ran programs
+on data half a minute old. The simulator's seeds had passed, because no answer was wrong and
+the cluster healed in the end. A follower that lacks what its leader had committed a heartbeat
+ago now passes programs on. A scenario pins that. [The one run since](../docs/results-sixty-controllers.md#faults-at-40000-a-second)
+was short of processor throughout, so the gain is not shown on real machines.
+
+**Not done:** catching up by the difference. A replica that misses 64 MB of log is sent its controller's
+whole archive, by the leader, which has the least time for it.
+
 ## A fault of the harness
 
 For two rounds, restarts raced with the dying process for its disk's lock, and left some replicas down.
