@@ -54,7 +54,8 @@ the median load gets a **funnel** (`traffic/funnel.rs`): four quiet neighbours t
 | **Four aides, every 3 ms** | 5,800 | 25 |
 | The same at 48,000 a second | 6,300 | 20 |
 
-Once the controller [stayed up](staying-upright.md), we took the funnel out again, at 40,000:
+Once the controller [stayed up](staying-upright.md), we took the funnel out again, at 40,000, some 25
+minutes after the run with it:
 
 | | The busiest leader's packets | Its followers' | Within 2 s | Cold p50 / p99, ms |
 |---|---|---|---|---|

@@ -32,13 +32,31 @@ learn the bar and refuse on the callee's behalf. Gateways then remembered
 refusals, which was not enough; [they are now told the bar](overload.md). The run was stopped
 before its check, so it says nothing about right answers.
 
+## The second attempt
+
+On other machines, which were slower, and with admission rebuilt:
+
+| Change | Result |
+|---|---|
+| [A funnel](packets.md) for the busiest replicas, and one entry a beat | 20,000 kept up. At 30,000 a busy controller still fell over |
+| [A ration for each turn, and fewer repeats](staying-upright.md) | 30,000 kept up, and 40,000 nearly |
+| The replica's thread at real-time priority | 40,000 kept up |
+| Fat LTO (`69fa05c`) | 40,000 for ten minutes. Then 52,000 for 30 s |
+
+**The bottleneck moved twice:** from the busiest controller's packets to its elections, and then to its
+leader's one thread, where it is now. Its profile is flat: the kernel 17%, allocating and copying 16%,
+the store 11%, encoding 9%, the interpreter 8%.
+
+**The waits are another matter.** They are long on every controller, since all the machines are nearly
+full of packets. More relaying and longer rests each moved the p50 the wrong way.
+
 ## Not tried
 
-- The [later overload control](overload.md#the-second-design) at this size.
 - Splitting a firm over several homes. It is the real cure, but it is the program's choice, and the
-  benchmark's firms each have one.
-- A second thread on a full replica. Here it would not have helped, as the thread was not the limit.
-- Dialling every peer at start. A cold cluster takes 15 s to absorb a step to 40,000.
+  benchmark's firms each have one. We did not change the workload to suit ourselves.
+- Giving the peers' sockets, TLS and decoding a thread of their own. They are about a quarter of that
+  leader's time, and its second core is half idle.
+- Letting the replica with the most to spare lead. Seats are fixed, and processors differ by two.
 
 ## At 300 controllers
 
@@ -53,7 +71,7 @@ over four controllers at the job's rate for each. A turn takes no time there, so
 
 Messages a transaction and idle traffic are flat. What would break at 900 machines and 400,000 a second:
 
-1. **The largest firm's controller**, long before: it would need 120,000 a second and can do 12,000.
+1. **The largest firm's controller**, long before: it would need 120,000 a second and can do 17,000.
 2. **Packets.** At ten messages a second on a link nothing shares a packet, and each node would send 9,400
    a second. The machines we used were near their limit at half that.
 3. **The directory's bytes.** They grow with the square of the cluster, because each clock reply carries
