@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopwire_check::{Counts, Reply, probe};
-use hopwire_controller::{Request, Settings};
+use hopwire_check::{Call, Counts, Exchange, Reply, probe};
+use hopwire_controller::{Counter, Request, Settings};
 use hopwire_directory::Command;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -155,16 +155,20 @@ impl Simulation {
         clients.become_patient();
     }
 
-    /// With nothing in its way, a call has no excuse. But distant timers keep a tiny room full.
+    /// With nothing in its way, a call has no excuse. But distant timers keep a tiny room full,
+    /// which excuses a call that sends a letter, if the room is seen to turn it away.
     fn demand_new_work(&mut self) {
         let may_be_full = self.plan.letters_max < Settings::LETTERS_MAX;
+        let turned_away = |world: &World| world.coverage().times(Counter::LettersTurnedAway);
         for _ in 0..CALLS_AFTER_HEALING {
+            let turned_away_before = turned_away(&self.world);
             self.call();
             self.await_answers(0);
             let exchange = self.clients.record().exchanges.last().expect("a call was made");
             let is_conclusive = matches!(exchange.reply, Reply::Http { status: ..429, .. });
-            let is_excused =
-                may_be_full && matches!(exchange.reply, Reply::Http { status: 429, .. });
+            let is_excused = may_be_full
+                && is_contended_post(exchange)
+                && turned_away(&self.world) > turned_away_before;
             assert!(is_conclusive || is_excused, "a healed cluster turned work away: {exchange}");
         }
     }
@@ -187,6 +191,13 @@ impl Simulation {
             hand_to(&mut self.clients, notice, &mut self.world);
         }
     }
+}
+
+fn is_contended_post(exchange: &Exchange) -> bool {
+    let Call::Send { arguments, .. } = &exchange.call else { return false };
+    let Reply::Http { status: 429, body } = &exchange.reply else { return false };
+    let request = serde_json::from_value::<probe::Request>(arguments.clone());
+    body["code"] == "contended" && request.is_ok_and(|request| request.posts().next().is_some())
 }
 
 fn hand_to(clients: &mut Clients, notice: Notice, world: &mut World) {
