@@ -141,5 +141,41 @@ Left as it is:
 - One of those storms failed with "spins": a replica ran two programs a turn for 100 turns, as told.
   A turn that shortens the backlog no longer counts, though it does not reset the count either.
   `backlog.rs` shows the same with 150 programs.
-- **Unexplained:** one such storm ended with "still remembers outcomes" after 10 s of calm, and I lost
+- **Unexplained at first** ([see below](#the-outcomes-that-were-still-remembered)):
+  one such storm ended with "still remembers outcomes" after 10 s of calm, and I lost
   its seed. About 145,000 more of them passed, as did seeds 0 to 20,000 of the ordinary kind.
+
+### Those changes, checked by someone else
+Bugs were planted one at a time, and each met seeds 0 to 59.
+
+| Commit | Change | As strict? |
+|---|---|---|
+| d1eac29 | A turn that shortens the backlog is not spinning | Yes. The backlog can grow only in turns that count, and nothing resets the count while any is left, so no spin is endless. "Spins" failed 60 seeds when a pending vote asked to be woken at once, 29 when the backlog was never worked off, and 60 when it shrank and grew by turns |
+| 6003444, 4dd68f8 | A small room in ordinary seeds, and out again | Yes. Those seeds have the full room, and no excuse |
+| d21177f | A storm with a small room may answer 429 once healed | **No.** It excused any 429 to any call. A room that, when nearly full, also turned away writes with no letter passed that check in all 60 (one failed later, in the audit). Now the call must send a letter, the code must be `contended`, and the room must have turned something away meanwhile. That bug then fails 4 |
+
+**The stricter check found something that is not fixed.** Of 8,145 storms with a small room, one
+fails it: seed 31497, with `letters_max: 4` and letters on. A cut held back programs for 8 s, longer
+than their clients waited. Once it healed they queued at a hot cell, and each that got its turn kept
+it for `RESERVATION_LIFE`, half a second, with nobody left to use it. A new call that sent no letter
+waited behind them for 1.2 s and was told `contended`. That costs time and no answer, and the room
+plays no part in it. The check stays as it is, so a run of fresh seeds can fail this way. The remedy,
+not tried, is to give no turn to a program that is much older than `GIVE_UP_AFTER`.
+
+### The outcomes that were still remembered
+Almost surely neither a leak nor letters, but **an attempt that bore a time in the future**. The lost
+seed cannot confirm it.
+
+- **Not letters.** Before that check the audit has seen every due letter end. The probe's deliveries
+  send none, so the room never turns one away. No program was seen to start during the check.
+- **No leak on reading.** Every participant of a commit has it in its own ledger, so each closes it,
+  and reports its mark again with every poll. The storms above drained in 4.75 to 7 s.
+- **A poll that is answered late makes a node's upper bound too high**, by up to a lease of 6 s, and
+  the node names attempts by that bound. Such an attempt gets a No, which is remembered until 5 s
+  after the time that it *bears*. In 27 of 4,317 storms a leader remembered an attempt more than 2 s
+  ahead of its own clock. If that comes just before a short audit, 10 s are too few.
+
+With a poll held for 4 s the cluster drained in 9.75 s, and with 4.5 s or more it failed with the very
+same words. `an_attempt_from_the_future_is_forgotten_late_but_is_forgotten` holds one for 5 s, and
+finds it all gone within 13 s. The limit of 10 s is unchanged, so a storm can still, very rarely,
+fail so.

@@ -1,21 +1,27 @@
 //! Nodes that know the time only roughly.
 
+use hopwire_check::probe;
 use hopwire_consensus::Tuning;
 use hopwire_controller::Answer;
 use hopwire_model::{ControllerId, NodeId};
+use hopwire_sim::await_drained;
 use hopwire_sim::world::{Cut, Death, World};
 
 use crate::stage::*;
 
-/// Restarts `node`, and delays its first poll of the witnesses by two seconds. Until the next
+/// Restarts `node`, and delays its first poll of the witnesses by `delay_ms`. Until the next
 /// poll gets through, shortly after this returns, its upper bound is that much too high.
-fn blur_clock(world: &mut World, node: NodeId) {
-    let began = world.now();
+fn blur_clock(world: &mut World, node: NodeId, delay_ms: u64) {
+    let answered = world.now() + ms(delay_ms);
     world.crash(node, Death::Killed, ms(1));
-    world.cut(&[node], &NodeId::DIRECTORY, Cut { until: began + ms(2_000), holds_messages: true });
+    world.cut(&[node], &NodeId::DIRECTORY, Cut { until: answered, holds_messages: true });
     world.run_for(ms(260));
-    world.cut(&[node], &NodeId::DIRECTORY, Cut { until: began + ms(2_100), holds_messages: false });
-    world.run_for(ms(1_840));
+    world.cut(
+        &[node],
+        &NodeId::DIRECTORY,
+        Cut { until: answered + ms(100), holds_messages: false },
+    );
+    world.run_for(ms(delay_ms - 160));
 }
 
 #[test]
@@ -23,7 +29,7 @@ fn a_fresh_read_is_not_called_early_when_the_clock_sharpens_under_it() {
     let mut world = stage();
     let [cell, ..] = open_cells(&mut world);
     let node = ControllerId(1).replicas()[0];
-    blur_clock(&mut world, node);
+    blur_clock(&mut world, node, 2_000);
     let answer = world.ask(node, get(&cell));
     assert!(matches!(answer, Answer::Found { .. }), "{answer:?}");
 }
@@ -34,7 +40,7 @@ fn a_read_far_ahead_does_not_flood_a_slow_log() {
     let mut world = stage_tuned(Tuning { append_bytes: 1, ..Tuning::default() });
     let [cell, ..] = open_cells(&mut world);
     let node = ControllerId(1).replicas()[0];
-    blur_clock(&mut world, node);
+    blur_clock(&mut world, node, 2_000);
     world.request(node, get(&cell));
     world.request(GATEWAY, get(&cell));
     let longest_queue = (0..20).map(|_| {
@@ -44,4 +50,21 @@ fn a_read_far_ahead_does_not_flood_a_slow_log() {
     });
     let longest_queue = longest_queue.max().unwrap();
     assert!((32..100).contains(&longest_queue), "{longest_queue} entries");
+}
+
+/// It is closed by the time that it bears, so it outlasts the calm that a storm allows.
+#[test]
+fn an_attempt_from_the_future_is_forgotten_late_but_is_forgotten() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let node = ControllerId(1).replicas()[0];
+    blur_clock(&mut world, node, 5_000);
+    let append = send(&cell, probe::RUN, &[format!("append {cell}")], "append");
+    assert!(is_committed(&world.ask(node, append)));
+    let remembered = |world: &World| world.status(leader(world, 0)).unwrap().remembered;
+    world.run_for(ms(9_000));
+    assert!(remembered(&world) > 0);
+    world.run_for(ms(4_000));
+    assert_eq!(remembered(&world), 0);
+    await_drained(&mut world);
 }
