@@ -154,13 +154,20 @@ Bugs were planted one at a time, and each met seeds 0 to 59.
 | 6003444, 4dd68f8 | A small room in ordinary seeds, and out again | Yes. Those seeds have the full room, and no excuse |
 | d21177f | A storm with a small room may answer 429 once healed | **No.** It excused any 429 to any call. A room that, when nearly full, also turned away writes with no letter passed that check in all 60 (one failed later, in the audit). Now the call must send a letter, the code must be `contended`, and the room must have turned something away meanwhile. That bug then fails 4 |
 
-**The stricter check found something that is not fixed.** Of 8,145 storms with a small room, one
-fails it: seed 31497, with `letters_max: 4` and letters on. A cut held back programs for 8 s, longer
-than their clients waited. Once it healed they queued at a hot cell, and each that got its turn kept
-it for `RESERVATION_LIFE`, half a second, with nobody left to use it. A new call that sent no letter
-waited behind them for 1.2 s and was told `contended`. That costs time and no answer, and the room
-plays no part in it. The check stays as it is, so a run of fresh seeds can fail this way. The remedy,
-not tried, is to give no turn to a program that is much older than `GIVE_UP_AFTER`.
+### Not fixed: turns given to programs that nobody waits for
+**Of seeds 0 to 20,000 at c0cf5db, one fails: 19377**, with "a healed cluster turned work away". So
+does one of 8,145 storms with a small room, which the old excuse would have hidden: seed 31497, with
+`letters_max: 4` and letters on.
+
+Both are a rush of tangles, in which a cut held back programs for 8 s, longer than their clients
+waited. Once it healed they queued at a hot cell, and each that got its turn kept it for
+`RESERVATION_LIFE`, half a second, with nobody left to use it. A new call waited behind them for
+1.2 s and was told `contended`. That costs time, and gives no wrong answer.
+
+As a trial, `Owner::admit` sent home any program that came to queue 7 s or more after it began. Both
+seeds then ran as before until the cut healed, and passed: the call committed in 38 and 134 ms. That
+confirms the cause but is no fix, since a patient client's transaction may rightly be so old. The age
+of the *launch* would be the thing to judge. The check is unchanged, so fresh seeds can fail this way.
 
 ### The outcomes that were still remembered
 Almost surely neither a leak nor letters, but **an attempt that bore a time in the future**. The lost
