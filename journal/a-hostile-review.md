@@ -186,3 +186,18 @@ With a poll held for 4 s the cluster drained in 9.75 s, and with 4.5 s or more i
 same words. `an_attempt_from_the_future_is_forgotten_late_but_is_forgotten` holds one for 5 s, and
 finds it all gone within 13 s. The limit of 10 s is unchanged, so a storm can still, very rarely,
 fail so.
+
+### Not fixed: two failures of `.ci/run` at c0cf5db
+On a busy machine, 506 of the workspace's tests passed and these two failed. Neither was run again to pass.
+
+- **A decider and a voter can wait for each other.** Fresh seed 3490958771626 ended with "a healed
+  cluster turned work away". A delivery held a read at c2, and waited at c1 for a younger call's
+  write. That call's decider was c2, where it waited for the delivery's read: a decider waits for
+  older holders too. Both ran out of `PREPARE_PATIENCE` together, tried again together, and met in the
+  same way three times, until the call was told `contended` after 1.7 s. It costs time, and gives no
+  wrong answer. One of the two should give way sooner than the other. Not tried.
+- **`a_full_disk_is_a_failure_and_the_last_checkpoint_survives_it`** failed at its second assertion.
+  By reading: the saver reports its error and only then ends, and `SaverLink` does not keep the error.
+  Asked again in between, the store finds an open, empty channel and names its last good checkpoint.
+  The failure had been reported, and that checkpoint is sound. The test is right, and the store should
+  remember that it has stopped.
