@@ -344,6 +344,13 @@ def contended_names_nothing(record):
     abort_last_send(record, "contended")
 
 
+@breaks(service.overload_is_true)
+def a_lone_request_is_called_overload(record):
+    record.run.update(own_cluster=True, crowd=None, starve=False)
+    abort_last_send(record, "overloaded", "1", controller=0)
+    last(record.all("send")).update(node="an idle one", deadline_ms=0)
+
+
 @breaks(service.good_requests_are_not_rejected)
 def a_node_forgets_a_token(record):
     last(record.proper("get")).update(status=401, body={"outcome": "rejected", "code": "unauthorized"})

@@ -136,6 +136,11 @@ PROMISES = [
         service.aborts_name_their_cause,
     ),
     Promise(
+        "`overloaded` means too much work", "errors.md",
+        "Without the benchmark, a caller's only request at a node is not told `overloaded` when its deadline passes",
+        service.overload_is_true,
+    ),
+    Promise(
         "Only bad requests are rejected", "table of outcomes",
         "No node, whatever its disk, rejects a good token, a deployed program or a cut that the cluster gave out",
         service.good_requests_are_not_rejected,

@@ -1,5 +1,7 @@
 """The promises about the form of answers, about audits, and about coming back from faults."""
 
+from collections import defaultdict
+
 OUTCOMES = {200: "committed", 422: "refused", 429: "aborted", 503: "aborted", 504: "unknown"}
 OUTCOMES |= dict.fromkeys([400, 401, 403, 404, 409, 413], "rejected")
 ABORT_CODES = ("contended", "unreachable", "overloaded", "not_ready")
@@ -27,6 +29,22 @@ def aborts_name_their_cause(evidence):
             yield call.get("retry_after") in ("1", "2", "3", "4"), "no `Retry-After` of 1 to 4 s", call
         if code == "contended" and call["caller"] == "operator":
             yield bool(body.get("object")), "it names no object", call
+
+
+def overload_is_true(evidence):
+    """Without a crowd the record holds all the load that there was, and so shows who had no part in any."""
+    if not evidence.run["own_cluster"] or evidence.run["crowd"] or evidence.run["starve"]:
+        return
+    sends = defaultdict(list)
+    for send in evidence.all("send"):
+        sends[send["caller"], send["node"]].append(send)
+    for own in sends.values():
+        for send in own:
+            late = send["ended"] - send["began"] >= send["deadline_ms"] / 1000
+            if late and send["body"].get("outcome") == "aborted":
+                alone = sum(other["began"] < send["ended"] and send["began"] < other["ended"] for other in own) == 1
+                if alone:
+                    yield send["body"].get("code") != "overloaded", "a deadline that passed is called overload", send
 
 
 def crowd_balances(evidence):
