@@ -27,8 +27,9 @@ def collect(stage, client, processes):
                 finished.result()
 
         share(touch, objects)
-        began = time.monotonic()
-        share(await_letter, [(letter, began + PATIENCE_SECONDS) for letter in letters_in(events)])
+        share(learn_fate, unanswered_posts(sends))
+        letters, began = letters_in(record.load(folder)), time.monotonic()
+        share(await_letter, [(letter, began + PATIENCE_SECONDS) for letter in letters])
         client.recorder.write({"op": "awaited_letters", "began": began})
         cut = insist(client.now)["body"]["history_id"]
         share(read_receipt, requests_in(record.load(folder)))
@@ -44,6 +45,13 @@ def requests_in(events):
     sends = (event for event in events if event["op"] == "send" and event["caller"] != "auditor")
     identities = {(send["caller"], send["object"], send["key"]) for send in sends}
     return [{"caller": caller, "object": object, "key": key} for caller, object, key in sorted(identities)]
+
+
+def unanswered_posts(sends):
+    """Their letters must be waited for too, and only a receipt names them."""
+    posts = [send for send in sends if send["message"] == "post"]
+    answered = requests_in(post for post in posts if post["status"] in (200, 422))
+    return [post for post in requests_in(posts) if post not in answered]
 
 
 def named(send):
@@ -72,6 +80,10 @@ def work(stage, folder, task, items):
 def touch(client, object):
     """An object that is still held for a lost transaction could not be rewritten."""
     insist(lambda: client.send({**request("operator", object, "touch", "last"), "final": True}), (200, 422))
+
+
+def learn_fate(client, sent):
+    insist(lambda: client.receipt(sent), (200, 404, 422))
 
 
 def await_letter(client, item):

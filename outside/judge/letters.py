@@ -7,14 +7,17 @@ from itertools import pairwise
 from . import model
 
 ONE_FIRMS_SHARE = 200_000
+LONG_SECONDS = 30  # A letter this old must have ended, even if nobody waited for it.
 
 
 def arrive_once(evidence):
     """A second delivery, or one of a letter that was never saved, is an entry that nothing accounts for."""
+    awaited = evidence.all("awaited_letters")[0]["began"]
+    long_before = evidence.floor(awaited - LONG_SECONDS)
     for letter in evidence.letters:
         entries = evidence.histories[letter.id].entries
         yield len(entries) <= 2, "it ended more than once", letter, entries
-        if letter.post.answers[0]["ended"] < evidence.all("awaited_letters")[0]["began"]:
+        if letter.post.answers[0]["ended"] < awaited or letter.post.history_id <= long_before:
             yield len(entries) >= 2, "neither delivered nor cancelled", letter, entries
     for history_id, letter in evidence.deliveries.items():
         expected, found = model.deliver(letter, history_id, evidence.histories), evidence.writes(history_id)
