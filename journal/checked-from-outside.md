@@ -22,11 +22,11 @@ behind. So half the requests are sent once only, and their fate is read from rec
 
 ## Can it fail?
 
-`--self-test` makes a real record tell each of 43 lies, and the promise concerned must catch each. But
+`--self-test` makes a real record tell each of 57 lies, and the promise concerned must catch each. But
 those lies come from the judge's own author. So the real server was also made to lose commits. In a
 scratch copy of the check, nodes were restarted with `--trust-disk-and-risk-losing-commits`, and
 `lose_the_only_other_copy` always restored an old disk. With two such faults and 3,347 transactions,
-12 of the 22 promises were reported violated: "Saved means saved" 69 times, and "All or nothing" 175.
+12 of the 22 promises of that time were reported violated: "Saved means saved" 69 times, and "All or nothing" 175.
 Without the flag, that fault has violated nothing.
 
 The first try at this found a flaw in the check. The feed rightly refused to pass a half transaction,
@@ -35,10 +35,13 @@ judged even if the feed never finishes.
 
 ## Results
 
-[The table](../docs/checked-from-outside.md) has the latest runs. No promise was violated. All were on one
-machine of 32 cores, with a load average of 35 to 70 from other work, so they say nothing of speed,
-nor of power cuts. Two smaller things turned up, at b05b22c:
+[The table](../docs/checked-from-outside.md) has the latest runs, in which no promise was violated. They say
+nothing of speed. Three things turned up on the way, the first at 9230d24 and the others at b05b22c:
 
+- **An idle cluster said `overloaded`.** A send whose own short deadline passed was told so, naming its
+  gateway's group, even if it was the only request there and was waiting for a dead controller. Nothing
+  was applied, but the cause was false. It showed because the check had begun to count that answer, for
+  the sake of overload, and found 36 in a run without any. Such a send now ends `unknown`, and a rule pins it.
 - A node that answers before a request's body has arrived closes the connection without saying so.
   The client's next send on it gets no answer, and must count as `unknown`. One restart of the whole
   cluster left 5,094 sends unanswered, most likely for this reason. Such an answer now says
@@ -47,7 +50,25 @@ nor of power cuts. Two smaller things turned up, at b05b22c:
   no document mentioned it. [audit.md](../docs/audit.md) now does.
 
 A cluster that was killed whole served again after 6.4 to 7.9 s, as documented. A revoked token last
-worked 1.8 s after its revocation, against a limit of 10.
+worked 5.4 s after its revocation, against a limit of 10. One firm was stopped at exactly 200,000 timers.
+
+**The self-test also found a hole in the judge.** A lost letter went unnoticed if the request that posted
+it had never been answered, because the check learnt of such letters too late to wait for them. They were
+about one in forty, and in the three records that were searched all had ended. The check now asks for those
+receipts first, and a letter that is 30 s old must have ended whether or not anybody waited. The same record
+and the same corruption then passed.
+
+## Under a crowd
+
+Python cannot load a cluster, so `--crowd` runs the benchmark beside the check's own clients. Modelling its
+million transactions was not tried. They share controllers, logs and queues with the modelled ones, but no
+objects. The feed's follower could not keep up with them, so it now leaps to the head, and the spans that it
+left are read afterwards. A rate that overloads 32 cores would make the audits too long, so `--starve`
+shrinks one controller instead.
+
+**Not explained:** with three checks and other work on one machine, at a load average over 100, sixteen
+controllers that were offered 8,000 a second settled about 1,000 throughout. The generator ran late too. On a
+quieter machine the same commit settled 7,937. How much of that was want of processor was not measured.
 
 ## False alarms
 
@@ -63,6 +84,6 @@ Each was the check's own mistake.
 
 ## What is weak
 
-Clients wait for their answers, so the load falls just when a fault bites, and with links of 30 ms it
-is under 50 transactions a second. Faults come one round at a time, so recovery from one is seldom
-interrupted by the next. Runs last minutes, and so histories stay small.
+The modelled clients wait for their answers, so their load falls just when a fault bites, and is 40 to 170
+transactions a second. Only the crowd is open loop. Faults come one round at a time, so recovery from one is
+seldom interrupted by the next. Runs last minutes, and so histories stay small.
