@@ -43,6 +43,9 @@ pub const ELECTION_PATIENCE: Duration = ms(1_200);
 
 /// How long a prepare waits for younger holders before it gets a No.
 pub const PREPARE_PATIENCE: Duration = ms(400);
+/// The same for a decider. It may be waiting for a voter that waits for it, so it outlasts that
+/// voter and the news of its No. Otherwise both would fail, and meet again.
+pub const DECIDER_PATIENCE: Duration = ms(600);
 /// How long a coordinator waits for votes before it withdraws.
 pub const WITHDRAW_AFTER: Duration = ms(600);
 /// How long a participant waits for an outcome before it asks the others.
@@ -62,6 +65,8 @@ pub const LAST_LOAN: Duration = ms(1_200);
 /// and never against a clock, so any value is safe. But a lender and a decider must have the same,
 /// and old votes must obey it: to change it, raise the peers' protocol and the store's format.
 pub const LOAN_SPAN: Duration = ms(250);
+/// How long after its launch a program gets no more turns. Its gateway has moved on by then.
+pub const LAST_TURN: Duration = ms(3_000);
 /// How long a survey waits for the slowest node.
 pub const SURVEY_TIMEOUT: Duration = ms(500);
 

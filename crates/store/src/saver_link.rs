@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 
@@ -17,6 +18,8 @@ pub(crate) struct SaverLink {
     // only then is the directory unlocked.
     jobs: SyncSender<Job>,
     reports: Receiver<Report>,
+    /// The saver says why it stops a moment before its channels close.
+    has_stopped: AtomicBool,
     _thread: JoinOnDrop,
     _lock: Arc<File>,
 }
@@ -33,7 +36,13 @@ impl SaverLink {
             .name("saver".into())
             .spawn(move || saver().run(&their_jobs, &their_reports))
             .map_err(|error| StoreError::Failed(format!("no thread to write with: {error}")))?;
-        Ok(Self { jobs, reports, _thread: JoinOnDrop(Some(thread)), _lock: lock })
+        Ok(Self {
+            jobs,
+            reports,
+            has_stopped: AtomicBool::new(false),
+            _thread: JoinOnDrop(Some(thread)),
+            _lock: lock,
+        })
     }
 
     pub fn send(&self, job: Job) -> StoreResult<()> {
@@ -47,14 +56,19 @@ impl SaverLink {
 
     pub fn poll(&self) -> StoreResult<Option<Report>> {
         match self.reports.try_recv() {
-            Ok(report) => Ok(Some(report)),
-            Err(TryRecvError::Empty) => Ok(None),
-            Err(TryRecvError::Disconnected) => Err(self.cause_of_stop()),
+            Ok(report) => Ok(Some(self.noted(report))),
+            Err(TryRecvError::Empty) if !self.has_stopped.load(Ordering::Relaxed) => Ok(None),
+            Err(_) => Err(self.cause_of_stop()),
         }
     }
 
     pub fn wait(&self) -> StoreResult<Report> {
-        self.reports.recv().map_err(|_| self.cause_of_stop())
+        self.reports.recv().map(|report| self.noted(report)).map_err(|_| self.cause_of_stop())
+    }
+
+    fn noted(&self, report: Report) -> Report {
+        self.has_stopped.fetch_or(matches!(report, Report::Stopped(_)), Ordering::Relaxed);
+        report
     }
 
     fn cause_of_stop(&self) -> StoreError {

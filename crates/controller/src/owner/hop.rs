@@ -17,7 +17,7 @@ use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::gateway::send_ahead;
 use crate::message::{Ending, Homecoming, Message, Run, Stop};
-use crate::timing::{ELECTION_PATIENCE, RELAUNCH_AFTER, RUN_PATIENCE};
+use crate::timing::{ELECTION_PATIENCE, LAST_TURN, RELAUNCH_AFTER, RUN_PATIENCE};
 
 impl<S: Store> Owner<S> {
     pub fn handle_run(
@@ -103,6 +103,13 @@ impl<S: Store> Owner<S> {
         until: Moment,
         cx: &mut Context,
     ) -> StoreResult<()> {
+        // One that a cut held back would keep a hot object's turn with nobody left to use it.
+        let is_forsaken = cx.passed_time().is_some_and(|now| now > run.invocation.time + LAST_TURN);
+        if is_forsaken && run.needs_leader() {
+            let failure = Failure::Contended(run.next_object().clone());
+            go_home(*run, Ending::Stopped(failure), cx);
+            return Ok(());
+        }
         // A bookmark is itself the receipt under way.
         if run.suspended.is_none() && run.journey.cut.is_none() {
             let key = run.invocation.call.receipt_key();

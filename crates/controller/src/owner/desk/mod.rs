@@ -24,7 +24,7 @@ use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Age, Asker, Commitment, Contest, Outcome, Prepare};
-use crate::timing::{CLOSE_AFTER, FUTURE_SLACK, PREPARE_PATIENCE};
+use crate::timing::{CLOSE_AFTER, DECIDER_PATIENCE, FUTURE_SLACK, PREPARE_PATIENCE};
 
 #[derive(Default)]
 pub struct Desk {
@@ -94,7 +94,8 @@ impl Desk {
         }
         // A transaction has one live attempt, so an earlier one that still waits was aborted.
         self.stop_waiting(prepare.age);
-        self.judge(prepare, cx.now + PREPARE_PATIENCE, books, cx)
+        let patience = if prepare.referral.is_some() { DECIDER_PATIENCE } else { PREPARE_PATIENCE };
+        self.judge(prepare, cx.now + patience, books, cx)
     }
 
     fn judge(

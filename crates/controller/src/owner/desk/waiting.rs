@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::message::{Age, Contest, Prepare};
 use crate::owner::ledger::Books;
 use crate::owner::queue::Purpose;
-use crate::timing::RESERVATION_LIFE;
+use crate::timing::{DECIDER_PATIENCE, RESERVATION_LIFE};
 
 impl Desk {
     pub fn reserve(&mut self, age: Age, contested: &[Contest], now: Moment) {
@@ -19,8 +19,14 @@ impl Desk {
         if self.table.has_ended(age) {
             return;
         }
+        // A waiting decider is found by its barrier, which must last as long as it does.
+        let life = if matches!(purpose, Purpose::Barrier(_)) {
+            DECIDER_PATIENCE
+        } else {
+            RESERVATION_LIFE
+        };
         for contest in contested {
-            self.table.reserve(contest, age, purpose, now + RESERVATION_LIFE);
+            self.table.reserve(contest, age, purpose, now + life);
         }
     }
 
