@@ -154,7 +154,7 @@ Bugs were planted one at a time, and each met seeds 0 to 59.
 | 6003444, 4dd68f8 | A small room in ordinary seeds, and out again | Yes. Those seeds have the full room, and no excuse |
 | d21177f | A storm with a small room may answer 429 once healed | **No.** It excused any 429 to any call. A room that, when nearly full, also turned away writes with no letter passed that check in all 60 (one failed later, in the audit). Now the call must send a letter, the code must be `contended`, and the room must have turned something away meanwhile. That bug then fails 4 |
 
-### Not fixed: turns given to programs that nobody waits for
+### Turns given to programs that nobody waits for
 **Of seeds 0 to 20,000 at c0cf5db, one fails: 19377**, with "a healed cluster turned work away". So
 does one of 8,145 storms with a small room, which the old excuse would have hidden: seed 31497, with
 `letters_max: 4` and letters on.
@@ -167,7 +167,8 @@ waited. Once it healed they queued at a hot cell, and each that got its turn kep
 As a trial, `Owner::admit` sent home any program that came to queue 7 s or more after it began. Both
 seeds then ran as before until the cut healed, and passed: the call committed in 38 and 134 ms. That
 confirms the cause but is no fix, since a patient client's transaction may rightly be so old. The age
-of the *launch* would be the thing to judge. The check is unchanged, so fresh seeds can fail this way.
+of the *launch* would be the thing to judge. That is what `26275e6` does: three seconds after its
+launch, a program gets no more turns.
 
 ### The outcomes that were still remembered
 Almost surely neither a leak nor letters, but **an attempt that bore a time in the future**. The lost
@@ -187,7 +188,7 @@ same words. `an_attempt_from_the_future_is_forgotten_late_but_is_forgotten` hold
 finds it all gone within 13 s. The limit of 10 s is unchanged, so a storm can still, very rarely,
 fail so.
 
-### Not fixed: two failures of `.ci/run` at c0cf5db
+### Two failures of `.ci/run` at c0cf5db
 On a busy machine, 506 of the workspace's tests passed and these two failed. Neither was run again to pass.
 
 - **A decider and a voter can wait for each other.** Fresh seed 3490958771626 ended with "a healed
@@ -195,9 +196,12 @@ On a busy machine, 506 of the workspace's tests passed and these two failed. Nei
   write. That call's decider was c2, where it waited for the delivery's read: a decider waits for
   older holders too. Both ran out of `PREPARE_PATIENCE` together, tried again together, and met in the
   same way three times, until the call was told `contended` after 1.7 s. It costs time, and gives no
-  wrong answer. One of the two should give way sooner than the other. Not tried.
+  wrong answer. Since `26275e6` a decider waits 200 ms longer than a voter, so the voter gives way.
 - **`a_full_disk_is_a_failure_and_the_last_checkpoint_survives_it`** failed at its second assertion.
   By reading: the saver reports its error and only then ends, and `SaverLink` does not keep the error.
   Asked again in between, the store finds an open, empty channel and names its last good checkpoint.
-  The failure had been reported, and that checkpoint is sound. The test is right, and the store should
-  remember that it has stopped.
+  The failure had been reported, and that checkpoint is sound. The test is right, and the store now
+  remembers that it has stopped.
+
+Both seeds now pass, and are among those that always run. Neither stall has a scenario of its own yet,
+so a later change could move the seeds off them.
