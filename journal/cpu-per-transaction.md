@@ -1,7 +1,8 @@
 # CPU per transaction
 
 **The aim** was 40,000 a second on one 32-core machine, at 300 µs of server CPU each.
-**The rate is met and the cost is missed:** the machine below kept up with 40,000 for 30 s, at 527 µs.
+**Both are missed in [the latest runs](../docs/results-one-machine.md#the-sustained-rate),** which sustained 34,000 at 599 µs.
+The machine below once kept up with 40,000 for 30 s, at 527 µs.
 Before pacing it kept up with 20,000 and not with 30,000, and with pacing alone 30,000 took 720 µs.
 
 Unless said, figures are from a 32-vCPU AMD EPYC VM (512 KB of L2 a core) that ran nothing else:
