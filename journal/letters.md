@@ -114,7 +114,7 @@ in an object of its own, so escrows are as small as before; its static data grew
 with three seeds, used 1.1%, 1.8% and 2.0% more processor time for each transaction. Those were
 development builds on an overloaded machine. [Under overload](../docs/results-one-machine.md), builds with
 letters, traces and the console settled from 21% less to 11% more than those without: too noisy to
-show that the sustained rate fell by under 5%.
+show that the sustained rate fell by under 5%. [Later runs](../docs/results-one-machine.md#what-tls-and-the-later-features-cost) were steadier.
 
 ## AssemblyScript's `join`
 

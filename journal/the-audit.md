@@ -11,7 +11,7 @@ mean something; wall times do not. The alternatives below were reasoned about, a
 
 Later, [on a quiet machine](../docs/results-one-machine.md), `scripts/measure-audit` **missed both targets**:
 60,020 a second, using half the cores, and a cold p99 52% higher beside audits on the same machine.
-[The second pass](#the-second-pass) is what was done about that.
+[The second pass](#the-second-pass) is what was done about that, and after it both were met.
 
 ## Replay against what was recorded, so that it need not be serial
 A transaction's inputs are already in the record: they are earlier entries. If every transaction
