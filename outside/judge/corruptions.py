@@ -408,7 +408,17 @@ def the_audit_misses_a_transaction(record):
 
 @breaks(service.audits)
 def the_feed_and_the_audit_count_another_program_differently(record):
+    record.run.update(crowd=record.run["crowd"] or 1)
     record.feed_pages[-1].setdefault("others", {"transactions": 0, "entries": 0})["transactions"] += 1
+
+
+@breaks(service.audits)
+def the_feed_and_the_audit_agree_on_a_transaction_that_nobody_sent(record):
+    record.run.update(crowd=None)
+    record.feed_pages[-1].setdefault("others", {"transactions": 0, "entries": 0})["transactions"] += 1
+    report = last(record.all("command"), lambda command: command["purpose"] == "audit")["body"]
+    report["transactions"] += 1
+    report["replayed"] += 1
 
 
 @breaks(service.crowd_balances)

@@ -79,8 +79,10 @@ def audits(evidence):
             report, entries = command["body"], sum(map(len, evidence.appends.values()))
             counted = report["transactions"], report["replayed"], report["entries"], report["sums"][0]["total"]
             transactions = len(evidence.transactions) + len(evidence.deliveries) + len(evidence.late_couriers)
-            transactions += evidence.others("transactions")
-            due = transactions, transactions, entries + evidence.others("entries"), evidence.stage["money"]
+            if evidence.run["crowd"]:  # Otherwise nobody sent anything to another program.
+                transactions += evidence.others("transactions")
+                entries += evidence.others("entries")
+            due = transactions, transactions, entries, evidence.stage["money"]
             yield counted == due, "the audit's counts and sum are not the clients'", counted, due
 
 
