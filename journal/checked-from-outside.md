@@ -22,7 +22,7 @@ behind. So half the requests are sent once only, and their fate is read from rec
 
 ## Can it fail?
 
-`--self-test` makes a real record tell each of 57 lies, and the promise concerned must catch each. But
+`--self-test` makes a real record tell each of 58 lies, and the promise concerned must catch each. But
 those lies come from the judge's own author. So the real server was also made to lose commits. In a
 scratch copy of the check, nodes were restarted with `--trust-disk-and-risk-losing-commits`, and
 `lose_the_only_other_copy` always restored an old disk. With two such faults and 3,347 transactions,
@@ -49,6 +49,10 @@ nothing of speed. Three things turned up on the way, the first at 9230d24 and th
 - The feed can show a refused `deliver` for a letter that had already ended. It changes nothing, but
   no document mentioned it. [audit.md](../docs/audit.md) now does.
 
+After the last fixes, three of the runs were repeated on 26275e6, once each and with the same seeds. The homed
+one had a crowd of 3,000 a second rather than 10,000, because the machine was shared. The run with sixteen
+controllers was not repeated.
+
 A cluster that was killed whole served again after 6.4 to 7.9 s, as documented. A revoked token last
 worked 5.4 s after its revocation, against a limit of 10. One firm was stopped at exactly 200,000 timers.
 
@@ -69,6 +73,22 @@ shrinks one controller instead.
 **Not explained:** with three checks and other work on one machine, at a load average over 100, sixteen
 controllers that were offered 8,000 a second settled about 1,000 throughout. The generator ran late too. On a
 quieter machine the same commit settled 7,937. How much of that was want of processor was not measured.
+
+## Are the changed rules as strict?
+
+Three existing rules changed along with the crowd. Somebody who had not written the changes reviewed them.
+
+- **Letters of unanswered posts: stricter.** The old condition stands, and more letters must now have ended.
+- **Feed pages sorted by where they start: as strict.** Only spans that no page claimed to cover are read
+  late. So what a page skips is still missing, and a repeat, or a `next` that goes back over a transaction,
+  still breaks the strict order.
+- **The audit's counts: looser, and mended.** Whatever the feed gave of other programs was added to the
+  count that was due, even in a run with no crowd. So a transaction that nobody sent passed if the feed and
+  the audit agreed on it. A new corruption tells that lie, and the rule missed it. The allowance now applies
+  only with a crowd, and it is caught. With a crowd the gap remains: the benchmark's transactions are counted
+  by the feed and the audit, and only the benchmark's own check ties them to what was sent.
+
+The audit's counts are compared only on a cluster of the check's own, so not on separate machines.
 
 ## False alarms
 
