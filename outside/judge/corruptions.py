@@ -299,7 +299,10 @@ def a_forged_token_works(record):
 
 @breaks(access.firms_apart)
 def a_program_is_told_another_caller(record):
-    rewrite_answers(acknowledged(record, "move"), result="operator")
+    # Of one of the operator's own moves, this would be no lie.
+    moves = (each for each in record.transactions if each.message == "move" and each.caller != "operator")
+    move = last(moves, lambda each: each.acknowledgments and each.answer["outcome"] == "committed")
+    rewrite_answers(move, result="operator")
 
 
 @breaks(access.revocation)
