@@ -424,6 +424,12 @@ def the_feed_and_the_audit_agree_on_a_transaction_that_nobody_sent(record):
     report["replayed"] += 1
 
 
+@breaks(service.audits)
+def the_feed_alone_has_a_transaction_that_nobody_sent(record):
+    record.run.update(crowd=None)
+    record.feed_pages[-1].setdefault("others", {"transactions": 0, "entries": 0})["transactions"] += 1
+
+
 @breaks(service.crowd_balances)
 def the_benchmark_finds_something_wrong(record):
     record.events.append({"op": "crowd", "exit": 1, "figures": {"wrong": 1}})

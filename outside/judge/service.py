@@ -82,6 +82,9 @@ def audits(evidence):
             if evidence.run["crowd"]:  # Otherwise nobody sent anything to another program.
                 transactions += evidence.others("transactions")
                 entries += evidence.others("entries")
+            else:
+                others = evidence.others("transactions"), evidence.others("entries")
+                yield others == (0, 0), "the feed has transactions that nobody sent", others
             due = transactions, transactions, entries, evidence.stage["money"]
             yield counted == due, "the audit's counts and sum are not the clients'", counted, due
 
