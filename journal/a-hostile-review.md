@@ -203,5 +203,14 @@ On a busy machine, 506 of the workspace's tests passed and these two failed. Nei
   The failure had been reported, and that checkpoint is sound. The test is right, and the store now
   remembers that it has stopped.
 
-Both seeds now pass, and are among those that always run. Neither stall has a scenario of its own yet,
-so a later change could move the seeds off them.
+Both seeds now pass, and are among those that always run. Any change of timing can move a seed off its
+stall, so each has a scenario too:
+
+| Scenario | Taken out | What it saw |
+|---|---|---|
+| `programs_that_a_cut_held_back_for_seconds_get_no_turn_at_a_hot_cell` | The last turn | A new call took 493 ms, where 200 are allowed |
+| `a_decider_outlasts_a_voter_that_waits_for_it` | The decider's longer patience | Three attempts, for one |
+| The same | The barrier's longer life | The decider slept on after the cell was free: 727 ms, for 658 |
+
+The first draft of the first passed without the fix too. It left to chance which of three equally hot
+cells would decide, and now one is made the hottest.

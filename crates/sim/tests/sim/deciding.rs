@@ -127,3 +127,27 @@ fn a_rush_of_rewrites_on_a_cold_cell_finishes_at_the_owner_after_one_lost_vote()
     });
     assert_eq!(attempts.filter(|&attempts| attempts <= 2).count(), 300);
 }
+
+/// The older holds a read of the hot cell, and waits for the younger's write elsewhere. The younger
+/// waits at its decider for that read. The older gives up, and the news frees the hot cell about
+/// 520 ms after the decider began to wait: later than a voter would wait, or a reservation last.
+#[test]
+fn a_decider_outlasts_a_voter_that_waits_for_it() {
+    let (mut world, [hot, _, other]) = stage_with_hot_cell();
+    let cut = Cut { until: world.now() + ms(135), holds_messages: true };
+    world.cut(&[GATEWAY], &[leader(&world, 2)], cut);
+    let steps = [format!("read {hot}"), format!("append {other}")];
+    world.request(GATEWAY, send(&hot, probe::RUN, &steps, "older"));
+    world.run_for(ms(10));
+
+    let asked_at = world.now();
+    let answer = world.ask(OTHER_GATEWAY, append(&[&hot, &other], "younger"));
+    let took = world.now() - asked_at;
+    let waits = [Counter::PrepareWaited, Counter::DeciderWaited];
+    assert!(waits.iter().all(|&waited| world.coverage().times(waited) > 0));
+    let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
+    assert_eq!(receipt.record.attempts, 1);
+    assert!(took < ms(700), "the decider slept on after the cell was free: {took:?}");
+    await_commit(&mut world);
+    assert_eq!(history(&mut world, &other), ["open", "younger", "older"]);
+}

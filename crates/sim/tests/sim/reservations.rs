@@ -1,8 +1,8 @@
 //! A reservation that nobody comes back for stalls its object until it expires.
 
-use hopwire_controller::{Answer, Request};
+use hopwire_controller::{Answer, Counter, Request};
 use hopwire_model::NodeId;
-use hopwire_sim::world::Notice;
+use hopwire_sim::world::{Cut, Death, Notice, World};
 
 use crate::stage::*;
 
@@ -35,4 +35,36 @@ fn transactions_that_end_leave_no_reservation_behind() {
     for node in world.topology().nodes() {
         assert!(world.status(node).unwrap().is_idle, "{node} is not idle");
     }
+}
+
+/// Each rewrites three hot cells, so it must queue for two, and can share no loan. Its gateway
+/// dies, and so cannot say that it has ended.
+#[test]
+fn programs_that_a_cut_held_back_for_seconds_get_no_turn_at_a_hot_cell() {
+    let mut world = stage();
+    let cells = open_cells(&mut world);
+    let [first, _, hottest] = &cells;
+    for key in 0..8 {
+        world.ask(GATEWAY, append(&cells.each_ref(), &format!("warm {key}")));
+    }
+    for key in 0..4 {
+        world.ask(GATEWAY, append(&[hottest], &format!("warmer {key}")));
+    }
+    world.run_for(ms(200));
+    let queued = |world: &World| world.coverage().times(Counter::Queued);
+    let queued_before = queued(&world);
+    let cut = Cut { until: world.now() + ms(4_000), holds_messages: true };
+    world.cut(&[GATEWAY], &[leader(&world, 0)], cut);
+    for number in 0..5 {
+        world.request(GATEWAY, append(&cells.each_ref(), &format!("held {number}")));
+    }
+    world.run_for(ms(20));
+    assert_eq!(queued(&world) - queued_before, 5);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    world.run_for(ms(4_050));
+
+    let asked_at = world.now();
+    let answer = world.ask(OTHER_GATEWAY, append(&[first], "new"));
+    assert!(is_committed(&answer), "{answer:?}");
+    assert!(world.now() - asked_at < ms(200), "it took {:?}", world.now() - asked_at);
 }
