@@ -184,9 +184,18 @@ seed cannot confirm it.
   ahead of its own clock. If that comes just before a short audit, 10 s are too few.
 
 With a poll held for 4 s the cluster drained in 9.75 s, and with 4.5 s or more it failed with the very
-same words. `an_attempt_from_the_future_is_forgotten_late_but_is_forgotten` holds one for 5 s, and
-finds it all gone within 13 s. The limit of 10 s is unchanged, so a storm can still, very rarely,
-fail so.
+same words.
+
+**The fix.** A node whose bounds are more than a second apart now launches no program and names no
+attempt (`Context::sharp_time`). It waits for a better poll, as one does that cannot tell the time at
+all. So no attempt bears a time more than a second ahead, which is also as far as a voter would believe
+it. The limit of 10 s is unchanged. Closing an attempt by when it *arrived* was no option: a prepare that
+came again after that could get a Yes, where it once got a No.
+
+The rule ran in 20 of seeds 0 to 399. Seeds 0 to 1,499 settle as much with it as without (206,455
+transactions, for 206,636). `a_gateway_whose_clock_is_blurred_leaves_no_outcome_that_is_forgotten_late`
+holds a poll for 0.9, 2 and 5 s, and wants all forgotten in 7 s. Without the rule it fails at 2 s. It
+replaces a test that pinned the lateness, and allowed 13 s.
 
 ### Two failures of `.ci/run` at c0cf5db
 On a busy machine, 506 of the workspace's tests passed and these two failed. Neither was run again to pass.

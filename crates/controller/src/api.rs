@@ -216,6 +216,7 @@ pub enum Counter {
     LettersTurnedAway,
     FoundDeaf,
     RelaunchedElsewhere,
+    ClockBlurred,
 }
 
 pub type Counters = std::collections::BTreeMap<Counter, u64>;

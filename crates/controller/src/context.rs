@@ -14,6 +14,7 @@ use crate::api::{Answer, Counter, Counters, Failure, Ticket};
 use crate::links::Links;
 use crate::message::{Message, Run};
 use crate::replica::{Output, Settings};
+use crate::timing::FUTURE_SLACK;
 use crate::trace::Tracer;
 use crate::traffic::{Company, Funnel, Reminders, Thrift};
 
@@ -95,6 +96,17 @@ impl Context {
     /// A time above everything that any node has acknowledged.
     pub fn fresh_time(&self) -> Option<Time> {
         self.directory.clock().upper(self.now)
+    }
+
+    /// A fresh time that is not far in the future, as one can be after a poll was answered late.
+    /// An attempt is remembered until after the time that it bears, so it may bear no other.
+    pub fn sharp_time(&mut self) -> Option<Time> {
+        let (fresh, passed) = self.fresh_time().zip(self.passed_time())?;
+        if fresh > passed + FUTURE_SLACK {
+            self.count(Counter::ClockBlurred);
+            return None;
+        }
+        Some(fresh)
     }
 
     /// A time below every fresh time from now on, on any node.

@@ -182,7 +182,7 @@ impl Transaction {
     }
 
     pub fn launch(&mut self, cx: &mut Context) {
-        let Some(time) = cx.fresh_time() else { return self.rest(Failure::NoClock, cx) };
+        let Some(time) = cx.sharp_time() else { return self.rest(Failure::NoClock, cx) };
         if let Failure::Unreachable(needed) = self.obstacle
             && cx.links.alive_from(cx.links.leader(needed)).is_none()
         {

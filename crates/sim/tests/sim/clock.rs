@@ -1,6 +1,5 @@
 //! Nodes that know the time only roughly.
 
-use hopwire_check::probe;
 use hopwire_consensus::Tuning;
 use hopwire_controller::Answer;
 use hopwire_model::{ControllerId, NodeId};
@@ -52,19 +51,21 @@ fn a_read_far_ahead_does_not_flood_a_slow_log() {
     assert!((32..100).contains(&longest_queue), "{longest_queue} entries");
 }
 
-/// It is closed by the time that it bears, so it outlasts the calm that a storm allows.
+/// An attempt is closed by the time that it bears, so one from the future would outlast the calm
+/// that a storm allows.
 #[test]
-fn an_attempt_from_the_future_is_forgotten_late_but_is_forgotten() {
-    let mut world = stage();
-    let [cell, ..] = open_cells(&mut world);
-    let node = ControllerId(1).replicas()[0];
-    blur_clock(&mut world, node, 5_000);
-    let append = send(&cell, probe::RUN, &[format!("append {cell}")], "append");
-    assert!(is_committed(&world.ask(node, append)));
-    let remembered = |world: &World| world.status(leader(world, 0)).unwrap().remembered;
-    world.run_for(ms(9_000));
-    assert!(remembered(&world) > 0);
-    world.run_for(ms(4_000));
-    assert_eq!(remembered(&world), 0);
-    await_drained(&mut world);
+fn a_gateway_whose_clock_is_blurred_leaves_no_outcome_that_is_forgotten_late() {
+    for delay_ms in [900, 2_000, 5_000] {
+        let mut world = stage();
+        let [cell, ..] = open_cells(&mut world);
+        let node = ControllerId(1).replicas()[0];
+        blur_clock(&mut world, node, delay_ms);
+        assert!(is_committed(&world.ask(node, append(&[&cell], "append"))));
+        let remembered = |world: &World| world.status(leader(world, 0)).unwrap().remembered;
+        world.run_for(ms(200));
+        assert!(remembered(&world) > 0);
+        world.run_for(ms(6_800));
+        assert_eq!(remembered(&world), 0, "after a poll that was {delay_ms} ms late");
+        await_drained(&mut world);
+    }
 }

@@ -50,7 +50,7 @@ impl Plan {
 
     /// Above the time the program was told, and so above any cut it read at.
     pub fn name_attempt(invocation: &Invocation, cx: &mut Context) -> Option<AttemptId> {
-        let time = cx.fresh_time()?.max(invocation.time.next());
+        let time = cx.sharp_time()?.max(invocation.time.next());
         Some(AttemptId { time, serial: cx.serial() })
     }
 
