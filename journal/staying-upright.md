@@ -77,5 +77,17 @@ whole archive, by the leader, which has the least time for it.
 ## A fault of the harness
 
 For two rounds, restarts raced with the dying process for its disk's lock, and left some replicas down.
-Those runs are left out. They did show something that is still true: programs bound for a controller with
-no majority go round its replicas, and cost them about seven times the usual messages.
+Those runs are left out. They did show that programs bound for a controller with no majority went round
+its replicas, and cost them about seven times the usual messages.
+
+One round is only five messages. But the gateway launched the program again within 80 ms, for a second and
+a half. Now a program that no replica would run rests for half a second more, and its last launch is still
+made at the last moment. In the simulator (`no_majority.rs`), with two replicas up and no leader:
+
+| Times that one program is sent | Before | After |
+|---|---|---|
+| No link delay | 150 | 20 |
+| 30 ms links | 50 | 20 |
+
+The price is that a request which met the outage may notice its end half a second late. Failing at once
+would be cheaper still, but then a request would not outlast even a short outage, and a second scenario pins that it does.

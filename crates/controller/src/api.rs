@@ -217,6 +217,7 @@ pub enum Counter {
     FoundDeaf,
     RelaunchedElsewhere,
     ClockBlurred,
+    FoundNoHost,
 }
 
 pub type Counters = std::collections::BTreeMap<Counter, u64>;

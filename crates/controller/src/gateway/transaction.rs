@@ -136,6 +136,7 @@ impl Transaction {
             }
             // A later launch may yet find a way.
             Ending::Stopped(_) if journey.launch < self.launches => {}
+            Ending::Stopped(failure @ Failure::Unreachable(_)) => self.rest_long(failure, cx),
             Ending::Stopped(failure) => self.rest(failure, cx),
             Ending::TurnedAway(failure) => self.fail(failure, cx),
         }
@@ -333,6 +334,16 @@ impl Transaction {
         let longest = TICK * (1 << self.launches.min(3));
         let pause = cx.random.random_range(Duration::ZERO..longest);
         self.phase = Phase::Resting { until: cx.now + pause };
+    }
+
+    /// For a program that no replica would run. Each launch may go round them all, and so adds to
+    /// a group's load just when it is in trouble. The last is still made at the last moment.
+    fn rest_long(&mut self, obstacle: Failure, cx: &mut Context) {
+        cx.count(Counter::FoundNoHost);
+        self.rest(obstacle, cx);
+        if let Phase::Resting { until } = &mut self.phase {
+            *until = self.give_up_at.min(*until + RELAUNCH_AFTER);
+        }
     }
 
     fn settle(

@@ -8,6 +8,7 @@ mod large;
 mod letters;
 mod loans;
 mod lost_coordinator;
+mod no_majority;
 mod one_way;
 mod reservations;
 mod seeds;
