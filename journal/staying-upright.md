@@ -62,6 +62,12 @@ fifth of that leader's programs, and 98% were in time. A program so passed pays 
 Its first version sent *every* program back toward its gateway after a detour. A scenario with a one-way
 link caught that: some programs are in another region precisely because the way home is cut.
 
+**Two expiries, not one.** The backlog drops a program that has spent half a second *at this replica*. A
+hot object denies its turn to one that was *launched* three seconds ago. We looked at merging them, and
+on reading did not. By the first clock, a program that a cut held back is new. By the second, at half a
+second, a slow cluster would drop every program that met a backlog, even a relaunch that its gateway still
+waits for. At three seconds, it would run most programs twice.
+
 ## A replica that heard its leader, and knew nothing
 
 After a region came back, 8% of transactions failed for 55 s. The busiest controller's replica there

@@ -36,7 +36,7 @@ pub const RELAUNCH_AFTER: Duration = ms(500);
 /// How long after its launch a program may still send prepares ahead. Later its gateway may have
 /// launched another, which would only meet this one's holds.
 pub const AHEAD_WITHIN: Duration = ms(300);
-/// How long a program waits in one place before it goes home with the reason.
+/// How long a program waits in one place before it goes home with the reason, or a read is dropped.
 pub const RUN_PATIENCE: Duration = ms(1_000);
 /// How long a replica that lost its leader expects an election to bring a new one.
 pub const ELECTION_PATIENCE: Duration = ms(1_200);

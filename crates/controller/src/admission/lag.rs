@@ -77,7 +77,7 @@ impl Lag {
 
     /// A leader needs only the quicker of its followers.
     pub fn current(&self, now: Moment) -> Duration {
-        let heard = self.siblings.iter().flatten().filter(|s| now < s.heard_at + READING_LIFE);
+        let heard = self.siblings.iter().flatten().filter(|sibling| sibling.is_fresh(now));
         heard.map(Sibling::lag).min().unwrap_or_default().max(self.lateness())
     }
 
@@ -92,8 +92,8 @@ impl Lag {
 
     /// The siblings whose turns are far less late than this replica's.
     pub fn quicker_by(&self, margin: Duration, now: Moment) -> impl Iterator<Item = u8> {
-        let is_quicker = move |s: Sibling| {
-            now < s.heard_at + READING_LIFE && s.lateness + margin <= self.lateness()
+        let is_quicker = move |sibling: Sibling| {
+            sibling.is_fresh(now) && sibling.lateness + margin <= self.lateness()
         };
         (0..REPLICAS)
             .filter(move |&replica| self.siblings[usize::from(replica)].is_some_and(is_quicker))
@@ -101,6 +101,10 @@ impl Lag {
 }
 
 impl Sibling {
+    fn is_fresh(&self, now: Moment) -> bool {
+        now < self.heard_at + READING_LIFE
+    }
+
     fn lag(&self) -> Duration {
         self.latest[0].min(self.latest[1]).saturating_sub(self.shortest)
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hopwire_model::Moment;
 
+use super::lobby::Stay;
 use crate::message::Run;
 
 #[derive(Default)]
@@ -20,14 +21,13 @@ pub struct Backlog {
 
 pub struct Queued {
     pub run: Box<Run>,
-    /// The end of its patience.
-    pub until: Moment,
+    pub stay: Stay,
     since: Moment,
 }
 
 impl Backlog {
-    pub fn push(&mut self, run: Box<Run>, until: Moment, now: Moment) {
-        self.waiting.push_back(Queued { run, until, since: now });
+    pub fn push(&mut self, run: Box<Run>, stay: Stay, now: Moment) {
+        self.waiting.push_back(Queued { run, stay, since: now });
     }
 
     pub fn has_room(&self, ration: usize) -> bool {

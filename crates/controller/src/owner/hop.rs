@@ -11,13 +11,13 @@ use rand::seq::IndexedRandom;
 use super::Owner;
 use super::backlog::Queued;
 use super::ledger::{Books, Subject};
-use super::lobby::{Obstacle, Visit, Visitor};
+use super::lobby::{Obstacle, Stay, Visit, Visitor};
 use super::objects::{Halt, Objects};
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::gateway::send_ahead;
 use crate::message::{Ending, Homecoming, Message, Run, Stop};
-use crate::timing::{ELECTION_PATIENCE, LAST_TURN, RELAUNCH_AFTER, RUN_PATIENCE};
+use crate::timing::{ELECTION_PATIENCE, LAST_TURN, RELAUNCH_AFTER};
 
 impl<S: Store> Owner<S> {
     pub fn handle_run(
@@ -48,47 +48,44 @@ impl<S: Store> Owner<S> {
             detour(run, Some(follower), cx);
             return Ok(());
         }
-        self.host_in_turn(run, cx.now + RUN_PATIENCE, cx)
+        self.host_in_turn(run, Stay { began: cx.now }, cx)
     }
 
     pub(super) fn host_in_turn(
         &mut self,
         run: Box<Run>,
-        until: Moment,
+        stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
         if self.backlog.has_room(cx.thrift.runs_per_turn) {
-            return self.host(run, until, cx);
+            return self.host(run, stay, cx);
         }
         cx.count(Counter::RunBacklogged);
-        self.backlog.push(run, until, cx.now);
+        self.backlog.push(run, stay, cx.now);
         Ok(())
     }
 
     pub(super) fn work_off_backlog(&mut self, cx: &mut Context) -> StoreResult<()> {
-        while let Some(Queued { run, until, .. }) = self.backlog.pop_within(cx.thrift.runs_per_turn)
+        while let Some(Queued { run, stay, .. }) = self.backlog.pop_within(cx.thrift.runs_per_turn)
         {
-            // Its gateway has launched another by now, unless it expected it to queue.
-            let is_stale =
-                cx.now + RUN_PATIENCE >= until + RELAUNCH_AFTER && run.contested.is_empty();
-            if is_stale {
+            if is_relaunched(&run, stay, cx.now) {
                 go_home(*run, Ending::Stopped(cx.overloaded()), cx);
             } else {
-                self.host(run, until, cx)?;
+                self.host(run, stay, cx)?;
             }
         }
         Ok(())
     }
 
-    fn host(&mut self, mut run: Box<Run>, until: Moment, cx: &mut Context) -> StoreResult<()> {
+    fn host(&mut self, mut run: Box<Run>, stay: Stay, cx: &mut Context) -> StoreResult<()> {
         run.journey.mark(None, cx);
         match self.leader(cx).filter(|_| self.group.is_current()) {
             Some(leader) if !run.needs_leader() || self.leading.is_some() => {
-                return self.admit(run, leader, until, cx);
+                return self.start_or_resume(run, leader, stay, cx);
             }
             Some(leader) if leader != cx.me => detour(run, Some(leader), cx),
             _ if self.group.is_current() && cx.now < self.last_led + ELECTION_PATIENCE => {
-                self.delay(run, Obstacle::NotReady, until, cx);
+                self.delay(run, Obstacle::NotReady, stay, cx);
             }
             _ => detour(run, cx.links.alive_after(cx.me), cx),
         }
@@ -96,16 +93,14 @@ impl<S: Store> Owner<S> {
     }
 
     /// Runs the program, unless it need not or cannot run yet.
-    fn admit(
+    fn start_or_resume(
         &mut self,
         mut run: Box<Run>,
         leader: NodeId,
-        until: Moment,
+        stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        // One that a cut held back would keep a hot object's turn with nobody left to use it.
-        let is_forsaken = cx.passed_time().is_some_and(|now| now > run.invocation.time + LAST_TURN);
-        if is_forsaken && run.needs_leader() {
+        if run.needs_leader() && has_missed_its_turn(&run, cx) {
             let failure = Failure::Contended(run.next_object().clone());
             go_home(*run, Ending::Stopped(failure), cx);
             return Ok(());
@@ -122,15 +117,15 @@ impl<S: Store> Owner<S> {
                 None => self.ledger.may_change(&Subject::Receipt(key), Time::MAX),
             };
             if is_under_way {
-                self.delay(run, Obstacle::Subject(Subject::Receipt(key)), until, cx);
+                self.delay(run, Obstacle::Subject(Subject::Receipt(key)), stay, cx);
                 return Ok(());
             }
         }
         if load_program(&mut self.machine, run.invocation.program, cx) {
             self.note_stop(&mut run, leader, cx);
-            self.execute(run, until, cx)
+            self.execute(run, stay, cx)
         } else {
-            self.delay(run, Obstacle::NotReady, until, cx);
+            self.delay(run, Obstacle::NotReady, stay, cx);
             Ok(())
         }
     }
@@ -149,7 +144,7 @@ impl<S: Store> Owner<S> {
         });
     }
 
-    fn execute(&mut self, mut run: Box<Run>, until: Moment, cx: &mut Context) -> StoreResult<()> {
+    fn execute(&mut self, mut run: Box<Run>, stay: Stay, cx: &mut Context) -> StoreResult<()> {
         self.backlog.count_run();
         let suspended = run.suspended.take();
         cx.count(if suspended.is_some() {
@@ -180,7 +175,7 @@ impl<S: Store> Owner<S> {
                 run.suspended = Some((need, continuation));
                 match halt {
                     Halt::Elsewhere => hop(run, cx),
-                    Halt::Wait(obstacle) => self.delay(run, obstacle, until, cx),
+                    Halt::Wait(obstacle) => self.delay(run, obstacle, stay, cx),
                     Halt::QueueFull => {
                         cx.count(Counter::TurnedAway);
                         let object = run.next_object().clone();
@@ -205,12 +200,12 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    fn delay(&mut self, mut run: Box<Run>, obstacle: Obstacle, until: Moment, cx: &mut Context) {
-        if cx.now < until {
+    fn delay(&mut self, mut run: Box<Run>, obstacle: Obstacle, stay: Stay, cx: &mut Context) {
+        if !stay.is_over(cx.now) {
             cx.count(Counter::RunWaited);
             let object = run.next_object().clone();
             run.journey.mark(Some(&object), cx);
-            return self.wait(obstacle, Visitor { visit: Visit::Run(run), until }, cx);
+            return self.wait(obstacle, Visitor { visit: Visit::Run(run), stay }, cx);
         }
         let object = run.next_object();
         let failure = match obstacle {
@@ -219,6 +214,18 @@ impl<S: Store> Owner<S> {
         };
         go_home(*run, Ending::Stopped(failure), cx);
     }
+}
+
+/// Whether it has waited here until its gateway launched another, as it does unless it expects the
+/// program to queue. Its age is no guide: in a slow cluster all are old, and none would be run.
+fn is_relaunched(run: &Run, stay: Stay, now: Moment) -> bool {
+    run.contested.is_empty() && now >= stay.began + RELAUNCH_AFTER
+}
+
+/// One that a cut held back would keep a hot object's turn with nobody left to use it. It has only
+/// just arrived, so nothing but its age can tell.
+fn has_missed_its_turn(run: &Run, cx: &Context) -> bool {
+    cx.passed_time().is_some_and(|now| now > run.invocation.time + LAST_TURN)
 }
 
 /// Returns whether the machine now has it. This node's catalog may be a moment behind.

@@ -6,6 +6,7 @@ use hopwire_model::{Moment, ObjectId, RequestKey, Time};
 
 use super::ledger::Subject;
 use crate::message::{Read, Run};
+use crate::timing::RUN_PATIENCE;
 
 /// Beyond this a visitor is dropped, as if lost on the way, and its gateway sends it again.
 const VISITORS_MAX: usize = 16_384;
@@ -17,8 +18,19 @@ pub enum Visit {
 
 pub struct Visitor {
     pub visit: Visit,
-    /// The end of its patience.
-    pub until: Moment,
+    pub stay: Stay,
+}
+
+/// A program's or a read's time at this replica, in however many queues it spends it.
+#[derive(Clone, Copy)]
+pub struct Stay {
+    pub began: Moment,
+}
+
+impl Stay {
+    pub fn is_over(self, now: Moment) -> bool {
+        now >= self.began + RUN_PATIENCE
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +78,7 @@ impl Lobby {
 
     pub fn rouse_impatient(&mut self, now: Moment) {
         self.waiting.retain(|_, visitors| {
-            self.roused.extend(visitors.extract_if(.., |visitor| now >= visitor.until));
+            self.roused.extend(visitors.extract_if(.., |visitor| visitor.stay.is_over(now)));
             !visitors.is_empty()
         });
     }

@@ -207,10 +207,10 @@ impl<S: Store> Owner<S> {
             if roused.is_empty() {
                 break;
             }
-            for Visitor { visit, until } in roused {
+            for Visitor { visit, stay } in roused {
                 match visit {
-                    Visit::Run(run) => self.host_in_turn(run, until, cx)?,
-                    Visit::Read(read) => self.serve_read(read, until, cx)?,
+                    Visit::Run(run) => self.host_in_turn(run, stay, cx)?,
+                    Visit::Read(read) => self.serve_read(read, stay, cx)?,
                 }
             }
         }

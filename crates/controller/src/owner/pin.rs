@@ -1,15 +1,14 @@
 //! Reads pinned to a cut. Any replica answers one, from its ledger alone, once nothing at or
 //! below the cut can still change.
 
-use hopwire_model::{Entry, HistoryId, Moment, NodeId, Seq, Store, StoreResult};
+use hopwire_model::{Entry, HistoryId, NodeId, Seq, Store, StoreResult};
 
 use super::ledger::{Ledger, Subject};
-use super::lobby::{Obstacle, Visit, Visitor};
+use super::lobby::{Obstacle, Stay, Visit, Visitor};
 use super::{Owner, scan};
 use crate::api::{Counter, Found, Query, Receipt, Scan};
 use crate::context::Context;
 use crate::message::{Message, Read};
-use crate::timing::RUN_PATIENCE;
 
 /// Keeps a page of history within a peer message.
 const PAGE_BYTES_MAX: usize = 4 << 20;
@@ -37,13 +36,13 @@ impl<S: Store> Owner<S> {
             cx.gate.admits(read.rank);
             cx.tell_bar(read.gateway);
         }
-        self.serve_read(read, cx.now + RUN_PATIENCE, cx)
+        self.serve_read(read, Stay { began: cx.now }, cx)
     }
 
     pub(super) fn serve_read(
         &mut self,
         read: Box<Read>,
-        until: Moment,
+        stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
         let obstacle = match &read.query {
@@ -61,9 +60,9 @@ impl<S: Store> Owner<S> {
         }
         match obstacle {
             None => self.answer(&read, cx)?,
-            Some(obstacle) if cx.now < until => {
+            Some(obstacle) if !stay.is_over(cx.now) => {
                 cx.count(Counter::ReadWaited);
-                self.wait(obstacle, Visitor { visit: Visit::Read(read), until }, cx);
+                self.wait(obstacle, Visitor { visit: Visit::Read(read), stay }, cx);
             }
             // Its gateway has gone on to another replica.
             Some(_) => {}
