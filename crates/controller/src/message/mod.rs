@@ -1,0 +1,102 @@
+//! What nodes say to each other. Any message may be lost, delayed, repeated or overtaken.
+//!
+//! A transaction first travels as a [`run`], and is then put to the [`vote`]. If it loses, a
+//! [`contest`] says over what.
+
+mod contest;
+mod run;
+mod vote;
+
+use std::time::Duration;
+
+use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId};
+use serde::{Deserialize, Serialize};
+
+pub use self::contest::{Age, Contest, Mode};
+pub use self::run::{Ending, Homecoming, Journey, Run, Stop};
+pub use self::vote::{
+    Amendment, Asker, Commitment, Errand, Loan, Outcome, Participants, Prepare, Referral, Standing,
+};
+use crate::admission::Rank;
+use crate::api::{Found, Query, Status};
+use crate::traffic::Parcel;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// A program on its way to the owner of the next object it needs.
+    Run(Box<Run>),
+    /// A program back at its gateway.
+    Home(Box<Homecoming>),
+    /// For a controller's leader. A follower passes it on, once.
+    ForLeader {
+        sender: NodeId,
+        errand: Errand,
+    },
+    /// The same, sent to a follower on purpose: see [`crate::context::Context::route`].
+    Relay(Errand),
+    /// Where an attempt stands at the sender's controller. Always drawn from the committed log.
+    Report {
+        attempt: AttemptId,
+        standing: Standing,
+    },
+
+    Read(Box<Read>),
+    Found {
+        read: u64,
+        found: Box<Found>,
+    },
+
+    /// Corrects a sender that took a follower for the leader.
+    LeaderIs(NodeId),
+    Ping,
+    Pong,
+    /// Measures lag. `life` names the sender's process, and `sent` is on its own clock.
+    Probe {
+        life: u64,
+        sent: u64,
+    },
+    Echo {
+        life: u64,
+        sent: u64,
+        /// How late the sender's own turns are.
+        lateness: Duration,
+    },
+    /// The sender has room only for ranks below this.
+    Bar(Rank),
+    AskStatus {
+        survey: u64,
+    },
+    Status {
+        survey: u64,
+        status: Box<Status>,
+    },
+
+    Consensus(hopwire_consensus::Message),
+    Directory(hopwire_directory::Message),
+
+    /// A read waits on an attempt in doubt, about which this controller does not answer.
+    HeldUp {
+        read: u64,
+        by: ControllerId,
+    },
+    /// One of a transaction's messages, to or from a very busy replica, by way of its aide.
+    Parcel(Parcel),
+}
+
+impl Message {
+    /// The bulk of the traffic, all of which is sent again if it is lost.
+    pub fn may_be_funnelled(&self) -> bool {
+        use Message::*;
+        matches!(self, Run(_) | Home(_) | ForLeader { .. } | Relay(_) | Report { .. })
+    }
+}
+
+/// A read at a cut. It takes no holds, and any replica may answer it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub gateway: NodeId,
+    pub serial: u64,
+    pub query: Query,
+    pub rank: Rank,
+    pub at: HistoryId,
+}

@@ -1,0 +1,128 @@
+//! A program on its travels, and what it brings home.
+
+use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId, ObjectId};
+use hopwire_vm::{Continuation, Finished, Invocation, Need};
+use serde::{Deserialize, Serialize};
+
+use super::{Age, Contest};
+use crate::admission::Rank;
+use crate::api::{Failure, Receipt};
+use crate::owner::Warmth;
+use crate::trace::Mark;
+
+/// A program in flight.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub gateway: NodeId,
+    pub invocation: Invocation,
+    pub journey: Journey,
+    pub rank: Rank,
+    /// Objects that this transaction has lost before, and must queue for as it reads them.
+    pub contested: Vec<Contest>,
+    /// Its likely decider, if it queues for just one object and would have that one lent.
+    pub borrower: Option<ControllerId>,
+    /// It may finish at an owner even if it meets nothing hot, and so must bring its reads home.
+    pub keeps_reads: bool,
+    /// What the program is waiting to read, and the program itself. `None` before it starts.
+    pub suspended: Option<(Need, Continuation)>,
+    /// How often it was passed between replicas in search of one that could run it.
+    pub detours: u8,
+    /// A full leader gave it to a follower. It goes on beside its gateway, where votes are reported.
+    pub was_passed_on: bool,
+    /// The object whose pending write it is waiting for here.
+    #[serde(skip)]
+    pub waited_for: Option<ObjectId>,
+}
+
+impl Run {
+    pub fn new(gateway: NodeId, invocation: Invocation, journey: Journey, rank: Rank) -> Self {
+        Self {
+            gateway,
+            invocation,
+            journey,
+            rank,
+            contested: Vec::new(),
+            borrower: None,
+            keeps_reads: false,
+            suspended: None,
+            detours: 0,
+            was_passed_on: false,
+            waited_for: None,
+        }
+    }
+
+    /// The object whose owner it is bound for.
+    pub fn next_object(&self) -> &ObjectId {
+        self.suspended.as_ref().map_or(&self.invocation.call.object, |(need, _)| &need.object)
+    }
+
+    /// Whether only a leader's word on that object will do.
+    pub fn needs_leader(&self) -> bool {
+        self.contested.iter().any(|contest| contest.object == *self.next_object())
+    }
+}
+
+/// Which run this is, and where it has been.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Journey {
+    pub age: Age,
+    /// Counts the transaction's launches.
+    pub launch: u16,
+    pub stops: Vec<Stop>,
+    /// The often rewritten objects that it read without a reservation, and how hot each was.
+    pub hot: Vec<(ObjectId, Warmth)>,
+    /// For a run under a bookmark: the cut that all its reads are pinned to.
+    pub cut: Option<HistoryId>,
+    /// Only if the transaction is traced.
+    pub marks: Option<Vec<Mark>>,
+}
+
+impl Journey {
+    pub fn new(age: Age, launch: u16) -> Self {
+        Self { age, launch, stops: Vec::new(), hot: Vec::new(), cut: None, marks: None }
+    }
+
+    pub fn hops(&self) -> u16 {
+        self.stops.len().saturating_sub(1) as u16
+    }
+
+    pub fn route(&self) -> Vec<NodeId> {
+        self.stops.iter().map(|stop| stop.node).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stop {
+    /// Where the program ran.
+    pub node: NodeId,
+    /// The leader that this replica had just heard from. So no prepare is ever sent to a
+    /// controller without a recently confirmed leader.
+    pub leader: NodeId,
+    /// Its controller's pending votes, which tell whether packets are worth saving.
+    pub load: u32,
+    /// Whether the node was short of time, and so would make a poor aide.
+    pub is_behind: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Homecoming {
+    pub journey: Journey,
+    pub ending: Ending,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ending {
+    /// Nothing in it can be believed until every participant has voted.
+    Finished {
+        invocation: Invocation,
+        finished: Finished,
+        /// The attempt that the last stop has begun, if it has.
+        ahead: Option<AttemptId>,
+    },
+    /// The request was settled before.
+    Receipt(Receipt),
+    Stopped(Failure),
+    /// Trying again would only make matters worse: a node is overloaded, or an object's queue will
+    /// not drain in time.
+    TurnedAway(Failure),
+}
