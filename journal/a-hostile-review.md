@@ -164,7 +164,7 @@ waited. Once it healed they queued at a hot cell, and each that got its turn kep
 `RESERVATION_LIFE`, half a second, with nobody left to use it. A new call waited behind them for
 1.2 s and was told `contended`. That costs time, and gives no wrong answer.
 
-As a trial, `Owner::admit` sent home any program that came to queue 7 s or more after it began. Both
+As a trial, the owner sent home any program that came to queue 7 s or more after it began. Both
 seeds then ran as before until the cut healed, and passed: the call committed in 38 and 134 ms. That
 confirms the cause but is no fix, since a patient client's transaction may rightly be so old. The age
 of the *launch* would be the thing to judge. That is what `26275e6` does: three seconds after its

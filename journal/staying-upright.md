@@ -66,7 +66,7 @@ link caught that: some programs are in another region precisely because the way 
 hot object denies its turn to one that was *launched* three seconds ago. We looked at merging them, and
 on reading did not. By the first clock, a program that a cut held back is new. By the second, at half a
 second, a slow cluster would drop every program that met a backlog, even a relaunch that its gateway still
-waits for. At three seconds, it would run most programs twice.
+waits for. At three seconds, it would run those that have been launched again already.
 
 ## A replica that heard its leader, and knew nothing
 
@@ -96,4 +96,5 @@ made at the last moment. In the simulator (`no_majority.rs`), with two replicas 
 | 30 ms links | 50 | 20 |
 
 The price is that a request which met the outage may notice its end half a second late. Failing at once
-would be cheaper still, but then a request would not outlast even a short outage, and a second scenario pins that it does.
+would be cheaper still, but then a request would not outlast even a short outage. A second scenario
+pins that it does. None of this has been measured on real machines.
