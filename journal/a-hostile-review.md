@@ -186,16 +186,24 @@ seed cannot confirm it.
 With a poll held for 4 s the cluster drained in 9.75 s, and with 4.5 s or more it failed with the very
 same words.
 
-**The fix.** A node whose bounds are more than a second apart now launches no program and names no
-attempt (`Context::sharp_time`). It waits for a better poll, as one does that cannot tell the time at
-all. So no attempt bears a time more than a second ahead, which is also as far as a voter would believe
-it. The limit of 10 s is unchanged. Closing an attempt by when it *arrived* was no option: a prepare that
-came again after that could get a Yes, where it once got a No.
+**The fix** is that no attempt bears a time beyond the **horizon**, a second after what has surely passed.
+The limit of 10 s is unchanged. It took three tries. The counts are of seeds 3,000 to 6,999 in which a
+leader remembered a No more than 2 s ahead of its clock, from a throwaway probe. With no rule there were 22.
 
-The rule ran in 20 of seeds 0 to 399. Seeds 0 to 1,499 settle as much with it as without (206,455
-transactions, for 206,636). `a_gateway_whose_clock_is_blurred_leaves_no_outcome_that_is_forgotten_late`
-holds a poll for 0.9, 2 and 5 s, and wants all forgotten in 7 s. Without the rule it fails at 2 s. It
-replaces a test that pinned the lateness, and allowed 13 s.
+| Rule | Result |
+|---|---|
+| A node whose bounds are over a second apart cannot tell the time (`65ff076`) | Seeds 0 to 1,499 passed, but of 1,500 to 15,999, **seed 5559 failed**. Two witnesses were 1.8 s apart while the third was silent, so a healed cluster refused what it used merely to delay |
+| The same, but only for the width that slow polls cause | **12 were left.** So a late poll was only half the cause |
+| The transaction waits until the horizon reaches a fresh time, and is dated no later than the horizon | **None.** 546,528 transactions settled, for 546,457 with no rule |
+
+That is safe because *any* fresh time taken since the request came is above all that was acknowledged
+before it. With the wait taken out, the checker says "identifiers follow real time" is broken, in seeds
+3633, 3733 and 3950. The wait is one that the answer would have paid anyway, so it does not
+count toward giving up. It ran in 20 of seeds 0 to 399.
+
+`a_gateway_whose_clock_is_blurred_leaves_no_outcome_that_is_forgotten_late` holds a poll for 0.9, 2 and
+5 s, and wants all forgotten in 7 s. Without the rule it fails at 2 s. It replaces a test that pinned the
+lateness, and allowed 13 s. A second scenario pins what seed 5559 found.
 
 ### Two failures of `.ci/run` at c0cf5db
 On a busy machine, 506 of the workspace's tests passed and these two failed. Neither was run again to pass.

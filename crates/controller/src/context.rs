@@ -98,20 +98,15 @@ impl Context {
         self.directory.clock().upper(self.now)
     }
 
-    /// A fresh time that is not far in the future, as one can be after a poll was answered late.
-    /// An attempt is remembered until after the time that it bears, so it may bear no other.
-    pub fn sharp_time(&mut self) -> Option<Time> {
-        let (fresh, passed) = self.fresh_time().zip(self.passed_time())?;
-        if fresh > passed + FUTURE_SLACK {
-            self.count(Counter::ClockBlurred);
-            return None;
-        }
-        Some(fresh)
-    }
-
     /// A time below every fresh time from now on, on any node.
     pub fn passed_time(&self) -> Option<Time> {
         self.directory.clock().passed(self.now)
+    }
+
+    /// The latest time that an attempt may bear, since it is remembered until after that time. A
+    /// fresh one can be seconds later, after a late poll or while the witnesses disagree.
+    pub fn horizon(&self) -> Option<Time> {
+        Some(self.passed_time()? + FUTURE_SLACK)
     }
 
     pub fn passes_at(&self, time: Time) -> Option<Moment> {

@@ -79,6 +79,6 @@ pub const CLOSE_AFTER: Duration = ms(5_000);
 pub const FORGET_EVERY: Duration = ms(500);
 /// The least time between two raisings of the floor for readers.
 pub const FLOOR_EVERY: Duration = ms(2);
-/// How far beyond our own clock a time from a client or a peer may be, and so how far apart our
-/// clock's bounds may be when we name an attempt.
+/// How far beyond our own clock a time from a client or a peer may be, and so how far ahead
+/// we may date an attempt.
 pub const FUTURE_SLACK: Duration = ms(1_000);

@@ -35,6 +35,8 @@ pub struct Transaction {
     _place: Arc<()>,
     serial: u64,
     began: Option<Time>,
+    /// The lowest fresh time since it came. Any from here on is above all that was acknowledged before.
+    earliest: Time,
     phase: Phase,
     launches: u16,
     attempts: u16,
@@ -85,6 +87,7 @@ impl Transaction {
             _place: place,
             serial: cx.serial(),
             began: None,
+            earliest: Time::MAX,
             phase: Phase::Resting { until: cx.now },
             launches: 0,
             attempts: 0,
@@ -183,7 +186,9 @@ impl Transaction {
     }
 
     pub fn launch(&mut self, cx: &mut Context) {
-        let Some(time) = cx.sharp_time() else { return self.rest(Failure::NoClock, cx) };
+        let Some((fresh, time)) = self.tell_time(cx) else {
+            return self.rest(Failure::NoClock, cx);
+        };
         if let Failure::Unreachable(needed) = self.obstacle
             && cx.links.alive_from(cx.links.leader(needed)).is_none()
         {
@@ -204,7 +209,7 @@ impl Transaction {
         let in_queues = if contested.is_empty() { Duration::ZERO } else { RUN_PATIENCE };
         let patience = in_queues + RELAUNCH_AFTER * (1 << (self.launches - first_launch).min(4));
         self.phase = Phase::Running { first_launch, relaunch_at: cx.now + patience };
-        let age = Age { began: *self.began.get_or_insert(time), serial: self.serial };
+        let age = Age { began: *self.began.get_or_insert(fresh), serial: self.serial };
         cx.trace(self.ticket, || Event::Launched(self.launches));
         let marks = cx.tracer.follows(self.ticket).then(Vec::new);
         let journey = Journey { marks, ..Journey::new(age, self.launches) };
@@ -221,6 +226,19 @@ impl Transaction {
             Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),
             None => self.rest(Failure::Unreachable(cx.topology.owner(&self.call.object)), cx),
         }
+    }
+
+    /// A fresh time, and the time to tell the program. They are the same unless the clock is
+    /// blurred, and then it may have to wait, though no longer than its answer would have had to.
+    fn tell_time(&mut self, cx: &mut Context) -> Option<(Time, Time)> {
+        let (fresh, horizon) = cx.fresh_time().zip(cx.horizon())?;
+        self.earliest = self.earliest.min(fresh);
+        if self.earliest > horizon {
+            cx.count(Counter::ClockBlurred);
+            self.give_up_at = cx.now + GIVE_UP_AFTER;
+            return None;
+        }
+        Some((fresh, fresh.min(horizon)))
     }
 
     /// Puts what the program brought home to the vote.

@@ -1,7 +1,7 @@
 //! Nodes that know the time only roughly.
 
 use hopwire_consensus::Tuning;
-use hopwire_controller::Answer;
+use hopwire_controller::{Answer, Counter};
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::await_drained;
 use hopwire_sim::world::{Cut, Death, World};
@@ -67,5 +67,21 @@ fn a_gateway_whose_clock_is_blurred_leaves_no_outcome_that_is_forgotten_late() {
         world.run_for(ms(6_800));
         assert_eq!(remembered(&world), 0, "after a poll that was {delay_ms} ms late");
         await_drained(&mut world);
+    }
+}
+
+/// Witnesses that disagree do the same to every node at once, for seconds.
+#[test]
+fn a_clock_that_stays_blurred_delays_a_transaction_and_does_not_turn_it_away() {
+    for (delay_ms, stays) in [(2_000, FOR_GOOD), (3_500, ms(1_800))] {
+        let mut world = stage();
+        let [cell, ..] = open_cells(&mut world);
+        let node = ControllerId(1).replicas()[0];
+        blur_clock(&mut world, node, delay_ms);
+        let cut = Cut { until: world.now() + stays, holds_messages: false };
+        world.cut(&[node], &NodeId::DIRECTORY, cut);
+        let answer = world.ask(node, append(&[&cell], "append"));
+        assert!(is_committed(&answer), "after a poll that was {delay_ms} ms late: {answer:?}");
+        assert!(world.coverage().times(Counter::ClockBlurred) > 0);
     }
 }

@@ -48,9 +48,10 @@ impl Plan {
         Self { gateway, age, record, claims, reads, stops, earlier_route, insist, decider, loan }
     }
 
-    /// Above the time the program was told, and so above any cut it read at.
+    /// Above the time the program was told, and so above any cut it read at, and above all that was
+    /// acknowledged before its request came.
     pub fn name_attempt(invocation: &Invocation, cx: &mut Context) -> Option<AttemptId> {
-        let time = cx.sharp_time()?.max(invocation.time.next());
+        let time = cx.fresh_time()?.min(cx.horizon()?).max(invocation.time.next());
         Some(AttemptId { time, serial: cx.serial() })
     }
 
