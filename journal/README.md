@@ -13,7 +13,7 @@ Read these in order.
 | [The main job](the-main-job.md) | Measure the rate at which 99.9% of hot *and* of cold transactions settle in 2 s | Throughput hid the problem: 97% settled while not one hot transaction was in time |
 | [The first version](the-first-version.md) | Build the whole idea plainly, and measure everything against it | A hot object served three a second, and more load settled less |
 | [One round trip](one-round-trip.md) | Run on the nearest replica, and let a follower report the vote | Fresher reads did nothing for hot objects. With no link delay it is up to 1.3 ms slower, and resting nodes had made that 7 |
-| [Adds share an object](adds-share-an-object.md) | A claim on a tally is a range, so adds do not conflict. Exact readers go to a cut, or to the owner | Age alone did not guarantee progress: a transaction over 200 objects starved |
+| [Adds share an object](adds-share-an-object.md) | A claim on a tally is a range, so adds do not conflict. Exact readers go to a cut, or to the owner | Age alone did not guarantee progress: a transaction over 200 objects starved. Barriers gain less on real processes than in the simulator |
 | [Finishing at the owner](finishing-at-the-owner.md) | Run a rewrite again at the hot object's leader, and lend it a second hot object | Queued locks, built first, only made the failure orderly. Shorter turns did not make two hot objects scale |
 | [Overload](overload.md) | Give each caller a window, and let what exceeds it wait outside | We blamed resends for a collapse to 5%, but the gate had been open |
 | [CPU per transaction](cpu-per-transaction.md) | A busy node rests between turns | The aim of 300 µs is missed. Relaying looked like a large gain in overload, and was 3% |

@@ -40,9 +40,9 @@ settled about as many, with twice the attempts and 7% more CPU. That was not tra
 [the next step](finishing-at-the-owner.md) took it away.
 
 `single` settles 8,000 bounded adds a second on one escrow with a p99 of 86 ms (`1ffd26b`, scale 0.2,
-30 ms links, 8 s), where the first version settled none. `--find-rate` put its ceiling at **18,340 a
-second** for 30 s, with a p99 of 395 ms; 20,000 failed. That is one search, just before `279de71`, with
-all 39 processes and the generator on 32 cores, so the machine may be the limit and not the object.
+30 ms links, 8 s), where the first version settled none. `--find-rate` put its ceiling at 18,340 a
+second for 30 s, in one search just before `279de71`. Three later rounds of 10 s
+[put it at **20,000**](../docs/results-one-machine.md#the-ceilings-of-one-object).
 
 ## Nobody starves
 
@@ -115,7 +115,8 @@ The next section took the readers' shared turn away again.
 ## Exact readers that do not meet the adds
 
 Every remedy above shortens a queue in which readers and adds take turns. These two need no turns.
-Each is used at a transaction's second attempt, so one that meets nobody pays nothing.
+Each is used at a transaction's second attempt, so one that meets nobody pays nothing. The figures here
+are simulated, and [those of real processes](#each-remedy-on-its-own) follow.
 
 **A bookmark, for one that changes nothing** (`5ce49c8`). A GET reads at a cut and blocks nobody. A
 statement could not, only because its receipt must lie at the identifier at which it read, and by the
@@ -161,3 +162,86 @@ first had lost, even if the second run never went there. That crashed its gatewa
 | An inquiry seals a bookmark | 21 of 600, and the model |
 | The gateway answers before the bookmark's commit is reported | The model. Not planted in the code |
 | A barrier bars nobody; readers are never turned away | One test each in `starvation.rs` |
+
+## Each remedy on its own
+
+Each commit ran in turn with the one before it and with the first version, three times, on 32 cores
+with nothing else to do. The round trip was 61 ms, and nothing was wrong. The first version's benchmark
+has no `--awkward`, so `3117d51` stands for it: the same server, with that flag added.
+
+```sh
+scripts/compare --bench '--scale 0.02 --hot-objects 40 --rate 8000 --seconds 7 --warm-up 1 --patience 3' \
+  --run 'skewed --awkward' 3117d51 f00837e 279de71 8fb3b2e e20ebfc 4c6e484 5ce49c8 eef3634 2a779b3 5fcb3d8
+```
+
+The traffic, in ms. All of it settled within 2 s, except in the first version: 87% of cold and 4% to 5% of hot.
+
+| | Cold p50 | Cold p99 | Hot p99 | Attempts, hot | CPU µs each | Messages each |
+|---|---|---|---|---|---|---|
+| First version | 283, 281, 281 | never | never | 2.95, 3.01, 3.03 | 2,800, 2,598, 2,637 | 40, 37, 38 |
+| `f00837e` | 69, 69, 69 | 212, 371, 251 | 590, 590, 623 | 1.31, 1.32, 1.37 | 2,106, 2,129, 2,079 | 20, 21, 21 |
+| **Reserve everything** | 68, 69, 69 | 330, 258, 283 | 553, 602, 709 | 1.41, 1.38, 1.43 | 2,244, 2,089, 2,203 | 22, 21, 21 |
+| `8fb3b2e` | 72, 71, 71 | 573, 438, 528 | 963, 549, 713 | 1.82, 1.32, 1.53 | 1,967, 1,965, 1,957 | 23, 22, 22 |
+| **Barred adds wait** | 71, 71, 71 | 401, 471, 424 | 766, 614, 684 | 1.40, 1.37, 1.31 | 2,001, 1,959, 1,947 | 21, 22, 22 |
+| `4c6e484` | 71, 71, 71 | 319, 336, 375 | 700, 537, 578 | 1.30, 1.26, 1.28 | 2,083, 2,022, 2,018 | 22, 22, 23 |
+| **Bookmarks** | 71, 71, 71 | 346, 346, 369 | 403, 414, 506 | 1.17, 1.17, 1.17 | 2,020, 2,000, 1,947 | 22, 23, 22 |
+| **Barriers** | 71, 71, 71 | 274, 229, 281 | 371, 297, 340 | 1.14, 1.08, 1.10 | 2,021, 1,990, 2,006 | 22, 22, 22 |
+| `2a779b3` | 71, 71, 71 | 344, 246, 377 | 416, 358, 512 | 1.17, 1.12, 1.22 | 2,078, 1,974, 2,024 | 22, 22, 22 |
+| **Readers turned away** | 71, 70, 71 | 344, 309, 342 | 485, 360, 403 | 1.18, 1.14, 1.14 | 2,026, 2,035, 1,989 | 22, 22, 22 |
+
+The worst wait of each of the five, in ms. A run sends at most seven of each. "Never" is that a client gave up.
+
+| | Exact balance | Credit limit | Large debit | Rulebook | Sweep of 200 |
+|---|---|---|---|---|---|
+| First version | never | never, never, 6,324 | never | never | never |
+| `f00837e` | 586, 598, 590 | 569, 212, 578 | 244, 227, 260 | 234, 395, 260 | never |
+| **Reserve everything** | 514, 618, 512 | 506, 500, 700 | 245, 261, 239 | 311, 250, 319 | 791, 872, 1,036 |
+| `8fb3b2e` | 1,012, 492, 606 | 664, 247, 602 | 367, 342, 255 | 655, 416, 672 | 987, 918, 975 |
+| **Barred adds wait** | 692, 557, 598 | 672, 403, 249 | 346, 250, 289 | 438, 586, 700 | 1,036, 778, 963 |
+| `4c6e484` | 582, 606, 522 | 770, 253, 255 | 254, 241, 401 | 285, 397, 506 | 1,044, 893, 999 |
+| **Bookmarks** | 293, 289, 291 | 228, 237, 219 | 510, 565, 537 | 352, 403, 520 | 901, 1,155, 1,016 |
+| **Barriers** | 303, 305, 301 | 231, 272, 242 | 545, 498, 303 | 334, 231, 311 | 1,130, 1,020, 1,065 |
+| `2a779b3` | 313, 309, 346 | 236, 233, 240 | 274, 518, 520 | 401, 243, 512 | 975, 823, 987 |
+| **Readers turned away** | 338, 309, 338 | 212, 291, 260 | 651, 565, 537 | 449, 346, 461 | 1,004, 926, 1,090 |
+
+- **Reserving everything** is what lets the wide sweep through. Hot requests pay with 5% more attempts.
+- **That barred adds wait shows no clear gain:** two rounds were better and one worse. One exact
+  reader a second is not the storm that it was built for. Barriers have since replaced part of it.
+- **Bookmarks** halve the exact reader's worst wait, though not its median, and take an eighth to two
+  fifths off the hot p99. **The large debit's worst wait about doubled,** and stayed there. That is not traced.
+- **Barriers** look like a gain in the tails, but `2a779b3` has them too and is back where bookmarks
+  were, so it may be noise. **Turning readers away** shows nothing. None of the five often does what these two are for.
+- None costs the cold median anything. Only reserving everything may cost CPU: 6% in two rounds of three.
+
+So the last two were also given the load that they were built for, by `scripts/measure-sweeps`: each
+busy account is paid 100 times a second and emptied 20 times. The versions ran in turn, three times, on
+16 cores that others used too (a load average of 16 at the end). It neither measures CPU nor checks histories.
+
+```sh
+cd target/versions && ../../scripts/measure-sweeps 9adc44c 5ce49c8 eef3634 2a779b3 5fcb3d8
+```
+
+| Narrow sweeps | Payments that failed, of 500 | The rest's p50, ms | Sweeps that failed, of 100 | The rest's p50, ms |
+|---|---|---|---|---|
+| First version | 485, 488, 486 | 2,458, 2,777, 3,139 | 97, 98, 96 | 65, 1,333, 2,693 |
+| `5ce49c8` | 89, 120, 134 | 1,635, 1,655, 1,663 | 0, 4, 20 | 784, 877, 280 |
+| **Barriers** | 3, 0, 9 | 1,407, 1,457, 1,228 | 10, 13, 11 | 267, 262, 263 |
+| `2a779b3` | 3, 0, 0 | 1,285, 314, 316 | 8, 4, 9 | 266, 267, 265 |
+| **Readers turned away** | 0, 0, 0 | 562, 795, 592 | 11, 7, 7 | 263, 267, 265 |
+| `4d4ea7f`, run afterwards | 0, 0, 0 | 300, 728, 755 | 6, 9, 7 | 261, 275, 277 |
+
+| Wide sweeps | Payments that failed, of 1,000 | The rest's p50, ms | Sweeps that failed, of 100 | The rest's p50, ms |
+|---|---|---|---|---|
+| First version | 983, 985, 988 | 2,514, 2,667, 2,261 | 97, 98, 97 | 3,171, 1,937, 1,474 |
+| `5ce49c8` | 383, 413, 429 | 2,040, 1,892, 1,649 | 58, 61, 49 | 280, 285, 275 |
+| **Barriers** | 309, 209, 255 | 2,312, 2,282, 2,319 | 90, 92, 93 | 470, 466, 642 |
+| `2a779b3` | 299, 182, 318 | 2,324, 2,217, 2,342 | 91, 86, 94 | 654, 293, 840 |
+| **Readers turned away** | 0, 0, 0 | 836, 803, 861 | 87, 86, 86 | 1,118, 1,096, 1,054 |
+| `4d4ea7f`, run afterwards | 0, 0, 0 | 820, 951, 832 | 86, 86, 79 | 1,059, 1,160, 681 |
+
+Barriers all but end the payments' failures beside narrow sweeps, and turning readers away ends them
+beside wide ones. **Wide sweeps pay for it:** about nine tenths fail, where it had been 49% to 61%. Of narrow ones
+about a tenth fail, before and after.
+
+**The simulator flattered barriers.** There, with narrow sweeps every 50 ms, nothing failed and an add
+took 64 ms. Here payments wait from a third of a second to one and a half. The cause is not traced.

@@ -51,13 +51,13 @@ And the program runs twice.
 | 16,000 a second | 8 | 1,103, 1,047 | 100, 99.9 | 108, 143 |
 
 The aim was no fewer when the load doubles. One pair met it and **the other fell by 11%**. It is a
-plateau and not a collapse, but not a clear pass. In two of the four runs up to 0.1% were told late.
+plateau and not a collapse, but not a clear pass until [loans](#two-hot-objects-lending-the-cooler-one). In two of the four runs up to 0.1% were told late.
 
 ## One rewritten object
 
-`--workload rewrite --hot-objects 1 --hot-share 1`, with 30 ms links. [On an idle machine](../docs/results-one-machine.md)
-it **kept up with 2,000 a second** in three runs of three, with 4,000 in two, and with 8,000 in none.
-These are earlier runs of 6 s
+`--workload rewrite --hot-objects 1 --hot-share 1`, with 30 ms links. On an idle machine `2f1cbc2` kept
+up with 2,000 a second in three runs of three, with 4,000 in two, and with 8,000 in none.
+[The ceiling is now **10,000**](../docs/results-one-machine.md#the-ceilings-of-one-object). These are earlier runs of 6 s
 at scale 0.02 on 6 controllers, on a machine whose load average was about 90.
 
 | Offered | Within 2 s, % | p50 / p99 ms | |
@@ -101,7 +101,7 @@ as the benchmark's do, two seeds. 400 hot a second is `tangle` at scale 0.2.
 
 **Shorter turns.** A program that queued at a distant leader had no follower at home to report its
 votes, so each took two round trips. Mending that should by arithmetic have given 40%. On real
-processes, on a busy machine, it gave 2% and 11%. We take the reason to be that a turn also includes
+processes it gave 12%, 21% and 32% (the table below). We take the reason to be that a turn also includes
 the decider's wait for a book that is itself in someone's turn.
 
 **Loans** (`owner/loans.rs`). All in a book's queue that have the same decider take one turn, and hold
@@ -117,9 +117,30 @@ what it did for its own. The longer the queue, the more share a turn.
 - **Only one object can be lent to a transaction, and only its plain fields.** Three hot objects on
   three controllers queue as before.
 
-[On real processes](../docs/results-one-machine.md#later-hot-objects-and-homed-placement) hot settlements
-went from about 790 to 1,730 and 1,590, and to 3,378 and 2,778 when the load doubled. Those that settle are still slow:
-the median is over a second, and about half are told `contended` at least once first.
+Each commit and its parent ran in turn with the first version, three times, on 32 cores with nothing
+else to do. The round trip was 61 to 63 ms, and nothing was wrong. In the three rounds of 111 s the vCPUs
+waited 31, 22 and 4 s for their host. The pair for shorter turns ran only at 8,000, at the end of each round.
+
+```sh
+scripts/compare --bench '--scale 0.02 --hot-objects 40 --seconds 5 --warm-up 1 --patience 3' \
+  --run 'tangle --rate 8000' --run 'tangle --rate 16000' first-version 6595b8f 65e317d a8f5e68 4c6e484
+```
+
+| `tangle` at 8,000 | Hot settled, of about 2,000 | Within 2 s, % | Told in 2 s, % | Cold p50 ms | Cold p99 ms | CPU µs each | Messages each |
+|---|---|---|---|---|---|---|---|
+| First version | 38, 33, 28 | 0.3, 0.2, 0.4 | 5.8, 5.0, 6.8 | 253, 251, 249 | 590, 578, 565 | 2,134, 2,168, 2,214 | 23, 23, 24 |
+| Without shorter turns | 778, 753, 676 | 31.0, 30.0, 26.0 | 100, 99.9, 99.7 | 71, 71, 71 | 78, 82, 79 | 2,295, 2,306, 2,315 | 22, 23, 23 |
+| Shorter turns | 871, 908, 891 | 32.3, 33.9, 30.5 | 100, 99.8, 99.8 | 71, 71, 71 | 77, 78, 79 | 2,330, 2,277, 2,354 | 22, 22, 23 |
+| Without loans | 879, 897, 803 | 33.2, 34.3, 28.5 | 100, 100, 99.8 | 72, 71, 71 | 87, 82, 81 | 2,256, 2,263, 2,249 | 22, 22, 23 |
+| Loans | 1,824, 1,792, 1,765 | 79.0, 80.7, 85.0 | 99.9, 100, 100 | 70, 71, 70 | 82, 81, 84 | 2,119, 2,188, 2,162 | 21, 20, 21 |
+| **At 16,000** | **Of about 4,000** | | | | | | |
+| First version | 11, 5, 7 | 0 | 0.5, 1.3, 1.6 | 274, 259, 255 | 754, 692, 692 | 1,267, 1,323, 1,376 | 22, 22, 22 |
+| Without loans | 841, 827, 883 | 14.3, 14.2, 14.9 | 100 | 81, 81, 81 | 106, 100, 100 | 1,234, 1,217, 1,227 | 24, 24, 24 |
+| Loans | 3,350, 3,499, 3,459 | 73.3, 79.9, 77.4 | 100 | 80, 79, 79 | 106, 98, 106 | 1,144, 1,139, 1,139 | 22, 22, 22 |
+
+Loans double what settles, and make it grow with the load. Neither change has a cost that these runs
+show, and loans save 3% to 7% of the CPU. Those that settle are still slow: the hot median with loans was
+1,130, 1,073 and 999 ms at 8,000, and 1,278, 1,147 and 1,155 at 16,000.
 
 Ordinary seeds shared a loan only 10 times in 300, so every tenth seed is now a rush of tangles.
 
@@ -151,4 +172,20 @@ Three things were wrong, and the largest was not in the mechanism.
 So what a client hears above the ceiling is `overloaded`, and not `contended`. The limit is the
 controller's thread, and a request is refused before anyone knows which objects it would touch. A line
 for each decider at each gateway was designed and not built, since admission would act before it did.
-[The figures](../docs/results-one-machine.md#later-hot-objects-and-homed-placement).
+[The figures](../docs/results-one-machine.md#the-ceilings-of-one-object).
+
+Lost votes as heat, on their own: 4,000 a second at one book, measured from the first request. The
+versions ran in turn, three times, on the same idle machine, and nothing was wrong.
+
+```sh
+scripts/compare --bench '--scale 0.02 --rate 4000 --seconds 4 --warm-up 0 --patience 3' \
+  --run 'rewrite --hot-objects 1 --hot-share 1' first-version 1cac4a3 f56a59c
+```
+
+| | Within 2 s, % | p50 ms | p99 ms | Attempts | CPU µs each | Messages each |
+|---|---|---|---|---|---|---|
+| First version | 0: only 11, 9 and 9 ever settled | never | never | | | |
+| Without | 100 | 198, 197, 198 | 766, 770, 594 | 1.10, 1.10, 1.08 | 3,288, 3,272, 3,251 | 28, 29, 28 |
+| Lost votes are heat | 100 | 198, 197, 198 | 324, 322, 336 | 1.01, 1.01, 1.02 | 3,358, 3,356, 3,348 | 27, 27, 26 |
+
+It about halves the p99 of a cold start, and nobody is told `contended` any more. It took 2% to 3% more CPU.

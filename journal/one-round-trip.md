@@ -96,9 +96,25 @@ it may launch a second run freely, and `aborted` is exact. **What is given up** 
 trace at all. If its way home is lost, its holds stay for 800 ms, until their owners inquire. To keep
 that rare, only a first launch sends ahead, and only in its first 300 ms.
 
-At 2,000 a second on 12 controllers, one run each, the cold p50 went from 189 to **160 ms, 2.63 round
-trips**, and the p99 from 268 to 232. CPU went from 4,927 to 5,152 µs, which may be noise. With the bug
-planted that the last stop sends every prepare, 42 of 600 seeds fail, and so does the model.
+With the bug planted that the last stop sends every prepare, 42 of 600 seeds fail, and so does the model.
+
+The commit and its parent ran in turn with the first version, three times, on 32 cores with nothing
+else to do. The round trip was 61 ms, and nothing was wrong.
+
+```sh
+scripts/compare --cluster '--controllers 12 --link-delay 30ms --placement homed' --run skewed \
+  --bench '--scale 0.02 --hot-objects 40 --rate 8000 --seconds 4 --warm-up 1 --patience 3' \
+  first-version eef3634 2a779b3
+```
+
+| `skewed`, homed | Cold p50 ms | Cold p99 ms | Hot p99 ms | Hot within 2 s, % | CPU µs each | Messages each |
+|---|---|---|---|---|---|---|
+| First version | 189, 189, 189 | 492, 481, 489 | never | 11.5, 11.3, 11.7 | 2,215, 2,128, 2,177 | 26, 25, 26 |
+| Without | 190, 190, 190 | 262, 262, 261 | 264, 259, 261 | 100 | 1,901, 1,867, 1,901 | 21, 21, 21 |
+| Prepares sent ahead | 163, 163, 163 | 238, 238, 238 | 238, 238, 237 | 100 | 1,910, 1,904, 1,975 | 21, 21, 20 |
+
+The median falls by 27 ms, to **2.67 round trips**. Nothing before had improved on the first version's.
+It took more CPU in every round, by 0.5% to 4%.
 
 ## With no link delay: a miss
 
