@@ -283,6 +283,8 @@ const BULK_MAX = 500;
   commissionBasisPoints: i64 = 0;
   levyBasisPoints: i64 = 0;
   halted: bool = false;
+  /** How many times the rates have been set. */
+  edition: i64 = 0;
 
   @create open(commissionBasisPoints: i64 = 0, levyBasisPoints: i64 = 0): void {
     this.amend(commissionBasisPoints, levyBasisPoints);
@@ -292,6 +294,7 @@ const BULK_MAX = 500;
     requireOperator();
     this.commissionBasisPoints = validRate(commissionBasisPoints);
     this.levyBasisPoints = validRate(levyBasisPoints);
+    this.edition += 1;
   }
 
   @message halt(halted: bool = true): void {

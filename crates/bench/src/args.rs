@@ -94,6 +94,9 @@ pub struct Args {
     #[arg(long, default_value = "10", value_parser = value_parser!(u64).range(2..=600))]
     #[arg(value_name = "SECONDS", help_heading = TUNING)]
     pub patience: u64,
+    /// Beside the traffic, keep sending five transactions that it could starve, and time them
+    #[arg(long, help_heading = TUNING)]
+    pub awkward: bool,
     /// Generator threads [default: one for each 2,000 a second, up to half the cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256), help_heading = TUNING)]
     pub threads: Option<u16>,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::OptionFuture;
 use hopwire_client::{Client, Cluster};
 use hopwire_model::REGIONS;
 use rand::rngs::StdRng;
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::Args;
 use crate::check::{Findings, check};
-use crate::drive::{Nodes, Plan, generate, load};
+use crate::drive::{Nodes, Plan, awkward, generate, load};
 use crate::figures::{DEADLINE, Measurement, Timeline};
 use crate::job::{ACCOUNTS_PER_FIRM, FirmNo, Item, Population, RunName, openings};
 use crate::report::{Report, Setting, Trial};
@@ -100,7 +101,10 @@ impl<'a> Bench<'a> {
         self.runs += 1;
         let plan = self.plan(rate, seconds, patience_seconds)?;
         let window_start = unix_now() + (plan.start - Instant::now()) + plan.window.start;
-        let run = Arc::new(generate(&self.nodes, &plan).await?);
+        let awkward = self.args.awkward.then(|| awkward::send(&self.nodes, &plan));
+        let (run, awkward) =
+            tokio::join!(generate(&self.nodes, &plan), OptionFuture::from(awkward));
+        let run = Arc::new(run?);
         let wants_timeline = self.args.timeline.is_some() || self.args.report.is_some();
         let timeline = wants_timeline
             .then(|| Timeline::of(&run, &plan.window, window_start.as_millis() as u64));
@@ -113,6 +117,7 @@ impl<'a> Bench<'a> {
             measurement: Measurement::of(&run, &plan.window),
             timeline: timeline.unwrap_or_default(),
             findings: check(&self.nodes, run, private.then(|| self.tag.clone())).await?,
+            awkward: awkward.transpose()?.unwrap_or_default(),
             sustained_per_s: None,
             trials: Vec::new(),
         })

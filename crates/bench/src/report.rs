@@ -1,5 +1,6 @@
 //! What the benchmark says at the end, to programs and to people.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use anyhow::{Result, ensure};
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::check::Findings;
-use crate::figures::{Class, Measurement, Timeline, Usage, ratio};
+use crate::figures::{Class, Measurement, Timeline, Usage, Waits, ratio};
 use crate::job::Workload;
 
 /// What generators must agree on for their reports to merge.
@@ -35,6 +36,8 @@ pub struct Report {
     pub measurement: Measurement,
     pub findings: Findings,
     pub timeline: Timeline,
+    /// By kind. Empty without `--awkward`.
+    pub awkward: BTreeMap<String, Waits>,
     /// Only a search sets this.
     pub sustained_per_s: Option<f64>,
     /// Each run of the search, in order.
@@ -58,6 +61,9 @@ impl Report {
         self.measurement.add(other.measurement);
         self.findings.add(other.findings);
         self.timeline.add(&other.timeline);
+        for (kind, waits) in other.awkward {
+            self.awkward.entry(kind).or_default().add(&waits);
+        }
         Ok(())
     }
 
@@ -83,6 +89,7 @@ impl Report {
                 "bottleneck": self.generator_was_late(),
                 "parts": self.parts.len(),
             },
+            "awkward": Value::from_iter(self.awkward.iter().map(awkward_json)),
             "checked": findings,
             "setting": self.setting,
             "seed": self.seed,
@@ -115,6 +122,11 @@ impl Report {
         let lowest = failures.min_by(|a, b| a.rate.total_cmp(&b.rate));
         self.measurement.generator_was_late() || lowest.is_some_and(|t| t.generator_was_late)
     }
+}
+
+fn awkward_json((kind, waits): (&String, &Waits)) -> (String, Value) {
+    let [p50, worst] = [0.5, 1.0].map(|fraction| waits.quantile_ms(fraction));
+    (kind.clone(), json!({"sent": waits.count, "p50_ms": p50, "worst_ms": worst}))
 }
 
 fn class_json(class: &Class) -> Value {
@@ -189,6 +201,12 @@ impl Report {
         contended.add(&cold.contended);
         if let Some(p99) = contended.quantile_ms(0.99) {
             writeln!(f, "  contended  {} were told so, 99% within {p99:.0} ms", contended.count)?;
+        }
+        for (kind, waits) in &self.awkward {
+            let [p50, worst] = [0.5, 1.0].map(|fraction| {
+                waits.quantile_ms(fraction).map_or("never".into(), |ms| format!("{ms:.0} ms"))
+            });
+            writeln!(f, "  awkward    {kind}: {} sent, p50 {p50}, worst {worst}", waits.count)?;
         }
         let Some(usage) = &self.measurement.usage else { return Ok(()) };
         let [p50, p99] = [0.5, 0.99].map(|fraction| shown(self.round_trip_ms(fraction), 1));

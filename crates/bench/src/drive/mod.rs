@@ -1,5 +1,6 @@
 //! Talking to the cluster: loading it, offering it traffic, and watching what that costs it.
 
+pub mod awkward;
 mod generator;
 mod load;
 mod nodes;
