@@ -1,9 +1,9 @@
 //! Where a request waits, or is refused, before it has cost the cluster anything.
 //!
 //! The replica says which ranks it and the other controllers have room for. A request with a worse
-//! one joins its caller's line, until enough of the caller's others have ended or it has gained
-//! enough [`seniority`]. So a burst or a failover costs time and no refusals. The waiting is done
-//! here because here no timeout is running: in the replica's queues the work would be repeated.
+//! one joins its caller's line, until enough of the caller's others have ended. So a burst or a
+//! failover costs time and no refusals. The waiting is done here because here no timeout is
+//! running: in the replica's queues the work would be repeated.
 //!
 //! Once a request has waited in vain, its caller is asking for more than it can have, and a line
 //! would only hide that. Its barred requests are refused at once until it is within its share.
@@ -12,7 +12,6 @@ mod line;
 mod party;
 mod ramp;
 mod returns;
-mod seniority;
 #[cfg(test)]
 mod tests;
 
@@ -30,7 +29,6 @@ use self::line::Line;
 use self::party::Party;
 use self::ramp::Ramp;
 use self::returns::{Name, Returns};
-use self::seniority::Seniority;
 use super::problem::Problem;
 
 /// It leaves a request that gets in at last the time to settle within 2 s.
@@ -46,7 +44,6 @@ pub struct Door {
     bars: watch::Receiver<Bars>,
     ramp: Ramp,
     returns: Returns,
-    seniority: Seniority,
     /// Entries stay: there are no more of them than tokens.
     callers: Mutex<HashMap<CompactString, Arc<Party>>>,
 }
@@ -76,8 +73,7 @@ pub struct Pass {
 
 impl Door {
     pub fn new(me: NodeId, bars: watch::Receiver<Bars>) -> Self {
-        let (ramp, returns, seniority) = (Ramp::new(), Returns::new(), Seniority::new());
-        Self { me, bars, ramp, returns, seniority, callers: Mutex::default() }
+        Self { me, bars, ramp: Ramp::new(), returns: Returns::new(), callers: Mutex::default() }
     }
 
     pub fn knock(
@@ -111,7 +107,7 @@ impl Knock<'_> {
     }
 
     pub async fn enter(&mut self) -> Result<Pass, Problem> {
-        let (rank, lowest) = (self.party.next_rank(Seniority::NONE), self.lowest_bar());
+        let (rank, lowest) = (self.party.next_rank(), self.lowest_bar());
         let has_room = self.door.ramp.has_room();
         if has_room && lowest.is_none() {
             return Ok(self.go_in(rank));
@@ -139,7 +135,6 @@ impl Knock<'_> {
             return Ok(self.go_in(rank));
         }
         self.party.note_refusal();
-        self.door.seniority.note_refusal();
         Err(Problem::from(Failure::Overloaded(by)).retry_after(line.retry_after_seconds()))
     }
 
@@ -151,14 +146,11 @@ impl Knock<'_> {
             sleep(pause).await;
         }
         let try_rank = || {
-            let rank =
-                self.party.next_rank(self.door.seniority.after(self.waited + joined.elapsed()));
-            let bar = self.lowest_bar().map(|(bar, _)| bar);
+            let (rank, bar) = (self.party.next_rank(), self.lowest_bar().map(|(bar, _)| bar));
             (rank.passes(bar) && self.door.ramp.has_room()).then_some(rank)
         };
         let rank = line.wait(try_rank, until).await;
         self.waited += joined.elapsed();
-        self.door.seniority.note_wait(self.waited);
         if rank.is_none() && self.waited >= PATIENCE {
             line.close();
         }

@@ -59,33 +59,6 @@ async fn a_bar_that_soon_lifts_costs_time_and_no_refusals() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_caller_is_not_starved_by_a_bar_that_its_work_elsewhere_keeps_it_above() {
-    let (door, _bars) = barred_door();
-    let (_, barred) =
-        tokio::join!(offer(&door, "acme", IDLE, 120, 2), offer(&door, "acme", BUSY, 20, 2));
-    assert_eq!(admitted(&barred), barred.len());
-    assert!(barred.iter().any(|told| told.waited > SECOND / 4));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_caller_that_keeps_its_line_long_gains_nothing_by_it() {
-    let (door, _bars) = barred_door();
-    let (door, lasting) = (&door, Instant::now() + 20 * SECOND..Instant::now() + 30 * SECOND);
-    let one_after_another = |_| async {
-        let mut admitted = 0;
-        while Instant::now() < lasting.end {
-            let mut knock = door.knock(&firm("bolt"), BUSY, 5 * SECOND);
-            let is_in = knock.enter().await.is_ok();
-            admitted += usize::from(is_in && lasting.contains(&Instant::now()));
-            sleep(TIME_INSIDE).await;
-        }
-        admitted
-    };
-    let admitted: usize = join_all((0..70).map(one_after_another)).await.into_iter().sum();
-    assert!((800..=1_100).contains(&admitted), "{admitted}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_caller_that_stays_over_its_share_gets_that_and_is_refused_the_rest_at_once() {
     let (door, _bars) = barred_door();
     let told = offer(&door, "acme", BUSY, 350, 12).await;
