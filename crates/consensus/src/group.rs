@@ -26,7 +26,7 @@ use crate::election::ElectionTimer;
 use crate::fence::Fences;
 use crate::library::{self, Raft};
 use crate::log::{Log, weight};
-use crate::message::{Body, Rpc};
+use crate::message::{Body, DiskReport, Rpc};
 use crate::outbox::{Outbox, Outgoing};
 use crate::rejoin::Rejoin;
 use crate::slow_disk::SyncHistory;
@@ -285,8 +285,11 @@ impl Group {
     fn collect_messages(&mut self) {
         for message in std::mem::take(&mut self.raft.msgs) {
             let (to, term) = (library::seat_of(message.to), message.term);
-            let syncs = || self.syncs.reported(self.now);
-            let Some(rpc) = library::from_library(message, syncs) else { continue };
+            let disk = || DiskReport {
+                syncs: self.syncs.reported(self.now),
+                archived: self.snapshots.archived,
+            };
+            let Some(rpc) = library::from_library(message, disk) else { continue };
             self.send(to, Body::Raft { term, rpc });
         }
     }

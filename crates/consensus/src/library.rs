@@ -9,8 +9,8 @@ use raft::{Config, GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::disk::TermAndVote;
 use crate::log::{Log, weight};
-use crate::message::{Append, Ballot, Rpc};
-use crate::slow_disk::SyncTimes;
+use crate::message::{Append, Ballot, DiskReport, Rpc};
+
 use crate::{SEATS, Settings};
 
 pub(crate) type Raft = raft::Raft<Log>;
@@ -105,7 +105,7 @@ pub(crate) fn to_library(from: u8, term: u64, rpc: Rpc) -> Option<Message> {
 }
 
 /// `None` for a snapshot, which is sent in pieces once the follower's progress asks for it.
-pub(crate) fn from_library(message: Message, syncs: impl Fn() -> SyncTimes) -> Option<Rpc> {
+pub(crate) fn from_library(message: Message, disk: impl Fn() -> DiskReport) -> Option<Rpc> {
     let position = LogPosition { term: message.log_term, index: message.index };
     let ask_vote = |ballot| Rpc::AskVote { ballot, last: position };
     let vote = |is_trial| Rpc::Vote { is_trial, granted: !message.reject };
@@ -120,7 +120,7 @@ pub(crate) fn from_library(message: Message, syncs: impl Fn() -> SyncTimes) -> O
             hint: LogPosition { term: message.log_term, index: message.reject_hint },
         },
         MessageType::MsgAppendResponse => Rpc::Accepted { index: message.index },
-        MessageType::MsgHeartbeatResponse => Rpc::HeartbeatReply(syncs()),
+        MessageType::MsgHeartbeatResponse => Rpc::HeartbeatReply(disk()),
         MessageType::MsgRequestPreVote => ask_vote(Ballot::Trial),
         MessageType::MsgRequestVote if message.context.is_empty() => ask_vote(Ballot::Real),
         MessageType::MsgRequestVote => ask_vote(Ballot::Handover),

@@ -49,7 +49,7 @@ pub(crate) enum Rpc {
         committed: LogPosition,
         unneeded: u64,
     },
-    HeartbeatReply(SyncTimes),
+    HeartbeatReply(DiskReport),
     AskVote {
         ballot: Ballot,
         last: LogPosition,
@@ -66,6 +66,14 @@ pub(crate) enum Rpc {
         transfer: u64,
         count: u64,
     },
+}
+
+/// What a follower says of its disk at each heartbeat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DiskReport {
+    pub syncs: SyncTimes,
+    /// How much of the archive a snapshot can leave out.
+    pub archived: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

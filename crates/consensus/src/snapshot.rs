@@ -28,6 +28,7 @@ pub(crate) struct Export {
 impl Export {
     pub fn begin(
         peer: u8,
+        archived: u64,
         transfer: u64,
         now: Moment,
         store: &mut impl Checkpoints,
@@ -35,7 +36,7 @@ impl Export {
         Ok(Self {
             peer,
             transfer,
-            position: store.begin_export(peer)?,
+            position: store.begin_export(peer, archived)?,
             taken: 0,
             sent: 0,
             has_sent_last: false,

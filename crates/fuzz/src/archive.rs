@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hopwire_model::{
-    Archive, AttemptId, Checkpoint, Checkpoints, Chunk, Claim, Digest, Entry, HistoryId, LogEntry,
-    LogPosition, LogWrite, ObjectId, ReceiptKey, Record, Revision, Seq, StoreResult, Time, Verdict,
+    Archive, AttemptId, Call, Checkpoint, Checkpoints, Chunk, Claim, Digest, Entry, HistoryId,
+    LogEntry, LogPosition, LogWrite, ObjectId, Record, Revision, Seq, StoreResult, Time, Verdict,
     Write,
 };
 use hopwire_store::{FileStore, Options};
@@ -23,7 +23,7 @@ use crate::programs::probe_call;
 
 const HEADER_BYTES: usize = 8;
 const SALT_BYTES: usize = 8;
-const SUMMARY_BYTES: usize = 64;
+const SUMMARY_BYTES: usize = 80;
 const TRANSACTIONS: u8 = 16;
 const OBJECTS: u8 = 2;
 
@@ -33,6 +33,10 @@ fn options() -> Options {
 
 fn object(number: u8) -> ObjectId {
     format!("cell:{}", number % OBJECTS).parse().unwrap()
+}
+
+fn call(number: u8) -> Call {
+    Call { key: number.to_string().into(), ..probe_call("cell:a", "run", &[]) }
 }
 
 fn id(number: u8) -> HistoryId {
@@ -69,7 +73,7 @@ fn transact(store: &mut FileStore, number: u8) -> StoreResult<()> {
     let head = store.head(&claim.object)?;
     store.append(&claim.object, Entry::after(head.as_ref(), &claim, id(number), "key".into()))?;
     let record = Record {
-        call: probe_call("cell:a", "run", &[]),
+        call: call(number),
         program: Digest::default(),
         time: id(number).time,
         verdict: Verdict::Returned("result".into()),
@@ -79,17 +83,17 @@ fn transact(store: &mut FileStore, number: u8) -> StoreResult<()> {
         attempts: 1,
         hops: 0,
     };
-    store.record(ReceiptKey([number; 16]), id(number), &record)
+    store.record(call(number).receipt_key(), id(number), &record)
 }
 
 /// Stops at the first error, as a replica does.
 fn read_everything(store: &mut FileStore) -> StoreResult<Vec<Chunk>> {
     for number in 1..=TRANSACTIONS {
-        store.receipt(ReceiptKey([number; 16]))?;
+        store.receipt(call(number).receipt_key())?;
         store.entry_at(&object(number), id(number))?;
         store.entries(&object(number), Seq(u64::from(number / OBJECTS)), 3)?;
     }
-    store.begin_export(1)?;
+    store.begin_export(1, 0)?;
     (0..).map_while(|number| store.export(1, number).transpose()).collect()
 }
 

@@ -65,7 +65,7 @@ pub trait Archive {
     /// The newest record with this key, unless it has been kept for its time and forgotten.
     fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>>;
 
-    /// Adds a transaction's record. Records arrive only roughly in identifier order.
+    /// Adds a transaction's record under its call's key. They come only roughly in identifier order.
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()>;
 
     /// Starts offering `gathering` the entries and records that are here now. That takes
@@ -103,9 +103,13 @@ pub trait Checkpoints {
     /// The position of the newest durable checkpoint; the default if there is none.
     fn checkpointed(&mut self) -> StoreResult<LogPosition>;
 
+    /// How long the archive of the newest durable checkpoint is. Replicas add the same things in
+    /// the same order, so this tells a peer which part of its own archive is not needed here.
+    fn archived(&self) -> u64;
+
     /// Keeps the newest durable checkpoint readable for `peer`, in place of any kept for it
-    /// before, and says which it is.
-    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition>;
+    /// before, and says which it is. The peer has `archived` at least that much.
+    fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition>;
 
     /// Chunk `number`, from zero, of the checkpoint kept for `peer`. Any may be asked for again.
     /// `None` if no checkpoint is kept, or it has no such chunk.
@@ -117,7 +121,7 @@ pub trait Checkpoints {
     /// unchanged until [`Self::finish_import`].
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()>;
 
-    /// After the last chunk: replaces everything in the store, atomically and durably.
+    /// After the last chunk: becomes the peer's checkpoint, atomically and durably.
     fn finish_import(&mut self) -> StoreResult<Checkpoint>;
 }
 

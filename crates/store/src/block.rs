@@ -17,16 +17,46 @@ use crate::fault::{At, damaged};
 use crate::frame;
 
 /// Room for the longest encoding of a summary, so that the n-th is found by multiplying.
-const SUMMARY_BYTES: u64 = 64;
+const SUMMARY_BYTES: u64 = 80;
+
+/// The beginning of a history file. Replicas end their blocks in different places, so the checksum
+/// is of the bytes alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Prefix {
+    pub bytes: u64,
+    checksum: u32,
+}
+
+impl Prefix {
+    fn followed_by(self, data: &[u8]) -> Self {
+        let mut checksum = crc32fast::Hasher::new_with_initial(self.checksum);
+        checksum.update(data);
+        Self { bytes: self.bytes.saturating_add(data.len() as u64), checksum: checksum.finalize() }
+    }
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
-    pub start: u64,
-    pub length: u32,
-    pub checksum: u32,
-    /// The least and greatest identifiers of the block's entries and records.
+    /// All that comes before the block.
+    pub start: Prefix,
+    length: u32,
+    /// Of the file up to the block's end.
+    checksum: u32,
+    /// No entry or record of the block has an identifier outside these.
     pub lowest: HistoryId,
     pub highest: HistoryId,
+}
+
+impl Summary {
+    pub fn end(&self) -> Prefix {
+        let bytes = self.start.bytes.saturating_add(self.length.into());
+        Prefix { bytes, checksum: self.checksum }
+    }
+
+    /// Of what is left of the block after `start`, which ends within it.
+    pub fn part_after(self, start: Prefix) -> Self {
+        Self { start, length: (self.end().bytes - start.bytes) as u32, ..self }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,13 +66,27 @@ pub(crate) struct Block {
 }
 
 impl Block {
+    pub fn new(start: Prefix, data: Bytes, (lowest, highest): (HistoryId, HistoryId)) -> Self {
+        let (length, checksum) = (data.len() as u32, start.followed_by(&data).checksum);
+        Self { summary: Summary { start, length, checksum, lowest, highest }, data }
+    }
+
+    pub fn start(&self) -> u64 {
+        self.summary.start.bytes
+    }
+
     pub fn end(&self) -> u64 {
-        self.summary.start + self.data.len() as u64
+        self.summary.end().bytes
     }
 
     pub fn is_intact(&self) -> bool {
-        self.data.len() == self.summary.length as usize
-            && crc32fast::hash(&self.data) == self.summary.checksum
+        self.summary.start.followed_by(&self.data) == self.summary.end()
+    }
+
+    /// The first `bytes` of the file, if they end in this block or at its start.
+    pub fn prefix_of(&self, bytes: u64) -> Option<Prefix> {
+        let within = usize::try_from(bytes.checked_sub(self.start())?).ok()?;
+        Some(self.summary.start.followed_by(self.data.get(..within)?))
     }
 }
 
@@ -50,9 +94,7 @@ impl Block {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub blocks: u64,
-    pub bytes: u64,
-    /// Of the blocks' checksums, in order.
-    checksum: u32,
+    pub end: Prefix,
 }
 
 pub(crate) struct BlockFiles {
@@ -70,7 +112,7 @@ impl BlockFiles {
     /// Opens the files, and cuts off what was written after `extent`.
     pub fn open(dir: &Path, extent: Extent) -> StoreResult<Self> {
         let files = Self::with(dir, false)?;
-        cut(&files.history, &files.history_path, extent.bytes)?;
+        cut(&files.history, &files.history_path, extent.end.bytes)?;
         cut(&files.summaries, &files.summaries_path, extent.blocks.saturating_mul(SUMMARY_BYTES))?;
         Ok(files)
     }
@@ -85,19 +127,34 @@ impl BlockFiles {
 
     /// Writes the block that follows `extent`, and moves `extent` past it.
     pub fn append(&self, extent: &mut Extent, block: &Block) -> StoreResult<()> {
-        assert_eq!(block.summary.start, extent.bytes, "blocks are written in order");
+        self.write(block)?;
+        self.summarise(extent, block.summary)
+    }
+
+    /// Each byte is written once. An import and the replica itself may both come to the same
+    /// place, and the second must then agree with the first.
+    pub fn write(&self, block: &Block) -> StoreResult<()> {
+        let path = &self.history_path;
+        let present = self.history.metadata().at(path)?.len().clamp(block.start(), block.end());
+        let (repeated, fresh) = block.data.split_at((present - block.start()) as usize);
+        let mut found = vec![0; repeated.len()];
+        self.read_at(&mut found, block.start())?;
+        if found != repeated {
+            return Err(damaged(path, format!("it differs from a peer's after {}", block.start())));
+        }
+        self.history.write_all_at(fresh, present).at(path)
+    }
+
+    /// Lists the block that follows `extent`, which has been written, and moves `extent` past it.
+    pub fn summarise(&self, extent: &mut Extent, summary: Summary) -> StoreResult<()> {
+        assert_eq!(summary.start, extent.end, "blocks are listed in order");
         let mut row = Vec::new();
-        frame::put(&block.summary, extent.blocks, &mut row);
+        frame::put(&summary, extent.blocks, &mut row);
         assert!(row.len() <= SUMMARY_BYTES as usize);
         row.resize(SUMMARY_BYTES as usize, 0);
         let row_start = extent.blocks * SUMMARY_BYTES;
-        self.history.write_all_at(&block.data, extent.bytes).at(&self.history_path)?;
         self.summaries.write_all_at(&row, row_start).at(&self.summaries_path)?;
-
-        let mut checksum = crc32fast::Hasher::new_with_initial(extent.checksum);
-        checksum.update(&block.summary.checksum.to_le_bytes());
-        let checksum = checksum.finalize();
-        *extent = Extent { blocks: extent.blocks + 1, bytes: block.end(), checksum };
+        *extent = Extent { blocks: extent.blocks + 1, end: summary.end() };
         Ok(())
     }
 
@@ -120,12 +177,25 @@ impl BlockFiles {
         numbers.zip(rows.chunks(SUMMARY_BYTES as usize)).map(decode).collect()
     }
 
+    /// The number of the block that holds byte `offset`, or of the last if none does.
+    pub fn block_holding(&self, offset: u64, extent: Extent) -> StoreResult<u64> {
+        let (mut low, mut high) = (0, extent.blocks);
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            match self.summary(middle)?.start.bytes <= offset {
+                true => low = middle,
+                false => high = middle,
+            }
+        }
+        Ok(low)
+    }
+
     pub fn block(&self, summary: Summary) -> StoreResult<Block> {
         let mut data = vec![0; summary.length as usize];
-        self.read_at(&mut data, summary.start)?;
+        self.read_at(&mut data, summary.start.bytes)?;
         let block = Block { summary, data: data.into() };
         if !block.is_intact() {
-            return Err(damaged(&self.history_path, format!("bad block at {}", summary.start)));
+            return Err(damaged(&self.history_path, format!("bad block at {}", block.start())));
         }
         Ok(block)
     }

@@ -128,7 +128,7 @@ fn create_empty(dir: &Path, data: &Path) -> StoreResult<()> {
 }
 
 /// Makes an empty directory, in place of any that a crash left.
-pub(crate) fn create_afresh(dir: &Path) -> StoreResult<()> {
+fn create_afresh(dir: &Path) -> StoreResult<()> {
     if dir.try_exists().at(dir)? {
         fs::remove_dir_all(dir).at(dir)?;
     }

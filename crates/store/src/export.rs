@@ -1,24 +1,32 @@
-//! Cuts a checkpoint into chunks for a peer: its blocks, then its runs, then its manifest.
+//! Cuts a checkpoint into chunks for a peer: the blocks of history that it lacks, then the rest.
 //!
-//! Everything is checked as it is read, so a damaged replica learns of it and a sound one never
-//! catches it.
+//! Indexes are not sent, for the peer can make them from the blocks. Everything is checked as it is
+//! read, so a damaged replica learns of it and a sound one never catches it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_model::{Chunk, StoreError, StoreResult};
+use hopwire_model::{Checkpoint, Chunk, StoreError, StoreResult};
 use serde::{Deserialize, Serialize};
 
-use crate::block::Block;
+use crate::block::{Block, BlockFiles, Prefix};
 use crate::frame;
 use crate::snapshot::Snapshot;
 
-/// What a chunk holds. None names a file, so a peer cannot choose where anything is written.
+/// What a chunk holds.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Piece {
     Block(Block),
-    Run { number: u64, data: Bytes },
-    Manifest(Bytes),
+    /// Part of an [`Ending`]'s frame, which is as large as the replica's memory was.
+    Ending(Bytes),
+}
+
+/// The checkpoint, and the history that goes with it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ending {
+    pub checkpoint: Checkpoint,
+    pub history: Prefix,
 }
 
 impl Piece {
@@ -29,16 +37,23 @@ impl Piece {
 }
 
 pub(crate) struct Export {
-    snapshot: Arc<Snapshot>,
-    /// The encoded manifest, which is as large as the replica's memory was.
-    manifest: Vec<Bytes>,
+    files: Arc<BlockFiles>,
+    blocks: Range<u64>,
+    ending: Vec<Bytes>,
 }
 
 impl Export {
-    pub fn new(snapshot: Arc<Snapshot>, piece_bytes: usize) -> Self {
-        let whole = Bytes::from(snapshot.manifest.encode());
-        let manifest = whole.chunks(piece_bytes).map(|piece| whole.slice_ref(piece)).collect();
-        Self { snapshot, manifest }
+    /// For a peer that has the first `archived` bytes. `None` if there is no checkpoint.
+    pub fn new(of: &Snapshot, archived: u64, piece_bytes: usize) -> StoreResult<Option<Self>> {
+        let Some(checkpoint) = of.manifest.checkpoint.clone() else { return Ok(None) };
+        let extent = of.manifest.history;
+        // The peer gets its own last byte again, so there is always a block to compare it with.
+        let first = of.files.block_holding(archived.saturating_sub(1), extent)?;
+        let mut whole = Vec::new();
+        frame::put(&Ending { checkpoint, history: extent.end }, 0, &mut whole);
+        let whole = Bytes::from(whole);
+        let ending = whole.chunks(piece_bytes).map(|piece| whole.slice_ref(piece)).collect();
+        Ok(Some(Self { files: of.files.clone(), blocks: first..extent.blocks, ending }))
     }
 
     pub fn chunk(&self, number: u64) -> StoreResult<Option<Chunk>> {
@@ -51,18 +66,11 @@ impl Export {
 
     /// A piece, and whether it is the last.
     fn piece(&self, number: u64) -> StoreResult<Option<(Piece, bool)>> {
-        let Snapshot { manifest, files, heads, receipts } = &*self.snapshot;
-        let Some(mut rest) = number.checked_sub(manifest.history.blocks) else {
-            return Ok(Some((Piece::Block(files.block(files.summary(number)?)?), false)));
+        let Some(rest) = number.checked_sub(self.blocks.end - self.blocks.start) else {
+            let summary = self.files.summary(self.blocks.start + number)?;
+            return Ok(Some((Piece::Block(self.files.block(summary)?), false)));
         };
-        for run in heads.0.iter().chain(&receipts.0) {
-            if rest < run.piece_count() {
-                let data = run.piece(rest)?.into();
-                return Ok(Some((Piece::Run { number: run.label().number, data }, false)));
-            }
-            rest -= run.piece_count();
-        }
-        let piece = self.manifest.get(rest as usize).cloned().map(Piece::Manifest);
-        Ok(piece.map(|piece| (piece, rest + 1 == self.manifest.len() as u64)))
+        let piece = self.ending.get(rest as usize).cloned().map(Piece::Ending);
+        Ok(piece.map(|piece| (piece, rest + 1 == self.ending.len() as u64)))
     }
 }

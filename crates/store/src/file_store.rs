@@ -11,11 +11,11 @@ use hopwire_model::{
     Archive, Change, Checkpoint, Checkpoints, Chunk, Entry, Gathering, HistoryId, LogPosition,
     ObjectId, ReceiptKey, Record, Seq, StoreError, StoreResult, Stretch, Version,
 };
-use lsm_tree::Cache;
 
 use crate::Options;
 use crate::block::BlockFiles;
 use crate::chain::{self, Chain, Linked, Stored};
+use crate::changes::Changes;
 use crate::directory::sync_directory;
 use crate::export::{Export, Piece};
 use crate::fault::At;
@@ -23,7 +23,7 @@ use crate::heads::Heads;
 use crate::history::{History, Kind};
 use crate::index::Shelf;
 use crate::manifest::Manifest;
-use crate::saver::{Changes, Job, Report, Saver};
+use crate::saver::{Job, Report, Saver};
 use crate::saver_link::SaverLink;
 use crate::scan::{Groups, Scan};
 use crate::scanner::Scanner;
@@ -56,7 +56,7 @@ struct Live {
 
 impl Live {
     fn new(durable: Arc<Snapshot>, options: &Options) -> Self {
-        let end = durable.manifest.history.bytes;
+        let end = durable.manifest.history.end.bytes;
         Self {
             history: History::new(
                 durable.files.clone(),
@@ -106,12 +106,11 @@ impl Live {
 
 impl FileStore {
     pub(crate) fn create(data: &Path) -> StoreResult<()> {
-        let manifest = Manifest::default();
-        let dir = Shelf::directory(data, manifest.generation);
+        let dir = Shelf::directory(data);
         fs::create_dir(&dir).at(&dir)?;
         BlockFiles::create(&dir)?.sync()?;
         sync_directory(&dir)?;
-        manifest.save(data)
+        Manifest::default().save(data)
     }
 
     pub(crate) fn open(
@@ -120,10 +119,9 @@ impl FileStore {
         options: &Options,
         lock: Arc<File>,
     ) -> StoreResult<Self> {
-        let cache = Cache::with_capacity_bytes((options.cache_bytes / INDEX_CACHE_SHARE) as u64);
-        let shelf = Shelf::new(&data, manifest.generation, Arc::new(cache));
+        let shelf = Shelf::new(&data, options.cache_bytes / INDEX_CACHE_SHARE);
         let snapshot = Arc::new(Snapshot::open(&shelf, manifest)?);
-        snapshot.delete_the_rest(&data, &shelf)?;
+        snapshot.delete_the_rest(&shelf)?;
         let (from, its_options) = (snapshot.clone(), options.clone());
         let saver = move || Saver::new(data, shelf, &from, its_options);
         Ok(Self {
@@ -165,7 +163,7 @@ impl FileStore {
         match report {
             Report::Written(end) => live.history.note_written(end),
             Report::Checkpointed(snapshot) => {
-                live.heads.note_indexed(snapshot.manifest.history.bytes);
+                live.heads.note_indexed(snapshot.manifest.history.end.bytes);
                 self.saver.discard((mem::replace(&mut live.durable, snapshot), live.saving.take()));
             }
             Report::Imported(snapshot) => {
@@ -230,9 +228,9 @@ impl Archive for FileStore {
 
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
         let live = &mut self.live;
-        live.changes.receipts.insert(key, live.history.end());
+        debug_assert_eq!(key, record.call.receipt_key(), "an import finds keys by their calls");
+        live.changes.note_record(key, id, live.history.end());
         live.history.append(Kind::Record, id, &(id, record));
-        live.changes.newest_record = live.changes.newest_record.max(id.time);
         self.write_full_block()
     }
 
@@ -272,13 +270,15 @@ impl Checkpoints for FileStore {
         Ok(self.live.durable.position())
     }
 
-    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition> {
+    fn archived(&self) -> u64 {
+        self.live.durable.manifest.history.end.bytes
+    }
+
+    fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
         let position = self.checkpointed()?;
         self.end_export(peer);
-        if self.live.durable.manifest.checkpoint.is_some() {
-            let export = Export::new(self.live.durable.clone(), self.options.block_bytes);
-            self.exports.insert(peer, export);
-        }
+        let export = Export::new(&self.live.durable, archived, self.options.block_bytes)?;
+        self.exports.extend(export.map(|export| (peer, export)));
         Ok(position)
     }
 
@@ -287,9 +287,7 @@ impl Checkpoints for FileStore {
     }
 
     fn end_export(&mut self, peer: u8) {
-        if let Some(export) = self.exports.remove(&peer) {
-            self.saver.discard(export);
-        }
+        self.exports.remove(&peer);
     }
 
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
@@ -306,10 +304,12 @@ impl Checkpoints for FileStore {
     fn finish_import(&mut self) -> StoreResult<Checkpoint> {
         self.next_chunk.take().expect("an import is finished only after its chunks");
         self.saver.send(Job::FinishImport)?;
-        let generation = self.live.durable.manifest.generation;
-        while self.live.durable.manifest.generation == generation {
-            self.take_report(self.saver.wait()?)?;
+        let mut is_done = false;
+        while !is_done {
+            let report = self.saver.wait()?;
+            is_done = matches!(report, Report::Imported(_));
+            self.take_report(report)?;
         }
-        Ok(self.live.durable.manifest.checkpoint.clone().expect("the import checked for one"))
+        Ok(self.live.durable.manifest.checkpoint.clone().expect("an import saves one"))
     }
 }

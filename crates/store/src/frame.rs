@@ -35,6 +35,22 @@ pub(crate) fn get<'a, T: Deserialize<'a>>(bytes: &'a [u8], place: u64) -> Option
     encoding::decode(body(bytes, place)?).ok()
 }
 
+/// Visits the offset and body of each frame in a block, whose own checksum vouches for them. The
+/// error is the offset of one that is cut short, or that `visit` could not read.
+pub(crate) fn for_each(
+    start: u64,
+    mut block: &[u8],
+    mut visit: impl FnMut(u64, &[u8]) -> Option<()>,
+) -> Result<(), u64> {
+    let mut offset = start;
+    while !block.is_empty() {
+        let size = claimed_size(block).ok_or(offset)?;
+        block.get(HEADER_BYTES..size).and_then(|body| visit(offset, body)).ok_or(offset)?;
+        (offset, block) = (offset + size as u64, &block[size..]);
+    }
+    Ok(())
+}
+
 fn checksum(body: &[u8], place: u64) -> u32 {
     crc32fast::hash(body) ^ place as u32 ^ (place >> 32) as u32
 }

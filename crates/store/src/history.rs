@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hopwire_model::{HistoryId, StoreError, StoreResult, encoding};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{Block, BlockFiles, Extent, Summary};
+use crate::block::{Block, BlockFiles, Extent, Prefix};
 use crate::frame;
 
 /// Enough for most frames, so that reading one takes one system call.
@@ -33,7 +33,7 @@ pub(crate) struct History {
     unwritten: VecDeque<Block>,
     /// The block being filled, where it starts, and the identifiers in it.
     open: Vec<u8>,
-    open_start: u64,
+    open_start: Prefix,
     open_ids: Option<(HistoryId, HistoryId)>,
 }
 
@@ -45,7 +45,7 @@ impl History {
             written_blocks: written.blocks,
             unwritten: VecDeque::new(),
             open: Vec::new(),
-            open_start: written.bytes,
+            open_start: written.end,
             open_ids: None,
         }
     }
@@ -65,16 +65,18 @@ impl History {
         wants: impl Fn(HistoryId, HistoryId) -> bool,
     ) -> Vec<(u64, (HistoryId, HistoryId), Bytes)> {
         let sealed = self.unwritten.iter().map(|Block { summary, data }| {
-            (summary.start, (summary.lowest, summary.highest), data.clone())
+            (summary.start.bytes, (summary.lowest, summary.highest), data.clone())
         });
         let sealed = sealed.filter(|(_, ids, _)| wants(ids.0, ids.1));
         let open = self.open_ids.filter(|ids| wants(ids.0, ids.1));
-        sealed.chain(open.map(|ids| (self.open_start, ids, self.open.clone().into()))).collect()
+        sealed
+            .chain(open.map(|ids| (self.open_start.bytes, ids, self.open.clone().into())))
+            .collect()
     }
 
     /// The offset that the next frame will have.
     pub fn end(&self) -> u64 {
-        self.open_start + self.open.len() as u64
+        self.open_start.bytes + self.open.len() as u64
     }
 
     /// Adds a frame, and returns its body.
@@ -93,13 +95,10 @@ impl History {
 
     /// Ends the open block, unless it is empty. The caller sees that it is written.
     pub fn seal(&mut self) -> Option<Block> {
-        let (lowest, highest) = self.open_ids.take()?;
+        let ids = self.open_ids.take()?;
         let room = Vec::with_capacity(self.block_bytes + self.block_bytes / 8);
-        let data = mem::replace(&mut self.open, room);
-        let (length, checksum) = (data.len() as u32, crc32fast::hash(&data));
-        let summary = Summary { start: self.open_start, length, checksum, lowest, highest };
-        let block = Block { summary, data: data.into() };
-        self.open_start = block.end();
+        let block = Block::new(self.open_start, mem::replace(&mut self.open, room).into(), ids);
+        self.open_start = block.summary.end();
         self.unwritten.push_back(block.clone());
         Some(block)
     }
@@ -141,15 +140,15 @@ impl History {
     }
 
     fn in_memory(&self, offset: u64) -> Option<&[u8]> {
-        if let Some(within) = offset.checked_sub(self.open_start) {
+        if let Some(within) = offset.checked_sub(self.open_start.bytes) {
             return self.open.get(within as usize..);
         }
         let block = self.unwritten.get(self.unwritten.partition_point(|b| b.end() <= offset))?;
-        block.data.get(offset.checked_sub(block.summary.start)? as usize..)
+        block.data.get(offset.checked_sub(block.start())? as usize..)
     }
 
     fn read_from_file(&self, offset: u64) -> StoreResult<Vec<u8>> {
-        let written = self.unwritten.front().map_or(self.open_start, |block| block.summary.start);
+        let written = self.unwritten.front().map_or(self.open_start.bytes, Block::start);
         let available = written.saturating_sub(offset);
         let mut bytes = vec![0; FIRST_READ_BYTES.min(available) as usize];
         self.files.read_at(&mut bytes, offset)?;

@@ -1,98 +1,109 @@
-//! Builds a peer's checkpoint in a directory beside the archive that it will replace.
+//! Continues this replica's history with a peer's blocks, and indexes them.
+//!
+//! Replicas append the same frames in the same order, so the history file of one that lags is the
+//! beginning of its peers'. That is checked and not assumed. The blocks go straight to their place
+//! in the file, beyond what any checkpoint counts, where a start would cut them off.
 
-use std::fs::File;
-use std::io::Write;
-use std::path::Path;
+use std::sync::Arc;
 
-use hopwire_model::StoreResult;
+use hopwire_model::encoding::decode_prefix;
+use hopwire_model::{Call, Checkpoint, HistoryId, ObjectId, StoreError, StoreResult};
 
-use crate::block::{BlockFiles, Extent};
-use crate::directory::{create_afresh, sync_directory};
-use crate::export::Piece;
-use crate::fault::{At, damaged};
-use crate::index::{Checksums, Shelf};
-use crate::manifest::Manifest;
-use crate::snapshot::Snapshot;
+use crate::block::{Block, BlockFiles, Extent, Prefix, Summary};
+use crate::changes::Changes;
+use crate::export::{Ending, Piece};
+use crate::fault::damaged;
+use crate::frame;
+use crate::history::Kind;
+use crate::index::{Indexes, RunNumbers};
 
-/// The replica waits for the last sync, so there is never much left for it to do.
-const BLOCKS_PER_SYNC: u64 = 32;
+/// Bounds the memory for what is not yet indexed, and the last sync, which the replica waits for.
+const BLOCKS_PER_RUN: usize = 32;
 
 pub(crate) struct Import {
-    shelf: Shelf,
-    files: BlockFiles,
-    extent: Extent,
-    /// The run that is arriving.
-    run: Option<(u64, File)>,
-    /// The runs that have arrived, and are synced.
-    runs: Vec<(u64, Checksums)>,
-    manifest: Vec<u8>,
+    files: Arc<BlockFiles>,
+    /// What this replica's last checkpoint had when the import began.
+    own: Prefix,
+    /// Kept aside, as the replica may yet write blocks of its own, which end in other places.
+    summaries: Vec<Summary>,
+    /// Of the peer's blocks alone.
+    pub indexes: Indexes,
+    unindexed: Changes,
+    ending: Vec<u8>,
 }
 
 impl Import {
-    pub fn start(shelf: Shelf) -> StoreResult<Self> {
-        create_afresh(&shelf.dir)?;
-        let (files, extent) = (BlockFiles::create(&shelf.dir)?, Extent::default());
-        Ok(Self { shelf, files, extent, run: None, runs: Vec::new(), manifest: Vec::new() })
+    /// `indexes` are empty.
+    pub fn start(files: Arc<BlockFiles>, own: Prefix, indexes: Indexes) -> Self {
+        let unindexed = Changes::default();
+        Self { files, own, summaries: Vec::new(), indexes, unindexed, ending: Vec::new() }
     }
 
-    pub fn take(&mut self, piece: Piece) -> StoreResult<()> {
+    pub fn take(&mut self, piece: Piece, numbers: &mut RunNumbers) -> StoreResult<()> {
         match piece {
-            Piece::Block(block) => {
-                if block.summary.start != self.extent.bytes || !block.is_intact() {
-                    return Err(damaged(&self.shelf.dir, "a peer sent a block that does not fit"));
-                }
-                self.files.append(&mut self.extent, &block)?;
-                if self.extent.blocks.is_multiple_of(BLOCKS_PER_SYNC) {
-                    self.files.sync()?;
-                }
-            }
-            Piece::Run { number, data } => self.extend_run(number, &data)?,
-            Piece::Manifest(data) => self.manifest.extend_from_slice(&data),
+            Piece::Block(block) => self.take_block(&block, numbers)?,
+            Piece::Ending(data) => self.ending.extend_from_slice(&data),
         }
         Ok(())
     }
 
-    /// Checks that all has arrived, and makes it the archive of `data`.
-    pub fn finish(mut self, data: &Path) -> StoreResult<(Snapshot, Shelf)> {
-        self.finish_run()?;
-        let theirs = Manifest::decode(&self.manifest, &self.shelf.dir)?;
-        let manifest = Manifest { generation: self.shelf.generation, ..theirs };
-        if !self.has_all_of(&manifest) {
-            return Err(damaged(&self.shelf.dir, "a peer's chunks do not match its manifest"));
+    /// Checks that all has arrived, and moves `written` to its end. What is returned is to be saved.
+    pub fn finish(self, written: &mut Extent) -> StoreResult<(Checkpoint, Indexes, Changes)> {
+        let reached = self.summaries.last().map(Summary::end).unwrap_or_default();
+        let Ending { checkpoint, .. } = frame::get(&self.ending, 0)
+            .filter(|ending: &Ending| ending.history == reached)
+            .ok_or_else(|| self.refusal("a peer's blocks do not match its checkpoint"))?;
+        if reached.bytes < written.end.bytes {
+            return Err(self.refusal("it is longer than a peer's, which is further in the log"));
         }
-        self.files.sync()?;
-        sync_directory(&self.shelf.dir)?;
-        sync_directory(data)?;
-        let snapshot = Snapshot::open(&self.shelf, manifest)?;
-        snapshot.manifest.save(data)?;
-        Ok((snapshot, self.shelf))
-    }
-
-    fn has_all_of(&self, manifest: &Manifest) -> bool {
-        let listed = manifest.runs().map(|run| (run.label.number, &run.checksums));
-        manifest.checkpoint.is_some()
-            && manifest.history == self.extent
-            && listed.eq(self.runs.iter().map(|(number, checksums)| (*number, checksums)))
-    }
-
-    fn extend_run(&mut self, number: u64, data: &[u8]) -> StoreResult<()> {
-        let path = self.shelf.run_path(number);
-        let file = match &mut self.run {
-            Some((arriving, file)) if *arriving == number => file,
-            _ => {
-                self.finish_run()?;
-                &mut self.run.insert((number, File::create(&path).at(&path)?)).1
+        for summary in &self.summaries {
+            if summary.end().bytes > written.end.bytes {
+                self.files.summarise(written, summary.part_after(written.end))?;
             }
+        }
+        Ok((checkpoint, self.indexes, self.unindexed))
+    }
+
+    fn take_block(&mut self, block: &Block, numbers: &mut RunNumbers) -> StoreResult<()> {
+        let start = block.summary.start;
+        let follows = match self.summaries.last() {
+            Some(last) => start == last.end(),
+            None => start.bytes <= self.own.bytes,
         };
-        file.write_all(data).at(&path)
-    }
-
-    fn finish_run(&mut self) -> StoreResult<()> {
-        if let Some((number, file)) = self.run.take() {
-            let path = self.shelf.run_path(number);
-            file.sync_data().at(&path)?;
-            self.runs.push((number, Checksums::of(&path)?));
+        if !follows || !block.is_intact() {
+            return Err(self.refusal("a peer sent a block that does not fit"));
+        }
+        if block.prefix_of(self.own.bytes).is_some_and(|theirs| theirs != self.own) {
+            return Err(self.refusal("it is not the beginning of a peer's"));
+        }
+        frame::for_each(start.bytes, &block.data, |at, body| note(&mut self.unindexed, at, body))
+            .map_err(|offset| self.files.bad_frame(offset))?;
+        self.files.write(block)?;
+        self.summaries.push(block.summary);
+        if self.summaries.len().is_multiple_of(BLOCKS_PER_RUN) {
+            self.files.sync()?;
+            self.indexes.add(&self.unindexed.take(), numbers)?;
+            self.indexes.delete_retired()?;
         }
         Ok(())
     }
+
+    fn refusal(&self, reason: &str) -> StoreError {
+        damaged(&self.files.history_path, reason)
+    }
+}
+
+/// `None` if `body` is neither an entry nor a record.
+fn note(changes: &mut Changes, offset: u64, body: &[u8]) -> Option<()> {
+    match decode_prefix(body).ok()? {
+        (Kind::Entry, rest) => {
+            let (object, _) = decode_prefix::<ObjectId>(rest).ok()?;
+            changes.appended.push(&object, offset);
+        }
+        (Kind::Record, rest) => {
+            let ((id, call), _) = decode_prefix::<(HistoryId, Call)>(rest).ok()?;
+            changes.note_record(call.receipt_key(), id, offset);
+        }
+    }
+    Some(())
 }

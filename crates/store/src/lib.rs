@@ -5,8 +5,8 @@
 //! data/
 //!   log/N-SALT          segments of the Raft log, the only thing synced before an answer
 //!   manifest            the last checkpoint: what counts of the files below
-//!   archive-G/          G rises when a peer's checkpoint replaces everything
-//!     history           every entry and record, append-only
+//!   archive/
+//!     history           every entry and record, append-only, and the same on every replica
 //!     blocks            a summary of each stretch of `history`
 //!     run-N             immutable pieces of the two indexes
 //! damaged-N/            a former `data`, set aside
@@ -18,6 +18,7 @@
 mod appended;
 mod block;
 mod chain;
+mod changes;
 mod directory;
 mod export;
 mod fault;

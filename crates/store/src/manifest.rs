@@ -16,8 +16,6 @@ use crate::index::Description;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    /// Names the directory that holds the archive.
-    pub generation: u64,
     /// `None` only on a new disk.
     pub checkpoint: Option<Checkpoint>,
     pub history: Extent,
@@ -42,13 +40,13 @@ impl Manifest {
         sync_directory(data)
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         frame::put(&(FORMAT, self), 0, &mut bytes);
         bytes
     }
 
-    pub fn decode(bytes: &[u8], origin: &Path) -> StoreResult<Self> {
+    fn decode(bytes: &[u8], origin: &Path) -> StoreResult<Self> {
         // Another version's data is not damaged, and must not be set aside as if it were.
         if let Some(format) = frame::get::<u32>(bytes, 0).filter(|&format| format != FORMAT) {
             let origin = origin.display();

@@ -6,39 +6,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 
-use foldhash::HashMap;
-use hopwire_model::{Checkpoint, ReceiptKey, StoreError, StoreResult, Time};
+use hopwire_model::{Checkpoint, StoreError, StoreResult, Time};
 
 use crate::Options;
-use crate::appended::Appended;
 use crate::block::{Block, BlockFiles, Extent};
+use crate::changes::Changes;
 use crate::export::Piece;
 use crate::import::Import;
-use crate::index::{IndexWriter, RunNumbers, Shelf};
+use crate::index::{Indexes, RunNumbers, Shelf};
 use crate::manifest::Manifest;
 use crate::snapshot::Snapshot;
-
-type Receipts = HashMap<ReceiptKey, u64>;
-
-/// What the indexes must learn at a checkpoint.
-#[derive(Default)]
-pub(crate) struct Changes {
-    pub appended: Appended,
-    pub receipts: Receipts,
-    pub newest_record: Time,
-}
-
-impl Changes {
-    /// Starts the next interval. It will be much like this one, and growing a table is a stall.
-    pub fn take(&mut self) -> Self {
-        let next = Self {
-            appended: self.appended.with_room_for_as_many(),
-            receipts: Receipts::with_capacity_and_hasher(self.receipts.len(), Default::default()),
-            newest_record: self.newest_record,
-        };
-        std::mem::replace(self, next)
-    }
-}
 
 pub(crate) enum Job {
     Write(Block),
@@ -65,23 +42,23 @@ pub(crate) struct Saver {
     files: Arc<BlockFiles>,
     written: Extent,
     synced: Extent,
-    heads: IndexWriter,
-    receipts: IndexWriter,
+    indexes: Indexes,
+    newest_record: Time,
     numbers: RunNumbers,
     import: Option<Import>,
 }
 
 impl Saver {
     pub fn new(data: PathBuf, shelf: Shelf, from: &Snapshot, options: Options) -> Self {
-        let retention = options.receipt_retention;
+        let indexes = [from.heads.clone(), from.receipts.clone()];
         Self {
             data,
+            indexes: Indexes::new(indexes, &shelf, options.receipt_retention),
+            newest_record: from.manifest.newest_record,
             options,
             files: from.files.clone(),
             written: from.manifest.history,
             synced: from.manifest.history,
-            heads: IndexWriter::new(from.heads.clone(), shelf.clone(), None),
-            receipts: IndexWriter::new(from.receipts.clone(), shelf.clone(), Some(retention)),
             numbers: RunNumbers(from.manifest.next_run),
             import: None,
             shelf,
@@ -101,18 +78,16 @@ impl Saver {
             match job {
                 Job::Write(block) => {
                     self.files.append(&mut self.written, &block)?;
-                    report(Report::Written(self.written.bytes));
+                    report(Report::Written(self.written.end.bytes));
                 }
                 Job::Checkpoint(checkpoint, changes) => {
                     report(Report::Checkpointed(Arc::new(self.checkpoint(checkpoint, &changes)?)));
                 }
                 Job::StartImport => self.start_import()?,
-                Job::Import(piece) => self.import.as_mut().expect(IMPORTING).take(piece)?,
-                Job::FinishImport => {
-                    let snapshot = Arc::new(self.finish_import()?);
-                    report(Report::Imported(snapshot.clone()));
-                    snapshot.delete_the_rest(&self.data, &self.shelf)?;
+                Job::Import(piece) => {
+                    self.import.as_mut().expect(IMPORTING).take(piece, &mut self.numbers)?;
                 }
+                Job::FinishImport => report(Report::Imported(Arc::new(self.finish_import()?))),
                 Job::Drop(garbage) => drop(garbage),
             }
         }
@@ -126,57 +101,50 @@ impl Saver {
                 Err(TryRecvError::Empty) => {}
                 received => return Ok(received.ok()),
             }
-            let merged_heads = self.heads.merge_a_little(&mut self.numbers)?;
-            let merged_receipts = self.receipts.merge_a_little(&mut self.numbers)?;
-            if !merged_heads && !merged_receipts {
+            let mut has_merged = self.indexes.merge_a_little(&mut self.numbers)?;
+            if let Some(import) = &mut self.import {
+                has_merged |= import.indexes.merge_a_little(&mut self.numbers)?;
+            }
+            if !has_merged {
                 return Ok(jobs.recv().ok());
             }
         }
     }
 
     fn checkpoint(&mut self, checkpoint: Checkpoint, changes: &Changes) -> StoreResult<Snapshot> {
-        let newest_record = changes.newest_record;
-        self.index(changes)?;
+        self.newest_record = self.newest_record.max(changes.newest_record);
+        self.indexes.add(changes, &mut self.numbers)?;
         if self.synced != self.written && !self.options.is_scratch {
             self.files.sync()?;
         }
         self.synced = self.written;
-        let (heads, receipts) = (self.heads.index.clone(), self.receipts.index.clone());
+        let (heads, receipts) =
+            (self.indexes.heads.index.clone(), self.indexes.receipts.index.clone());
         let manifest = Manifest {
-            generation: self.shelf.generation,
             checkpoint: Some(checkpoint),
             history: self.synced,
-            newest_record,
+            newest_record: self.newest_record,
             heads: heads.describe(),
             receipts: receipts.describe(),
             next_run: self.numbers.0,
         };
         manifest.save(&self.data)?;
-        self.heads.delete_retired()?;
-        self.receipts.delete_retired()?;
+        self.indexes.delete_retired()?;
         Ok(Snapshot { manifest, files: self.files.clone(), heads, receipts })
     }
 
-    fn index(&mut self, changes: &Changes) -> StoreResult<()> {
-        let Changes { appended, receipts, newest_record } = changes;
-        self.heads.add(appended.heads().into_iter(), *newest_record, &mut self.numbers)?;
-
-        let mut receipts: Vec<_> = receipts.iter().map(|(key, offset)| (key.0, *offset)).collect();
-        receipts.sort_unstable_by_key(|&(key, _)| u128::from_be_bytes(key));
-        let receipts = receipts.iter().map(|(key, offset)| (key.as_slice(), *offset));
-        self.receipts.add(receipts, *newest_record, &mut self.numbers)
-    }
-
     fn start_import(&mut self) -> StoreResult<()> {
-        let shelf = Shelf::new(&self.data, self.shelf.generation + 1, self.shelf.cache.clone());
-        self.import = Some(Import::start(shelf)?);
-        Ok(())
+        let indexes = Indexes::new(Default::default(), &self.shelf, self.options.receipt_retention);
+        let import = Import::start(self.files.clone(), self.synced.end, indexes);
+        self.import.replace(import).map_or(Ok(()), |given_up| given_up.indexes.discard())
     }
 
+    /// Whatever this replica appended after its last checkpoint, the import has indexed too.
     fn finish_import(&mut self) -> StoreResult<Snapshot> {
-        let (snapshot, shelf) = self.import.take().expect(IMPORTING).finish(&self.data)?;
-        *self = Self::new(self.data.clone(), shelf, &snapshot, self.options.clone());
-        Ok(snapshot)
+        let import = self.import.take().expect(IMPORTING);
+        let (checkpoint, indexes, changes) = import.finish(&mut self.written)?;
+        self.indexes.adopt(indexes)?;
+        self.checkpoint(checkpoint, &changes)
     }
 }
 

@@ -3,7 +3,7 @@
 //! The file is in order of commit, which is nearly the order of identifiers. Each block's summary
 //! says which identifiers it spans, so a scan reads only the few blocks that reach into its range.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hopwire_model::encoding::decode_prefix;
@@ -33,8 +33,6 @@ pub(crate) struct Scan {
 /// builds it, so that a replica's start does not grow with its history.
 #[derive(Default)]
 pub(crate) struct Groups {
-    /// A peer's checkpoint brings other files.
-    of: Weak<BlockFiles>,
     spans: Vec<Span>,
 }
 
@@ -69,29 +67,22 @@ impl Scan {
         let first = group * GROUP_BLOCKS;
         for summary in self.files.summaries(first..self.written_blocks.min(first + GROUP_BLOCKS))? {
             if self.wants((summary.lowest, summary.highest)) {
-                self.scan_block(summary.start, &self.files.block(summary)?.data)?;
+                self.scan_block(summary.start.bytes, &self.files.block(summary)?.data)?;
             }
         }
         Ok(())
     }
 
-    /// `data` was in memory or has passed its block's checksum, so its frames are not checked again.
     fn scan_block(&mut self, start: u64, data: &[u8]) -> StoreResult<()> {
-        let mut at = 0;
-        while at < data.len() {
-            let size = offer_frame(&data[at..], &mut self.gathering);
-            at += size.ok_or_else(|| self.files.bad_frame(start + at as u64))?;
-        }
+        frame::for_each(start, data, |_, body| offer_frame(body, &mut self.gathering))
+            .map_err(|offset| self.files.bad_frame(offset))?;
         self.gathering.trim();
         Ok(())
     }
 }
 
 impl Groups {
-    fn catch_up(&mut self, files: &Arc<BlockFiles>, written_blocks: u64) -> StoreResult<()> {
-        if self.of.as_ptr() != Arc::as_ptr(files) {
-            *self = Self { of: Arc::downgrade(files), spans: Vec::new() };
-        }
+    fn catch_up(&mut self, files: &BlockFiles, written_blocks: u64) -> StoreResult<()> {
         for group in self.spans.len() as u64..written_blocks / GROUP_BLOCKS {
             let first = group * GROUP_BLOCKS;
             let summaries = files.summaries(first..first + GROUP_BLOCKS)?;
@@ -102,10 +93,8 @@ impl Groups {
     }
 }
 
-/// A frame's body is an item's encoding, but for an entry's links. Returns the frame's size.
-fn offer_frame(bytes: &[u8], gathering: &mut Gathering) -> Option<usize> {
-    let size = frame::claimed_size(bytes)?;
-    let body = bytes.get(frame::HEADER_BYTES..size)?;
+/// A frame's body is an item's encoding, but for an entry's links.
+fn offer_frame(body: &[u8], gathering: &mut Gathering) -> Option<()> {
     match decode_prefix(body).ok()? {
         (Kind::Record, rest) => gathering.offer(decode_prefix(rest).ok()?.0, &[body]),
         (Kind::Entry, rest) => {
@@ -115,5 +104,5 @@ fn offer_frame(bytes: &[u8], gathering: &mut Gathering) -> Option<usize> {
             gathering.offer(id, &[&body[..body.len() - from_links.len()], entry]);
         }
     }
-    Some(size)
+    Some(())
 }

@@ -1,7 +1,7 @@
-//! A durable checkpoint with its files open. It never changes, and outlives their deletion.
+//! A durable checkpoint with its files open. It never changes, and outlives its runs' deletion.
 
 use std::fs;
-use std::path::Path;
+
 use std::sync::Arc;
 
 use hopwire_model::{LogPosition, StoreResult};
@@ -35,11 +35,8 @@ impl Snapshot {
         self.manifest.checkpoint.as_ref().map(|saved| saved.position).unwrap_or_default()
     }
 
-    /// Deletes every other archive, and every run that this checkpoint does not list.
-    pub fn delete_the_rest(&self, data: &Path, shelf: &Shelf) -> StoreResult<()> {
-        for archive in list(data, "archive-")?.iter().filter(|&path| *path != shelf.dir) {
-            fs::remove_dir_all(archive).at(archive)?;
-        }
+    /// Deletes every run that this checkpoint does not list.
+    pub fn delete_the_rest(&self, shelf: &Shelf) -> StoreResult<()> {
         for path in list(&shelf.dir, "run-")? {
             if self.manifest.runs().all(|run| shelf.run_path(run.label.number) != path) {
                 fs::remove_file(&path).at(&path)?;

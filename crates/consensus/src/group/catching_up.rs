@@ -11,6 +11,8 @@ use crate::{Event, SEATS, SnapshotProgress, library};
 
 #[derive(Default)]
 pub(super) struct Snapshots {
+    /// How much of the archive this replica has durably.
+    pub archived: u64,
     transfers_begun: u64,
     recipients: [Recipient; SEATS],
     import: Option<Import>,
@@ -18,6 +20,8 @@ pub(super) struct Snapshots {
 
 #[derive(Default)]
 struct Recipient {
+    /// How much of the archive it has said that it has, in this life of its own and this term.
+    archived: Option<u64>,
     export: Option<Export>,
     /// The export was for another life or term, and ends as soon as the store is at hand.
     is_cancelled: bool,
@@ -26,6 +30,10 @@ struct Recipient {
 }
 
 impl Snapshots {
+    pub fn note_archived(&mut self, peer: u8, archived: u64) {
+        self.recipients[usize::from(peer)].archived = Some(archived);
+    }
+
     pub fn handle_taken(&mut self, peer: u8, transfer: u64, count: u64, now: Moment) {
         if let Some(export) = &mut self.recipients[usize::from(peer)].export {
             export.handle_taken(transfer, count, now);
@@ -35,7 +43,7 @@ impl Snapshots {
     pub fn cancel_export(&mut self, peer: u8) {
         let recipient = &mut self.recipients[usize::from(peer)];
         recipient.is_cancelled = recipient.export.is_some();
-        recipient.backlog = 0;
+        (recipient.archived, recipient.backlog) = (None, 0);
     }
 
     pub fn cancel_exports(&mut self) {
@@ -65,6 +73,7 @@ impl Snapshots {
 
 impl Group {
     pub(super) fn advance_snapshots(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
+        self.snapshots.archived = store.archived();
         for peer in self.peers() {
             self.end_export_if_over(peer, store);
             if self.needs_snapshot(peer) {
@@ -105,12 +114,14 @@ impl Group {
     }
 
     fn send_pieces(&mut self, peer: u8, store: &mut impl Checkpoints) -> StoreResult<()> {
-        let mut export = match self.snapshots.recipients[usize::from(peer)].export.take() {
-            Some(export) => export,
-            None => {
+        let recipient = &mut self.snapshots.recipients[usize::from(peer)];
+        let mut export = match (recipient.export.take(), recipient.archived) {
+            (Some(export), _) => export,
+            (None, None) => return Ok(()),
+            (None, Some(archived)) => {
                 self.counters.snapshots_begun += 1;
                 self.snapshots.transfers_begun += 1;
-                Export::begin(peer, self.snapshots.transfers_begun, self.now, store)?
+                Export::begin(peer, archived, self.snapshots.transfers_begun, self.now, store)?
             }
         };
         let timeout = self.settings.tuning.election_timeout;

@@ -5,8 +5,7 @@ use raft::StateRole;
 
 use super::Group;
 use crate::library;
-use crate::message::{Ballot, Body, Message, Rpc};
-use crate::slow_disk::SyncTimes;
+use crate::message::{Ballot, Body, DiskReport, Message, Rpc};
 
 impl Group {
     /// Fails only if the store does.
@@ -62,7 +61,7 @@ impl Group {
             Rpc::Accepted { index } | Rpc::Rejected { index, .. } => {
                 self.handle_append_reply(from, term, index, rpc);
             }
-            Rpc::HeartbeatReply(syncs) => self.handle_heartbeat_reply(from, term, syncs),
+            Rpc::HeartbeatReply(disk) => self.handle_heartbeat_reply(from, term, disk),
             Rpc::PiecesTaken { transfer, count } if self.hear_follower(from, term) => {
                 self.snapshots.handle_taken(from, transfer, count, self.now);
             }
@@ -81,14 +80,15 @@ impl Group {
         Ok(())
     }
 
-    fn handle_heartbeat_reply(&mut self, from: u8, term: u64, syncs: SyncTimes) {
+    fn handle_heartbeat_reply(&mut self, from: u8, term: u64, disk: DiskReport) {
         let is_follower = self.hear_follower(from, term);
         if let Some(leadership) = self.leadership.as_mut().filter(|_| is_follower) {
-            leadership.disks.reported[usize::from(from)] = Some(syncs);
+            leadership.disks.reported[usize::from(from)] = Some(disk.syncs);
+            self.snapshots.note_archived(from, disk.archived);
         }
         if !(is_follower && self.is_keeping_up(from)) {
             self.make_room_for_probe(from);
-            self.step_rpc(from, term, Rpc::HeartbeatReply(syncs));
+            self.step_rpc(from, term, Rpc::HeartbeatReply(disk));
         }
     }
 

@@ -40,8 +40,12 @@ impl Checkpoints for MemoryStore {
         Ok(self.durable.position)
     }
 
-    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition> {
-        let data = Bytes::from(postcard::to_stdvec(&self.durable).unwrap());
+    fn archived(&self) -> u64 {
+        self.durable.position.index
+    }
+
+    fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
+        let data = Bytes::from(postcard::to_stdvec(&(archived, &self.durable)).unwrap());
         let last = self.padding_chunks;
         let chunk = |number| Chunk { data: data.clone(), is_last: number == last };
         self.exports[usize::from(peer)] = (0..=last).map(chunk).collect();
@@ -70,7 +74,9 @@ impl Checkpoints for MemoryStore {
         assert_eq!(chunks.len(), self.padding_chunks + 1);
         assert!(chunks.iter().all(|chunk| chunk.data == chunks[0].data), "two transfers mixed");
         self.saving = None;
-        self.durable = postcard::from_bytes(&chunks[0].data).unwrap();
+        let (left_out, checkpoint): (u64, _) = postcard::from_bytes(&chunks[0].data).unwrap();
+        assert!(left_out <= self.archived(), "a snapshot left out what this replica lacks");
+        self.durable = checkpoint;
         Ok(self.durable.clone())
     }
 }

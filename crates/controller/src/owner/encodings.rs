@@ -108,7 +108,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (5, "1297004e83425601b4b94c5c2bd421e6421b94a4c683b5762d017edaaec7a6db"),
+        (6, "1297004e83425601b4b94c5c2bd421e6421b94a4c683b5762d017edaaec7a6db"),
         "{advice}"
     );
 }

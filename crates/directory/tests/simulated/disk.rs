@@ -29,7 +29,11 @@ impl Checkpoints for Disk {
         Ok(self.checkpoint.as_ref().map(|checkpoint| checkpoint.position).unwrap_or_default())
     }
 
-    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition> {
+    fn archived(&self) -> u64 {
+        0
+    }
+
+    fn begin_export(&mut self, peer: u8, _: u64) -> StoreResult<LogPosition> {
         self.exports[usize::from(peer)] = self.checkpoint.clone();
         self.checkpointed()
     }

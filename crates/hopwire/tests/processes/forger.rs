@@ -81,8 +81,8 @@ impl Books {
         }
         drop(store);
         let (theirs, ours) = (data_dir.join("data"), scratch.path().join("data"));
-        fs::remove_dir_all(theirs.join("archive-0")).unwrap();
-        copy_dir(&ours.join("archive-0"), &theirs.join("archive-0"));
+        fs::remove_dir_all(theirs.join("archive")).unwrap();
+        copy_dir(&ours.join("archive"), &theirs.join("archive-0"));
         fs::copy(ours.join("manifest"), theirs.join("manifest")).unwrap();
     }
 

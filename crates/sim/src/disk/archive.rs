@@ -6,7 +6,7 @@ use std::rc::Rc;
 use hopwire_model::{Entry, HistoryId, Item, ObjectId, ReceiptKey, Record};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Addition {
     Entry(ObjectId, Rc<Entry>),
     Record(ReceiptKey, HistoryId, Rc<Record>),

@@ -11,12 +11,10 @@ use hopwire_model::{
     Archive, Checkpoint, Checkpoints, Chunk, Entry, Gathering, HistoryId, LogPosition, ObjectId,
     REPLICAS, ReceiptKey, Record, Seq, StoreResult, Stretch,
 };
-use serde::{Deserialize, Serialize};
 
 use super::archive::{Addition, Contents};
 
 /// A checkpoint, with the archive as it then was.
-#[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub checkpoint: Checkpoint,
     additions: Vec<Addition>,
@@ -131,8 +129,16 @@ impl Checkpoints for MemoryStore {
         Ok(self.durable().map(|snapshot| snapshot.checkpoint.position).unwrap_or_default())
     }
 
-    fn begin_export(&mut self, peer: u8) -> StoreResult<LogPosition> {
-        let encoded = self.durable().map(|snapshot| encode(&snapshot)).unwrap_or_default();
+    fn archived(&self) -> u64 {
+        self.durable().map_or(0, |snapshot| snapshot.additions.len() as u64)
+    }
+
+    fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
+        let left_out = archived.min(self.archived()) as usize;
+        let difference = |snapshot: Rc<Snapshot>| {
+            encode(&(&snapshot.checkpoint, left_out, &snapshot.additions[left_out..]))
+        };
+        let encoded = self.durable().map(difference).unwrap_or_default();
         self.0.borrow_mut().exports[usize::from(peer)] = encoded.into();
         self.checkpointed()
     }
@@ -163,7 +169,11 @@ impl Checkpoints for MemoryStore {
     fn finish_import(&mut self) -> StoreResult<Checkpoint> {
         let inner = &mut *self.0.borrow_mut();
         let whole: Vec<u8> = inner.imported.drain(..).flat_map(|chunk| chunk.data).collect();
-        let snapshot: Rc<Snapshot> = decode(&whole).expect("the chunks of one transfer");
+        let (checkpoint, left_out, sent): (_, usize, Vec<_>) =
+            decode(&whole).expect("the chunks of one transfer");
+        let own = inner.durable.as_ref().map_or(&[][..], |snapshot| &snapshot.additions);
+        let kept = own.get(..left_out).expect("a snapshot left out what this replica lacks");
+        let snapshot = Rc::new(Snapshot { checkpoint, additions: [kept, &sent].concat() });
         inner.contents = Contents::of(&snapshot.additions);
         (inner.durable, inner.saving) = (Some(snapshot.clone()), None);
         Ok(snapshot.checkpoint.clone())

@@ -26,14 +26,20 @@ struct Source {
 
 impl Merge {
     pub fn new(shelf: &Shelf, inputs: &[Arc<Run>], number: u64) -> StoreResult<Self> {
-        let (first, last) = (inputs[0].label(), inputs[inputs.len() - 1].label());
-        let label = Label { number, tier: first.tier + 1, last_saved: last.last_saved, ..first };
+        let label = inputs.iter().map(|run| run.label()).fold(
+            Label { number, tier: inputs[0].label().tier + 1, ..inputs[0].label() },
+            |merged, input| Label {
+                tier: merged.tier.max(input.tier),
+                last_saved: merged.last_saved.max(input.last_saved),
+                ..merged
+            },
+        );
         let keys = inputs.iter().map(|run| run.description.keys).sum();
         let sources = inputs.iter().map(Source::new).collect::<StoreResult<_>>()?;
         Ok(Self { sources, output: RunWriter::new(shelf, label, keys)? })
     }
 
-    /// The tier of its inputs.
+    /// The tier of its oldest input.
     pub fn tier(&self) -> u8 {
         self.sources[0].run.label().tier
     }
@@ -63,6 +69,10 @@ impl Merge {
 
     pub fn finish(self, shelf: &Shelf) -> StoreResult<Arc<Run>> {
         self.output.finish(shelf)
+    }
+
+    pub fn abandon(self) -> StoreResult<()> {
+        self.output.abandon()
     }
 }
 

@@ -5,6 +5,7 @@
 //! manifest's business and not the library's, so an index is never ahead of its checkpoint.
 
 mod merge;
+mod pair;
 mod run;
 
 use std::sync::Arc;
@@ -13,7 +14,8 @@ use std::time::Duration;
 use hopwire_model::{StoreResult, Time};
 
 use self::merge::Merge;
-pub(crate) use self::run::{Checksums, Description, Run, Shelf};
+pub(crate) use self::pair::Indexes;
+pub(crate) use self::run::{Description, Run, Shelf};
 use self::run::{Label, Probe, RunWriter};
 
 const RUNS_PER_MERGE: usize = 4;
@@ -59,12 +61,12 @@ pub(crate) struct IndexWriter {
 }
 
 impl IndexWriter {
-    pub fn new(index: Index, shelf: Shelf, retention: Option<Duration>) -> Self {
+    fn new(index: Index, shelf: Shelf, retention: Option<Duration>) -> Self {
         Self { index, shelf, retention, merges: Vec::new(), retired: Vec::new() }
     }
 
     /// Adds a run of `items`, which are sorted and distinct. `now` is the newest record's time.
-    pub fn add<'a>(
+    fn add<'a>(
         &mut self,
         items: impl ExactSizeIterator<Item = (&'a [u8], u64)>,
         now: Time,
@@ -80,21 +82,32 @@ impl IndexWriter {
             self.index.0.push(writer.finish(&self.shelf)?);
         }
         if let Some(retention) = self.retention {
-            let is_read = |run: &Arc<Run>| self.merges.iter().any(|merge| merge.reads(run));
             let has_expired = |run: &Arc<Run>| run.label().last_saved < now - retention;
-            let expired = self.index.0.iter().take_while(|run| has_expired(run) && !is_read(run));
-            self.retired.extend(self.index.0.drain(..expired.count()));
+            let can_go = |run: &&Arc<Run>| has_expired(run) && !self.is_being_merged(run);
+            let expired = self.index.0.iter().take_while(can_go).count();
+            self.retired.extend(self.index.0.drain(..expired));
         }
         Ok(())
     }
 
+    /// Puts the runs of `newer` on top of these. Its merges will be begun again.
+    fn adopt(&mut self, mut newer: Self) -> StoreResult<()> {
+        self.index.0.append(&mut newer.index.0);
+        newer.discard()
+    }
+
+    fn discard(self) -> StoreResult<()> {
+        self.merges.into_iter().try_for_each(Merge::abandon)?;
+        self.retired.iter().chain(&self.index.0).try_for_each(|run| run.delete())
+    }
+
     /// For when a manifest that lists `self.index` is durable.
-    pub fn delete_retired(&mut self) -> StoreResult<()> {
+    fn delete_retired(&mut self) -> StoreResult<()> {
         self.retired.drain(..).try_for_each(|run| run.delete())
     }
 
     /// Does a few milliseconds of merging. Returns whether there was any to do.
-    pub fn merge_a_little(&mut self, numbers: &mut RunNumbers) -> StoreResult<bool> {
+    fn merge_a_little(&mut self, numbers: &mut RunNumbers) -> StoreResult<bool> {
         if let Some(inputs) = self.index.0.windows(RUNS_PER_MERGE).find(|w| self.should_merge(w)) {
             self.merges.push(Merge::new(&self.shelf, inputs, numbers.take())?);
             self.merges.sort_by_key(Merge::tier);
@@ -111,11 +124,17 @@ impl IndexWriter {
         Ok(true)
     }
 
+    fn is_being_merged(&self, run: &Arc<Run>) -> bool {
+        self.merges.iter().any(|merge| merge.reads(run))
+    }
+
     fn should_merge(&self, runs: &[Arc<Run>]) -> bool {
         let (first, last) = (runs[0].label(), runs[RUNS_PER_MERGE - 1].label());
         // Runs expire whole, so none may span much of the time for which keys are kept.
         let span = last.last_saved.since(first.first_saved);
-        runs.iter().all(|run| run.label().tier == first.tier)
+        // Newer runs have lower tiers, except where an import put large runs on small ones, which would
+        // wait for ever for more of their own kind.
+        runs.iter().all(|run| run.label().tier >= first.tier && !self.is_being_merged(run))
             && self.merges.iter().all(|merge| merge.tier() != first.tier)
             && self.retention.is_none_or(|retention| span <= retention / 2)
     }

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::fault::{At, damaged};
 
-const PIECE_BYTES: u64 = 512 << 10;
 /// Covers a table's list of sections, which the library parses before it has checked it.
 const TAIL_BYTES: u64 = 1024;
 /// Up to this size, a run's filter stays in memory. A larger one is read in parts through the
@@ -23,21 +22,21 @@ const TAIL_BYTES: u64 = 1024;
 const RESIDENT_KEYS_MAX: u64 = 4_000_000;
 const FILTER_BITS_PER_KEY: f32 = 12.0;
 
-/// Where one archive's runs are kept.
+/// Where the archive's runs are kept.
 #[derive(Clone)]
 pub(crate) struct Shelf {
     pub dir: PathBuf,
-    pub generation: u64,
-    pub cache: Arc<Cache>,
+    cache: Arc<Cache>,
 }
 
 impl Shelf {
-    pub fn new(data: &Path, generation: u64, cache: Arc<Cache>) -> Self {
-        Self { dir: Self::directory(data, generation), generation, cache }
+    pub fn new(data: &Path, cache_bytes: usize) -> Self {
+        let cache = Arc::new(Cache::with_capacity_bytes(cache_bytes as u64));
+        Self { dir: Self::directory(data), cache }
     }
 
-    pub fn directory(data: &Path, generation: u64) -> PathBuf {
-        data.join(format!("archive-{generation}"))
+    pub fn directory(data: &Path) -> PathBuf {
+        data.join("archive")
     }
 
     pub fn run_path(&self, number: u64) -> PathBuf {
@@ -62,25 +61,24 @@ pub(crate) struct Description {
     pub label: Label,
     pub keys: u64,
     is_resident: bool,
-    pub checksums: Checksums,
+    tail: Tail,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Checksums {
-    bytes: u64,
-    tail: u32,
-    /// One for each piece that a peer would be sent, so that damage is never passed on.
-    pieces: Vec<u32>,
+/// Where a run's file ends, and a checksum of its last bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Tail {
+    file_bytes: u64,
+    checksum: u32,
 }
 
-impl Checksums {
-    pub fn of(path: &Path) -> StoreResult<Self> {
+impl Tail {
+    fn of(path: &Path) -> StoreResult<Self> {
         let file = File::open(path).at(path)?;
-        let bytes = file.metadata().at(path)?.len();
-        let pieces = (0..bytes.div_ceil(PIECE_BYTES))
-            .map(|number| Ok(crc32fast::hash(&read_piece(&file, bytes, number).at(path)?)))
-            .collect::<StoreResult<_>>()?;
-        Ok(Self { bytes, tail: tail_checksum(&file, bytes).at(path)?, pieces })
+        let file_bytes = file.metadata().at(path)?.len();
+        let mut tail = vec![0; TAIL_BYTES.min(file_bytes) as usize];
+        let start = file_bytes - tail.len() as u64;
+        file.read_exact_at(&mut tail, start).at(path)?;
+        Ok(Self { file_bytes, checksum: crc32fast::hash(&tail) })
     }
 }
 
@@ -101,25 +99,19 @@ pub(crate) struct Run {
     pub description: Description,
     pub path: PathBuf,
     table: Table,
-    file: File,
 }
 
 impl Run {
     pub fn open(shelf: &Shelf, description: Description) -> StoreResult<Arc<Self>> {
         let path = shelf.run_path(description.label.number);
-        let file = File::open(&path).at(&path)?;
-        let Checksums { bytes, tail, .. } = description.checksums;
-        if file.metadata().at(&path)?.len() != bytes
-            || tail_checksum(&file, bytes).at(&path)? != tail
-        {
+        if Tail::of(&path)? != description.tail {
             return Err(damaged(&path, "its end is not as it was written"));
         }
         let (unchecked, cache) = (Checksum::from_raw(0), shelf.cache.clone());
         let pin = description.is_resident;
         let table =
-            Table::recover(path.clone(), unchecked, 0, shelf.generation, cache, None, pin, pin)
-                .at(&path)?;
-        Ok(Arc::new(Self { description, path, table, file }))
+            Table::recover(path.clone(), unchecked, 0, 0, cache, None, pin, pin).at(&path)?;
+        Ok(Arc::new(Self { description, path, table }))
     }
 
     pub fn label(&self) -> Label {
@@ -144,19 +136,6 @@ impl Run {
 
     pub(super) fn scan(&self) -> StoreResult<Scanner> {
         self.table.scan().at(&self.path)
-    }
-
-    pub fn piece_count(&self) -> u64 {
-        self.description.checksums.pieces.len() as u64
-    }
-
-    pub fn piece(&self, number: u64) -> StoreResult<Vec<u8>> {
-        let checksums = &self.description.checksums;
-        let piece = read_piece(&self.file, checksums.bytes, number).at(&self.path)?;
-        if crc32fast::hash(&piece) != checksums.pieces[number as usize] {
-            return Err(damaged(&self.path, format_args!("bad piece {number}")));
-        }
-        Ok(piece)
     }
 
     pub fn delete(&self) -> StoreResult<()> {
@@ -201,20 +180,12 @@ impl RunWriter {
     pub fn finish(self, shelf: &Shelf) -> StoreResult<Arc<Run>> {
         let Self { label, path, writer, keys, is_resident, value: _ } = self;
         writer.finish().at(&path)?;
-        Run::open(shelf, Description { label, keys, is_resident, checksums: Checksums::of(&path)? })
+        Run::open(shelf, Description { label, keys, is_resident, tail: Tail::of(&path)? })
     }
-}
 
-fn read_piece(file: &File, file_bytes: u64, number: u64) -> std::io::Result<Vec<u8>> {
-    let start = number * PIECE_BYTES;
-    let mut piece = vec![0; file_bytes.saturating_sub(start).min(PIECE_BYTES) as usize];
-    file.read_exact_at(&mut piece, start).map(|()| piece)
-}
-
-fn tail_checksum(file: &File, file_bytes: u64) -> std::io::Result<u32> {
-    let mut tail = vec![0; TAIL_BYTES.min(file_bytes) as usize];
-    let start = file_bytes - tail.len() as u64;
-    file.read_exact_at(&mut tail, start).map(|()| crc32fast::hash(&tail))
+    pub fn abandon(self) -> StoreResult<()> {
+        fs::remove_file(&self.path).at(&self.path)
+    }
 }
 
 #[cfg(test)]
@@ -226,11 +197,7 @@ mod tests {
     const KEYS: u64 = 8000;
 
     fn shelf(dir: &Path) -> Shelf {
-        Shelf {
-            dir: dir.into(),
-            generation: 0,
-            cache: Arc::new(Cache::with_capacity_bytes(1 << 20)),
-        }
+        Shelf { dir: dir.into(), cache: Arc::new(Cache::with_capacity_bytes(1 << 20)) }
     }
 
     /// Holds the even numbers, and is laid out as a run too large to stay in memory is.

@@ -71,7 +71,7 @@ fn forgotten_receipts_leave_the_disk() {
     let dir = scratch();
     let mut store = open(dir.path()).store;
     for index in 1..=50 {
-        store.record(key(index), id_at(index * 3000), &record(index)).unwrap();
+        add_record(&mut store, index, index * 3000);
         save(&mut store, index).unwrap();
     }
     let files = files_under(dir.path());
@@ -85,7 +85,7 @@ fn an_export_stays_the_same_while_the_store_moves_on() {
     reference.change(&mut store, rng, 300);
     save(&mut store, 1).unwrap();
     assert_eq!(store.export(1, 0).unwrap(), None);
-    assert_eq!(store.begin_export(1).unwrap(), checkpoint(1).position);
+    assert_eq!(store.begin_export(1, 0).unwrap(), checkpoint(1).position);
     let first = chunks(&mut store).unwrap();
     assert_eq!(first.iter().position(|chunk| chunk.is_last), Some(first.len() - 1));
 
@@ -94,51 +94,7 @@ fn an_export_stays_the_same_while_the_store_moves_on() {
         save(&mut store, index).unwrap();
     }
     assert_eq!(chunks(&mut store).unwrap(), first);
-    import(&mut store, &first).unwrap();
-    assert_eq!(chunks(&mut store).unwrap(), first);
+
     store.end_export(1);
     assert_eq!(store.export(1, 0).unwrap(), None);
-}
-
-#[test]
-fn an_import_changes_nothing_until_it_replaces_everything() {
-    let (dirs, rng) = ([scratch(), scratch()], &mut ChaCha8Rng::seed_from_u64(2));
-    let (mut source, mut theirs) = (open(dirs[0].path()).store, Reference::default());
-    let (mut store, mut ours) = (open(dirs[1].path()).store, Reference::default());
-    for index in 1..=7 {
-        theirs.change(&mut source, rng, 100);
-        save(&mut source, index).unwrap();
-    }
-    source.begin_export(1).unwrap();
-    let chunks = chunks(&mut source).unwrap();
-    ours.change(&mut store, rng, 300);
-    save(&mut store, 1).unwrap();
-
-    (0..).zip(&chunks).for_each(|(number, chunk)| store.import(number, chunk).unwrap());
-    ours.check(&mut store, rng).unwrap();
-    drop(store);
-    let mut store = open(dirs[1].path()).store;
-    ours.check(&mut store, rng).unwrap();
-
-    store.import(0, &chunks[0]).unwrap();
-    ours.change(&mut store, rng, 100);
-    store.begin_checkpoint(checkpoint(2)).unwrap();
-    assert_eq!(import(&mut store, &chunks).unwrap(), checkpoint(7));
-    assert_eq!(store.checkpointed().unwrap(), checkpoint(7).position);
-    theirs.check(&mut store, rng).unwrap();
-    theirs.change(&mut store, rng, 100);
-    save(&mut store, 8).unwrap();
-    drop(store);
-    assert!(!dirs[1].path().join("data/archive-0").exists());
-    theirs.check(&mut open(dirs[1].path()).store, rng).unwrap();
-}
-
-#[test]
-fn a_checkpoint_of_an_empty_archive_travels_too() {
-    let dirs = [scratch(), scratch()];
-    let mut source = open(dirs[0].path()).store;
-    save(&mut source, 6).unwrap();
-    source.begin_export(1).unwrap();
-    import(&mut open(dirs[1].path()).store, &chunks(&mut source).unwrap()).unwrap();
-    assert_eq!(open(dirs[1].path()).checkpoint, Some(checkpoint(6)));
 }

@@ -20,7 +20,7 @@ fn filled(dir: &Path, seed: u64) -> (FileStore, Reference) {
 }
 
 fn exported(store: &mut FileStore) -> StoreResult<Vec<Chunk>> {
-    store.begin_export(1)?;
+    store.begin_export(1, 0)?;
     chunks(store)
 }
 
@@ -84,7 +84,7 @@ fn a_shortened_or_missing_file_gives_damage_or_right_answers() {
 fn a_merge_reports_damage_and_does_not_launder_it() {
     let dir = scratch();
     let (mut store, _) = filled(dir.path(), 0);
-    let run = dir.path().join("data/archive-0/run-0");
+    let run = dir.path().join("data/archive/run-0");
     let mut bytes = fs::read(&run).unwrap();
     bytes[50] ^= 1;
     fs::write(&run, bytes).unwrap();
@@ -101,7 +101,11 @@ fn spoiled_chunks_are_refused_and_leave_the_store_as_it_was() {
     let sound = exported(&mut filled(scratch().path(), 10).0).unwrap();
     let foreign = exported(&mut filled(scratch().path(), 20).0).unwrap();
     let dir = scratch();
-    let (_, reference) = filled(dir.path(), 0);
+    // The beginning of the sound one's history, so that only the spoiling can be why it is refused.
+    let (mut store, mut reference) = (open(dir.path()).store, Reference::default());
+    reference.change(&mut store, &mut ChaCha8Rng::seed_from_u64(11), 40);
+    save(&mut store, 1).unwrap();
+    drop(store);
     let files = files_under(dir.path());
     for number in 0..sound.len() {
         let mut flipped = sound[number].data.to_vec();
@@ -116,6 +120,7 @@ fn spoiled_chunks_are_refused_and_leave_the_store_as_it_was() {
             assert_eq!(files_under(dir.path()), files);
         }
     }
+    import(&mut open(dir.path()).store, &sound).unwrap();
 }
 
 #[test]

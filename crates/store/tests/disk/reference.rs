@@ -28,13 +28,17 @@ pub fn id_at(time: u64) -> HistoryId {
     HistoryId { time: Time(time), serial: time + 1 }
 }
 
-pub fn key(number: u64) -> ReceiptKey {
-    ReceiptKey(*Digest::of_encoded(&number).0.first_chunk().unwrap())
+fn key(number: u64) -> ReceiptKey {
+    record(number, 0).call.receipt_key()
 }
 
-pub fn record(time: u64) -> Record {
+pub fn add_record(store: &mut FileStore, number: u64, time: u64) {
+    store.record(key(number), id_at(time), &record(number, time)).unwrap();
+}
+
+fn record(number: u64, time: u64) -> Record {
     let caller = Caller { role: Role::Member, name: "acme".into() };
-    let (message, key) = ("pay".into(), time.to_string().into());
+    let (message, key) = ("pay".into(), number.to_string().into());
     Record {
         call: Call { object: object(0), message, arguments: vec![7; 20].into(), caller, key },
         program: Digest::default(),
@@ -110,11 +114,11 @@ impl Reference {
 
     /// Out of order, and sometimes with the key of a receipt that has been forgotten.
     fn add_record(&mut self, store: &mut FileStore, rng: &mut impl Rng) {
-        let (key, time) = (key(rng.random_range(0..500)), self.clock + rng.random_range(0..100));
-        if self.receipt(key).is_none() {
-            store.record(key, id_at(time), &record(time)).unwrap();
-            self.records.insert(key, (id_at(time), record(time)));
-            self.items.push(Item::Record(id_at(time), record(time)));
+        let (number, time) = (rng.random_range(0..500), self.clock + rng.random_range(0..100));
+        if self.receipt(key(number)).is_none() {
+            add_record(store, number, time);
+            self.records.insert(key(number), (id_at(time), record(number, time)));
+            self.items.push(Item::Record(id_at(time), record(number, time)));
             self.newest_record = self.newest_record.max(Time(time));
         }
     }

@@ -1,0 +1,197 @@
+//! One replica's checkpoint, carried to another that lags.
+
+use hopwire_model::{Checkpoints, Chunk, StoreError};
+use hopwire_store::FileStore;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+use crate::files::{files_under, open, scratch, tiny};
+use crate::reference::*;
+
+/// Replicas with the same seed make the same changes, as those with the same log do.
+struct Replica {
+    store: FileStore,
+    reference: Reference,
+    log: ChaCha8Rng,
+    dir: TempDir,
+}
+
+impl Replica {
+    fn new(seed: u64) -> Self {
+        let (dir, log) = (scratch(), ChaCha8Rng::seed_from_u64(seed));
+        Self { store: open(dir.path()).store, reference: Reference::default(), log, dir }
+    }
+
+    fn apply(&mut self, changes: u32) {
+        self.reference.change(&mut self.store, &mut self.log, changes);
+    }
+
+    fn apply_and_save(&mut self, changes: u32, index: u64) {
+        self.apply(changes);
+        save(&mut self.store, index).unwrap();
+    }
+
+    fn chunks_for(&mut self, peer: &Self) -> Vec<Chunk> {
+        self.store.begin_export(1, peer.store.archived()).unwrap();
+        chunks(&mut self.store).unwrap()
+    }
+
+    fn catch_up(&mut self, leader: &Self, chunks: &[Chunk]) {
+        import(&mut self.store, chunks).unwrap();
+        (self.reference, self.log) = (leader.reference.clone(), leader.log.clone());
+    }
+
+    fn restarted(self) -> Self {
+        drop(self.store);
+        Self { store: open(self.dir.path()).store, ..self }
+    }
+
+    fn check(&mut self) {
+        self.reference.check(&mut self.store, &mut self.log.clone()).unwrap();
+    }
+
+    fn runs(&self) -> usize {
+        files_under(self.dir.path())
+            .iter()
+            .filter(|p| p.to_string_lossy().contains("/run-"))
+            .count()
+    }
+}
+
+fn take_some(store: &mut FileStore, chunks: &[Chunk]) {
+    (0..).zip(chunks).for_each(|(number, chunk)| store.import(number, chunk).unwrap());
+}
+
+#[test]
+fn a_replica_is_sent_what_it_missed_and_not_the_whole_archive() {
+    let [mut leader, mut follower] = [0, 0].map(Replica::new);
+    leader.apply_and_save(5000, 1);
+    follower.apply_and_save(4990, 1);
+    leader.apply_and_save(100, 2);
+
+    let missed = (leader.store.archived() - follower.store.archived()) as usize;
+    let chunks = leader.chunks_for(&follower);
+    let sent: usize = chunks.iter().map(|chunk| chunk.data.len()).sum();
+    assert!(sent < missed + checkpoint(2).memory.len() + 4 * tiny().block_bytes, "{sent} bytes");
+    follower.catch_up(&leader, &chunks);
+    follower.check();
+}
+
+#[test]
+fn replicas_that_catch_up_from_each_other_by_turns_answer_as_the_reference_does() {
+    for seed in 0..8 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [mut leader, mut follower] = [seed, seed].map(Replica::new);
+        for index in (0..40).step_by(4) {
+            let [saved, unsaved, missed] = [200, 50, 1500].map(|most| rng.random_range(0..most));
+            follower.apply_and_save(saved, index + 1);
+            follower.apply(unsaved);
+            leader.apply_and_save(rng.random_range(0..=saved), index + 2);
+            leader.apply_and_save(saved + unsaved + missed, index + 3);
+
+            let chunks = leader.chunks_for(&follower);
+            follower.catch_up(&leader, &chunks);
+            assert_eq!(follower.store.checkpointed().unwrap().index, index + 3);
+            if rng.random() {
+                follower = follower.restarted();
+            }
+            follower.check();
+            (leader, follower) = (follower, leader);
+        }
+    }
+}
+
+#[test]
+fn an_import_changes_nothing_until_it_is_finished() {
+    let [mut leader, mut follower] = [2, 2].map(Replica::new);
+    leader.apply_and_save(3000, 7);
+    follower.apply_and_save(300, 1);
+    let (chunks, files) = (leader.chunks_for(&follower), files_under(follower.dir.path()));
+
+    take_some(&mut follower.store, &chunks);
+    follower.check();
+    let mut follower = follower.restarted();
+    follower.check();
+    assert_eq!(files_under(follower.dir.path()), files);
+
+    // The log reaches it after all, while half of the import is in its file.
+    take_some(&mut follower.store, &chunks[..chunks.len() / 2]);
+    follower.apply_and_save(2000, 2);
+    follower.check();
+    let mut follower = follower.restarted();
+    follower.check();
+
+    follower.apply(100);
+    follower.store.begin_checkpoint(checkpoint(3)).unwrap();
+    follower.catch_up(&leader, &chunks);
+    assert_eq!(follower.store.checkpointed().unwrap(), checkpoint(7).position);
+    follower.apply_and_save(100, 8);
+    follower.restarted().check();
+}
+
+#[test]
+fn a_replica_that_applies_and_saves_in_the_middle_of_an_import_still_finishes_it() {
+    let [mut leader, mut follower] = [3, 3].map(Replica::new);
+    leader.apply_and_save(3000, 7);
+    follower.apply_and_save(300, 1);
+    for (number, chunk) in (0..).zip(leader.chunks_for(&follower)) {
+        follower.store.import(number, &chunk).unwrap();
+        if number == 40 {
+            follower.apply_and_save(2000, 2);
+        }
+    }
+    assert_eq!(follower.store.finish_import().unwrap(), checkpoint(7));
+    follower.reference = leader.reference.clone();
+    follower.check();
+    follower.restarted().check();
+}
+
+#[test]
+fn imports_that_were_given_up_leave_no_runs_behind() {
+    let [mut leader, mut follower] = [4, 4].map(Replica::new);
+    leader.apply_and_save(4000, 1);
+    let chunks = leader.chunks_for(&follower);
+    (0..3).for_each(|_| take_some(&mut follower.store, &chunks));
+    follower.catch_up(&leader, &chunks);
+    let (runs, follower) = (follower.runs(), follower.restarted());
+    // A start deletes what the manifest does not list. Each index may have been in a merge.
+    assert!(runs <= follower.runs() + 4, "{runs} runs, of which {} count", follower.runs());
+}
+
+#[test]
+fn a_history_that_is_not_the_beginning_of_the_peers_is_damage() {
+    let mut leader = Replica::new(5);
+    leader.apply_and_save(400, 9);
+    // Saved and unsaved changes: another's, then its own but more than the leader has.
+    for (seed, saved, unsaved) in [(6, 100, 0), (6, 0, 100), (6, 800, 0), (5, 800, 0), (5, 0, 800)]
+    {
+        let mut follower = Replica::new(seed);
+        follower.apply_and_save(saved, 1);
+        follower.apply(unsaved);
+        let chunks = leader.chunks_for(&follower);
+        assert!(matches!(import(&mut follower.store, &chunks), Err(StoreError::Damaged(_))));
+    }
+}
+
+#[test]
+fn a_difference_long_before_the_blocks_that_are_sent_is_found() {
+    let [mut leader, mut follower] = [7, 7].map(Replica::new);
+    for (replica, number) in [(&mut leader, 1000), (&mut follower, 1001)] {
+        add_record(&mut replica.store, number, 0);
+        replica.apply_and_save(500, 1);
+    }
+    leader.apply_and_save(100, 2);
+    let chunks = leader.chunks_for(&follower);
+    assert!(matches!(import(&mut follower.store, &chunks), Err(StoreError::Damaged(_))));
+}
+
+#[test]
+fn a_checkpoint_of_an_empty_archive_travels_too() {
+    let [mut leader, mut follower] = [0, 0].map(Replica::new);
+    leader.apply_and_save(0, 6);
+    let chunks = leader.chunks_for(&follower);
+    follower.catch_up(&leader, &chunks);
+    drop(follower.store);
+    assert_eq!(open(follower.dir.path()).checkpoint, Some(checkpoint(6)));
+}
