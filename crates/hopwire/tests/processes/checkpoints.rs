@@ -7,7 +7,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
 
 use crate::damage;
-use crate::harness::{TestCluster, committed, eventually, replicas};
+use crate::harness::{TestCluster, committed, copy_dir, eventually, replicas};
 use crate::ledger::Ledger;
 
 const PAGE_BYTES: usize = 60_000;
@@ -17,19 +17,24 @@ struct Library(Vec<(String, String)>);
 
 impl Library {
     async fn fill(cluster: &TestCluster) -> Self {
+        let mut library = Self(Vec::new());
+        library.fill_beyond(cluster, 1).await;
+        library
+    }
+
+    async fn fill_beyond(&mut self, cluster: &TestCluster, index: u64) {
         let shelf = cluster.id_on(1, "page:shelf@home").await;
         let (_, home) = shelf.split_once('@').unwrap();
-        let mut pages = Vec::new();
+        let Self(pages) = self;
         for name in replicas(1) {
             let replica = cluster.client_of(&name);
-            while checkpoint(&replica).await <= 1 {
+            while checkpoint(&replica).await <= index {
                 let id = format!("page:{}@{home}", pages.len());
                 let text = Alphanumeric.sample_string(&mut rand::rng(), PAGE_BYTES);
                 committed(replica.send_with_key(&id, "open", &json!({"text": text}), "key").await);
                 pages.push((id, text));
             }
         }
-        Self(pages)
     }
 
     async fn check(&self, reader: &Client) {
@@ -56,6 +61,15 @@ async fn check_recovery_from_a_peers_checkpoint(spoil: fn(&Library, &Path)) {
     cluster.restart("c1-b").unwrap();
     cluster.wait_ready().await.unwrap();
 
+    check_restored(&cluster, &library, &ledger).await;
+    traffic.stop().await;
+    let victim = cluster.client_of("c1-b");
+    library.check(&victim).await;
+    ledger.audit(&victim).await;
+}
+
+/// That `c1-b` has taken a peer's checkpoint, answers rightly, and can be half of a majority.
+async fn check_restored(cluster: &TestCluster, library: &Library, ledger: &Ledger) {
     let victim = cluster.client_of("c1-b");
     library.check(&victim).await;
     eventually("the replica to be restored", async || {
@@ -65,9 +79,37 @@ async fn check_recovery_from_a_peers_checkpoint(spoil: fn(&Library, &Path)) {
     .await;
     cluster.kill("c1-c").unwrap();
     ledger.wait_for_commits(20).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_keeps_its_history_and_is_sent_the_rest() {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let traffic = ledger.start_traffic(&cluster.client, 2);
+    let mut library = Library::fill(&cluster).await;
+    let (disk, backup) = (cluster.folder().data_dir("c1-b"), tempfile::tempdir().unwrap());
+    cluster.kill("c1-b").unwrap();
+    copy_dir(&disk, &backup.path().join("disk"));
+    cluster.restart("c1-b").unwrap();
+    cluster.wait_ready().await.unwrap();
+
+    // The first checkpoint may have been begun already. The second trims all that the backup has.
+    let victim = cluster.client_of("c1-b");
+    for _ in 0..2 {
+        let last = victim.node_status().await.unwrap()["consensus"]["applied"].as_u64().unwrap();
+        library.fill_beyond(&cluster, last).await;
+    }
+    cluster.kill("c1-b").unwrap();
+    std::fs::remove_dir_all(&disk).unwrap();
+    copy_dir(&backup.path().join("disk"), &disk);
+    cluster.restart("c1-b").unwrap();
+    cluster.wait_ready().await.unwrap();
+
+    check_restored(&cluster, &library, &ledger).await;
     traffic.stop().await;
     library.check(&victim).await;
     ledger.audit(&victim).await;
+    assert!(!disk.join("damaged-1").exists(), "its history was not the beginning of its peers'");
 }
 
 #[tokio::test]

@@ -82,7 +82,7 @@ impl Books {
         drop(store);
         let (theirs, ours) = (data_dir.join("data"), scratch.path().join("data"));
         fs::remove_dir_all(theirs.join("archive")).unwrap();
-        copy_dir(&ours.join("archive"), &theirs.join("archive-0"));
+        copy_dir(&ours.join("archive"), &theirs.join("archive"));
         fs::copy(ours.join("manifest"), theirs.join("manifest")).unwrap();
     }
 
