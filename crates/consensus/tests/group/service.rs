@@ -154,6 +154,18 @@ fn a_short_absence_needs_no_snapshot() {
 }
 
 #[test]
+fn a_snapshot_leaves_out_all_that_the_follower_has_saved() {
+    let mut world = busy(1, small_log());
+    world.crash(2);
+    let saved = world.machine(2).disk.checkpoint.position.index;
+    assert!(saved > 0);
+    world.run(5000);
+    world.start(2);
+    world.run_until(2000, |world| world.status(2).counters.snapshots_installed == 1).unwrap();
+    assert_eq!(world.process(2).unwrap().store.left_out, saved);
+}
+
+#[test]
 fn one_snapshot_is_enough_however_long_it_takes_over_a_bad_link() {
     let mut world = World::new(1);
     (world.tuning, world.snapshot_chunks) = (small_log(), 500);

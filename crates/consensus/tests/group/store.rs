@@ -7,6 +7,8 @@ use hopwire_model::{Checkpoint, Checkpoints, Chunk, LogPosition, StoreResult};
 pub struct MemoryStore {
     pub durable: Checkpoint,
     pub saving: Option<Checkpoint>,
+    /// How much of the archive the last snapshot that it took left out.
+    pub left_out: u64,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
     exports: [Vec<Chunk>; 3],
@@ -76,7 +78,7 @@ impl Checkpoints for MemoryStore {
         self.saving = None;
         let (left_out, checkpoint): (u64, _) = postcard::from_bytes(&chunks[0].data).unwrap();
         assert!(left_out <= self.archived(), "a snapshot left out what this replica lacks");
-        self.durable = checkpoint;
+        (self.left_out, self.durable) = (left_out, checkpoint);
         Ok(self.durable.clone())
     }
 }

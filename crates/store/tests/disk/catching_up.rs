@@ -1,12 +1,12 @@
 //! One replica's checkpoint, carried to another that lags.
 
-use hopwire_model::{Checkpoints, Chunk, StoreError};
+use hopwire_model::{Archive, Checkpoints, Chunk, StoreError, Write};
 use hopwire_store::FileStore;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
-use crate::files::{files_under, open, scratch, tiny};
+use crate::files::{RETENTION, files_under, open, scratch, tiny};
 use crate::reference::*;
 
 /// Replicas with the same seed make the same changes, as those with the same log do.
@@ -194,4 +194,58 @@ fn a_checkpoint_of_an_empty_archive_travels_too() {
     follower.catch_up(&leader, &chunks);
     drop(follower.store);
     assert_eq!(open(follower.dir.path()).checkpoint, Some(checkpoint(6)));
+}
+
+#[test]
+fn chunks_that_begin_beyond_what_a_replica_has_saved_are_refused() {
+    let [mut leader, mut earlier_life] = [8, 8].map(Replica::new);
+    leader.apply_and_save(1000, 9);
+    earlier_life.apply_and_save(500, 2);
+    let chunks = leader.chunks_for(&earlier_life);
+    // What is unsaved may be in its file, but is in no index that the import would be laid on.
+    for unsaved in [0, 600] {
+        let mut follower = Replica::new(8);
+        follower.apply_and_save(100, 1);
+        follower.apply(unsaved);
+        assert!(matches!(import(&mut follower.store, &chunks), Err(StoreError::Damaged(_))));
+    }
+}
+
+#[test]
+fn a_transfer_with_blocks_missing_from_its_middle_is_refused() {
+    let [mut leader, mut ahead, mut follower] = [9, 9, 9].map(Replica::new);
+    leader.apply_and_save(1000, 9);
+    ahead.apply_and_save(500, 1);
+    let mut chunks = leader.chunks_for(&ahead);
+    chunks[0] = leader.chunks_for(&follower).remove(0);
+    assert!(matches!(import(&mut follower.store, &chunks), Err(StoreError::Damaged(_))));
+}
+
+#[test]
+fn a_forgotten_receipt_stays_forgotten_after_an_import_without_records() {
+    let [mut leader, mut follower] = [0, 0].map(Replica::new);
+    for (replica, objects) in [(&mut leader, 200), (&mut follower, 100)] {
+        add_record(&mut replica.store, 1, 0);
+        add_record(&mut replica.store, 2, 2 * RETENTION.as_nanos() as u64);
+        for object in (0..objects).map(object) {
+            let entry = entry_after(None, &object, Write::Put("x".into()), 1);
+            replica.store.append(&object, entry).unwrap();
+        }
+        save(&mut replica.store, objects.into()).unwrap();
+    }
+    let chunks = leader.chunks_for(&follower);
+    follower.catch_up(&leader, &chunks);
+    let is_kept = |number| follower.store.receipt(key(number)).unwrap().is_some();
+    assert_eq!([1, 2].map(is_kept), [false, true]);
+}
+
+#[test]
+fn an_export_stays_the_same_while_its_store_catches_up() {
+    let [mut leader, mut follower, empty] = [10, 10, 10].map(Replica::new);
+    leader.apply_and_save(3000, 9);
+    follower.apply_and_save(300, 1);
+    let exported = follower.chunks_for(&empty);
+    let imported = leader.chunks_for(&follower);
+    follower.catch_up(&leader, &imported);
+    assert_eq!(chunks(&mut follower.store).unwrap(), exported);
 }

@@ -28,7 +28,7 @@ pub fn id_at(time: u64) -> HistoryId {
     HistoryId { time: Time(time), serial: time + 1 }
 }
 
-fn key(number: u64) -> ReceiptKey {
+pub fn key(number: u64) -> ReceiptKey {
     record(number, 0).call.receipt_key()
 }
 
