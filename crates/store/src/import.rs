@@ -15,7 +15,7 @@ use crate::export::{Ending, Piece};
 use crate::fault::damaged;
 use crate::frame;
 use crate::history::Kind;
-use crate::index::{Indexes, RunNumbers};
+use crate::index::{Indexes, KEY_BYTES, RunNumbers};
 
 /// Bounds the memory for what is not yet indexed, and the last sync, which the replica waits for.
 const BLOCKS_PER_RUN: usize = 32;
@@ -93,12 +93,14 @@ impl Import {
     }
 }
 
-/// `None` if `body` is neither an entry nor a record.
+/// `None` if `body` is neither an entry nor a record that can be indexed.
 fn note(changes: &mut Changes, offset: u64, body: &[u8]) -> Option<()> {
     match decode_prefix(body).ok()? {
         (Kind::Entry, rest) => {
             let (object, _) = decode_prefix::<ObjectId>(rest).ok()?;
-            changes.appended.push(&object, offset);
+            KEY_BYTES
+                .contains(&object.as_str().len())
+                .then(|| changes.appended.push(&object, offset))?;
         }
         (Kind::Record, rest) => {
             let ((id, call), _) = decode_prefix::<(HistoryId, Call)>(rest).ok()?;
@@ -106,4 +108,53 @@ fn note(changes: &mut Changes, offset: u64, body: &[u8]) -> Option<()> {
         }
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::index::Shelf;
+
+    /// Gives an empty replica its first block, and indexes it.
+    fn take(block: Block) -> StoreResult<()> {
+        let dir = tempfile::tempdir().unwrap();
+        let files = Arc::new(BlockFiles::create(dir.path()).unwrap());
+        let (shelf, numbers) = (Shelf::new(dir.path(), 0), &mut RunNumbers(0));
+        std::fs::create_dir(&shelf.dir).unwrap();
+        let indexes = Indexes::new(Default::default(), &shelf, Duration::MAX);
+        let mut import = Import::start(files, Prefix::default(), indexes);
+        import.take(Piece::Block(block), numbers)?;
+        import.indexes.add(&import.unindexed, numbers)
+    }
+
+    fn block(data: &[u8]) -> Block {
+        Block::new(Prefix::default(), data.to_vec().into(), Default::default())
+    }
+
+    fn framed(value: &impl serde::Serialize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        frame::put(value, 0, &mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn a_block_is_taken_only_if_it_is_intact_and_made_of_whole_entries_and_records() {
+        let sound = framed(&(Kind::Entry, "cell:a"));
+        take(block(&sound)).unwrap();
+
+        let altered = Block { data: framed(&(Kind::Entry, "cell:b")).into(), ..block(&sound) };
+        let cut_short = (1..sound.len()).map(|length| block(&sound[..length]));
+        let unreadable = [
+            framed(&()),
+            framed(&(2u8, "cell:a")),
+            framed(&(Kind::Entry, "")),
+            framed(&(Kind::Entry, "a".repeat(1 << 16))),
+            framed(&(Kind::Record, HistoryId::default())),
+        ];
+        for block in cut_short.chain(unreadable.map(|data| block(&data))).chain([altered]) {
+            assert!(matches!(take(block), Err(StoreError::Damaged(_))));
+        }
+    }
 }

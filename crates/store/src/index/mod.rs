@@ -8,6 +8,7 @@ mod merge;
 mod pair;
 mod run;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ pub(crate) use self::run::{Description, Run, Shelf};
 use self::run::{Label, Probe, RunWriter};
 
 const RUNS_PER_MERGE: usize = 4;
+/// The library panics at a key of any other length.
+pub(crate) const KEY_BYTES: RangeInclusive<usize> = 1..=u16::MAX as usize;
 
 /// Oldest first.
 #[derive(Clone, Default)]
@@ -137,5 +140,83 @@ impl IndexWriter {
         runs.iter().all(|run| run.label().tier >= first.tier && !self.is_being_merged(run))
             && self.merges.iter().all(|merge| merge.tier() != first.tier)
             && self.retention.is_none_or(|retention| span <= retention / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    const RETENTION: Duration = Duration::from_nanos(1000);
+
+    struct Fixture {
+        shelf: Shelf,
+        numbers: RunNumbers,
+        _dir: tempfile::TempDir,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let dir = tempfile::tempdir().unwrap();
+            let shelf = Shelf::new(dir.path(), 0);
+            fs::create_dir(&shelf.dir).unwrap();
+            Self { shelf, numbers: RunNumbers(0), _dir: dir }
+        }
+
+        /// An index with a run for each time, which holds that time as its key.
+        fn index(&mut self, times: impl IntoIterator<Item = u64>) -> IndexWriter {
+            let mut writer =
+                IndexWriter::new(Index::default(), self.shelf.clone(), Some(RETENTION));
+            times.into_iter().for_each(|time| self.add(&mut writer, time));
+            writer
+        }
+
+        fn add(&mut self, writer: &mut IndexWriter, time: u64) {
+            let key = time.to_be_bytes();
+            writer.add([(&key[..], time)].into_iter(), Time(time), &mut self.numbers).unwrap();
+        }
+
+        /// The tiers, once there is nothing left to merge.
+        fn merge(&mut self, writer: &mut IndexWriter) -> Vec<u8> {
+            while writer.merge_a_little(&mut self.numbers).unwrap() {}
+            writer.index.0.iter().map(|run| run.label().tier).collect()
+        }
+    }
+
+    #[test]
+    fn small_runs_under_a_large_one_are_merged_into_it_and_it_stays_large() {
+        let mut fixture = Fixture::new();
+        let (mut own, mut imported) = (fixture.index(0..3), fixture.index(3..19));
+        assert_eq!(fixture.merge(&mut imported), [2]);
+        own.adopt(imported).unwrap();
+        assert_eq!(fixture.merge(&mut own), [2]);
+
+        (19..22).for_each(|time| fixture.add(&mut own, time));
+        assert_eq!(fixture.merge(&mut own), [2, 0, 0, 0]);
+    }
+
+    #[test]
+    fn a_merged_run_is_kept_for_as_long_as_the_newest_of_its_inputs_wherever_that_lay() {
+        let mut fixture = Fixture::new();
+        let (mut own, imported) = (fixture.index([100, 400]), fixture.index([200, 300]));
+        own.adopt(imported).unwrap();
+        assert_eq!(fixture.merge(&mut own), [1]);
+        for (now, expected) in [(1400, Some(400)), (1401, None)] {
+            fixture.add(&mut own, now);
+            assert_eq!(own.index.get(&400u64.to_be_bytes()).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn an_adopted_index_leaves_no_file_but_those_of_its_runs() {
+        let mut fixture = Fixture::new();
+        let (mut own, mut imported) = (fixture.index([]), fixture.index(0..8));
+        imported.merge_a_little(&mut fixture.numbers).unwrap();
+        let unfinished = Merge::new(&fixture.shelf, &imported.index.0[1..], fixture.numbers.take());
+        imported.merges.push(unfinished.unwrap());
+        own.adopt(imported).unwrap();
+        assert_eq!(fs::read_dir(&fixture.shelf.dir).unwrap().count(), own.index.0.len());
     }
 }
