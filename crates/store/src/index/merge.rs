@@ -39,9 +39,9 @@ impl Merge {
         Ok(Self { sources, output: RunWriter::new(shelf, label, keys)? })
     }
 
-    /// The tier of its oldest input.
+    /// The highest tier among its inputs, which says how long it will take.
     pub fn tier(&self) -> u8 {
-        self.sources[0].run.label().tier
+        self.sources.iter().map(|source| source.run.label().tier).fold(0, u8::max)
     }
 
     pub fn reads(&self, run: &Arc<Run>) -> bool {

@@ -135,10 +135,11 @@ impl IndexWriter {
         let (first, last) = (runs[0].label(), runs[RUNS_PER_MERGE - 1].label());
         // Runs expire whole, so none may span much of the time for which keys are kept.
         let span = last.last_saved.since(first.first_saved);
-        // Newer runs have lower tiers, except where an import put large runs on small ones, which would
-        // wait for ever for more of their own kind.
+        let highest = runs.iter().map(|run| run.label().tier).fold(0, u8::max);
+        // Newer runs have lower tiers, except where an import put large runs on small ones, which
+        // would wait for ever for more of their own kind.
         runs.iter().all(|run| run.label().tier >= first.tier && !self.is_being_merged(run))
-            && self.merges.iter().all(|merge| merge.tier() != first.tier)
+            && self.merges.iter().all(|merge| merge.tier() != highest)
             && self.retention.is_none_or(|retention| span <= retention / 2)
     }
 }
@@ -181,8 +182,12 @@ mod tests {
         /// The tiers, once there is nothing left to merge.
         fn merge(&mut self, writer: &mut IndexWriter) -> Vec<u8> {
             while writer.merge_a_little(&mut self.numbers).unwrap() {}
-            writer.index.0.iter().map(|run| run.label().tier).collect()
+            tiers(writer)
         }
+    }
+
+    fn tiers(writer: &IndexWriter) -> Vec<u8> {
+        writer.index.0.iter().map(|run| run.label().tier).collect()
     }
 
     #[test]
@@ -195,6 +200,19 @@ mod tests {
 
         (19..22).for_each(|time| fixture.add(&mut own, time));
         assert_eq!(fixture.merge(&mut own), [2, 0, 0, 0]);
+    }
+
+    #[test]
+    fn small_merges_do_not_wait_for_one_that_takes_in_a_large_run() {
+        let mut fixture = Fixture::new();
+        let (mut own, mut imported) = (fixture.index(0..3), fixture.index(3..19));
+        fixture.merge(&mut imported);
+        own.adopt(imported).unwrap();
+        own.merges.push(Merge::new(&fixture.shelf, &own.index.0, fixture.numbers.take()).unwrap());
+
+        (19..23).for_each(|time| fixture.add(&mut own, time));
+        own.merge_a_little(&mut fixture.numbers).unwrap();
+        assert_eq!(tiers(&own), [0, 0, 0, 2, 1]);
     }
 
     #[test]
