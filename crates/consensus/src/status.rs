@@ -69,13 +69,15 @@ pub struct Counters {
     /// 1 if the saved log did not fit the checkpoint, and some or all of it was dropped.
     pub logs_repaired: u64,
     pub snapshots_begun: u64,
+    /// Those that left out a part of the archive, which the follower had.
+    pub snapshots_shortened: u64,
     pub snapshots_abandoned: u64,
     pub snapshots_installed: u64,
     pub chunks_resent: u64,
 }
 
 impl Counters {
-    pub fn named(&self) -> [(&'static str, u64); 16] {
+    pub fn named(&self) -> [(&'static str, u64); 17] {
         [
             ("elections_won", self.elections_won),
             ("quorums_lost", self.quorums_lost),
@@ -90,6 +92,7 @@ impl Counters {
             ("disks_trusted", self.disks_trusted),
             ("logs_repaired", self.logs_repaired),
             ("snapshots_begun", self.snapshots_begun),
+            ("snapshots_shortened", self.snapshots_shortened),
             ("snapshots_abandoned", self.snapshots_abandoned),
             ("snapshots_installed", self.snapshots_installed),
             ("chunks_resent", self.chunks_resent),

@@ -226,6 +226,8 @@ impl Chunks {
     fn import(&self, edited: usize, edits: &[u8]) -> StoreResult<()> {
         let folder = tempfile::tempdir().unwrap();
         let mut store = hopwire_store::open(folder.path(), options()).unwrap().store;
+        // It lags, so the first chunks repeat what it has.
+        (1..=TRANSACTIONS / 4).try_for_each(|number| transact(&mut store, number))?;
         for (number, chunk) in self.0.iter().enumerate() {
             let mut body = chunk.data[HEADER_BYTES..].to_vec();
             if number == edited % self.0.len() {

@@ -32,7 +32,7 @@ impl Progress {
     fn report_changes(&mut self, status: &Status) {
         let restored = status.counters.get(&Counter::Restored).copied().unwrap_or(0);
         if restored > self.restored {
-            info!("took a peer's checkpoint in place of this disk's data");
+            info!("caught up from a peer's checkpoint");
         }
         if status.leader != self.leader {
             match status.leader {

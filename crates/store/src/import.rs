@@ -19,6 +19,9 @@ use crate::index::{Indexes, KEY_BYTES, RunNumbers};
 
 /// Bounds the memory for what is not yet indexed, and the last sync, which the replica waits for.
 const BLOCKS_PER_RUN: usize = 32;
+/// Runs are merged while the saver is idle, and on a fast link it never is. Each is an open file,
+/// and a filter to be asked at every miss.
+const RUNS_MAX: usize = 64;
 
 pub(crate) struct Import {
     files: Arc<BlockFiles>,
@@ -83,6 +86,7 @@ impl Import {
         if self.summaries.len().is_multiple_of(BLOCKS_PER_RUN) {
             self.files.sync()?;
             self.indexes.add(&self.unindexed.take(), numbers)?;
+            while self.indexes.runs() > RUNS_MAX && self.indexes.merge_a_little(numbers)? {}
             self.indexes.delete_retired()?;
         }
         Ok(())

@@ -120,6 +120,7 @@ impl Group {
             (None, None) => return Ok(()),
             (None, Some(archived)) => {
                 self.counters.snapshots_begun += 1;
+                self.counters.snapshots_shortened += u64::from(archived > 0);
                 self.snapshots.transfers_begun += 1;
                 Export::begin(peer, archived, self.snapshots.transfers_begun, self.now, store)?
             }

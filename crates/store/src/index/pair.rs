@@ -42,6 +42,10 @@ impl Indexes {
         self.receipts.discard()
     }
 
+    pub fn runs(&self) -> usize {
+        self.heads.index.0.len() + self.receipts.index.0.len()
+    }
+
     pub fn delete_retired(&mut self) -> StoreResult<()> {
         self.heads.delete_retired()?;
         self.receipts.delete_retired()

@@ -148,6 +148,17 @@ fn a_replica_that_applies_and_saves_in_the_middle_of_an_import_still_finishes_it
 }
 
 #[test]
+fn a_long_import_that_never_rests_does_not_pile_up_runs() {
+    let [mut leader, mut follower] = [8, 8].map(Replica::new);
+    leader.apply_and_save(100_000, 1);
+    let chunks = leader.chunks_for(&follower);
+    assert!(chunks.len() > 100 * 32, "too short to make a hundred runs");
+    follower.catch_up(&leader, &chunks);
+    let runs = follower.restarted().runs();
+    assert!(runs < 80, "{runs} runs");
+}
+
+#[test]
 fn imports_that_were_given_up_leave_no_runs_behind() {
     let [mut leader, mut follower] = [4, 4].map(Replica::new);
     leader.apply_and_save(4000, 1);
