@@ -43,6 +43,9 @@ pub struct Tuning {
     pub checkpoint_every_bytes: u64,
     /// The most log that is kept for a replica that lags. Beyond it, it needs a snapshot.
     pub retain_bytes: u64,
+    /// The most that is kept besides, for one that is taking a snapshot. If the transfer outlasts
+    /// that, it needs another, but only of what has been added since.
+    pub retain_more_bytes: u64,
     /// The most that one append carries, unless a single entry is larger.
     pub append_bytes: u64,
 }
@@ -61,6 +64,7 @@ impl Default for Tuning {
             checkpoint_every: Duration::from_secs(20),
             checkpoint_every_bytes: 16 << 20,
             retain_bytes: 64 << 20,
+            retain_more_bytes: 96 << 20,
             append_bytes: 256 << 10,
         }
     }

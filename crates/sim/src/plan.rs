@@ -143,9 +143,13 @@ pub(crate) enum Stream {
 
 /// Tiny limits force the paths that a real cluster takes once an hour.
 fn draw_tuning(random: &mut impl Rng) -> Tuning {
+    let checkpoint_every_bytes = random.pick(&[500, 5_000, 1 << 24]);
+    let (retain_bytes, retain_more_bytes) =
+        random.pick(&[(0, 1 << 26), (5_000, 0), (1 << 26, 1 << 26)]);
     Tuning {
-        checkpoint_every_bytes: random.pick(&[500, 5_000, 1 << 24]),
-        retain_bytes: random.pick(&[0, 5_000, 1 << 26]),
+        checkpoint_every_bytes,
+        retain_bytes,
+        retain_more_bytes,
         append_bytes: random.pick(&[1, 2_000, 1 << 18, 1 << 18]),
         handover_after: ms(random.pick(&[300, 3_000])),
         snapshot_patience: ms(random.pick(&[150, 700, 2_000])),

@@ -54,8 +54,8 @@ impl Snapshots {
         self.import = None;
     }
 
-    /// How much log `peer` may need beyond the usual limit. Were the log trimmed under a long
-    /// transfer, the follower would need another as soon as it was done, for ever.
+    /// How much log `peer` may need beyond the usual limit. Were the log trimmed under a
+    /// transfer, the follower would need another as soon as it was done.
     pub fn allowance(&self, peer: u8, log: &Log) -> u64 {
         let recipient = &self.recipients[usize::from(peer)];
         let piled_up = |export: &Export| log.bytes_after(export.progress().position.index);
@@ -88,7 +88,8 @@ impl Group {
     }
 
     fn end_export_if_over(&mut self, peer: u8, store: &mut impl Checkpoints) {
-        let behind = self.log().bytes_after(self.progress(peer).matched);
+        let matched = self.progress(peer).matched;
+        let behind = self.log().bytes_after(matched);
         let is_needed = self.needs_snapshot(peer);
         let recipient = &mut self.snapshots.recipients[usize::from(peer)];
         let Some(export) = &recipient.export else {
@@ -97,7 +98,7 @@ impl Group {
         };
         if recipient.is_cancelled {
             *recipient = Recipient::default();
-        } else if !is_needed {
+        } else if !is_needed || matched >= export.progress().position.index {
             *recipient = Recipient { backlog: behind, ..Recipient::default() };
         } else if export.idle_for(self.now) >= self.settings.tuning.snapshot_patience {
             *recipient = Recipient::default();
@@ -173,6 +174,7 @@ impl Group {
         self.raft.become_follower(term_and_vote.term, leader);
         self.disk.replace_log(Vec::new());
         self.applied = position;
+        self.snapshots.archived = store.archived();
         self.checkpoints.note_imported(position);
         self.counters.snapshots_installed += 1;
         self.events.push_back(Event::Restore(checkpoint));

@@ -89,8 +89,9 @@ impl Group {
     /// one that has fallen further behind than it is allowed.
     pub(super) fn unneeded_by_followers(&self) -> u64 {
         let unneeded_by = |peer| {
-            let allowed = self.snapshots.allowance(peer, self.log());
-            let allowed = allowed.saturating_add(self.settings.tuning.retain_bytes);
+            let Tuning { retain_bytes, retain_more_bytes, .. } = self.settings.tuning;
+            let more = self.snapshots.allowance(peer, self.log()).min(retain_more_bytes);
+            let allowed = retain_bytes.saturating_add(more);
             self.progress(peer).matched.max(self.log().index_leaving(allowed))
         };
         self.peers().map(unneeded_by).into_iter().fold(u64::MAX, u64::min)

@@ -182,6 +182,29 @@ fn one_snapshot_is_enough_however_long_it_takes_over_a_bad_link() {
 }
 
 #[test]
+fn a_transfer_that_outlasts_the_log_does_not_pin_it_and_is_followed_by_a_shorter_one() {
+    let mut world = World::new(1);
+    world.tuning = Tuning { retain_more_bytes: 10_000, ..small_log() };
+    world.snapshot_chunks = 2000;
+    SEATS.into_iter().for_each(|seat| world.start(seat));
+    world.weather.load = 0.2;
+    world.run(3000);
+    world.restart_with(2, Disk::default());
+    let has_installed = |world: &World| {
+        assert!(world.status(0).log_bytes < 22_000, "the log is pinned");
+        world.status(2).counters.snapshots_installed == 1
+    };
+    world.run_until(60_000, has_installed).unwrap();
+    let first = world.process(2).unwrap().store.durable.position.index;
+
+    world.run_until(1000, |world| world.status(2).receiving.is_some()).unwrap();
+    world.weather.load = 0.0;
+    world.run_until(60_000, |world| world.status(2).counters.snapshots_installed == 2).unwrap();
+    assert_eq!(world.process(2).unwrap().store.left_out, first);
+    world.run_until(60_000, |world| world.applied(2) == world.applied(0)).unwrap();
+}
+
+#[test]
 fn a_snapshot_for_a_follower_that_died_frees_the_log() {
     let mut world = busy(1, small_log());
     world.restart_with(2, Disk::default());
