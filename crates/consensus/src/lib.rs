@@ -24,6 +24,7 @@ mod settings;
 mod slow_disk;
 mod snapshot;
 mod status;
+mod uncommitted;
 
 pub use disk::founding_log;
 pub use event::Event;

@@ -295,11 +295,11 @@ impl<S: Store> Replica<S> {
                 // It went past the programs that wait here, so it is charged for them.
                 let sent = sent.saturating_sub(duty.backlog_delay(cx.now).as_nanos() as u64);
                 let lateness = self.lag.lateness() + duty.backlog_delay(cx.now);
-                cx.send(from, Message::Echo { life, sent, lateness });
+                cx.send(from, Message::Echo { life, sent, lateness, arrears: self.lag.arrears() });
             }
-            (Message::Echo { life, sent, lateness }, _) => {
+            (Message::Echo { life, sent, lateness, arrears }, _) => {
                 if life == self.life {
-                    self.lag.handle_echo(from.replica(), Moment(sent), lateness, cx.now);
+                    self.lag.handle_echo(from.replica(), Moment(sent), lateness, arrears, cx.now);
                 }
             }
             (Message::Bar(bar), _) => {
@@ -354,6 +354,7 @@ impl<S: Store> Replica<S> {
         self.probe_siblings();
         let (cx, lag) = (&mut self.cx, &mut self.lag);
         cx.beat = BEAT_MAX.min(lag.shortest_round_trip() / BEATS_PER_ROUND_TRIP);
+        lag.note_commit_wait(self.duty.group().commit_wait(cx.now));
         cx.is_behind = lag.lateness() > TICK;
         let quicker = lag.quicker_by(cx.thrift.relief_margin, cx.now);
         cx.relief = quicker.map(|other| cx.me.sibling(other)).collect();

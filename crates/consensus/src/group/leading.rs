@@ -10,6 +10,7 @@ use super::handing_over::Handover;
 use super::resigning::Comparison;
 use crate::library::{APPENDS_IN_FLIGHT, id_of};
 use crate::message::Rpc;
+use crate::uncommitted::Uncommitted;
 use crate::{Event, SEATS};
 
 /// The window for a follower that is far behind, whose appends are all of full size.
@@ -25,6 +26,7 @@ pub(super) struct Leadership {
     log_ends: [u64; 2],
     /// When each follower was last heard.
     heard_at: [Option<Moment>; SEATS],
+    uncommitted: Uncommitted,
     pub disks: Comparison,
     pub handover: Handover,
 }
@@ -44,6 +46,12 @@ impl Leadership {
 }
 
 impl Group {
+    /// For a leader, how long its oldest entry that is not yet committed has waited.
+    pub fn commit_wait(&self, now: Moment) -> Duration {
+        let wait = |it: &Leadership| it.uncommitted.longest_wait(self.raft.raft_log.committed, now);
+        self.leadership.as_ref().map_or(Duration::ZERO, wait)
+    }
+
     /// Begins or ends a leadership if the library has.
     pub(super) fn note_role(&mut self) {
         match (self.raft.state == StateRole::Leader, self.leadership.is_some()) {
@@ -55,6 +63,7 @@ impl Group {
                     heartbeat_at: self.now,
                     log_ends: [0; 2],
                     heard_at: [None; SEATS],
+                    uncommitted: Uncommitted::default(),
                     disks: Comparison::default(),
                     handover: Handover::new(self.now),
                 });
@@ -73,6 +82,8 @@ impl Group {
     pub(super) fn advance_leadership(&mut self) {
         self.resign_if_unfit();
         let Some(leadership) = &mut self.leadership else { return };
+        let log = &self.raft.raft_log;
+        leadership.uncommitted.note(log.last_index(), log.committed, self.now);
         let is_heartbeat_due = self.now >= leadership.heartbeat_at;
         if is_heartbeat_due {
             leadership.heartbeat_at = self.now + self.settings.tuning.heartbeat;

@@ -4,7 +4,9 @@
 //! less the shortest ever seen is their lag. A follower probes its leader, which is how an
 //! overloaded leader slows every region. A dead sibling gives no reading, and so causes no alarm.
 //!
-//! A node that is far behind gets no readings either, so it also times its own turns.
+//! A node that is far behind gets no readings either, so it also times its own turns. And no probe
+//! waits for a disk, or behind entries that a leader has yet to send. So a leader also times its
+//! commits, and tells its followers by how much they are overdue: its **arrears**.
 
 use std::time::Duration;
 
@@ -12,6 +14,9 @@ use hopwire_model::{Moment, REPLICAS};
 
 const PROBE_WHEN_BUSY: Duration = Duration::from_millis(25);
 const PROBE_WHEN_QUIET: Duration = Duration::from_millis(1_000);
+/// What a commit may take beyond its round trip. It leaves room for slow disks and a distant
+/// follower, and yet a vote that takes this long is not withdrawn.
+const COMMIT_SLACK: Duration = Duration::from_millis(200);
 const READING_LIFE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -23,6 +28,7 @@ pub struct Lag {
     watching_since: Option<Moment>,
     /// How late the last two ticks were.
     lateness: [Duration; 2],
+    arrears: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +39,7 @@ struct Sibling {
     heard_at: Moment,
     /// How late its own turns are.
     lateness: Duration,
+    arrears: Duration,
 }
 
 impl Lag {
@@ -55,17 +62,33 @@ impl Lag {
         self.lateness = [self.lateness[1], lateness];
     }
 
-    pub fn handle_echo(&mut self, replica: u8, sent: Moment, lateness: Duration, now: Moment) {
+    pub fn note_commit_wait(&mut self, wait: Duration) {
+        self.arrears = wait.saturating_sub(self.shortest_round_trip() + COMMIT_SLACK);
+    }
+
+    pub fn handle_echo(
+        &mut self,
+        replica: u8,
+        sent: Moment,
+        lateness: Duration,
+        arrears: Duration,
+        now: Moment,
+    ) {
         let round_trip = now.since(sent);
-        let first =
-            Sibling { shortest: round_trip, latest: [round_trip; 2], heard_at: now, lateness };
+        let first = Sibling {
+            shortest: round_trip,
+            latest: [round_trip; 2],
+            heard_at: now,
+            lateness,
+            arrears,
+        };
         let sibling = self.siblings[usize::from(replica)].get_or_insert(first);
         sibling.shortest = sibling.shortest.min(round_trip);
         sibling.latest = match self.watching_since {
             Some(since) if sent >= since => [sibling.latest[1], round_trip],
             _ => [sibling.shortest; 2],
         };
-        (sibling.heard_at, sibling.lateness) = (now, lateness);
+        (sibling.heard_at, sibling.lateness, sibling.arrears) = (now, lateness, arrears);
     }
 
     /// Lag that outlasts the refusal of nearly all work is not a queue: the link has got longer.
@@ -77,8 +100,14 @@ impl Lag {
 
     /// A leader needs only the quicker of its followers.
     pub fn current(&self, now: Moment) -> Duration {
-        let heard = self.siblings.iter().flatten().filter(|sibling| sibling.is_fresh(now));
-        heard.map(Sibling::lag).min().unwrap_or_default().max(self.lateness())
+        let heard = || self.siblings.iter().flatten().filter(|sibling| sibling.is_fresh(now));
+        let queueing = heard().map(Sibling::lag).min().unwrap_or_default();
+        let arrears = heard().map(|sibling| sibling.arrears).fold(self.arrears, Duration::max);
+        queueing.max(self.lateness()).max(arrears)
+    }
+
+    pub fn arrears(&self) -> Duration {
+        self.arrears
     }
 
     /// To the nearer sibling, or zero until one has answered.

@@ -60,6 +60,8 @@ pub enum Message {
         sent: u64,
         /// How late the sender's own turns are.
         lateness: Duration,
+        /// If it leads, by how much its commits are overdue.
+        arrears: Duration,
     },
     /// The sender has room only for ranks below this.
     Bar(Rank),

@@ -1,5 +1,6 @@
 mod adds;
 mod ahead;
+mod arrears;
 mod backlog;
 mod catching_up;
 mod clock;
