@@ -41,6 +41,7 @@ Read these in order.
 | [Writing programs](writing-programs.md) | Tests are transcripts, traps know their line, and Rust is a second language | The same source built different bytes the second time |
 | [Letters](letters.md) | A letter is an object, and its delivery destroys it | A second run at the owner could have dropped one in silence |
 | [Access](access.md) | Hashes of tokens on every node, and ownership as a field | Read as a rival would read it, Tallyhall let a buyer take from the seller |
+| [What TLS costs](what-tls-costs.md) | Nothing changed but the measure | Changes to admission. The one that spared large firms also spared a greedy one |
 | [The clients](the-client.md) | Never say `aborted` without proof | A proxy's 503 could pass for an abort |
 | [The front door](the-front-door.md) | Clients get a thread of their own, and no batched protocol | Every request went out in two packets |
 | [The audit](the-audit.md) | Replay each transaction against the recorded past, so in parallel | An acknowledged deployment is not yet in force everywhere |

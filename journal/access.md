@@ -65,6 +65,7 @@ now hold only as much as it leaves free, and a large answer keeps its room until
 
 ## What it costs
 **The aim of under 10% is missed:** [the last figure](../docs/results-one-machine.md#what-tls-and-the-later-features-cost) is 13%.
+[What TLS costs](what-tls-costs.md) takes that apart.
 [Offered 35,000 a second](../docs/results-one-machine.md),
 as a stand-in for the sustained rate, `--tls --members` settled 9%, 39% and 23% less than plain, on a
 host that was short of CPU. The earlier figures below had promised better. They are of CPU for each
