@@ -85,3 +85,27 @@ fn a_clock_that_stays_blurred_delays_a_transaction_and_does_not_turn_it_away() {
         assert!(world.coverage().times(Counter::ClockBlurred) > 0);
     }
 }
+
+/// An answer that was slow to come back leaves the lower bound too low instead, and with it the
+/// horizon, which then lies below identifiers that clients have already seen.
+#[test]
+fn identifiers_follow_real_time_at_a_gateway_whose_horizon_is_in_the_past() {
+    let mut world = stage();
+    let [cell, _, other_cell] = open_cells(&mut world);
+    let node = ControllerId(1).replicas()[0];
+    let answered = world.now() + ms(2_000);
+    world.crash(node, Death::Killed, ms(1));
+    world.cut(&NodeId::DIRECTORY, &[node], Cut { until: answered, holds_messages: true });
+    world.run_for(ms(260));
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.cut(&[node], &NodeId::DIRECTORY, cut);
+    world.run_for(ms(1_840));
+
+    let [first, second] = [(GATEWAY, cell), (node, other_cell)].map(|(gateway, cell)| {
+        let answer = world.ask(gateway, append(&[&cell], "append"));
+        let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
+        receipt.history_id
+    });
+    assert!(first < second, "{first:?} was acknowledged before {second:?} began");
+    assert!(world.coverage().times(Counter::ClockBlurred) > 0);
+}
