@@ -17,9 +17,10 @@ Read these in order.
 | [Finishing at the owner](finishing-at-the-owner.md) | Run a rewrite again at the hot object's leader, and lend it a second hot object | Queued locks, built first, only made the failure orderly. Shorter turns did not make two hot objects scale |
 | [Overload](overload.md) | Give each caller a window, and let what exceeds it wait outside | We blamed resends for a collapse to 5%, but the gate had been open |
 | [CPU per transaction](cpu-per-transaction.md) | A busy node rests between turns | The aim of 300 µs is missed. Relaying looked like a large gain in overload, and was 3% |
-| [Sixty controllers](sixty-controllers.md) | The job at its full size, on separate machines | One firm's controller sets the limit, so five times the machines give 1.6 times the rate |
+| [Sixty controllers](sixty-controllers.md) | The job at its full size, on separate machines | One firm's controller sets the limit, so five times the machines give 1.2 times the rate |
 | [Packets](packets.md) | The busiest replica talks to its region through four aides | The first funnel closed whenever it was needed most |
 | [Staying upright](staying-upright.md) | Ration each turn, and let nothing be repeated because it is slow | Averages showed a half-idle thread, and hid a cycle of elections |
+| [Catching up](catching-up.md) | Send a lagging replica only the history that it lacks | The run that confirmed it collapsed, and our first two guesses at why were wrong |
 | [Against PostgreSQL](against-postgresql.md) | Compare with the sharded PostgreSQL that its own experts would write | Its CPU went on flushes, not on messages as guessed. Its hot rows cap `skewed` on any hardware |
 
 ## Foundations

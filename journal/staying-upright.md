@@ -77,8 +77,7 @@ the cluster healed in the end. A follower that lacks what its leader had committ
 ago now passes programs on. A scenario pins that. [The one run since](../docs/results-sixty-controllers.md#faults-at-40000-a-second)
 was short of processor throughout, so the gain is not shown on real machines.
 
-**Not done:** catching up by the difference. A replica that misses 64 MB of log is sent its controller's
-whole archive, by the leader, which has the least time for it.
+That replica was being sent its whole archive. It now [catches up by the difference](catching-up.md).
 
 ## A fault of the harness
 

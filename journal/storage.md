@@ -112,7 +112,7 @@ Its times, 16 to 21 µs for the caller, cannot be compared with those above at t
   ones go through a 30 MB cache. That bounds memory and restart time, but misses will get dearer as
   a day's receipts (285 million at peak) outgrow it. The run above is only half an hour of peak.
 - If the disk falls about 128 MB behind, the replica's thread waits for it.
-- A peer that needs a checkpoint is sent the whole archive, even if it has most of it.
+- A peer that needed a checkpoint was at first sent the whole archive. [Now it gets what it lacks](catching-up.md).
 
 ## How it is tested
 Against references in memory, with restarts, exports and imports; and with flipped bits, truncation

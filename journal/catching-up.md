@@ -1,0 +1,101 @@
+# Catching up
+
+## The problem
+
+On [sixty controllers](../docs/results-sixty-controllers.md#faults-at-40000-a-second), a region that had
+been away for 15 s cost transactions for a minute after it came back. The busiest controller writes 64 MB
+of log in six seconds, and keeps no more. So its returning replica needed a snapshot, and a snapshot was
+the whole archive: every block of history and every run of both indexes, of which it lacked a few per cent.
+After a day at that rate it would have been half a terabyte.
+
+## The options
+
+Only the last was built. The figures for the others are estimates from that controller's rates: about
+8 MB a second of log, 6 of history, and indexes a twentieth the size of the history.
+
+| Option | For an absence of a minute, after a day | Why not |
+|---|---|---|
+| Keep more log in memory | 500 MB of memory | Any limit is some outage's length, and a replica is to fit in 1 GB |
+| Read old log back from the disk | 500 MB sent, and every ruling applied again | The log is written to be read once, at a start. And the follower must apply faster than a leader that is nearly full |
+| Send the missing history, and the leader's indexes | 360 MB, and 25 GB | Still in proportion to history |
+| Send the missing history, and only the leader's newer runs | Usually little, but a merge can make the newest run the whole index | |
+| **Send the missing history, and let the receiver index it** | 360 MB | Built (`0650a44`) |
+
+## Why it works
+
+Replicas apply the same log, so they append the same frames in the same order, and a lagging replica's
+history file is the beginning of its leader's. We had never relied on that, and did not know it to be true.
+The simulator compared replicas object by object. It now compares their order too, and no seed objected.
+On real processes, `cmp` found the three files of each controller equal over 250 to 320 MB.
+
+It is still checked, not assumed:
+
+- **A block's checksum is of the whole file up to its end.** Replicas end their blocks in different places,
+  so a checksum of checksums, as we had, could not be compared. The leader starts at the block that holds
+  the follower's last byte, and so one comparison covers everything before it.
+- **Each byte of the file is written once.** The import writes in place, beyond what any manifest counts. The
+  replica may go on applying meanwhile, and whichever comes second must find the same bytes there.
+- A difference is damage. The disk is set aside, and the replica starts again from nothing.
+
+An empty disk is the case where everything is missing. So indexes never travel, and the code that sent
+them went, with the numbered generations of the archive.
+
+@TABLE
+
+On twelve controllers and 39 machines, a region was cut off for 20 s at 40,000 a second. Its busiest
+replica had about 1.5 GB of history, and took the rest in 4 s. One second of the return had 5% late.
+
+## What a reader found
+
+Somebody who had not written it planted 24 bugs. The tests caught 13, and ten more once they were
+sharpened. The last is a missing sync, which only a cut of power can show. They also found:
+
+- A block with good checksums and an empty object's name made the index's library panic.
+- An import lays large runs on top of small ones, which would never have been merged. The rule that mended
+  that let one huge merge hold up all the small ones.
+- Merging waits for the writer to be idle, which on a fast link it never is: 715 MB left 88 runs. Merging at
+  every block left 17, and took twice as long. It now merges only above 64.
+
+## The run that was to confirm it found two more faults
+
+In that same run we emptied a follower of the busiest controller. After 8 s, **no transaction that needed
+that controller settled, for the 33 s to the end**, and its leader grew to 1.5 GB.
+
+**The leader kept all the log that piled up during a transfer.** That was deliberate, for otherwise a follower
+would have needed another whole snapshot as soon as it had one, for ever. But a day's history would take
+hours to send, and the leader would have died of it. A second snapshot is now only the difference, and each
+is shorter than the last if the link is faster than the history grows. So the leader keeps at most 96 MB more.
+
+**Admission could not see slow commits.** The counters said that the leader had gone on voting Yes, about
+30,000 times a second, and that the votes had been withdrawn. We tried to make it happen again:
+
+| Beside the emptied follower | Result |
+|---|---|
+| Four controllers at 25,000 a second | All within 2 s |
+| At 31,000, which filled the other follower's thread | Its gate held back 3% of one region |
+| The leader's link capped at 300 Mbit/s | The same, 17% |
+| Twelve controllers at 40,000 again, on other hosts | All within 2 s. 550 MB took 17 s |
+| The other follower's disk capped at 12 MB/s | **The same collapse:** 58% of all settled, against 57% |
+
+Our first guesses, the leader's processor and its link, were both wrong, or at least not enough. The gates
+watch probes, and no probe waits for a disk. With one useful follower, commits fell 5 s behind while the leader
+admitted all that it could judge. Whether a disk was the cause the first time, we do not know. A log thread
+that gets no processor would look the same, and that leader's machine was the busiest.
+
+So a leader now times its commits, and what they take beyond a round trip and 200 ms counts as lag, at its
+followers too (`abc2ee9`). With that disk capped, one run of 20 s each:
+
+| | Cold within 2 s | Entries not yet committed | Votes a second | The leader's log grew by |
+|---|---|---|---|---|
+| Before | 58% | 170 to 510, and never fewer | 18,000 to 34,000 | 173 MB |
+| After | 66% | Back under 20 between stalls | 750 to 21,000 | 73 MB |
+
+About half of the traffic does not need that controller, so of what does, about a sixth settled before and
+a third after. **That is a recovery, not a cure.** A disk so slow stalls for seconds at each checkpoint, and
+the gate takes seconds more to open again.
+
+## What is left
+
+- The leader sends the history, at 15 to 40 MB a second on those machines. The other follower has more time.
+- A transfer that is interrupted starts again from the receiver's last checkpoint.
+- None of this has run on sixty controllers.
