@@ -40,8 +40,6 @@ It is still checked, not assumed:
 An empty disk is the case where everything is missing. So indexes never travel, and the code that sent
 them went, with the numbered generations of the archive.
 
-@TABLE
-
 On twelve controllers and 39 machines, a region was cut off for 20 s at 40,000 a second. Its busiest
 replica had about 1.5 GB of history, and took the rest in 4 s. One second of the return had 5% late.
 
@@ -93,6 +91,11 @@ followers too (`abc2ee9`). With that disk capped, one run of 20 s each:
 About half of the traffic does not need that controller, so of what does, about a sixth settled before and
 a third after. **That is a recovery, not a cure.** A disk so slow stalls for seconds at each checkpoint, and
 the gate takes seconds more to open again.
+
+**It costs something on disks that are always very slow.** In the simulator, at 1,000 a second on one controller,
+syncs of 70 ms lose nothing. At 100 ms only 600 a second settle, and at 150 ms 550, where all did without the
+rule. A slack of 400 ms made those 1,000 and 750. We kept 200: a gate steering to 500 ms leaves a vote
+almost no time before it is withdrawn, and such disks are a hundred times slower than [sizing](../docs/sizing.md) asks.
 
 ## What is left
 
