@@ -97,6 +97,10 @@ syncs of 70 ms lose nothing. At 100 ms only 600 a second settle, and at 150 ms 5
 rule. A slack of 400 ms made those 1,000 and 750. We kept 200: a gate steering to 500 ms leaves a vote
 almost no time before it is withdrawn, and such disks are a hundred times slower than [sizing](../docs/sizing.md) asks.
 
+Its first form failed 2 seeds of 20,000. A quiet follower probes once a second, so it believed arrears that had
+long been made good, and turned away the first request after a fault. The probes' own readings already had a
+rule for that, four lines away.
+
 ## What is left
 
 - The leader sends the history, at 15 to 40 MB a second on those machines. The other follower has more time.

@@ -84,11 +84,11 @@ impl Lag {
         };
         let sibling = self.siblings[usize::from(replica)].get_or_insert(first);
         sibling.shortest = sibling.shortest.min(round_trip);
-        sibling.latest = match self.watching_since {
-            Some(since) if sent >= since => [sibling.latest[1], round_trip],
-            _ => [sibling.shortest; 2],
+        (sibling.latest, sibling.arrears) = match self.watching_since {
+            Some(since) if sent >= since => ([sibling.latest[1], round_trip], arrears),
+            _ => ([sibling.shortest; 2], Duration::ZERO),
         };
-        (sibling.heard_at, sibling.lateness, sibling.arrears) = (now, lateness, arrears);
+        (sibling.heard_at, sibling.lateness) = (now, lateness);
     }
 
     /// Lag that outlasts the refusal of nearly all work is not a queue: the link has got longer.
@@ -136,5 +136,29 @@ impl Sibling {
 
     fn lag(&self) -> Duration {
         self.latest[0].min(self.latest[1]).saturating_sub(self.shortest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ARREARS: Duration = Duration::from_millis(300);
+
+    fn at(milliseconds: u64) -> Moment {
+        Moment(0) + Duration::from_millis(milliseconds)
+    }
+
+    #[test]
+    fn a_leaders_arrears_count_only_while_the_next_probe_would_soon_correct_them() {
+        let mut lag = Lag::default();
+        lag.handle_echo(0, at(0), Duration::ZERO, ARREARS, at(60));
+        assert_eq!(lag.current(at(60)), Duration::ZERO);
+
+        lag.watch_closely(true, at(100));
+        lag.handle_echo(0, at(90), Duration::ZERO, ARREARS, at(150));
+        assert_eq!(lag.current(at(150)), Duration::ZERO);
+        lag.handle_echo(0, at(100), Duration::ZERO, ARREARS, at(160));
+        assert_eq!(lag.current(at(160)), ARREARS);
     }
 }
