@@ -26,6 +26,8 @@ class Faults:
                 self.lose_the_only_other_copy,
             ]
         }  # fmt: skip
+        self.usual = list(self.deck)
+        self.deck["fall_far_behind"] = self.fall_far_behind  # It is slow, so it is dealt only if named.
 
     def run(self, seconds, names):
         deadline, hand = time.monotonic() + seconds, []
@@ -138,6 +140,14 @@ class Faults:
                     self.spoil([forgetful], self.any_disk_fault())
                 time.sleep(3.5)
 
+    def fall_far_behind(self):
+        """Under a crowd of 8,000 on three controllers, their leaders' logs no longer reach back to these."""
+        controllers = self.random.sample(self.cluster.controllers(), 3)
+        paused, killed, lone = (self.cluster.group(each)[1] for each in controllers)
+        # The cut is made first and lifted last, because a paused node cannot be told of it.
+        with self.isolated([lone]), self.paused([paused]), self.killed([killed]):
+            time.sleep(80)
+
     def swap_disks(self, harm):
         victims = self.one_of_each_group()[: self.random.randint(2, 4)]
         with self.killed(victims):
@@ -148,10 +158,13 @@ class Faults:
         self._notes += [f"{node.name}: {harm(node)}" for node in nodes]
 
     def isolate(self, nodes, seconds=None):
+        with self.isolated(nodes):
+            self.linger(seconds)
+
+    def isolated(self, nodes):
         others = self.all_but(nodes)
         cuts = {node: others for node in nodes} | {other: nodes for other in others}
-        with self.cut(cuts, f"cut off {names(nodes)}"):
-            self.linger(seconds)
+        return self.cut(cuts, f"cut off {names(nodes)}")
 
     @contextmanager
     def killed(self, nodes):
