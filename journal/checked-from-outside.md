@@ -22,7 +22,7 @@ behind. So half the requests are sent once only, and their fate is read from rec
 
 ## Can it fail?
 
-`--self-test` makes a real record tell each of 58 lies, and the promise concerned must catch each. But
+`--self-test` makes a real record tell each of 59 lies, and the promise concerned must catch each. But
 those lies come from the judge's own author. So the real server was also made to lose commits. In a
 scratch copy of the check, nodes were restarted with `--trust-disk-and-risk-losing-commits`, and
 `lose_the_only_other_copy` always restored an old disk. With two such faults and 3,347 transactions,
@@ -51,7 +51,16 @@ nothing of speed. Three things turned up on the way, the first at 9230d24 and th
 
 After the last fixes, three of the runs were repeated on 26275e6, once each and with the same seeds. The homed
 one had a crowd of 3,000 a second rather than 10,000, because the machine was shared. The run with sixteen
-controllers was not repeated.
+controllers was not repeated. Those three, and one with a crowd of 8,000, ran again on 331a3a3 and, after one more
+fix, on aad67ff. In the last run on separate machines the directory's replicas had one core each rather than two.
+
+Two things showed in the nodes' logs, and broke no promise:
+
+- **Damage is found only when it is read.** Two flipped bits in old history were noticed 53 s and 117 s after
+  their disks came back, and then repaired. [operating.md](../docs/operating.md) had said that such a node is
+  `NOT READY` from the start, and now says what happens.
+- **A replica can say that it is ready just before it has caught up.** After 80 s away, the two that had not
+  been restarted did so about 0.7 s before they finished catching up from a peer's checkpoint. No answer was stale.
 
 A cluster that was killed whole served again after 6.4 to 7.9 s, as documented. A revoked token last
 worked 5.4 s after its revocation, against a limit of 10. One firm was stopped at exactly 200,000 timers.
@@ -101,6 +110,11 @@ Each was the check's own mistake.
   it. It now takes the request that posted the letter.
 - The refused `deliver` above was called a transaction that nobody sent. The judge now allows one
   only if it has no entries and the letter had ended before it, and a corruption pins that.
+- The first run of `fall_far_behind` (seed 36, on 331a3a3) gave up because c0-b "would not take its cuts". The
+  fault paused a replica, and only then asked every node to cut off another. The seed draws controller 0 for the
+  pause, and c0-b answered nobody from then on, while the other live nodes did. The cut is now made first and
+  lifted last. Somebody who had written neither version checked that this is as strict: the same three replicas
+  are away for the same 80 s, and the judge is unchanged. It then passed on aad67ff, with the same seed and crowd.
 
 ## What is weak
 
