@@ -1,7 +1,7 @@
 # CPU per transaction
 
 **The aim** was 40,000 a second on one 32-core machine, at 300 µs of server CPU each.
-**Both are missed in [the latest runs](../docs/results-one-machine.md#the-sustained-rate),** which sustained 34,000 at 599 µs.
+**[The latest runs](../docs/results-one-machine.md#the-sustained-rate) kept up with 40,000 six times of seven, and missed the CPU,** at 526 to 542 µs.
 The machine below once kept up with 40,000 for 30 s, at 527 µs.
 Before pacing it kept up with 20,000 and not with 30,000, and with pacing alone 30,000 took 720 µs.
 
