@@ -64,7 +64,7 @@ requests had the same flaw: about 530 stalled bodies from one firm would have fi
 now hold only as much as it leaves free, and a large answer keeps its room until the client has read it.
 
 ## What it costs
-**The aim of under 10% is missed:** [the last figure](../docs/results-one-machine.md#what-tls-and-the-later-features-cost) is 13%.
+**The aim of under 10% is missed:** [the last figure](../docs/results-one-machine.md#what-tls-and-the-later-features-cost) is about 11%.
 [What TLS costs](what-tls-costs.md) takes that apart.
 [Offered 35,000 a second](../docs/results-one-machine.md),
 as a stand-in for the sustained rate, `--tls --members` settled 9%, 39% and 23% less than plain, on a

@@ -40,6 +40,19 @@ It is still checked, not assumed:
 An empty disk is the case where everything is missing. So indexes never travel, and the code that sent
 them went, with the numbered generations of the archive.
 
+    scripts/measure-catch-up OLD NEW --history 130 --pause 45 --after 25
+
+That is three controllers at 8,000 a second with 30 ms links. The two versions ran at the same time on eight cores
+each, three times, and changed cores once. The follower had 435 MB of 568, and every request was in time.
+
+| | Caught up after, s | Cold p99, ms |
+|---|---|---|
+| The whole archive (`942e268`) | 11.2, 11.7, 11.7 | 215, 219, 219 |
+| The difference (`aad67ff`) | 3.1, 3.6, 3.6 | 215, 218, 218 |
+
+The first grows with the history, and the second only with the absence. With a pause of 25 s the log sometimes
+still reached back, and the old version then took 2.6 and 3.2 s by replaying it.
+
 On twelve controllers and 39 machines, a region was cut off for 20 s at 40,000 a second. Its busiest
 replica had about 1.5 GB of history, and took the rest in 4 s. One second of the return had 5% late.
 

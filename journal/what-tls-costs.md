@@ -89,6 +89,9 @@ a budget of 150 s. With about ten steps each, on this machine, **these do not sh
 rougher staircase of eight steps put TLS alone at 0%, members alone at +6% and both at -3%. So members alone are
 within the noise, though in the last row they twice failed at rates that plain had passed, with no more CPU.
 
+On all 32 cores, with nothing else running, [three runs](../docs/results-one-machine.md#what-tls-and-the-later-features-cost) gave
+-5.2%, -16.7% and -11.9%. The aim is missed.
+
 ## Not tried
 
 - **Records of our own,** sealed in place with the keys that rustls agreed, or by the kernel. The first could save at most
