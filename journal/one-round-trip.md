@@ -15,6 +15,9 @@ The longer the trip, the staler the first read.
 - **B: the follower beside the coordinator reports the vote** (`6d057fa`). The leader syncs before it
   replicates, so a follower that has synced too knows that a majority has.
 
+A rests on two rules, and a bug was planted in each, at `aad67ff`. When leaders trusted what a follower had only
+read, 404 of 600 seeds failed. When a follower that had fallen behind ran programs anyway, its scenario did.
+
 B needs one condition that the starting design left out: the follower must know of a leader. Without
 it 86 of 3,000 seeds fail; see [disks-that-lie.md](disks-that-lie.md). Taking locks while hopping was
 not built. In the models made before the project it was no faster than the first version's design.
