@@ -14,7 +14,7 @@ use crate::api::{Answer, Counter, Counters, Failure, Ticket};
 use crate::links::Links;
 use crate::message::{Message, Run};
 use crate::replica::{Output, Settings};
-use crate::timing::FUTURE_SLACK;
+use crate::timing::{FUTURE_SLACK, Timing};
 use crate::trace::Tracer;
 use crate::traffic::{Company, Funnel, Reminders, Thrift};
 
@@ -25,6 +25,7 @@ pub struct Context {
     pub topology: Topology,
     pub letters_max: usize,
     pub thrift: Thrift,
+    pub timing: Timing,
     pub now: Moment,
     pub directory: Subscriber,
     pub links: Links,
@@ -53,16 +54,17 @@ pub struct Context {
 
 impl Context {
     pub fn new(settings: &Settings, catalog: Option<Catalog>, now: Moment) -> Self {
-        let Settings { me, topology, seed, tolerance, thrift, letters_max, .. } = *settings;
+        let Settings { me, topology, seed, tolerance, thrift, timing, letters_max, .. } = *settings;
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         Self {
             me,
             topology,
             letters_max,
             thrift,
+            timing,
             now,
             directory: Subscriber::new(me, topology, random.random(), catalog, now),
-            links: Links::new(me, topology),
+            links: Links::new(me, topology, timing),
             company: Company::default(),
             funnel: Funnel::new(topology.nodes().len()),
             reminders: Reminders::new(topology.controllers),

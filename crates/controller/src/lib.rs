@@ -35,4 +35,5 @@ pub use api::{
 pub use message::{Errand, Message, Standing};
 pub use owner::{Holdup, replay};
 pub use replica::{Output, Replica, Saved, Settings};
+pub use timing::Timing;
 pub use traffic::Thrift;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use hopwire_model::{ControllerId, Moment, NodeId, REPLICAS, Topology};
 
 use crate::hearing::Hearing;
-use crate::timing::{PING_AFTER, SUSPECT_AFTER};
+use crate::timing::Timing;
 
 #[derive(Clone, Copy, Default)]
 enum Link {
@@ -32,17 +32,19 @@ pub struct Links {
     watched: BTreeSet<NodeId>,
     leaders: Vec<NodeId>,
     pub hearing: Hearing,
+    timing: Timing,
 }
 
 impl Links {
-    pub fn new(me: NodeId, topology: Topology) -> Self {
+    pub fn new(me: NodeId, topology: Topology, timing: Timing) -> Self {
         let leader = |controller: ControllerId| topology.preferred_leader(controller.replicas()[0]);
         Self {
             me,
             links: vec![Link::Quiet; topology.nodes().len()],
             watched: BTreeSet::new(),
             leaders: topology.controller_ids().map(leader).collect(),
-            hearing: Hearing::default(),
+            hearing: Hearing::new(timing),
+            timing,
         }
     }
 
@@ -78,17 +80,18 @@ impl Links {
 
     /// The nodes to ping now.
     pub fn tick(&mut self, now: Moment) -> Vec<NodeId> {
+        let Timing { ping_after, suspect_after, .. } = self.timing;
         let (mut due, mut fallen_silent) = (Vec::new(), Vec::new());
         self.watched.retain(|&node| {
             let link = &mut self.links[usize::from(node.0)];
             *link = match *link {
                 Link::Quiet => return false,
-                Link::Awaited { since } if now >= since + PING_AFTER => Link::Pinged { at: now },
-                Link::Pinged { at } if now >= at + SUSPECT_AFTER => {
+                Link::Awaited { since } if now >= since + ping_after => Link::Pinged { at: now },
+                Link::Pinged { at } if now >= at + suspect_after => {
                     fallen_silent.push(node);
                     Link::Suspect { pinged: now }
                 }
-                Link::Suspect { pinged } if now >= pinged + SUSPECT_AFTER => {
+                Link::Suspect { pinged } if now >= pinged + suspect_after => {
                     Link::Suspect { pinged: now }
                 }
                 _ => return true,

@@ -17,7 +17,7 @@ use crate::duty::Duty;
 use crate::gateway::Gateway;
 use crate::message::Message;
 use crate::owner::{Holdup, Owner};
-use crate::timing::{BEAT_MAX, BEATS_PER_ROUND_TRIP, TICK};
+use crate::timing::{BEAT_MAX, BEATS_PER_ROUND_TRIP, TICK, Timing};
 use crate::trace::Trace;
 use crate::traffic::Thrift;
 
@@ -30,6 +30,7 @@ pub struct Settings {
     /// The operator's word that the disk is current, so that it need not wait for both peers.
     pub trust_disk: bool,
     pub tuning: hopwire_consensus::Tuning,
+    pub timing: Timing,
     /// A controller's room for waiting letters.
     pub letters_max: usize,
     pub tolerance: Tolerance,

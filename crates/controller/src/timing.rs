@@ -1,5 +1,7 @@
-//! Every timeout of the transaction layer. Only [`LOAN_SPAN`] bears on safety. They suit links of
-//! up to about 100 ms one way.
+//! Every timeout of the transaction layer. Only [`LOAN_SPAN`] bears on safety.
+//!
+//! The constants are the grain of time and what all nodes must agree on. The rest is a [`Timing`],
+//! so that the simulator can draw it at random and make rare paths common.
 
 use std::time::Duration;
 
@@ -11,6 +13,8 @@ const fn ms(milliseconds: u64) -> Duration {
 pub const TICK: Duration = ms(10);
 /// How often the store is asked for a stretch that it is gathering.
 pub const STRETCH_POLL: Duration = ms(1);
+/// The least time between two raisings of the floor for readers.
+pub const FLOOR_EVERY: Duration = ms(2);
 
 /// How long a message that no client waits for may wait for company.
 pub const UNHURRIED_BEAT: Duration = ms(20);
@@ -22,63 +26,100 @@ pub const BEAT_MAX: Duration = ms(4);
 /// How many beats an entry waits if it has nothing but outcomes.
 pub const BEATS_FOR_OUTCOMES: u32 = 4;
 
-/// Silence from a node that owes us work, after which it is pinged.
-pub const PING_AFTER: Duration = ms(150);
-/// Silence after a ping, after which a node is avoided.
-pub const SUSPECT_AFTER: Duration = ms(300);
-/// How long after it was given work a node is pinged even if it is not silent.
-pub const PROVE_AFTER: Duration = ms(1_000);
-
-/// How long an unanswered prepare, withdrawal, inquiry or read waits to be sent again.
-pub const RESEND_AFTER: Duration = ms(200);
-/// How long a program may be away before a second copy is launched. Doubles each time.
-pub const RELAUNCH_AFTER: Duration = ms(500);
-/// How long after its launch a program may still send prepares ahead. Later its gateway may have
-/// launched another, which would only meet this one's holds.
-pub const AHEAD_WITHIN: Duration = ms(300);
-/// How long a program waits in one place before it goes home with the reason, or a read is dropped.
-pub const RUN_PATIENCE: Duration = ms(1_000);
-/// How long a replica that lost its leader expects an election to bring a new one.
-pub const ELECTION_PATIENCE: Duration = ms(1_200);
-
-/// How long a prepare waits for younger holders before it gets a No.
-pub const PREPARE_PATIENCE: Duration = ms(400);
-/// The same for a decider. It may be waiting for a voter that waits for it, so it outlasts that
-/// voter and the news of its No. Otherwise both would fail, and meet again.
-pub const DECIDER_PATIENCE: Duration = ms(600);
-/// How long a coordinator waits for votes before it withdraws.
-pub const WITHDRAW_AFTER: Duration = ms(600);
-/// How long a participant waits for an outcome before it asks the others.
-pub const INQUIRE_AFTER: Duration = ms(800);
-const _: () = assert!(WITHDRAW_AFTER.as_nanos() < INQUIRE_AFTER.as_nanos());
-
-/// How long a reservation lasts if its transaction is not heard from.
-pub const RESERVATION_LIFE: Duration = ms(500);
-/// How long a transaction is tried again before the client is told what stands in its way.
-pub const GIVE_UP_AFTER: Duration = ms(1_500);
-/// How long after it began a transaction may expect to be still queueing for a hot object.
-pub const QUEUE_PATIENCE: Duration = ms(900);
-/// How long after it began a transaction may still get a loan. Its decider may have to wait too,
-/// and the client is to hear within two seconds.
-pub const LAST_LOAN: Duration = ms(1_200);
 /// How far apart the attempts that share a loan may be. It is held against the times that they bear
 /// and never against a clock, so any value is safe. But a lender and a decider must have the same,
 /// and old votes must obey it: to change it, raise the peers' protocol and the store's format.
 pub const LOAN_SPAN: Duration = ms(250);
-/// How long after its launch a program gets no more turns. Its gateway has moved on by then.
-pub const LAST_TURN: Duration = ms(3_000);
-/// How long a survey waits for the slowest node.
-pub const SURVEY_TIMEOUT: Duration = ms(500);
-
-/// How long a courier waits to hear of a delivery before it tries again.
-pub const DELIVERY_TIMEOUT: Duration = ms(5_000);
-
-/// The age at which an attempt can no longer get a vote, and may start to be forgotten.
-pub const CLOSE_AFTER: Duration = ms(5_000);
-/// How often old attempts are closed and forgotten.
-pub const FORGET_EVERY: Duration = ms(500);
-/// The least time between two raisings of the floor for readers.
-pub const FLOOR_EVERY: Duration = ms(2);
 /// How far beyond our own clock a time from a client or a peer may be, and so how far ahead
 /// we may date an attempt.
 pub const FUTURE_SLACK: Duration = ms(1_000);
+
+/// Any values are safe, and they may differ from node to node. To make progress as well:
+///
+/// - Each wait for an answer should outlast a round trip. The defaults suit links of up to about
+///   100 ms one way.
+/// - `prepare_patience < decider_patience`, and `withdraw_after < inquire_after < close_after`, so
+///   that a live coordinator is not overruled.
+/// - `ahead_within < relaunch_after < last_turn`, and `queue_patience < run_patience`, so that a
+///   gateway does not compete with a program that it has given up on.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// Silence from a node that owes us work, after which it is pinged.
+    pub ping_after: Duration,
+    /// Silence after a ping, after which a node is avoided.
+    pub suspect_after: Duration,
+    /// How long after it was given work a node is pinged even if it is not silent.
+    pub prove_after: Duration,
+
+    /// How long an unanswered prepare, withdrawal, inquiry or read waits to be sent again.
+    pub resend_after: Duration,
+    /// How long a program may be away before a second copy is launched. Doubles each time.
+    pub relaunch_after: Duration,
+    /// How long after its launch a program may still send prepares ahead. Later its gateway may have
+    /// launched another, which would only meet this one's holds.
+    pub ahead_within: Duration,
+    /// How long a program waits in one place before it goes home with the reason, or a read is dropped.
+    pub run_patience: Duration,
+    /// How long a replica that lost its leader expects an election to bring a new one.
+    pub election_patience: Duration,
+
+    /// How long a prepare waits for younger holders before it gets a No.
+    pub prepare_patience: Duration,
+    /// The same for a decider. It may be waiting for a voter that waits for it, so it outlasts that
+    /// voter and the news of its No. Otherwise both would fail, and meet again.
+    pub decider_patience: Duration,
+    /// How long a coordinator waits for votes before it withdraws.
+    pub withdraw_after: Duration,
+    /// How long a participant waits for an outcome before it asks the others.
+    pub inquire_after: Duration,
+
+    /// How long a reservation lasts if its transaction is not heard from.
+    pub reservation_life: Duration,
+    /// How long a transaction is tried again before the client is told what stands in its way.
+    pub give_up_after: Duration,
+    /// How long after it began a transaction may expect to be still queueing for a hot object.
+    pub queue_patience: Duration,
+    /// How long after it began a transaction may still get a loan. Its decider may have to wait too,
+    /// and the client is to hear within two seconds.
+    pub last_loan: Duration,
+    /// How long after its launch a program gets no more turns. Its gateway has moved on by then.
+    pub last_turn: Duration,
+    /// How long a survey waits for the slowest node.
+    pub survey_timeout: Duration,
+
+    /// How long a courier waits to hear of a delivery before it tries again.
+    pub delivery_timeout: Duration,
+
+    /// The age at which an attempt can no longer get a vote, and may start to be forgotten.
+    pub close_after: Duration,
+    /// How often old attempts are closed and forgotten.
+    pub forget_every: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            ping_after: ms(150),
+            suspect_after: ms(300),
+            prove_after: ms(1_000),
+            resend_after: ms(200),
+            relaunch_after: ms(500),
+            ahead_within: ms(300),
+            run_patience: ms(1_000),
+            election_patience: ms(1_200),
+            prepare_patience: ms(400),
+            decider_patience: ms(600),
+            withdraw_after: ms(600),
+            inquire_after: ms(800),
+            reservation_life: ms(500),
+            give_up_after: ms(1_500),
+            queue_patience: ms(900),
+            last_loan: ms(1_200),
+            last_turn: ms(3_000),
+            survey_timeout: ms(500),
+            delivery_timeout: ms(5_000),
+            close_after: ms(5_000),
+            forget_every: ms(500),
+        }
+    }
+}

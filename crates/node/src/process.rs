@@ -157,6 +157,7 @@ fn start_replica<'a>(
         tolerance: Default::default(),
         thrift: Default::default(),
         tuning: Default::default(),
+        timing: Default::default(),
     };
     let cache = directory.catalog_cache();
     let saved = Saved { log: saved_log, checkpoint, catalog: cache.load() };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopwire_check::Shape;
 use hopwire_consensus::Tuning;
-use hopwire_controller::{Settings, Thrift, Tolerance};
+use hopwire_controller::{Settings, Thrift, Timing, Tolerance};
 use hopwire_model::{Placement, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +24,7 @@ pub struct Plan {
     pub seed: u64,
     pub topology: Topology,
     pub tuning: Tuning,
+    pub timing: Timing,
     /// One way, between regions.
     pub link_delay: Duration,
     pub sync_delay: Duration,
@@ -70,6 +71,7 @@ impl Plan {
                 placement: random.pick(&[Placement::Spread, Placement::Spread, Placement::Homed]),
             },
             tuning: draw_tuning(&mut random),
+            timing: Timing::default(),
             link_delay: ms(random.pick(&[0, 1, 5, 15, 30, 30])),
             sync_delay: us(random.pick(&[50, 1_000, 5_000, 20_000])),
             turn_delay: us(random.pick(&[0, 100, 2_000])),

@@ -101,6 +101,7 @@ impl Node {
             seed: me.0.into(),
             trust_disk: false,
             tuning: Default::default(),
+            timing: Default::default(),
             thrift: Default::default(),
             letters_max: Settings::LETTERS_MAX,
             tolerance: Default::default(),

@@ -14,7 +14,6 @@ use hopwire_model::{AttemptId, ControllerId, HistoryId, Moment, Time};
 use crate::api::{Answer, Counter, Failure, Ticket};
 use crate::context::Context;
 use crate::message::{Errand, Standing};
-use crate::timing::RESEND_AFTER;
 
 #[derive(Default)]
 pub struct Answers {
@@ -113,6 +112,6 @@ impl Unconfirmed {
                 cx.press_leader(controller, Errand::Inquire(attempt));
             }
         }
-        self.ask_at = cx.now + RESEND_AFTER;
+        self.ask_at = cx.now + cx.timing.resend_after;
     }
 }

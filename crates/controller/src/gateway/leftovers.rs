@@ -10,7 +10,6 @@ use hopwire_model::{AttemptId, ControllerId, Moment};
 use super::commit::Commit;
 use crate::context::Context;
 use crate::message::Standing;
-use crate::timing::INQUIRE_AFTER;
 
 #[derive(Default)]
 pub struct Leftovers {
@@ -19,8 +18,8 @@ pub struct Leftovers {
 }
 
 impl Leftovers {
-    pub fn adopt(&mut self, commit: Box<Commit>, now: Moment) {
-        self.commits.insert(commit.attempt(), (commit, now + INQUIRE_AFTER));
+    pub fn adopt(&mut self, commit: Box<Commit>, cx: &Context) {
+        self.commits.insert(commit.attempt(), (commit, cx.now + cx.timing.inquire_after));
     }
 
     pub fn handle_report(

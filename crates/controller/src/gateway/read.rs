@@ -10,7 +10,7 @@ use crate::admission::Rank;
 use crate::api::{Answer, Failure, Found, Query, Ticket};
 use crate::context::Context;
 use crate::message::{Message, Read};
-use crate::timing::{FUTURE_SLACK, RESEND_AFTER};
+use crate::timing::FUTURE_SLACK;
 
 const READS_MAX: usize = 16_384;
 
@@ -117,7 +117,7 @@ impl OpenRead {
             let read = Read { gateway: cx.me, serial, query: query.clone(), rank: *rank, at };
             cx.send_watched(next, Message::Read(Box::new(read)));
             self.asked = Some(next);
-            self.ask_at = cx.now + 2 * RESEND_AFTER;
+            self.ask_at = cx.now + 2 * cx.timing.resend_after;
         }
         true
     }

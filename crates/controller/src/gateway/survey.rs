@@ -7,7 +7,6 @@ use hopwire_model::{Moment, NodeId};
 use crate::api::{Answer, Status, Ticket};
 use crate::context::Context;
 use crate::message::Message;
-use crate::timing::SURVEY_TIMEOUT;
 
 /// Requests that arrive during a survey share the next one, so that a flood of them costs the
 /// cluster no more than one caller in a loop.
@@ -45,7 +44,7 @@ impl Surveys {
                 cx.send(node, Message::AskStatus { survey: serial });
             }
             let tickets = std::mem::take(&mut self.queued);
-            let deadline = cx.now + SURVEY_TIMEOUT;
+            let deadline = cx.now + cx.timing.survey_timeout;
             self.current = Some(Survey { serial, tickets, deadline, replies: BTreeMap::new() });
         }
     }

@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::message::{
     Age, Contest, Ending, Errand, Homecoming, Journey, Loan, Message, Run, Standing,
 };
-use crate::timing::{GIVE_UP_AFTER, RELAUNCH_AFTER, RUN_PATIENCE, TICK};
+use crate::timing::TICK;
 use crate::trace::{Event, Vote};
 
 /// Failed attempts after which a transaction reserves what it could not have.
@@ -99,7 +99,7 @@ impl Transaction {
             // Until something has stood in its way, it has merely run out of time.
             obstacle: Failure::Unknown,
             may_have_committed: false,
-            give_up_at: cx.now + GIVE_UP_AFTER,
+            give_up_at: cx.now + cx.timing.give_up_after,
             deadline: cx.now + timeout,
         }
     }
@@ -206,8 +206,9 @@ impl Transaction {
         };
         let contested: Vec<_> = self.contested.iter().filter(|c| c.must_queue).cloned().collect();
         self.insisted_at.extend(contested.iter().map(|contest| cx.topology.owner(&contest.object)));
-        let in_queues = if contested.is_empty() { Duration::ZERO } else { RUN_PATIENCE };
-        let patience = in_queues + RELAUNCH_AFTER * (1 << (self.launches - first_launch).min(4));
+        let in_queues = if contested.is_empty() { Duration::ZERO } else { cx.timing.run_patience };
+        let patience =
+            in_queues + cx.timing.relaunch_after * (1 << (self.launches - first_launch).min(4));
         self.phase = Phase::Running { first_launch, relaunch_at: cx.now + patience };
         let age = Age { began: *self.began.get_or_insert(fresh), serial: self.serial };
         cx.trace(self.ticket, || Event::Launched(self.launches));
@@ -235,7 +236,7 @@ impl Transaction {
         self.earliest = self.earliest.min(fresh);
         if self.earliest > horizon {
             cx.count(Counter::ClockBlurred);
-            self.give_up_at = cx.now + GIVE_UP_AFTER;
+            self.give_up_at = cx.now + cx.timing.give_up_after;
             return None;
         }
         Some((fresh, fresh.min(horizon)))
@@ -360,7 +361,7 @@ impl Transaction {
         cx.count(Counter::FoundNoHost);
         self.rest(obstacle, cx);
         if let Phase::Resting { until } = &mut self.phase {
-            *until = self.give_up_at.min(*until + RELAUNCH_AFTER);
+            *until = self.give_up_at.min(*until + cx.timing.relaunch_after);
         }
     }
 

@@ -111,7 +111,7 @@ impl Transactions {
                 transaction.tick(cx);
             } else if let Some(commit) = transaction.abandon(cx) {
                 self.by_attempt.remove(&commit.attempt());
-                self.leftovers.adopt(commit, cx.now);
+                self.leftovers.adopt(commit, cx);
             }
             !transaction.is_answered()
         });

@@ -19,7 +19,7 @@ use super::mailbag::{self, Mailbag, Poster, Waiting};
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Request, Ticket};
 use crate::context::Context;
-use crate::timing::{DELIVERY_TIMEOUT, RESEND_AFTER, TICK};
+use crate::timing::TICK;
 
 /// To each controller, so that one that is unreachable delays no letter but its own.
 const DELIVERIES_MAX: usize = 32;
@@ -85,7 +85,7 @@ impl Courier {
 
     /// Whatever the answer, only the ledger can say that a letter is done with.
     pub fn handle_answer(&mut self, ticket: Ticket, answer: &Answer, cx: &mut Context) {
-        let again_at = cx.passed_time().unwrap_or_default() + RESEND_AFTER;
+        let again_at = cx.passed_time().unwrap_or_default() + cx.timing.resend_after;
         for round in self.rounds.values_mut() {
             let Some((letter, poster)) = round.out.remove(&ticket) else { continue };
             round.agenda.insert(again_at, letter, poster);
@@ -122,7 +122,10 @@ impl Courier {
                 }
                 let (ticket, call) = (cx.own_ticket(), letter::delivery(&letter));
                 let rank = Rank::behind(round.out.len(), &mut cx.random);
-                deliveries.push((ticket, Request::Send { call, rank, timeout: DELIVERY_TIMEOUT }));
+                deliveries.push((
+                    ticket,
+                    Request::Send { call, rank, timeout: cx.timing.delivery_timeout },
+                ));
                 round.out.insert(ticket, (letter, waiting.poster));
             }
         }

@@ -8,7 +8,6 @@ use super::ledger::Books;
 use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Asker, Errand, Message, Standing};
-use crate::timing::{RESEND_AFTER, RUN_PATIENCE};
 
 const STRANDED_MAX: usize = 16_384;
 
@@ -84,8 +83,8 @@ impl<S: Store> Owner<S> {
             }
             Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
             Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),
-            Errand::Reserve(age, wanted) => desk.reserve_ahead(age, wanted, books, cx.now)?,
-            Errand::Release(age) => desk.table.end(age, cx.now + 2 * RUN_PATIENCE),
+            Errand::Reserve(age, wanted) => desk.reserve_ahead(age, wanted, books, cx)?,
+            Errand::Release(age) => desk.table.end(age, cx.now + 2 * cx.timing.run_patience),
             Errand::RaiseFloor(time) => desk.want_floor(time),
         }
         Ok(())
@@ -101,7 +100,7 @@ impl<S: Store> Owner<S> {
         if cx.now >= self.ask_floor_at
             && let Some(time) = self.lobby.highest_floor()
         {
-            self.ask_floor_at = cx.now + RESEND_AFTER;
+            self.ask_floor_at = cx.now + cx.timing.resend_after;
             cx.send(leader, Message::ForLeader { sender: cx.me, errand: Errand::RaiseFloor(time) });
         }
     }

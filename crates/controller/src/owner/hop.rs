@@ -4,7 +4,7 @@
 //! its client's region. What it reads is then one replication delay old, however far it travels.
 //! It takes no holds, and may see a stale or torn state. The vote finds that out.
 
-use hopwire_model::{Digest, Moment, NodeId, REPLICAS, Store, StoreResult, Time};
+use hopwire_model::{Digest, NodeId, REPLICAS, Store, StoreResult, Time};
 use hopwire_vm::{Machine, Step};
 use rand::seq::IndexedRandom;
 
@@ -17,7 +17,6 @@ use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::gateway::send_ahead;
 use crate::message::{Ending, Homecoming, Message, Run, Stop};
-use crate::timing::{ELECTION_PATIENCE, LAST_TURN, RELAUNCH_AFTER};
 
 impl<S: Store> Owner<S> {
     pub fn handle_run(
@@ -68,7 +67,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn work_off_backlog(&mut self, cx: &mut Context) -> StoreResult<()> {
         while let Some(Queued { run, stay, .. }) = self.backlog.pop_within(cx.thrift.runs_per_turn)
         {
-            if is_relaunched(&run, stay, cx.now) {
+            if is_relaunched(&run, stay, cx) {
                 go_home(*run, Ending::Stopped(cx.overloaded()), cx);
             } else {
                 self.host(run, stay, cx)?;
@@ -84,7 +83,9 @@ impl<S: Store> Owner<S> {
                 return self.start_or_resume(run, leader, stay, cx);
             }
             Some(leader) if leader != cx.me => detour(run, Some(leader), cx),
-            _ if self.group.is_current() && cx.now < self.last_led + ELECTION_PATIENCE => {
+            _ if self.group.is_current()
+                && cx.now < self.last_led + cx.timing.election_patience =>
+            {
                 self.delay(run, Obstacle::NotReady, stay, cx);
             }
             _ => detour(run, cx.links.alive_after(cx.me), cx),
@@ -201,7 +202,7 @@ impl<S: Store> Owner<S> {
     }
 
     fn delay(&mut self, mut run: Box<Run>, obstacle: Obstacle, stay: Stay, cx: &mut Context) {
-        if !stay.is_over(cx.now) {
+        if !stay.is_over(cx) {
             cx.count(Counter::RunWaited);
             let object = run.next_object().clone();
             run.journey.mark(Some(&object), cx);
@@ -218,14 +219,14 @@ impl<S: Store> Owner<S> {
 
 /// Whether it has waited here until its gateway launched another, as it does unless it expects the
 /// program to queue. Its age is no guide: in a slow cluster all are old, and none would be run.
-fn is_relaunched(run: &Run, stay: Stay, now: Moment) -> bool {
-    run.contested.is_empty() && now >= stay.began + RELAUNCH_AFTER
+fn is_relaunched(run: &Run, stay: Stay, cx: &Context) -> bool {
+    run.contested.is_empty() && cx.now >= stay.began + cx.timing.relaunch_after
 }
 
 /// One that a cut held back would keep a hot object's turn with nobody left to use it. It has only
 /// just arrived, so nothing but its age can tell.
 fn has_missed_its_turn(run: &Run, cx: &Context) -> bool {
-    cx.passed_time().is_some_and(|now| now > run.invocation.time + LAST_TURN)
+    cx.passed_time().is_some_and(|now| now > run.invocation.time + cx.timing.last_turn)
 }
 
 /// Returns whether the machine now has it. This node's catalog may be a moment behind.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hopwire_model::{Moment, ObjectId, RequestKey, Time};
 
 use super::ledger::Subject;
+use crate::context::Context;
 use crate::message::{Read, Run};
-use crate::timing::RUN_PATIENCE;
 
 /// Beyond this a visitor is dropped, as if lost on the way, and its gateway sends it again.
 const VISITORS_MAX: usize = 16_384;
@@ -28,8 +28,8 @@ pub struct Stay {
 }
 
 impl Stay {
-    pub fn is_over(self, now: Moment) -> bool {
-        now >= self.began + RUN_PATIENCE
+    pub fn is_over(self, cx: &Context) -> bool {
+        cx.now >= self.began + cx.timing.run_patience
     }
 }
 
@@ -76,9 +76,9 @@ impl Lobby {
         self.roused.extend(std::mem::take(&mut self.waiting).into_values().flatten());
     }
 
-    pub fn rouse_impatient(&mut self, now: Moment) {
+    pub fn rouse_impatient(&mut self, cx: &Context) {
         self.waiting.retain(|_, visitors| {
-            self.roused.extend(visitors.extract_if(.., |visitor| visitor.stay.is_over(now)));
+            self.roused.extend(visitors.extract_if(.., |visitor| visitor.stay.is_over(cx)));
             !visitors.is_empty()
         });
     }

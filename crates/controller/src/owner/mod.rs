@@ -56,7 +56,7 @@ use self::scan::Stretches;
 use crate::api::{InDoubt, Request, Ticket};
 use crate::context::Context;
 use crate::message::{Errand, Standing};
-use crate::timing::{BEATS_FOR_OUTCOMES, FORGET_EVERY, RESEND_AFTER};
+use crate::timing::BEATS_FOR_OUTCOMES;
 
 pub struct Owner<S> {
     group: Group,
@@ -254,16 +254,16 @@ impl<S: Store> Owner<S> {
 
     pub fn tick(&mut self, cx: &mut Context) -> StoreResult<()> {
         self.lobby.rouse(&Obstacle::NotReady);
-        self.lobby.rouse_impatient(cx.now);
+        self.lobby.rouse_impatient(cx);
         cx.funnel.review(self.pending(), &cx.thrift, cx.now, &mut cx.random);
         // Their senders have sent them again by now, or no longer care.
-        self.stranded.retain(|(since, ..)| cx.now < *since + 2 * RESEND_AFTER);
+        self.stranded.retain(|(since, ..)| cx.now < *since + 2 * cx.timing.resend_after);
         if let Some(Leading { desk, recovery, .. }) = &mut self.leading {
             desk.tick(&mut Books { ledger: &self.ledger, archive: &mut self.store }, cx)?;
             recovery.tick(&self.ledger, cx);
         }
         if cx.now >= self.forget_at {
-            self.forget_at = cx.now + FORGET_EVERY;
+            self.forget_at = cx.now + cx.timing.forget_every;
             self.forget(cx);
             self.heat.cool();
         }
@@ -274,7 +274,7 @@ impl<S: Store> Owner<S> {
         if let (Some(leading), Some(passed)) = (&mut self.leading, cx.passed_time())
             && self.ledger.has_open_attempts()
         {
-            leading.desk.close_old_attempts(passed);
+            leading.desk.close_old_attempts(passed - cx.timing.close_after);
         }
         cx.directory.report_settled(self.ledger.settled());
         self.ledger.forget(|controller| cx.directory.settled(controller));

@@ -13,7 +13,6 @@ use super::pin;
 use super::queue::{Purpose, Turn};
 use crate::context::Context;
 use crate::message::{Age, Contest};
-use crate::timing::{LAST_LOAN, QUEUE_PATIENCE};
 
 pub struct Objects<'a, A> {
     pub age: Age,
@@ -88,17 +87,19 @@ impl<A: Archive> Objects<'_, A> {
         }
         let latest = desk.table.latest(&contest.object, &mut self.books)?;
         let contest = Contest { mode: contest.mode.moved_to(&latest), ..contest.clone() };
-        let now = self.cx.now;
+        let timing = &self.cx.timing;
         let purpose = self.borrower.map_or(Purpose::Vote, Purpose::Loan);
-        desk.reserve_for(purpose, self.age, std::slice::from_ref(&contest), now);
+        desk.reserve_for(purpose, self.age, std::slice::from_ref(&contest), self.cx);
         let waited = self.cx.fresh_time().map_or(Duration::ZERO, |time| time.since(self.age.began));
         let turn = match self.borrower {
-            Some(_) if waited >= LAST_LOAN => Turn::In(Duration::MAX),
-            _ => desk.table.take_turn(&contest, self.age, &latest, now),
+            Some(_) if waited >= timing.last_loan => Turn::In(Duration::MAX),
+            _ => desk.table.take_turn(&contest, self.age, &latest, self.cx),
         };
         match turn {
             Turn::Now => Ok(true),
-            Turn::In(wait) if wait.is_zero() || waited.saturating_add(wait) < QUEUE_PATIENCE => {
+            Turn::In(wait)
+                if wait.is_zero() || waited.saturating_add(wait) < timing.queue_patience =>
+            {
                 Ok(false)
             }
             Turn::In(_) => {

@@ -60,7 +60,7 @@ impl<S: Store> Owner<S> {
         }
         match obstacle {
             None => self.answer(&read, cx)?,
-            Some(obstacle) if !stay.is_over(cx.now) => {
+            Some(obstacle) if !stay.is_over(cx) => {
                 cx.count(Counter::ReadWaited);
                 self.wait(obstacle, Visitor { visit: Visit::Read(read), stay }, cx);
             }

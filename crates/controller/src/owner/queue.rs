@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use hopwire_model::{ControllerId, Moment, Time};
 
+use crate::context::Context;
 use crate::message::{Age, Mode};
-use crate::timing::RESERVATION_LIFE;
 
 #[derive(Default)]
 pub struct Queue {
@@ -105,11 +105,11 @@ impl Queue {
     }
 
     /// Returns whether that gave others their turn too.
-    pub fn give_turn(&mut self, age: Age, now: Moment) -> bool {
+    pub fn give_turn(&mut self, age: Age, cx: &Context) -> bool {
         let Some(own) = self.find(age).filter(|own| !own.is_borrowing()) else { return false };
         let (purpose, is_timed) = (own.purpose, goes_alone(&own.mode));
-        if is_timed && let Some(began) = self.last_turn.replace(now) {
-            let took = now.since(began).min(RESERVATION_LIFE);
+        if is_timed && let Some(began) = self.last_turn.replace(cx.now) {
+            let took = cx.now.since(began).min(cx.timing.reservation_life);
             self.pace = if self.pace.is_zero() { took } else { (self.pace * 3 + took) / 4 };
         }
         let is_loan = matches!(purpose, Purpose::Loan(_));

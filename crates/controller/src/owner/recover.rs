@@ -13,7 +13,6 @@ use super::ledger::{Ledger, Subject};
 use crate::api::{Counter, InDoubt};
 use crate::context::Context;
 use crate::message::{Commitment, Errand, Outcome, Participants, Standing};
-use crate::timing::{INQUIRE_AFTER, RESEND_AFTER};
 
 const IN_DOUBT_LISTED_MAX: usize = 100;
 /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
@@ -38,7 +37,7 @@ impl Recovery {
         self.inquiries.retain(|attempt, _| ledger.pending().contains_key(attempt));
         let mut due = Vec::new();
         for (&attempt, pending) in ledger.pending() {
-            if cx.now < pending.since + INQUIRE_AFTER {
+            if cx.now < pending.since + cx.timing.inquire_after {
                 continue;
             }
             let inquiry = self.inquiries.entry(attempt).or_insert_with(|| Inquiry {
@@ -55,7 +54,8 @@ impl Recovery {
         for (_, attempt) in due.into_iter().take(INQUIRIES_PER_TICK) {
             let inquiry = self.inquiries.get_mut(&attempt).expect("it was just seen");
             // Keen through an election, then slower: a lost majority may be gone for hours.
-            inquiry.ask_at = cx.now + RESEND_AFTER * if inquiry.rounds < 10 { 1 } else { 5 };
+            inquiry.ask_at =
+                cx.now + cx.timing.resend_after * if inquiry.rounds < 10 { 1 } else { 5 };
             inquiry.rounds += 1;
             for &participant in &inquiry.unsealed {
                 cx.press_leader(participant, Errand::Inquire(attempt));

@@ -10,6 +10,7 @@ use super::holds::{Access, Claimant, Holds};
 use super::ledger::Books;
 use super::loans::Terms;
 use super::queue::{Purpose, Turn};
+use crate::context::Context;
 use crate::message::{Age, Contest, Mode, Prepare};
 
 /// Adds that may pile up behind one that is in doubt, before the object takes no more.
@@ -151,13 +152,13 @@ impl Table {
         contest: &Contest,
         age: Age,
         latest: &Version,
-        now: Moment,
+        cx: &Context,
     ) -> Turn {
         let holds = &mut self.rows.get_mut(&contest.object).expect("it is reserved").holds;
         if holds.access(Claimant::Voter(age, None), &contest.mode, latest) != Access::Granted {
             return Turn::In(holds.queue.expected_wait(age));
         }
-        if holds.queue.give_turn(age, now) {
+        if holds.queue.give_turn(age, cx) {
             self.stirred.insert(contest.object.clone());
         }
         Turn::Now

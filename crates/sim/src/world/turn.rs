@@ -44,6 +44,7 @@ impl World {
             letters_max: self.plan.letters_max,
             tolerance: self.plan.tolerance,
             tuning: self.plan.tuning.clone(),
+            timing: self.plan.timing,
         };
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));
         machine.clocks.reboot(now, self.now);

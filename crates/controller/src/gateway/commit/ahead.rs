@@ -14,7 +14,6 @@ use super::{Commit, Plan, Share};
 use crate::api::Counter;
 use crate::context::Context;
 use crate::message::Run;
-use crate::timing::AHEAD_WITHIN;
 
 /// Returns the attempt, if it was worth beginning one here.
 pub fn send_ahead(run: &Run, finished: &Finished, cx: &mut Context) -> Option<AttemptId> {
@@ -24,7 +23,7 @@ pub fn send_ahead(run: &Run, finished: &Finished, cx: &mut Context) -> Option<At
         return None;
     }
     let attempt = Plan::name_attempt(&run.invocation, cx)?;
-    if attempt.time.since(run.invocation.time) > AHEAD_WITHIN {
+    if attempt.time.since(run.invocation.time) > cx.timing.ahead_within {
         return None;
     }
     cx.count(Counter::PreparedAhead);

@@ -20,7 +20,6 @@ use crate::context::Context;
 use crate::message::{
     Amendment, Commitment, Ending, Errand, Homecoming, Journey, Message, Outcome, Participants, Run,
 };
-use crate::timing::{RESEND_AFTER, WITHDRAW_AFTER};
 
 impl Commit {
     /// `plan` is from an ordinary run, which shows where the pinned one is likely to go.
@@ -36,7 +35,7 @@ impl Commit {
     }
 
     pub(super) fn read_at(&mut self, cut: HistoryId, cx: &mut Context) {
-        self.stage = Stage::Reading { cut, withdraw_at: cx.now + WITHDRAW_AFTER };
+        self.stage = Stage::Reading { cut, withdraw_at: cx.now + cx.timing.withdraw_after };
         // Otherwise the program would wait for one floor after another.
         for &source in &self.sources {
             cx.tell_leader(source, Errand::RaiseFloor(cut.time));
@@ -64,7 +63,7 @@ impl Commit {
                 let home = self.shares[0].controller;
                 self.announce(&Outcome::Committed(commitment.clone()), &[home], cx);
                 self.stage = Stage::Closing(commitment);
-                self.shares[0].resend_at = cx.now + RESEND_AFTER;
+                self.shares[0].resend_at = cx.now + cx.timing.resend_after;
             }
             Ending::Stopped(failure) | Ending::TurnedAway(failure) => self.withdraw(failure, cx),
             _ => {

@@ -17,7 +17,6 @@ pub use self::plan::Plan;
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::message::{Commitment, Contest, Errand, Outcome, Participants, Prepare, Standing};
-use crate::timing::{RESEND_AFTER, WITHDRAW_AFTER};
 
 pub struct Commit {
     record: Record,
@@ -75,7 +74,7 @@ impl Commit {
     }
 
     fn voting(record: Record, shares: Vec<Share>, cx: &Context) -> Self {
-        let stage = Stage::Voting { withdraw_at: cx.now + WITHDRAW_AFTER };
+        let stage = Stage::Voting { withdraw_at: cx.now + cx.timing.withdraw_after };
         Self { record, shares, sources: Participants::new(), stage }
     }
 
@@ -119,7 +118,7 @@ impl Commit {
                 referral.highest_proposal = highest.unwrap_or_default();
                 cx.tell_leader(share.controller, share.errand());
                 self.stage = Stage::Referred;
-                share.resend_at = cx.now + RESEND_AFTER;
+                share.resend_at = cx.now + cx.timing.resend_after;
             }
         }
     }
@@ -154,7 +153,7 @@ impl Commit {
                 Stage::Withdrawn(_) => Errand::Withdraw(attempt),
                 _ => continue,
             };
-            share.resend_at = now + RESEND_AFTER;
+            share.resend_at = now + cx.timing.resend_after;
             cx.press_leader(share.controller, errand);
         }
     }

@@ -6,7 +6,6 @@ use hopwire_vm::{Finished, Invocation, Need};
 use super::Share;
 use crate::context::Context;
 use crate::message::{Age, Asker, Journey, Loan, Participants, Prepare, Referral, Stop};
-use crate::timing::RESEND_AFTER;
 
 pub struct Plan {
     pub gateway: NodeId,
@@ -118,7 +117,7 @@ impl Plan {
             controller,
             prepare,
             proposal: None,
-            resend_at: cx.now + RESEND_AFTER,
+            resend_at: cx.now + cx.timing.resend_after,
             relay: reporter.filter(is_busy),
         }
     }

@@ -24,7 +24,7 @@ use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Age, Asker, Commitment, Contest, Outcome, Prepare};
-use crate::timing::{CLOSE_AFTER, DECIDER_PATIENCE, FUTURE_SLACK, PREPARE_PATIENCE};
+use crate::timing::FUTURE_SLACK;
 
 #[derive(Default)]
 pub struct Desk {
@@ -94,7 +94,11 @@ impl Desk {
         }
         // A transaction has one live attempt, so an earlier one that still waits was aborted.
         self.stop_waiting(prepare.age);
-        let patience = if prepare.referral.is_some() { DECIDER_PATIENCE } else { PREPARE_PATIENCE };
+        let patience = if prepare.referral.is_some() {
+            cx.timing.decider_patience
+        } else {
+            cx.timing.prepare_patience
+        };
         self.judge(prepare, cx.now + patience, books, cx)
     }
 
@@ -198,7 +202,7 @@ impl Desk {
         cx.count(Counter::VotedNo);
         self.stand_down(prepare);
         if prepare.insist {
-            self.reserve(prepare.age, &contested, cx.now);
+            self.reserve(prepare.age, &contested, cx);
         }
         self.abort(prepare.attempt, Some(prepare.coordinator), contested);
     }
@@ -310,8 +314,8 @@ impl Desk {
         self.waiting.is_empty() && !self.table.has_reservations()
     }
 
-    pub fn close_old_attempts(&mut self, passed: Time) {
-        self.closed = self.closed.max(passed - CLOSE_AFTER);
+    pub fn close_old_attempts(&mut self, before: Time) {
+        self.closed = self.closed.max(before);
         self.borrowed.forget(self.closed);
         self.rulings.push(Ruling::Close(self.closed));
     }

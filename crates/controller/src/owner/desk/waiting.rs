@@ -8,25 +8,24 @@ use crate::context::Context;
 use crate::message::{Age, Contest, Prepare};
 use crate::owner::ledger::Books;
 use crate::owner::queue::Purpose;
-use crate::timing::{DECIDER_PATIENCE, RESERVATION_LIFE};
 
 impl Desk {
-    pub fn reserve(&mut self, age: Age, contested: &[Contest], now: Moment) {
-        self.reserve_for(Purpose::Vote, age, contested, now);
+    pub fn reserve(&mut self, age: Age, contested: &[Contest], cx: &Context) {
+        self.reserve_for(Purpose::Vote, age, contested, cx);
     }
 
-    pub fn reserve_for(&mut self, purpose: Purpose, age: Age, contested: &[Contest], now: Moment) {
+    pub fn reserve_for(&mut self, purpose: Purpose, age: Age, contested: &[Contest], cx: &Context) {
         if self.table.has_ended(age) {
             return;
         }
         // A waiting decider is found by its barrier, which must last as long as it does.
         let life = if matches!(purpose, Purpose::Barrier(_)) {
-            DECIDER_PATIENCE
+            cx.timing.decider_patience
         } else {
-            RESERVATION_LIFE
+            cx.timing.reservation_life
         };
         for contest in contested {
-            self.table.reserve(contest, age, purpose, now + life);
+            self.table.reserve(contest, age, purpose, cx.now + life);
         }
     }
 
@@ -36,12 +35,12 @@ impl Desk {
         age: Age,
         mut wanted: Vec<Contest>,
         books: &mut Books<impl Archive>,
-        now: Moment,
+        cx: &Context,
     ) -> StoreResult<()> {
         for contest in &mut wanted {
             contest.mode = contest.mode.moved_to(&self.table.latest(&contest.object, books)?);
         }
-        self.reserve(age, &wanted, now);
+        self.reserve(age, &wanted, cx);
         Ok(())
     }
 
@@ -69,7 +68,7 @@ impl Desk {
             cx.count(Counter::PrepareWaited);
             Purpose::Vote
         };
-        self.reserve_for(purpose, prepare.age, &contested, cx.now);
+        self.reserve_for(purpose, prepare.age, &contested, cx);
         self.waiting.insert(prepare.age, (prepare, patience));
     }
 
