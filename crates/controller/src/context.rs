@@ -11,6 +11,8 @@ use smallvec::SmallVec;
 
 use crate::admission::{Bars, Gate, Notices, Rank};
 use crate::api::{Answer, Counter, Counters, Failure, Ticket};
+use crate::limits::Footprint;
+use crate::limits::Limits;
 use crate::links::Links;
 use crate::message::{Message, Run};
 use crate::replica::{Output, Settings};
@@ -26,6 +28,7 @@ pub struct Context {
     pub letters_max: usize,
     pub thrift: Thrift,
     pub timing: Timing,
+    pub limits: Limits,
     pub now: Moment,
     pub directory: Subscriber,
     pub links: Links,
@@ -54,7 +57,8 @@ pub struct Context {
 
 impl Context {
     pub fn new(settings: &Settings, catalog: Option<Catalog>, now: Moment) -> Self {
-        let Settings { me, topology, seed, tolerance, thrift, timing, letters_max, .. } = *settings;
+        let Settings { me, topology, seed, tolerance, thrift, timing, limits, letters_max, .. } =
+            *settings;
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         Self {
             me,
@@ -62,6 +66,7 @@ impl Context {
             letters_max,
             thrift,
             timing,
+            limits,
             now,
             directory: Subscriber::new(me, topology, random.random(), catalog, now),
             links: Links::new(me, topology, timing),
@@ -184,5 +189,12 @@ impl Context {
         } else {
             self.own_answers.push_back((ticket, answer));
         }
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("own answers", self.own_answers.len());
+        self.company.measure(footprint);
+        self.tracer.measure(footprint);
+        self.gate.measure(footprint);
     }
 }

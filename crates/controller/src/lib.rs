@@ -19,6 +19,7 @@ mod context;
 mod duty;
 mod gateway;
 mod hearing;
+mod limits;
 mod links;
 mod message;
 mod owner;
@@ -32,6 +33,7 @@ pub use api::{
     Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Scan, Status,
     Ticket,
 };
+pub use limits::{Footprint, Limits};
 pub use message::{Errand, Message, Standing};
 pub use owner::{Holdup, replay};
 pub use replica::{Output, Replica, Saved, Settings};

@@ -15,6 +15,7 @@ use crate::api::{Answer, Counter, Request, Status, Ticket};
 use crate::context::Context;
 use crate::duty::Duty;
 use crate::gateway::Gateway;
+use crate::limits::{Footprint, Limits};
 use crate::message::Message;
 use crate::owner::{Holdup, Owner};
 use crate::timing::{BEAT_MAX, BEATS_PER_ROUND_TRIP, TICK, Timing};
@@ -31,6 +32,7 @@ pub struct Settings {
     pub trust_disk: bool,
     pub tuning: hopwire_consensus::Tuning,
     pub timing: Timing,
+    pub limits: Limits,
     /// A controller's room for waiting letters.
     pub letters_max: usize,
     pub tolerance: Tolerance,
@@ -246,6 +248,14 @@ impl<S: Store> Replica<S> {
             is_idle: owner.is_none_or(Owner::is_clear) && self.gateway.is_idle(),
             counters: self.cx.counters.clone(),
         }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let mut footprint = Footprint::new();
+        self.cx.measure(&mut footprint);
+        self.gateway.measure(&mut footprint);
+        self.duty.owner().inspect(|owner| owner.measure(&mut footprint));
+        footprint
     }
 
     /// How many programs wait for a later turn, which is then due at once.

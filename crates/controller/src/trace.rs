@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Answer, Failure, Ticket};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Journey, Standing};
 
 const EVENTS_MAX: usize = 256;
@@ -75,6 +76,10 @@ impl Tracer {
     pub fn end(&mut self, ticket: Ticket, answer: &Answer, now: Moment) -> Option<Box<Trace>> {
         let (began, events) = self.open.remove(&ticket)?;
         Some(Box::new(Trace { began, events, ended: now, answer: answer.clone() }))
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("traces", self.open.len());
     }
 }
 

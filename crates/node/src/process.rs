@@ -158,6 +158,7 @@ fn start_replica<'a>(
         thrift: Default::default(),
         tuning: Default::default(),
         timing: Default::default(),
+        limits: Default::default(),
     };
     let cache = directory.catalog_cache();
     let saved = Saved { log: saved_log, checkpoint, catalog: cache.load() };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopwire_check::Shape;
 use hopwire_consensus::Tuning;
-use hopwire_controller::{Settings, Thrift, Timing, Tolerance};
+use hopwire_controller::{Limits, Settings, Thrift, Timing, Tolerance};
 use hopwire_model::{Placement, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -25,6 +25,7 @@ pub struct Plan {
     pub topology: Topology,
     pub tuning: Tuning,
     pub timing: Timing,
+    pub limits: Limits,
     /// One way, between regions.
     pub link_delay: Duration,
     pub sync_delay: Duration,
@@ -72,6 +73,7 @@ impl Plan {
             },
             tuning: draw_tuning(&mut random),
             timing: Timing::default(),
+            limits: Limits::default(),
             link_delay: ms(random.pick(&[0, 1, 5, 15, 30, 30])),
             sync_delay: us(random.pick(&[50, 1_000, 5_000, 20_000])),
             turn_delay: us(random.pick(&[0, 100, 2_000])),

@@ -102,6 +102,7 @@ impl Node {
             trust_disk: false,
             tuning: Default::default(),
             timing: Default::default(),
+            limits: Default::default(),
             thrift: Default::default(),
             letters_max: Settings::LETTERS_MAX,
             tolerance: Default::default(),

@@ -15,6 +15,7 @@ use std::time::Duration;
 use hopwire_model::Moment;
 
 use super::Rank;
+use crate::limits::Footprint;
 
 /// How often the bar moves.
 const PERIOD: Duration = Duration::from_millis(50);
@@ -159,5 +160,9 @@ impl Gate {
         let last = self.has_sample().then(|| self.admitted.len() - 1)?;
         let place = ((self.admitted.len() as f32 * share).round() as usize).min(last);
         Some(*self.admitted.select_nth_unstable(place).1)
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("admitted ranks", self.admitted.len());
     }
 }

@@ -13,6 +13,7 @@ use hopwire_model::{AttemptId, ControllerId, HistoryId, Moment, Time};
 
 use crate::api::{Answer, Counter, Failure, Ticket};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Errand, Standing};
 
 #[derive(Default)]
@@ -98,6 +99,10 @@ impl Answers {
 
     pub fn is_idle(&self) -> bool {
         self.unpassed.is_empty() && self.unconfirmed.is_empty()
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("held answers", self.unconfirmed.len() + self.unpassed.len());
     }
 }
 

@@ -23,6 +23,7 @@ use self::survey::Surveys;
 use self::transactions::Transactions;
 use crate::api::{Found, Request, Status, Ticket};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Homecoming, Standing};
 
 #[derive(Default)]
@@ -98,5 +99,12 @@ impl Gateway {
             && self.reads.is_idle()
             && self.surveys.is_idle()
             && self.answers.is_idle()
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        self.transactions.measure(footprint);
+        self.reads.measure(footprint);
+        self.answers.measure(footprint);
+        self.surveys.measure(footprint);
     }
 }

@@ -9,10 +9,9 @@ use super::answers::Answers;
 use crate::admission::Rank;
 use crate::api::{Answer, Failure, Found, Query, Ticket};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Message, Read};
 use crate::timing::FUTURE_SLACK;
-
-const READS_MAX: usize = 16_384;
 
 #[derive(Default)]
 pub struct Reads {
@@ -43,7 +42,7 @@ impl Reads {
         answers: &mut Answers,
         cx: &mut Context,
     ) {
-        if self.open.len() >= READS_MAX {
+        if self.open.len() >= cx.limits.reads {
             return cx.answer(ticket, Answer::Failed(cx.overloaded()));
         }
         if let Some((_, rank)) = query {
@@ -86,6 +85,10 @@ impl Reads {
 
     pub fn is_idle(&self) -> bool {
         self.open.is_empty()
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("reads", self.open.len());
     }
 }
 

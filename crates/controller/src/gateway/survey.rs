@@ -6,6 +6,7 @@ use hopwire_model::{Moment, NodeId};
 
 use crate::api::{Answer, Status, Ticket};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::Message;
 
 /// Requests that arrive during a survey share the next one, so that a flood of them costs the
@@ -61,5 +62,9 @@ impl Surveys {
                 cx.answer(ticket, Answer::Survey(survey.replies.values().cloned().collect()));
             }
         }
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("surveys", self.queued.len());
     }
 }

@@ -15,13 +15,8 @@ use super::transaction::Transaction;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Ticket};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Ending, Homecoming, Standing};
-
-const TRANSACTIONS_MAX: usize = 8_192;
-/// So that one caller, waiting on a contended object, cannot take every place.
-const TRANSACTIONS_PER_CALLER_MAX: usize = TRANSACTIONS_MAX / 2;
-/// A report that is pushed out costs the wait until its prepare is sent again.
-const UNCLAIMED_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Transactions {
@@ -45,8 +40,8 @@ impl Transactions {
         cx: &mut Context,
     ) {
         let place = self.places.entry(call.caller.name.clone()).or_default();
-        let is_full = self.open.len() + self.leftovers.count() >= TRANSACTIONS_MAX
-            || Arc::strong_count(place) > TRANSACTIONS_PER_CALLER_MAX;
+        let is_full = self.open.len() + self.leftovers.count() >= cx.limits.transactions
+            || Arc::strong_count(place) > cx.limits.transactions.div_ceil(2);
         if let Err(failure) = if is_full { Err(cx.overloaded()) } else { cx.admit(rank) } {
             return cx.answer(ticket, Answer::Failed(failure));
         }
@@ -91,7 +86,7 @@ impl Transactions {
         let Some(&serial) = self.by_attempt.get(&attempt) else {
             if let Standing::Yes(_) | Standing::Aborted(_) = standing {
                 self.unclaimed.push_front((attempt, from, standing.clone()));
-                self.unclaimed.truncate(UNCLAIMED_MAX);
+                self.unclaimed.truncate(cx.limits.early_reports);
             }
             return self.leftovers.handle_report(from, attempt, standing, cx);
         };
@@ -120,5 +115,15 @@ impl Transactions {
 
     pub fn is_idle(&self) -> bool {
         self.open.is_empty() && self.leftovers.count() == 0
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("transactions", self.open.len()),
+            ("attempts", self.by_attempt.len()),
+            ("callers", self.places.len()),
+            ("leftovers", self.leftovers.count()),
+            ("early reports", self.unclaimed.len()),
+        ]);
     }
 }

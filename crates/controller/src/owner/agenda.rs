@@ -64,4 +64,8 @@ impl Agenda {
         }
         result
     }
+
+    pub fn letters(&self) -> usize {
+        self.queues.values().map(BTreeSet::len).sum()
+    }
 }

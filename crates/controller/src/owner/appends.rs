@@ -14,6 +14,8 @@ use hopwire_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::limits::Footprint;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Appends {
     /// Rebuilt from the pending votes.
@@ -115,6 +117,11 @@ impl Appends {
 
     pub fn backlog(&self, object: &ObjectId) -> usize {
         self.backlogs.get(object).map_or(0, |backlog| backlog.adds.len())
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("objects with proposals", self.pending.len());
+        footprint.insert("backlogged adds", self.backlogs.values().map(|b| b.adds.len()).sum());
     }
 }
 

@@ -19,10 +19,9 @@ use super::mailbag::{self, Mailbag, Poster, Waiting};
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Request, Ticket};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::timing::TICK;
 
-/// To each controller, so that one that is unreachable delays no letter but its own.
-const DELIVERIES_MAX: usize = 32;
 /// Cluster time is only known a little way ahead.
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
 
@@ -103,7 +102,7 @@ impl Courier {
         self.rounds.retain(|_, round| round.agenda.next_time().is_some() || !round.out.is_empty());
         for round in self.rounds.values_mut() {
             let Some(now) = cx.passed_time() else { break };
-            while round.next_look().is_some_and(|time| time <= now) {
+            while round.next_look(cx).is_some_and(|time| time <= now) {
                 let Some(letter) = round.agenda.pop_due(now) else { break };
                 let Some(waiting) = ledger.mailbag().get(&letter) else { continue };
                 let line = place(&letter, waiting).map(|(line, ..)| line);
@@ -133,15 +132,23 @@ impl Courier {
     }
 
     pub fn next_wakeup(&self, cx: &Context) -> Moment {
-        let next_look = self.rounds.values().filter_map(Round::next_look).min();
+        let next_look = self.rounds.values().filter_map(|round| round.next_look(cx)).min();
         let soon = next_look.and_then(|time| Some(time.min(cx.passed_time()? + LOOK_AHEAD)));
         soon.and_then(|time| cx.passes_at(time)).unwrap_or(Moment::MAX)
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("letters in lines", self.lines.len()),
+            ("deliveries", self.rounds.values().map(|round| round.out.len()).sum()),
+            ("letters on agendas", self.rounds.values().map(|round| round.agenda.letters()).sum()),
+        ]);
     }
 }
 
 impl Round {
-    fn next_look(&self) -> Option<Time> {
-        let time = self.agenda.next_time().filter(|_| self.out.len() < DELIVERIES_MAX)?;
+    fn next_look(&self, cx: &Context) -> Option<Time> {
+        let time = self.agenda.next_time().filter(|_| self.out.len() < cx.limits.deliveries)?;
         Some(self.resume_at.max(time))
     }
 }

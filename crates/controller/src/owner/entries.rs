@@ -10,22 +10,19 @@ use hopwire_model::{Archive, Moment, StoreResult, decode_stored};
 
 use super::ledger::{Ledger, Ruling};
 
-/// A single ruling may be larger, as far as the limits on one transaction allow.
-const ENTRY_BYTES_MAX: usize = 1 << 20;
-
 /// Each entry with the rulings in it, in their order.
-pub fn pack(mut rulings: Vec<Ruling>) -> Vec<(Bytes, Vec<Ruling>)> {
+pub fn pack(mut rulings: Vec<Ruling>, bytes_max: usize) -> Vec<(Bytes, Vec<Ruling>)> {
     if rulings.is_empty() {
         return Vec::new();
     }
     let mut entry = Vec::with_capacity(256 * rulings.len());
     encode_into(&rulings, &mut entry);
-    if entry.len() <= ENTRY_BYTES_MAX || rulings.len() == 1 {
+    if entry.len() <= bytes_max || rulings.len() == 1 {
         return vec![(entry.into(), rulings)];
     }
     drop(entry);
     let later = rulings.split_off(rulings.len() / 2);
-    [rulings, later].into_iter().flat_map(pack).collect()
+    [rulings, later].into_iter().flat_map(|half| pack(half, bytes_max)).collect()
 }
 
 pub fn unpack(entry: &[u8]) -> StoreResult<Vec<Ruling>> {

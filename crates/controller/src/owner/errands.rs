@@ -9,8 +9,6 @@ use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Asker, Errand, Message, Standing};
 
-const STRANDED_MAX: usize = 16_384;
-
 impl<S: Store> Owner<S> {
     pub fn handle_errand(
         &mut self,
@@ -26,7 +24,7 @@ impl<S: Store> Owner<S> {
                     cx.send(sender, Message::LeaderIs(leader));
                     cx.send(leader, Message::ForLeader { sender, errand });
                 }
-                _ if self.stranded.len() < STRANDED_MAX => {
+                _ if self.stranded.len() < cx.limits.stranded_errands => {
                     self.stranded.push_back((cx.now, sender, errand));
                 }
                 _ => {}

@@ -11,6 +11,8 @@ use foldhash::HashMap;
 use hopwire_model::{Claim, ObjectId};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::Footprint;
+
 const PER_REWRITE: u32 = 64;
 /// Three rewrites within about two seconds, or one every two seconds for longer.
 const HOT: u32 = 5 * PER_REWRITE / 2;
@@ -51,5 +53,9 @@ impl Heat {
             *score -= score.div_ceil(12);
             *score >= PER_REWRITE / 2
         });
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("warm objects", self.scores.len());
     }
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::appends::Appends;
 use super::mailbag::{Mailbag, Waiting};
+use crate::limits::Footprint;
 use crate::message::{Asker, Commitment, Contest, Participants, Prepare, Standing};
 
 /// What a leader writes in the log.
@@ -317,5 +318,15 @@ impl Ledger {
             }
         };
         self.decided.extract_if(closed, is_unneeded).for_each(drop);
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("votes", self.pending.len()),
+            ("outcomes", self.decided.len()),
+            ("pending receipts", self.receipts.len()),
+        ]);
+        self.appends.measure(footprint);
+        self.mailbag.measure(footprint);
     }
 }

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use hopwire_model::{Claim, ControllerId, HistoryId, ObjectId, Revision, Time, Version};
 
+use crate::limits::Footprint;
 use crate::message::Prepare;
 use crate::timing::LOAN_SPAN;
 
@@ -77,6 +78,10 @@ impl Borrowed {
     /// No attempt from before `closed` will be decided.
     pub fn forget(&mut self, closed: Time) {
         self.objects.retain(|_, chain| chain.time + LOAN_SPAN >= closed);
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("borrowed objects", self.objects.len());
     }
 }
 

@@ -6,10 +6,8 @@ use hopwire_model::{Moment, ObjectId, RequestKey, Time};
 
 use super::ledger::Subject;
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Read, Run};
-
-/// Beyond this a visitor is dropped, as if lost on the way, and its gateway sends it again.
-const VISITORS_MAX: usize = 16_384;
 
 pub enum Visit {
     Run(Box<Run>),
@@ -52,8 +50,8 @@ pub struct Lobby {
 }
 
 impl Lobby {
-    pub fn wait(&mut self, obstacle: Obstacle, visitor: Visitor) {
-        if self.count < VISITORS_MAX {
+    pub fn wait(&mut self, obstacle: Obstacle, visitor: Visitor, cx: &Context) {
+        if self.count < cx.limits.visitors {
             self.count += 1;
             self.waiting.entry(obstacle).or_default().push(visitor);
         }
@@ -105,5 +103,9 @@ impl Lobby {
             Some((Obstacle::Floor(time), _)) => Some(*time),
             _ => None,
         }
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([("visitors", self.count), ("obstacles", self.waiting.len())]);
     }
 }

@@ -9,6 +9,8 @@ use hopwire_model::letter::Letter;
 use hopwire_model::{Claim, Digest, HistoryId, ObjectId, Revision, Time, Write};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::Footprint;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Mailbag {
     letters: BTreeMap<ObjectId, Waiting>,
@@ -89,6 +91,14 @@ impl Mailbag {
     /// After it has been read from a checkpoint.
     pub fn count_shares(&mut self) {
         self.letters.values().for_each(|waiting| self.shares.add(waiting.poster, 1));
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("letters", self.letters.len()),
+            ("news of letters", self.news.len()),
+            ("posters", self.shares.by_poster.len()),
+        ]);
     }
 }
 

@@ -55,6 +55,7 @@ use self::recover::Recovery;
 use self::scan::Stretches;
 use crate::api::{InDoubt, Request, Ticket};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Errand, Standing};
 use crate::timing::BEATS_FOR_OUTCOMES;
 
@@ -186,7 +187,7 @@ impl<S: Store> Owner<S> {
         {
             self.ask_floor_at = cx.now;
         }
-        self.lobby.wait(obstacle, visitor);
+        self.lobby.wait(obstacle, visitor, cx);
     }
 
     pub fn backlog(&self) -> &Backlog {
@@ -245,7 +246,7 @@ impl<S: Store> Owner<S> {
             return Ok(());
         }
         leading.proposed_at = cx.now;
-        for (entry, rulings) in entries::pack(leading.desk.take_rulings()) {
+        for (entry, rulings) in entries::pack(leading.desk.take_rulings(), cx.limits.entry_bytes) {
             leading.proposed.push_back((entry.clone(), rulings));
             self.group.propose(entry);
         }
@@ -301,5 +302,22 @@ impl<S: Store> Owner<S> {
             self.stretches.next_wakeup(cx.now),
         ];
         times.into_iter().flatten().fold(self.group.next_wakeup(), Moment::min)
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("backlogged programs", self.backlog.len()),
+            ("stranded errands", self.stranded.len()),
+        ]);
+        self.ledger.measure(footprint);
+        self.heat.measure(footprint);
+        self.lobby.measure(footprint);
+        self.stretches.measure(footprint);
+        if let Some(Leading { desk, recovery, courier, proposed, .. }) = &self.leading {
+            footprint.insert("proposed entries", proposed.len());
+            desk.measure(footprint);
+            recovery.measure(footprint);
+            courier.measure(footprint);
+        }
     }
 }

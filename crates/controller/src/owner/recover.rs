@@ -12,12 +12,10 @@ use hopwire_model::{AttemptId, ControllerId, Moment, Time};
 use super::ledger::{Ledger, Subject};
 use crate::api::{Counter, InDoubt};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Commitment, Errand, Outcome, Participants, Standing};
 
 const IN_DOUBT_LISTED_MAX: usize = 100;
-/// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
-/// once would bury it in the answers.
-const INQUIRIES_PER_TICK: usize = 64;
 
 #[derive(Default)]
 pub struct Recovery {
@@ -51,7 +49,7 @@ impl Recovery {
             }
         }
         due.sort_unstable();
-        for (_, attempt) in due.into_iter().take(INQUIRIES_PER_TICK) {
+        for (_, attempt) in due.into_iter().take(cx.limits.inquiries_per_tick) {
             let inquiry = self.inquiries.get_mut(&attempt).expect("it was just seen");
             // Keen through an election, then slower: a lost majority may be gone for hours.
             inquiry.ask_at =
@@ -116,5 +114,9 @@ impl Recovery {
             })
         };
         self.inquiries.iter().filter_map(describe).take(IN_DOUBT_LISTED_MAX).collect()
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("inquiries", self.inquiries.len());
     }
 }

@@ -10,6 +10,7 @@ use super::ledger::Ledger;
 use super::lobby::Obstacle;
 use crate::api::Found;
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Message, Read};
 use crate::timing::STRETCH_POLL;
 
@@ -58,6 +59,10 @@ impl Stretches {
 
     pub fn next_wakeup(&self, now: Moment) -> Option<Moment> {
         (!self.0.is_empty()).then(|| now + STRETCH_POLL)
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("stretches", self.0.len());
     }
 }
 

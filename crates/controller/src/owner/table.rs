@@ -11,10 +11,8 @@ use super::ledger::Books;
 use super::loans::Terms;
 use super::queue::{Purpose, Turn};
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Age, Contest, Mode, Prepare};
-
-/// Adds that may pile up behind one that is in doubt, before the object takes no more.
-const BACKLOG_MAX: usize = 100_000;
 
 #[derive(Default)]
 pub struct Table {
@@ -56,11 +54,14 @@ impl Table {
         claim: &Claim,
         claimant: Claimant,
         books: &mut Books<impl Archive>,
+        cx: &Context,
     ) -> StoreResult<Access> {
         let latest = self.latest(&claim.object, books)?;
         Ok(if latest.revision != claim.revision {
             Access::Stale
-        } else if claim.appends() && books.ledger.appends().backlog(&claim.object) >= BACKLOG_MAX {
+        } else if claim.appends()
+            && books.ledger.appends().backlog(&claim.object) >= cx.limits.backlogged_adds
+        {
             Access::Denied
         } else {
             let nobody = Holds::default();
@@ -227,5 +228,14 @@ impl Table {
         if row.holds.is_empty() && row.ahead.is_none() {
             self.rows.remove(object);
         }
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("held objects", self.rows.len()),
+            ("reserved objects", self.reserved.len()),
+            ("stirred objects", self.stirred.len()),
+            ("ended transactions", self.ended.len()),
+        ]);
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hopwire_model::{Moment, NodeId};
 
+use crate::limits::Footprint;
 use crate::message::Message;
 
 #[derive(Default)]
@@ -41,5 +42,9 @@ impl Company {
 
     pub fn next_due(&self) -> Moment {
         self.next_due.unwrap_or(Moment::MAX)
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("nodes with unhurried messages", self.waiting.len());
     }
 }

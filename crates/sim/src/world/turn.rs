@@ -45,6 +45,7 @@ impl World {
             tolerance: self.plan.tolerance,
             tuning: self.plan.tuning.clone(),
             timing: self.plan.timing,
+            limits: self.plan.limits,
         };
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));
         machine.clocks.reboot(now, self.now);

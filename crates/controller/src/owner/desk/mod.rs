@@ -23,6 +23,7 @@ use super::loans::Borrowed;
 use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
+use crate::limits::Footprint;
 use crate::message::{Age, Asker, Commitment, Contest, Outcome, Prepare};
 use crate::timing::FUTURE_SLACK;
 
@@ -143,7 +144,7 @@ impl Desk {
             access = access.max(Access::Denied);
         }
         for claim in claims {
-            let claim_access = self.table.judge(claim, Claimant::of(claim, prepare), books)?;
+            let claim_access = self.table.judge(claim, Claimant::of(claim, prepare), books, cx)?;
             if claim_access != Access::Granted {
                 let must_queue =
                     claim_access == Access::Stale || self.table.meets_exact_read(claim);
@@ -318,5 +319,18 @@ impl Desk {
         self.closed = self.closed.max(before);
         self.borrowed.forget(self.closed);
         self.rulings.push(Ruling::Close(self.closed));
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("leader's votes", self.pending.len()),
+            ("leader's outcomes", self.deciding.len()),
+            ("leader's receipts", self.receipts.len()),
+            ("waiting prepares", self.waiting.len()),
+            ("rulings", self.rulings.len()),
+        ]);
+        self.table.measure(footprint);
+        self.borrowed.measure(footprint);
+        self.room.measure(footprint);
     }
 }

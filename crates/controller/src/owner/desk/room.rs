@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use hopwire_model::letter::Letter;
 use hopwire_model::{AttemptId, Claim, Write};
 
+use crate::limits::Footprint;
 use crate::owner::mailbag::{Mailbag, Poster, Shares, sends};
 
 const LETTERS_PER_FREE_PLACE: usize = 4;
@@ -50,6 +51,10 @@ impl Room {
 
     pub fn is_clear(&self) -> bool {
         self.attempts.is_empty()
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("attempts with letters", self.attempts.len());
     }
 }
 

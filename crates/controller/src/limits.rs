@@ -1,0 +1,51 @@
+//! How much a replica takes on, and how much it holds.
+
+use std::collections::BTreeMap;
+
+/// Any values from 1 up are safe, and they may differ from node to node. They are a value so that
+/// the simulator can make them tiny, and reach what happens beyond them.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Open at one gateway. One caller gets half, so that it cannot take every place while it
+    /// waits on a contended object.
+    pub transactions: usize,
+    /// Open at one gateway.
+    pub reads: usize,
+    /// Votes that overtook their program. One that is pushed out costs the wait until its prepare
+    /// is sent again.
+    pub early_reports: usize,
+    /// Programs and reads that wait at one replica. Another is dropped, as if lost on the way, and
+    /// its gateway sends it again.
+    pub visitors: usize,
+    /// Errands that wait for a leader. The same goes for these.
+    pub stranded_errands: usize,
+    /// Adds that may pile up behind one that is in doubt, before the object takes no more.
+    pub backlogged_adds: usize,
+    /// To each controller, so that one that is unreachable delays no letter but its own.
+    pub deliveries: usize,
+    /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
+    /// once would bury it in the answers.
+    pub inquiries_per_tick: usize,
+    /// A single ruling may be larger, as far as the limits on one transaction allow.
+    pub entry_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            transactions: 8_192,
+            reads: 16_384,
+            early_reports: 256,
+            visitors: 16_384,
+            stranded_errands: 16_384,
+            backlogged_adds: 100_000,
+            deliveries: 32,
+            inquiries_per_tick: 64,
+            entry_bytes: 1 << 20,
+        }
+    }
+}
+
+/// The number of entries in each table that grows with the work, by the table's name. The
+/// simulator demands that they shrink again, so a new table belongs here.
+pub type Footprint = BTreeMap<&'static str, usize>;
