@@ -62,6 +62,8 @@ pub struct Prepare {
     pub insist: bool,
     /// Only for the decider, and only once every other participant has voted Yes.
     pub referral: Option<Box<Referral>>,
+    /// The attempt has a decider, here or elsewhere.
+    pub has_decider: bool,
     /// It only keeps a place for the receipt, whose record will come with the commit.
     pub is_bookmark: bool,
     /// For the object's owner, and for the decider.

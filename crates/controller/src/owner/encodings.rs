@@ -60,6 +60,7 @@ fn vote() -> Arc<Vote> {
         receipt: Some((record.call.receipt_key(), Box::new(record))),
         insist: true,
         referral: None,
+        has_decider: false,
         is_bookmark: false,
         loan: Some(Box::new(Loan { object: claim(None).object, borrower: ControllerId(29) })),
     };
@@ -108,7 +109,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (6, "1297004e83425601b4b94c5c2bd421e6421b94a4c683b5762d017edaaec7a6db"),
+        (6, "83eb40b377e5cbe4a97a48454af5e38f1976ba8bbf27ba3f28f28a3a354ba033"),
         "{advice}"
     );
 }

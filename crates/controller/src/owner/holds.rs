@@ -28,7 +28,8 @@ pub enum Claimant {
     Voter(Age, Option<Terms>),
     /// A decider takes no hold, so it need not queue: it passes anyone who has not yet read the
     /// object. It waits for the rest whatever their age, since it reads afresh afterwards. That
-    /// can close a cycle of waits, which the voter in it breaks by giving up first.
+    /// can close a cycle of waits, which the voter in it, or else the youngest decider, breaks by
+    /// giving up first.
     Decider(Age),
 }
 

@@ -151,3 +151,29 @@ fn a_decider_outlasts_a_voter_that_waits_for_it() {
     await_commit(&mut world);
     assert_eq!(history(&mut world, &other), ["open", "younger", "older"]);
 }
+
+/// Each holds a read of the cell that the other's decider waits to rewrite. With equal patience
+/// both would give up together, start again together, and be told `contended` in an idle cluster.
+#[test]
+fn two_deciders_that_wait_for_each_other_both_commit() {
+    for lead_ms in [0, 10, 25] {
+        let (mut world, [first, second, _]) = stage_with_hot_cell();
+        for key in 0..8 {
+            world.ask(GATEWAY, append(&[&second], &format!("warm {key}")));
+        }
+        world.run_for(ms(200));
+        for (gateway, written, read) in
+            [(GATEWAY, &first, &second), (OTHER_GATEWAY, &second, &first)]
+        {
+            let steps = [format!("append {written}"), format!("read {read}")];
+            world.request(gateway, send(written, probe::RUN, &steps, "crossed"));
+            world.run_for(ms(lead_ms));
+        }
+        let attempts = world.run_for(ms(3_000)).into_iter().map(|notice| match notice {
+            Notice::Answered(_, Answer::Settled { receipt, .. }) => receipt.record.attempts,
+            other => panic!("{other:?}"),
+        });
+        assert!(matches!(attempts.collect::<Vec<_>>()[..], [1, _]));
+        assert!(world.coverage().times(Counter::DeciderWaited) >= 2);
+    }
+}

@@ -110,6 +110,7 @@ impl Plan {
             receipt: is_home.then(|| (record.call.receipt_key(), Box::new(record.clone()))),
             insist: self.insist,
             referral: None,
+            has_decider: self.decider.is_some(),
             is_bookmark: false,
             loan: self.loan.clone().filter(is_party).map(Box::new),
         };

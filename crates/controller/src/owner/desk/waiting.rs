@@ -1,12 +1,14 @@
 //! Those who wait their turn: reservations, and prepares that wait for holders or barriers.
 
+use std::collections::BTreeSet;
+
 use hopwire_model::{Archive, Moment, ObjectId, RequestKey, StoreResult, Time};
 
 use super::Desk;
 use crate::api::Counter;
 use crate::context::Context;
 use crate::message::{Age, Contest, Prepare};
-use crate::owner::ledger::Books;
+use crate::owner::ledger::{Books, Pending};
 use crate::owner::queue::Purpose;
 
 impl Desk {
@@ -123,8 +125,28 @@ impl Desk {
     pub fn tick(&mut self, books: &mut Books<impl Archive>, cx: &mut Context) -> StoreResult<()> {
         let now = cx.now;
         self.table.expire_reservations(now);
-        let overdue: Vec<_> = self.waiting.extract_if(.., |_, (_, until)| now >= *until).collect();
+        let yielding = self.deciders_that_may_be_in_a_cycle(cx);
+        let is_overdue = |age: &Age, until: Moment| now >= until || yielding.contains(age);
+        let overdue = self.waiting.extract_if(.., |age, (_, until)| is_overdue(age, *until));
+        let overdue: Vec<_> = overdue.collect();
         overdue.into_iter().try_for_each(|(_, (prepare, _))| self.judge(prepare, now, books, cx))
+    }
+
+    /// Two deciders can each wait for a hold of the other's attempt. Were they equally patient,
+    /// both would fail, and meet again. So one gives up early if it waits for an older attempt
+    /// whose own decider is slow to answer: wait-die, put off until a cycle is likely.
+    fn deciders_that_may_be_in_a_cycle(&self, cx: &Context) -> BTreeSet<Age> {
+        if self.waiting.values().all(|(waiter, _)| waiter.referral.is_none()) {
+            return BTreeSet::new();
+        }
+        let is_slow = |hold: &&Pending| cx.now.since(hold.since) >= cx.timing.decider_patience / 2;
+        let slow = self.pending.values().filter(is_slow).map(|hold| &hold.vote.prepare);
+        let is_decider = |age: &Age| self.waiting.get(age).is_some_and(|w| w.0.referral.is_some());
+        let younger_waiters = slow.filter(|holder| holder.has_decider).flat_map(|holder| {
+            let waiters = holder.claims.iter().flat_map(|c| self.table.reserved_by(&c.object));
+            waiters.filter(|&age| age > holder.age)
+        });
+        younger_waiters.filter(is_decider).collect()
     }
 
     /// The waiting prepares, once for each object that they wait for.
