@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use hopwire_model::{
-    Change, Claim, HistoryId, ObjectId, Record, Transaction, Verdict, Version, Write, value,
+    Change, Claim, HistoryId, ObjectId, Record, Revision, Transaction, Verdict, Version, value,
 };
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
 use smallvec::SmallVec;
@@ -83,7 +83,7 @@ impl Case<'_> {
         Ok(())
     }
 
-    /// `None` without the program.
+    /// `None` without the program. Revisions are drawn, so those of its writes mean nothing.
     fn run(&self, record: &Record) -> Result<Option<Finished>> {
         let Some(module) = self.programs.module(record.program) else { return Ok(None) };
         let Record { call, program, time, .. } = record;
@@ -91,7 +91,7 @@ impl Case<'_> {
         let mut world = JustBefore { case: self, failure: None };
         let step = MACHINE.with_borrow_mut(|machine| {
             machine.load(*program, module).expect("it was inspected");
-            machine.start(&invocation, &mut world)
+            machine.start(&invocation, Revision::UNBORN, &mut world)
         });
         match step {
             Step::Finished(finished) => Ok(Some(finished)),
@@ -110,14 +110,18 @@ impl Case<'_> {
             return self.where_due(Check::Replay.failed(detail).on(object, id), object).map(Some);
         };
         let (before, entry) = (self.before[place].get(), &self.transaction.entries[place].1);
-        let version = claim.applied_to(before.map_or(&Version::default(), |e| &e.version), id);
-        let change = match (&claim.write, before) {
-            (Some(Write::Put(_)), None) => Change::Created,
-            (Some(Write::Put(_)), Some(_)) => Change::Rewritten,
-            (Some(Write::Destroy), _) => Change::Destroyed,
-            (None, _) => Change::Added,
-        };
-        Ok(((change, &version) != (entry.change, &entry.version)).then(|| {
+        let unborn = Version::default();
+        let earlier = before.map_or(&unborn, |before| &before.version);
+        let version = claim.applied_to(earlier);
+        let is_new = ![earlier.revision, Revision::UNBORN].contains(&entry.version.revision);
+        let is_as_recorded = Change::of(claim, before) == entry.change
+            && version.state == entry.version.state
+            && if claim.write.is_some() {
+                is_new
+            } else {
+                entry.version.revision == earlier.revision
+            };
+        Ok((!is_as_recorded).then(|| {
             let [recorded, replayed] =
                 [&entry.version, &version].map(|version| self.programs.fields(object, version));
             let detail = match recorded == replayed {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopwire_directory::{Catalog, Subscriber};
-use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time, Topology};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Revision, Time, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use smallvec::SmallVec;
@@ -21,6 +21,8 @@ use crate::trace::Tracer;
 use crate::traffic::{Company, Funnel, Reminders, Thrift};
 
 const OWN_TICKET: u64 = 1 << 63;
+/// The rest of a serial is the node's id, of up to 14 bits. A count starts in its lower half.
+const COUNT_BITS: u32 = 50;
 
 pub struct Context {
     pub me: NodeId,
@@ -85,15 +87,21 @@ impl Context {
             loopback: VecDeque::new(),
             own_answers: VecDeque::new(),
             // No disk can be trusted to remember where the last life stopped counting.
-            serial: u64::from(me.0) << 52 | random.random::<u64>() >> 13,
+            serial: u64::from(me.0) << COUNT_BITS | random.random::<u64>() >> (65 - COUNT_BITS),
             random,
         }
     }
 
-    /// A number that no node has used before.
+    /// A number that no other node uses, and that this one has not used since it started. An
+    /// earlier life may have, so whatever outlasts a life pairs it with a time.
     pub fn serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
+    }
+
+    /// For the writes of a program that is about to run here, and was told `time`.
+    pub fn draw_revision(&mut self, time: Time) -> Revision {
+        Revision::new(time, self.serial())
     }
 
     pub fn own_ticket(&mut self) -> Ticket {

@@ -68,7 +68,8 @@ fn fill(folder: &Path) -> FileStore {
 }
 
 fn transact(store: &mut FileStore, number: u8) -> StoreResult<()> {
-    let (object, write) = (object(number), Some(Write::Put("fields".into())));
+    let (object, write) =
+        (object(number), Some(Write::Put(Revision::new(Time(1), 1), "fields".into())));
     let claim = Claim { object, revision: Revision::UNBORN, tallies: Default::default(), write };
     let head = store.head(&claim.object)?;
     store.append(&claim.object, Entry::after(head.as_ref(), &claim, id(number), "key".into()))?;

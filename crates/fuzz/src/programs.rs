@@ -3,7 +3,9 @@
 use hopwire_check::probe;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::schema::{Kind, Message, Schema};
-use hopwire_model::{Call, Caller, Digest, HistoryId, ObjectId, Role, State, Time, Version, value};
+use hopwire_model::{
+    Call, Caller, Digest, HistoryId, ObjectId, Revision, Role, State, Time, Version, value,
+};
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World, inspect};
 use serde_json::{Value, json};
 
@@ -16,6 +18,7 @@ const MODULES: [&[u8]; 3] = [
 ];
 /// A module may declare thousands, and each run may take all its fuel.
 const MESSAGES_RUN_MAX: usize = 6;
+const REVISION: Revision = Revision::new(Time(1), 1);
 const HOPS_MAX: usize = 8;
 
 /// A world that meets so many needs, and in which every object is the same.
@@ -64,7 +67,9 @@ fn commit(finished: &Finished) {
     for claim in finished.claims.iter().filter(|claim| claim.appends()) {
         let mut reads = finished.reads.iter();
         let read = reads.find(|(need, _)| need.object == claim.object && need.at.is_none());
-        claim.applied_to(&read.expect("every claim was read").1, HistoryId::cut_at(Time(1)));
+        let (_, version) = read.expect("every claim was read");
+        assert!(claim.fits(version));
+        claim.applied_to(version);
     }
 }
 
@@ -85,10 +90,11 @@ impl Target for Modules {
             let Some(call) = call(&object, message, &example(&schema, message)) else { continue };
             let invocation = Invocation { call, program, time: Time(1) };
             let first = if message.creates { Version::default() } else { living() };
-            let mut step = machine.start(&invocation, &mut Visit(1, first));
+            let mut step = machine.start(&invocation, REVISION, &mut Visit(1, first));
             for _ in 0..HOPS_MAX {
                 let Step::Suspended { continuation, .. } = step else { break };
-                let resumed = machine.resume(&invocation, continuation, &mut Visit(1, living()));
+                let resumed =
+                    machine.resume(&invocation, continuation, REVISION, &mut Visit(1, living()));
                 step = resumed.expect("a machine resumes what it suspended");
             }
             if let Step::Finished(finished) = step {
@@ -155,12 +161,12 @@ impl Continuations {
         let invocation = Invocation { call, program: Digest::of(probe::MODULE), time: Time(1) };
         let mut machine = Machine::new();
         machine.load(invocation.program, probe::MODULE).unwrap();
-        let undisturbed = machine.start(&invocation, &mut Visit(HOPS_MAX, living()));
+        let undisturbed = machine.start(&invocation, REVISION, &mut Visit(HOPS_MAX, living()));
         Self { machine, invocation, undisturbed }
     }
 
     fn start(&mut self, reads: usize) -> Step {
-        self.machine.start(&self.invocation, &mut Visit(reads, living()))
+        self.machine.start(&self.invocation, REVISION, &mut Visit(reads, living()))
     }
 }
 
@@ -176,7 +182,8 @@ impl Target for Continuations {
     /// Whatever it does to itself, it leaves nothing behind for the next transaction.
     fn feed(&mut self, input: &[u8]) {
         let Ok(continuation) = decode(input) else { return };
-        let resumed = self.machine.resume(&self.invocation, continuation, &mut Visit(2, living()));
+        let resumed =
+            self.machine.resume(&self.invocation, continuation, REVISION, &mut Visit(2, living()));
         if let Ok(Step::Finished(finished)) = resumed {
             commit(&finished);
         }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{HistoryId, ObjectId, Plain, Revision, State, Version};
+use crate::{ObjectId, Plain, Revision, State, Version};
 
 /// Everything one transaction relied on in one object, and everything it does to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,7 +11,7 @@ pub struct Claim {
     pub object: ObjectId,
     /// The revision of the plain fields that the program read. Absence is a read too.
     pub revision: Revision,
-    /// At most one for each tally.
+    /// At most one for each tally, in their order.
     pub tallies: SmallVec<[TallyClaim; 1]>,
     pub write: Option<Write>,
 }
@@ -29,11 +29,35 @@ pub struct TallyClaim {
     pub delta: i64,
 }
 
+/// Each carries the revision that it gives the object: that of the run which made it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
     /// Creates the object, or replaces its plain fields.
-    Put(Plain),
-    Destroy,
+    Put(Revision, Plain),
+    Destroy(Revision),
+}
+
+impl Write {
+    pub fn revision(&self) -> Revision {
+        let (Self::Put(revision, _) | Self::Destroy(revision)) = self;
+        *revision
+    }
+
+    /// The fields that it leaves, or `None` if it destroys the object.
+    pub fn plain(&self) -> Option<&Plain> {
+        match self {
+            Self::Put(_, plain) => Some(plain),
+            Self::Destroy(_) => None,
+        }
+    }
+}
+
+impl TallyClaim {
+    /// Whether its range has a value, and none that overflows.
+    fn is_sound(&self) -> bool {
+        self.min <= self.max
+            && self.min.checked_add(self.delta).and(self.max.checked_add(self.delta)).is_some()
+    }
 }
 
 impl Claim {
@@ -49,19 +73,33 @@ impl Claim {
 
     /// Whether it changes the plain fields of an object that already exists.
     pub fn rewrites(&self) -> bool {
-        matches!(self.write, Some(Write::Put(_))) && self.revision != Revision::UNBORN
+        matches!(self.write, Some(Write::Put(..))) && self.revision != Revision::UNBORN
     }
 
-    /// The object after `transaction` has done this to `before`.
-    pub fn applied_to(&self, before: &Version, transaction: HistoryId) -> Version {
-        let revision = match &self.write {
-            Some(Write::Put(plain)) => Revision::written_by(transaction, plain),
-            Some(Write::Destroy) => Revision::written_by(transaction, b"destroyed"),
-            None => before.revision,
+    /// Whether it can be applied to `version`, for any values of the tallies within its ranges.
+    ///
+    /// This holds of any claim that a program made from that version. A vote asks all the same,
+    /// without trusting the revision, since a commit that cannot be applied stops every replica
+    /// each time it reads its log.
+    pub fn fits(&self, version: &Version) -> bool {
+        let can_change = match &self.write {
+            Some(Write::Put(..)) => !version.is_destroyed(),
+            _ => version.state.is_some() || !self.appends(),
         };
+        let is_old =
+            |write: &Write| [Revision::UNBORN, version.revision].contains(&write.revision());
+        can_change
+            && !self.write.as_ref().is_some_and(is_old)
+            && self.tallies.is_sorted_by(|one, next| one.index < next.index)
+            && self.tallies.iter().all(TallyClaim::is_sound)
+    }
+
+    /// The object after this is done to `before`, which it [`fits`](Self::fits).
+    pub fn applied_to(&self, before: &Version) -> Version {
+        let revision = self.write.as_ref().map_or(before.revision, Write::revision);
         let mut state = match (&self.write, before.state.clone()) {
-            (Some(Write::Destroy), _) => return Version { revision, state: None },
-            (Some(Write::Put(plain)), state) => {
+            (Some(Write::Destroy(_)), _) => return Version { revision, state: None },
+            (Some(Write::Put(_, plain)), state) => {
                 State { plain: plain.clone(), ..state.unwrap_or_default() }
             }
             (None, state) => state.expect("only a living object's tallies are added to"),

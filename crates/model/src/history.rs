@@ -19,6 +19,18 @@ pub enum Change {
     Destroyed,
 }
 
+impl Change {
+    /// What `claim` does to an object whose last entry is `previous`.
+    pub fn of(claim: &Claim, previous: Option<&Entry>) -> Self {
+        match (&claim.write, previous) {
+            (Some(Write::Put(..)), None) => Self::Created,
+            (Some(Write::Put(..)), Some(_)) => Self::Rewritten,
+            (Some(Write::Destroy(_)), _) => Self::Destroyed,
+            (None, _) => Self::Added,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub seq: Seq,
@@ -41,19 +53,13 @@ impl Entry {
         history_id: HistoryId,
         request: RequestKey,
     ) -> Self {
-        let change = match (&claim.write, previous) {
-            (Some(Write::Put(_)), None) => Change::Created,
-            (Some(Write::Put(_)), Some(_)) => Change::Rewritten,
-            (Some(Write::Destroy), _) => Change::Destroyed,
-            (None, _) => Change::Added,
-        };
         let unborn = Version::default();
         let mut entry = Self {
             seq: Seq(previous.map_or(0, |previous| previous.seq.0) + 1),
             history_id,
             request,
-            change,
-            version: claim.applied_to(previous.map_or(&unborn, |e| &e.version), history_id),
+            change: Change::of(claim, previous),
+            version: claim.applied_to(previous.map_or(&unborn, |e| &e.version)),
             hash: Digest::default(),
         };
         entry.hash = entry.chained_hash(&claim.object, previous.map(|previous| previous.hash));

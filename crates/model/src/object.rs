@@ -8,7 +8,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{HistoryId, Plain, SLOTS};
+use crate::{Plain, SLOTS, Time};
 
 const KIND_BYTES_MAX: usize = 32;
 const NAME_BYTES_MAX: usize = 128;
@@ -114,20 +114,27 @@ impl State {
     }
 }
 
-/// Names the write that an object's plain fields came from; adds leave it alone.
+/// Names the run of a program that wrote an object's plain fields; adds leave it alone. A read is
+/// valid if the object still has the revision that was read, so no two writes may share one.
 ///
-/// It is not a count, because a program may read a write from a leader's log that is then lost and
-/// replaced. It covers what was written as well as by whom, because the replacement may be the same
-/// attempt, run again by the next leader with another result.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revision(#[serde(with = "crate::encoding::word")] u64);
+/// Whoever runs a program draws a new one, and running it again draws another. Nothing less will
+/// do. A hash collides. A count, or the name of the request or the attempt, is given again to the
+/// write that replaces one that was read from a leader's log and then lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Revision {
+    time: Time,
+    #[serde(with = "crate::encoding::word")]
+    serial: u64,
+}
 
 impl Revision {
     /// The revision of an object that was never created.
-    pub const UNBORN: Self = Self(0);
+    pub const UNBORN: Self = Self { time: Time(0), serial: 0 };
 
-    pub fn written_by(transaction: HistoryId, plain: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64_with_seed(plain, transaction.serial).max(1))
+    /// `serial` must be fresh, and `time` recent: it tells apart the lives of a node, whose serials
+    /// may overlap.
+    pub const fn new(time: Time, serial: u64) -> Self {
+        Self { time, serial }
     }
 }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::letter::{self, Letter};
-use hopwire_model::{Call, Claim, Digest, HistoryId, ObjectId, State, Time, Verdict, Version};
+use hopwire_model::{
+    Call, Claim, Digest, HistoryId, ObjectId, Revision, State, Time, Verdict, Version,
+};
 use hopwire_vm::{Finished, InvalidModule, Invocation, Machine, Need, Step, World};
 
 /// The first moment of 2030. Every test starts then, so that it ends the same way every time.
@@ -100,8 +102,9 @@ impl Stage {
     }
 
     fn run(&mut self, invocation: &Invocation) -> Finished {
+        let revision = Revision::new(self.latest.time, self.latest.serial + 1);
         let [mut here, mut there] = self.machines.each_mut();
-        let mut step = here.start(invocation, &mut Visit(Some(&self.histories)));
+        let mut step = here.start(invocation, revision, &mut Visit(Some(&self.histories)));
         loop {
             let bytes = match step {
                 Step::Finished(finished) => return finished,
@@ -111,7 +114,8 @@ impl Stage {
             self.travel.largest_hop_bytes = self.travel.largest_hop_bytes.max(bytes.len());
             (here, there) = (there, here);
             let continuation = decode(&bytes).expect("it was encoded just now");
-            let resumed = here.resume(invocation, continuation, &mut Visit(Some(&self.histories)));
+            let resumed =
+                here.resume(invocation, continuation, revision, &mut Visit(Some(&self.histories)));
             step = resumed.expect("a module from an SDK rewinds as it unwound");
         }
     }
@@ -121,7 +125,7 @@ impl Stage {
         for (place, claim) in claims.iter().filter(|claim| claim.appends()).enumerate() {
             let history = self.histories.entry(claim.object.clone()).or_default();
             let before = history.last().map(|(_, version)| version.clone()).unwrap_or_default();
-            history.push((self.latest, claim.applied_to(&before, self.latest)));
+            history.push((self.latest, claim.applied_to(&before)));
             match self.letter(&claim.object) {
                 Some(letter) if letter.refusal.is_some() => self.bounced.push_back(letter),
                 Some(letter) => {

@@ -8,11 +8,12 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use hopwire_model::encoding::{decode, encode};
-use hopwire_model::{Call, Caller, Digest, HistoryId, ObjectId, Role, Schema, Time, Version};
+use hopwire_model::{Call, Caller, Digest, ObjectId, Revision, Role, Schema, Time, Version};
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World, inspect};
 use serde_json::{Value, json};
 
 const FIXTURE: &[u8] = include_bytes!("../tests/fixture/fixture.wasm");
+const REVISION: Revision = Revision::new(Time(1), 1);
 const READS: usize = 12;
 const BATCHES: usize = 41;
 const RUNS_PER_BATCH: u32 = 500;
@@ -52,7 +53,7 @@ impl Bench {
             let next = (![0, 4, 8, 11].contains(&number)).then(|| account(number + 1));
             let open = bench.invocation(number, "open", json!({"balance": 9000, "next": next}))?;
             let claim = bench.run(&open, READS, &mut Vec::new())?.claims.remove(0);
-            let created = claim.applied_to(&Version::default(), HistoryId::cut_at(Time(1)));
+            let created = claim.applied_to(&Version::default());
             bench.objects.insert(claim.object, created);
         }
         let arguments = json!({"chains": ([1, 5, 9].map(account)), "amount": 250});
@@ -80,7 +81,7 @@ impl Bench {
         sizes: &mut Vec<usize>,
     ) -> Fallible<Finished> {
         let stop = || Stop { objects: &self.objects, reads };
-        let mut step = self.machine.start(call, &mut stop());
+        let mut step = self.machine.start(call, REVISION, &mut stop());
         sizes.clear();
         loop {
             let bytes = match step {
@@ -88,7 +89,7 @@ impl Bench {
                 Step::Suspended { continuation, .. } => encode(&continuation),
             };
             sizes.push(bytes.len());
-            step = self.machine.resume(call, decode(&bytes)?, &mut stop())?;
+            step = self.machine.resume(call, decode(&bytes)?, REVISION, &mut stop())?;
         }
     }
 

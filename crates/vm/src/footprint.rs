@@ -2,7 +2,9 @@
 
 use hopwire_model::schema::Kind;
 use hopwire_model::value::Reader;
-use hopwire_model::{Claim, ObjectId, Plain, Schema, TallyClaim, Verdict, Version, Write};
+use hopwire_model::{
+    Claim, ObjectId, Plain, Revision, Schema, TallyClaim, Verdict, Version, Write,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -118,11 +120,11 @@ impl Footprint {
             && (0..).zip(&self.objects).all(|(i, t)| t.is_consistent() && is_first(i, t))
     }
 
-    pub fn finish(self, verdict: Verdict) -> Finished {
+    pub fn finish(self, verdict: Verdict, revision: Revision) -> Finished {
         let commits = matches!(verdict, Verdict::Returned(_));
         let mut claims = Vec::with_capacity(self.len());
         let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
-        claims.extend(unpinned.map(|touched| touched.claim(commits)));
+        claims.extend(unpinned.map(|touched| touched.claim(commits, revision)));
         let reads = self.objects.into_iter().map(|touched| (touched.need, touched.version));
         Finished { verdict, claims, reads: reads.collect() }
     }
@@ -232,15 +234,17 @@ impl Touched {
             && self.tallies.iter().all(|t| tally::is_consistent(t, self.version.tally(t.index)))
     }
 
-    fn claim(&self, commits: bool) -> Claim {
+    fn claim(&self, commits: bool, revision: Revision) -> Claim {
         let mut tallies = self.tallies.clone();
         if !commits || self.destroyed {
             tallies.iter_mut().for_each(|tally| tally.delta = 0);
         }
         let write = match &self.written {
             _ if !commits => None,
-            _ if self.destroyed => Some(Write::Destroy),
-            Some(new) if self.plain_as_read() != Some(&new[..]) => Some(Write::Put(new.clone())),
+            _ if self.destroyed => Some(Write::Destroy(revision)),
+            Some(new) if self.plain_as_read() != Some(&new[..]) => {
+                Some(Write::Put(revision, new.clone()))
+            }
             _ => None,
         };
         Claim { object: self.id().clone(), revision: self.version.revision, tallies, write }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_model::{Call, HistoryId, ObjectId, Role, Schema};
+use hopwire_model::{Call, HistoryId, ObjectId, Revision, Role, Schema};
 use wasmi::errors::LinkerError;
 use wasmi::{Engine, Error, Linker, Memory, StoreLimits};
 
@@ -32,6 +32,8 @@ pub(crate) struct Host {
 
 pub(crate) struct Transaction {
     pub invocation: Invocation,
+    /// For its writes, if it ends on this machine.
+    pub revision: Revision,
     pub footprint: Footprint,
     pub result: Bytes,
     /// The call that the program is given, if that is not the invocation's: the one in a letter,

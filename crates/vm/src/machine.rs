@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hopwire_model::schema::{Kind, Message, Senders, Type};
 use hopwire_model::value::Reader;
-use hopwire_model::{Call, Digest, Role, Schema, Verdict, Version};
+use hopwire_model::{Call, Digest, Revision, Role, Schema, Verdict, Version};
 
 use crate::continuation::{Frozen, program_prefix};
 use crate::footprint::{ADDRESSED, Footprint};
@@ -47,15 +47,24 @@ impl Machine {
         self.programs.contains_key(&program)
     }
 
+    /// If the program ends here, its writes bear `revision`. The program never sees it. Whoever
+    /// may commit them must draw a new one for each call, of this or of [`Self::resume`].
+    ///
     /// # Panics
     /// If the invocation's program is not loaded.
-    pub fn start(&mut self, invocation: &Invocation, world: &mut impl World) -> Step {
+    pub fn start(
+        &mut self,
+        invocation: &Invocation,
+        revision: Revision,
+        world: &mut impl World,
+    ) -> Step {
         let loaded = self.programs.get_mut(&invocation.program).expect("the program is loaded");
         let need = Need { object: invocation.call.object.clone(), at: None };
+        let transaction = Transaction::new(invocation, revision);
         let Some(version) = world.read(&need) else {
-            return suspended(Transaction::new(invocation), need, None);
+            return suspended(transaction, need, None);
         };
-        let step = loaded.begin(invocation, need, version, world);
+        let step = loaded.begin(transaction, need, version, world);
         loaded.renew();
         step
     }
@@ -66,6 +75,7 @@ impl Machine {
         &mut self,
         invocation: &Invocation,
         continuation: Continuation,
+        revision: Revision,
         world: &mut impl World,
     ) -> Result<Step, InvalidContinuation> {
         let loaded = (self.programs.get_mut(&invocation.program))
@@ -76,7 +86,8 @@ impl Machine {
         let Some(version) = world.read(&continuation.need) else {
             return Ok(Step::Suspended { need: continuation.need.clone(), continuation });
         };
-        let step = loaded.carry_on(invocation, continuation, version, world);
+        let step =
+            loaded.carry_on(Transaction::new(invocation, revision), continuation, version, world);
         loaded.renew();
         step.ok_or(InvalidContinuation::Damaged)
     }
@@ -85,14 +96,13 @@ impl Machine {
 impl Loaded {
     fn begin(
         &mut self,
-        invocation: &Invocation,
+        mut transaction: Transaction,
         need: Need,
         version: Version,
         world: &mut impl World,
     ) -> Step {
-        let mut transaction = Transaction::new(invocation);
         let inserted = transaction.footprint.insert(need, version).map(drop);
-        if !invocation.call.object.is_letter() {
+        if !transaction.invocation.call.object.is_letter() {
             return self.enter(transaction, inserted, world);
         }
         match inserted.and_then(|()| post::unseal(&mut transaction)) {
@@ -133,16 +143,16 @@ impl Loaded {
 
     fn carry_on(
         &mut self,
-        invocation: &Invocation,
+        fresh: Transaction,
         continuation: Continuation,
         version: Version,
         world: &mut impl World,
     ) -> Option<Step> {
         let Continuation { need, footprint, result, frozen, program: _ } = continuation;
-        let mut transaction = Transaction { footprint, result, ..Transaction::new(invocation) };
+        let mut transaction = Transaction { footprint, result, ..fresh };
         let Some(frozen) = frozen else {
             return Some(match transaction.footprint.len() {
-                0 => self.begin(invocation, need, version, world),
+                0 => self.begin(transaction, need, version, world),
                 _ => self.enter_target(transaction, need, version, world),
             });
         };
@@ -203,9 +213,10 @@ impl Loaded {
 }
 
 impl Transaction {
-    fn new(invocation: &Invocation) -> Self {
+    fn new(invocation: &Invocation, revision: Revision) -> Self {
         Self {
             invocation: invocation.clone(),
+            revision,
             footprint: Footprint::default(),
             result: Bytes::new(),
             restated: None,
@@ -307,5 +318,5 @@ fn suspended(transaction: Transaction, need: Need, frozen: Option<Frozen>) -> St
 fn finished(transaction: Transaction, ending: Result<(), Refusal>) -> Step {
     let finish = if transaction.is_delivery() { post::finish } else { Footprint::finish };
     let verdict = ending.map_or_else(Verdict::from, |()| Verdict::Returned(transaction.result));
-    Step::Finished(finish(transaction.footprint, verdict))
+    Step::Finished(finish(transaction.footprint, verdict, transaction.revision))
 }

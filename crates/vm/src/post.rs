@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hopwire_model::letter::{self, Letter};
 use hopwire_model::schema::ARGUMENT_BYTES_MAX;
 use hopwire_model::value::Token;
-use hopwire_model::{Call, ObjectId, Schema, Verdict, Version, Write};
+use hopwire_model::{Call, ObjectId, Revision, Schema, Verdict, Version, Write};
 
 use crate::footprint::{ADDRESSED, Footprint, Handle};
 use crate::host::Transaction;
@@ -115,16 +115,16 @@ pub(crate) fn enclosed_call(
 
 /// Ends a delivery. If the target refused, nothing that it did is kept, but the transaction
 /// commits all the same: it writes the refusal in the letter, and returns its code.
-pub(crate) fn finish(mut footprint: Footprint, verdict: Verdict) -> Finished {
+pub(crate) fn finish(mut footprint: Footprint, verdict: Verdict, revision: Revision) -> Finished {
     footprint.swap(ADDRESSED, DELIVERED);
     let letter = footprint.get(ADDRESSED).ok().and_then(|letter| waiting(letter.plain_as_read()));
-    let mut finished = footprint.finish(verdict);
+    let mut finished = footprint.finish(verdict, revision);
     if let (Some(letter), Verdict::Refused { code, message }) = (letter, finished.verdict.clone()) {
         let mut result = Vec::new();
         Token::String(&code).write(&mut result);
         finished.verdict = Verdict::Returned(Bytes::from(result));
         let refused = Letter { refusal: Some((code, message)), ..letter };
-        finished.claims[0].write = Some(Write::Put(refused.encode()));
+        finished.claims[0].write = Some(Write::Put(revision, refused.encode()));
     }
     finished
 }

@@ -129,7 +129,7 @@ impl Appends {
 /// but of the rewrites under a loan only the last one shows.
 pub fn after(claim: &Claim, id: HistoryId, latest: Version, highest: Option<HistoryId>) -> Version {
     let is_overwritten = claim.write.is_some() && highest > Some(id);
-    if is_overwritten { latest } else { claim.applied_to(&latest, id) }
+    if is_overwritten { latest } else { claim.applied_to(&latest) }
 }
 
 fn append(

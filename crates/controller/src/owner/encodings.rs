@@ -15,12 +15,13 @@ use crate::message::{Age, Amendment, Asker, Commitment, Contest, Loan, Prepare};
 
 const ATTEMPT: AttemptId = AttemptId { time: Time(1), serial: 2 };
 const ID: HistoryId = HistoryId { time: Time(3), serial: 4 };
+const WRITTEN: Revision = Revision::new(Time(32), 33);
 const ASKER: Asker = Asker { node: NodeId(5), reporter: Some(NodeId(6)) };
 
 fn claim(write: Option<Write>) -> Claim {
     Claim {
         object: "account:a".parse().unwrap(),
-        revision: Revision::written_by(ID, b"plain"),
+        revision: Revision::new(Time(30), 31),
         tallies: [TallyClaim { index: 7, min: -8, max: 9, delta: 10 }].into(),
         write,
     }
@@ -56,7 +57,9 @@ fn vote() -> Arc<Vote> {
         coordinator: ASKER,
         participants: [ControllerId(17), ControllerId(18)].into_iter().collect(),
         request: "key".into(),
-        claims: [None, Some(Write::Put("plain".into())), Some(Write::Destroy)].map(claim).into(),
+        claims: [None, Some(Write::Put(WRITTEN, "plain".into())), Some(Write::Destroy(WRITTEN))]
+            .map(claim)
+            .into(),
         receipt: Some((record.call.receipt_key(), Box::new(record))),
         insist: true,
         referral: None,
@@ -109,7 +112,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (6, "83eb40b377e5cbe4a97a48454af5e38f1976ba8bbf27ba3f28f28a3a354ba033"),
+        (6, "db407175ced2c82c90368fab97af72109ebbfc64800dc4998b546e8c28f67a31"),
         "{advice}"
     );
 }

@@ -153,6 +153,7 @@ impl<S: Store> Owner<S> {
         } else {
             Counter::ProgramStarted
         });
+        let revision = cx.draw_revision(run.invocation.time);
         let mut objects = Objects {
             age: run.journey.age,
             cut: run.journey.cut,
@@ -167,8 +168,10 @@ impl<S: Store> Owner<S> {
             halt: Halt::Elsewhere,
         };
         let step = match suspended {
-            None => Ok(self.machine.start(&run.invocation, &mut objects)),
-            Some((_, program)) => self.machine.resume(&run.invocation, program, &mut objects),
+            None => Ok(self.machine.start(&run.invocation, revision, &mut objects)),
+            Some((_, program)) => {
+                self.machine.resume(&run.invocation, program, revision, &mut objects)
+            }
         };
         let halt = objects.halt;
         match step {

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_model::{Claim, ControllerId, HistoryId, ObjectId, Revision, Time, Version};
+use hopwire_model::{Claim, ControllerId, ObjectId, Revision, Time, Version};
 
 use crate::limits::Footprint;
 use crate::message::Prepare;
@@ -67,9 +67,9 @@ impl Borrowed {
         (chain.base == lent.revision).then_some(&chain.latest)
     }
 
-    pub fn commit(&mut self, claim: &Claim, lent: &Version, attempted: Time, id: HistoryId) {
+    pub fn commit(&mut self, claim: &Claim, lent: &Version, attempted: Time) {
         if claim.appends() {
-            let latest = claim.applied_to(self.since(&claim.object, lent).unwrap_or(lent), id);
+            let latest = claim.applied_to(self.since(&claim.object, lent).unwrap_or(lent));
             let chain = Chain { base: lent.revision, latest, time: attempted };
             self.objects.insert(claim.object.clone(), chain);
         }
@@ -92,13 +92,13 @@ mod tests {
     /// The queue seldom lets such attempts meet, so the simulator is slow to miss these rules.
     #[test]
     fn a_loan_is_shared_only_with_the_same_borrower_and_base_and_a_near_time() {
-        let revision = |plain| Revision::written_by(HistoryId::cut_at(Time(1)), plain);
-        let terms = Terms { borrower: ControllerId(1), base: revision(b"old"), time: Time(0) };
+        let revision = |serial| Revision::new(Time(1), serial);
+        let terms = Terms { borrower: ControllerId(1), base: revision(1), time: Time(0) };
         let last = terms.time + LOAN_SPAN;
         assert!(terms.agree_with(Terms { time: last, ..terms }));
         for other in [
             Terms { borrower: ControllerId(2), ..terms },
-            Terms { base: revision(b"new"), ..terms },
+            Terms { base: revision(2), ..terms },
             Terms { time: last.next(), ..terms },
         ] {
             assert!(!terms.agree_with(other) && !other.agree_with(terms));

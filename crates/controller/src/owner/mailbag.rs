@@ -55,7 +55,7 @@ impl Mailbag {
     /// A letter is written twice at most: when it is sent, and when it is done with.
     pub fn commit(&mut self, claim: &Claim, transaction: HistoryId) {
         let changed = match &claim.write {
-            Some(Write::Put(plain)) if sends(claim) => Letter::decode(plain).map(|letter| {
+            Some(Write::Put(_, plain)) if sends(claim) => Letter::decode(plain).map(|letter| {
                 let (due, target_slot) = (letter.due(), letter.target.slot());
                 let (program, poster) = (letter.program, Poster::of(&letter));
                 let waiting = Waiting { sent: transaction, due, target_slot, program, poster };

@@ -7,6 +7,7 @@
 
 use hopwire_model::{
     Archive, Claim, ControllerId, ObjectId, Record, StoreError, StoreResult, TallyClaim, Version,
+    Write,
 };
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
 
@@ -31,15 +32,16 @@ pub fn run(
     machine: &mut Machine,
     table: &Table,
     books: &mut Books<impl Archive>,
-    cx: &Context,
+    cx: &mut Context,
 ) -> StoreResult<Option<Rerun>> {
     let Record { call, program, time, .. } = &referral.record;
     if !load_program(machine, *program, cx) {
         return Ok(None);
     }
     let invocation = Invocation { call: call.clone(), program: *program, time: *time };
+    let revision = cx.draw_revision(*time);
     let mut world = Replay { referral, borrowed, table, books, cx, error: None };
-    match machine.start(&invocation, &mut world) {
+    match machine.start(&invocation, revision, &mut world) {
         Step::Finished(finished) => Ok(reconcile(referral, finished, cx)),
         Step::Suspended { .. } => world.error.map_or(Ok(None), Err),
     }
@@ -66,7 +68,10 @@ fn reconcile(referral: &Referral, finished: Finished, cx: &Context) -> Option<Re
         if !is_covered(&wanted, voted) {
             return None;
         }
-        if wanted.write != voted.write || !adds(&wanted).eq(adds(voted)) {
+        // The same fields may as well keep the revision that was voted on, and need no amendment.
+        if wanted.write.as_ref().map(Write::plain) != voted.write.as_ref().map(Write::plain)
+            || !adds(&wanted).eq(adds(voted))
+        {
             changed.push(wanted);
         }
     }
@@ -125,7 +130,7 @@ impl<A: Archive> World for Replay<'_, '_, A> {
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::{Revision, Write};
+    use hopwire_model::Revision;
 
     use super::*;
 
@@ -140,12 +145,12 @@ mod tests {
         assert!(is_covered(&claim(None, (5, 100, -5)), &voted));
         assert!(is_covered(&claim(None, (5, 100, 0)), &voted));
         assert!(!is_covered(&claim(None, (4, 100, -4)), &voted));
-        assert!(!is_covered(&claim(Some(Write::Destroy), (5, 100, -5)), &voted));
+        assert!(!is_covered(&claim(Some(Write::Destroy(Revision::UNBORN)), (5, 100, -5)), &voted));
     }
 
     #[test]
     fn an_exclusive_hold_covers_any_change_but_no_narrower_range() {
-        let voted = claim(Some(Write::Destroy), (5, 100, -5));
+        let voted = claim(Some(Write::Destroy(Revision::UNBORN)), (5, 100, -5));
         assert!(is_covered(&claim(None, (4, 100, -4)), &voted));
         assert!(!is_covered(&claim(None, (6, 100, -6)), &voted));
     }

@@ -57,7 +57,7 @@ impl Table {
         cx: &Context,
     ) -> StoreResult<Access> {
         let latest = self.latest(&claim.object, books)?;
-        Ok(if latest.revision != claim.revision {
+        Ok(if latest.revision != claim.revision || !claim.fits(&latest) {
             Access::Stale
         } else if claim.appends()
             && books.ledger.appends().backlog(&claim.object) >= cx.limits.backlogged_adds

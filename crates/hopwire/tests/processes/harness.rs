@@ -203,6 +203,15 @@ pub async fn eventually<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>
     }
 }
 
+/// The module of a program in AssemblyScript.
+pub fn compile(source: &str) -> Vec<u8> {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("package.json"), r#"{"name": "program"}"#).unwrap();
+    fs::write(dir.path().join("index.ts"), source).unwrap();
+    run(hopwire(["build"]).current_dir(&dir)).expect_code(0);
+    fs::read(dir.path().join("program.wasm")).unwrap()
+}
+
 pub fn copy_dir(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     run(Command::new("cp").arg("-R").arg(from.join(".")).arg(to)).expect_code(0);

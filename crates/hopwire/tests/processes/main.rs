@@ -24,6 +24,7 @@ mod letters;
 mod members;
 mod objects;
 mod payments;
+mod races;
 mod seats;
 mod tls;
 mod tutorial;

@@ -1,6 +1,5 @@
 //! A new version of a program, deployed while the old one is at work.
 
-use std::fs;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use futures_util::future::join_all;
@@ -8,7 +7,7 @@ use hopwire_check::probe::{MODULE, NEXT_MODULE, OPEN, RUN};
 use serde_json::json;
 
 use crate::audits::audit;
-use crate::harness::{TestCluster, committed, eventually, hopwire, run};
+use crate::harness::{TestCluster, committed, compile, eventually};
 
 /// What the probe's second version counts its appends from.
 const MARKS_DEFAULT: i64 = 7;
@@ -25,12 +24,8 @@ async fn cells(cluster: &TestCluster) -> Vec<String> {
     cells
 }
 
-fn build(source: &str) -> Vec<u8> {
-    let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("package.json"), r#"{"name": "bell"}"#).unwrap();
-    fs::write(dir.path().join("index.ts"), format!("@object class Bell {{ {source} }}")).unwrap();
-    run(hopwire(["build"]).current_dir(&dir)).expect_code(0);
-    fs::read(dir.path().join("bell.wasm")).unwrap()
+fn build(members: &str) -> Vec<u8> {
+    compile(&format!("@object class Bell {{ {members} }}"))
 }
 
 #[tokio::test]

@@ -15,4 +15,5 @@ mod reservations;
 mod seeds;
 mod stage;
 mod starvation;
+mod unfit_claims;
 mod unreachable;

@@ -29,7 +29,7 @@ fn object(kind: &str, number: u64) -> ObjectId {
 
 fn entry(seq: u64, transaction: u64, change: Change) -> Entry {
     let state = State { plain: [7; 24][..].into(), tallies: [1_000_000][..].into() };
-    let revision = Revision::written_by(id(transaction), &[]);
+    let revision = Revision::new(id(transaction).time, transaction);
     let version = Version { revision, state: (change != Change::Destroyed).then_some(state) };
     let (request, hash) = ("0123456789abcdef".into(), Digest([9; 32]));
     Entry { seq: Seq(seq), history_id: id(transaction), request, change, version, hash }

@@ -52,7 +52,7 @@ fn every_cut_and_page_of_a_long_history_is_found() {
     let (mut store, object) = (open(dir.path()).store, object(1));
     let mut history = Vec::new();
     for time in 1..=1100 {
-        history.push(entry_after(history.last(), &object, Write::Put("x".into()), time));
+        history.push(entry_after(history.last(), &object, Some("x".into()), time));
         store.append(&object, history.last().unwrap().clone()).unwrap();
     }
     assert_eq!(store.entry_at(&object, id_at(0)).unwrap(), None);

@@ -1,6 +1,6 @@
 //! One replica's checkpoint, carried to another that lags.
 
-use hopwire_model::{Archive, Checkpoints, Chunk, StoreError, Write};
+use hopwire_model::{Archive, Checkpoints, Chunk, StoreError};
 use hopwire_store::FileStore;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -239,7 +239,7 @@ fn a_forgotten_receipt_stays_forgotten_after_an_import_without_records() {
         add_record(&mut replica.store, 1, 0);
         add_record(&mut replica.store, 2, 2 * RETENTION.as_nanos() as u64);
         for object in (0..objects).map(object) {
-            let entry = entry_after(None, &object, Write::Put("x".into()), 1);
+            let entry = entry_after(None, &object, Some("x".into()), 1);
             replica.store.append(&object, entry).unwrap();
         }
         save(&mut replica.store, objects.into()).unwrap();

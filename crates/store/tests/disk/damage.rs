@@ -1,7 +1,7 @@
 use std::fs;
 use std::path::Path;
 
-use hopwire_model::{Archive, Checkpoints, Chunk, StoreError, StoreResult, Write};
+use hopwire_model::{Archive, Checkpoints, Chunk, StoreError, StoreResult};
 use hopwire_store::{FileStore, OpenError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -90,7 +90,7 @@ fn a_merge_reports_damage_and_does_not_launder_it() {
     fs::write(&run, bytes).unwrap();
     // A new object, so that only the merge reads the damaged run.
     let fresh = object(1000);
-    store.append(&fresh, entry_after(None, &fresh, Write::Put("x".into()), 1)).unwrap();
+    store.append(&fresh, entry_after(None, &fresh, Some("x".into()), 1)).unwrap();
     store.begin_checkpoint(checkpoint(4)).unwrap();
     assert!(is_damage(wait_for_checkpoint(&mut store, u64::MAX)));
 }
@@ -128,7 +128,7 @@ fn a_block_of_another_checkpoint_is_refused_even_if_it_fits() {
     let [mut chunks, other] = ["x", "y"].map(|plain| {
         let dir = scratch();
         let mut store = open(dir.path()).store;
-        let entry = entry_after(None, &object(1), Write::Put(plain.into()), 1);
+        let entry = entry_after(None, &object(1), Some(plain.into()), 1);
         store.append(&object(1), entry).unwrap();
         save(&mut store, 1).unwrap();
         exported(&mut store).unwrap()

@@ -52,7 +52,15 @@ fn record(number: u64, time: u64) -> Record {
     }
 }
 
-pub fn entry_after(head: Option<&Entry>, object: &ObjectId, write: Write, time: u64) -> Entry {
+/// Without `plain`, it destroys the object.
+pub fn entry_after(
+    head: Option<&Entry>,
+    object: &ObjectId,
+    plain: Option<Plain>,
+    time: u64,
+) -> Entry {
+    let written = Revision::new(Time(time), 1);
+    let write = plain.map_or(Write::Destroy(written), |plain| Write::Put(written, plain));
     let (revision, tallies) = Default::default();
     let claim = Claim { object: object.clone(), revision, tallies, write: Some(write) };
     Entry::after(head, &claim, id_at(time), "key".into())
@@ -103,9 +111,9 @@ impl Reference {
         let history = self.histories.entry(object.clone()).or_default();
         let write = match history.last() {
             Some(head) if head.version.is_destroyed() => return,
-            Some(_) if !is_hot && rng.random_ratio(1, 10) => Write::Destroy,
-            _ if rng.random_ratio(1, 50) => Write::Put(vec![rng.random(); 3000].into()),
-            _ => Write::Put(vec![rng.random(); rng.random_range(0..40)].into()),
+            Some(_) if !is_hot && rng.random_ratio(1, 10) => None,
+            _ if rng.random_ratio(1, 50) => Some(vec![rng.random(); 3000].into()),
+            _ => Some(vec![rng.random(); rng.random_range(0..40)].into()),
         };
         history.push(entry_after(history.last(), &object, write, self.clock));
         store.append(&object, history.last().unwrap().clone()).unwrap();

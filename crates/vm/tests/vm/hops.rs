@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use serde_json::json;
 
-use crate::ledger::{Ledger, continuation, invocation, machine, outcome};
+use crate::ledger::{Ledger, REVISION, continuation, invocation, machine, outcome};
 
 const STEPS: &[&str] = &[
     "exists", "exists", "add", "add", "debit", "debit", "value", "limit", "note", "grow", "create",
@@ -44,10 +44,10 @@ proptest! {
 fn the_steps_before_a_hop_do_not_run_again() {
     let ledger = Ledger::with_accounts();
     let mut invocation = invocation("account:a", "timesAround", json!({"other": "account:b"}));
-    let travelling = continuation(machine().start(&invocation, &mut ledger.visit(1)));
+    let travelling = continuation(machine().start(&invocation, REVISION, &mut ledger.visit(1)));
     // Run again from the start, it would see the new time twice.
     invocation.time = invocation.time + Duration::from_secs(1);
-    let step = machine().resume(&invocation, travelling, &mut ledger.visit(1));
+    let step = machine().resume(&invocation, travelling, REVISION, &mut ledger.visit(1));
     let Ok(Step::Finished(finished)) = step else { panic!("{step:?}") };
     assert_eq!(outcome(&finished), Ok(json!([5000, 6000])));
 }
@@ -56,8 +56,9 @@ fn the_steps_before_a_hop_do_not_run_again() {
 fn a_need_that_is_still_not_met_gives_the_continuation_back() {
     let ledger = Ledger::with_accounts();
     let invocation = invocation("account:a", "pay", json!({"to": "account:b", "amount": 1}));
-    let step = machine().start(&invocation, &mut ledger.visit(1));
-    let again = machine().resume(&invocation, continuation(step.clone()), &mut ledger.visit(0));
+    let step = machine().start(&invocation, REVISION, &mut ledger.visit(1));
+    let again =
+        machine().resume(&invocation, continuation(step.clone()), REVISION, &mut ledger.visit(0));
     assert_eq!(again, Ok(step));
 }
 
@@ -65,7 +66,7 @@ fn a_need_that_is_still_not_met_gives_the_continuation_back() {
 fn a_payment_travels_in_a_few_hundred_bytes() {
     let ledger = Ledger::with_accounts();
     let invocation = invocation("account:a", "pay", json!({"to": "account:b", "amount": 1}));
-    let bytes = encode(&continuation(machine().start(&invocation, &mut ledger.visit(1))));
+    let bytes = encode(&continuation(machine().start(&invocation, REVISION, &mut ledger.visit(1))));
     assert!(bytes.len() < 400, "{}", bytes.len());
 }
 

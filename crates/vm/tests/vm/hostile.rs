@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use serde_json::json;
 
-use crate::ledger::{Ledger, continuation, invocation, machine, outcome};
+use crate::ledger::{Ledger, REVISION, continuation, invocation, machine, outcome};
 
 /// The least that is a program. IMPORTS, OTHER and BODY are for a test to fill in.
 const SMALLEST: &str = r#"(module IMPORTS OTHER
@@ -84,7 +84,7 @@ fn run(module: &[u8]) -> Option<Step> {
     invocation.program = Digest::of(module);
     let mut machine = Machine::new();
     machine.load(invocation.program, module).ok()?;
-    Some(machine.start(&invocation, &mut Ledger::with_accounts().visit(1)))
+    Some(machine.start(&invocation, REVISION, &mut Ledger::with_accounts().visit(1)))
 }
 
 #[test]
@@ -129,8 +129,8 @@ fn a_program_that_unwinds_but_does_not_rewind_is_refused() {
     let (ledger, mut hoard) =
         (Ledger::with_accounts(), invocation("account:a", "hoard", json!({})));
     hoard.program = program;
-    let travelling = continuation(machine.start(&hoard, &mut ledger.visit(1)));
-    let resumed = machine.resume(&hoard, travelling, &mut ledger.visit(1));
+    let travelling = continuation(machine.start(&hoard, REVISION, &mut ledger.visit(1)));
+    let resumed = machine.resume(&hoard, travelling, REVISION, &mut ledger.visit(1));
     assert!(matches!(&resumed, Ok(Step::Finished(end)) if outcome(end) == Err("trapped")));
 }
 
@@ -163,10 +163,13 @@ fn an_endless_loop_of_any_heavy_instruction_ends_before_the_stack_does() {
 fn a_continuation_resumes_only_its_own_invocation() {
     let ledger = Ledger::with_accounts();
     let pay = |from| invocation(from, "pay", json!({"to": "account:b", "amount": 1}));
-    let travelling = continuation(machine().start(&pay("account:a"), &mut ledger.visit(1)));
-    let resumed = machine().resume(&pay("account:c"), travelling.clone(), &mut ledger.visit(1));
+    let travelling =
+        continuation(machine().start(&pay("account:a"), REVISION, &mut ledger.visit(1)));
+    let resumed =
+        machine().resume(&pay("account:c"), travelling.clone(), REVISION, &mut ledger.visit(1));
     assert_eq!(resumed, Err(InvalidContinuation::Damaged));
-    let resumed = Machine::new().resume(&pay("account:a"), travelling, &mut ledger.visit(1));
+    let resumed =
+        Machine::new().resume(&pay("account:a"), travelling, REVISION, &mut ledger.visit(1));
     assert!(matches!(resumed, Err(InvalidContinuation::ProgramNotLoaded(_))));
 }
 
@@ -180,10 +183,12 @@ fn a_continuation_that_has_read_one_object_twice_is_not_resumed() {
         "amounts": [1, 1, 1],
     });
     let invocation = invocation("account:a", "obey", script);
-    let mut bytes = encode(&continuation(machine().start(&invocation, &mut ledger.visit(2))));
+    let mut bytes =
+        encode(&continuation(machine().start(&invocation, REVISION, &mut ledger.visit(2))));
     let second = bytes.windows(9).position(|id| id == b"account:b").unwrap();
     bytes[second..][..9].copy_from_slice(b"account:a");
-    let resumed = machine().resume(&invocation, decode(&bytes).unwrap(), &mut ledger.visit(9));
+    let resumed =
+        machine().resume(&invocation, decode(&bytes).unwrap(), REVISION, &mut ledger.visit(9));
     assert_eq!(resumed, Err(InvalidContinuation::Damaged));
 }
 
@@ -209,18 +214,18 @@ fn damage_to_any_byte_of_a_continuation_harms_no_other_transaction() {
         "amounts": [1, 2, 3, 4],
     });
     let invocation = invocation("account:a", "obey", script);
-    let undamaged = machine.start(&invocation, &mut ledger.visit(9));
-    let bytes = encode(&continuation(machine.start(&invocation, &mut ledger.visit(3))));
+    let undamaged = machine.start(&invocation, REVISION, &mut ledger.visit(9));
+    let bytes = encode(&continuation(machine.start(&invocation, REVISION, &mut ledger.visit(3))));
     for (place, flipped) in (0..bytes.len()).flat_map(|i| [0x01, 0x03, 0x40, 0xff].map(|f| (i, f)))
     {
         let mut bytes = bytes.clone();
         bytes[place] ^= flipped;
         let Ok(damaged) = decode(&bytes) else { continue };
-        let resumed = machine.resume(&invocation, damaged, &mut ledger.visit(9));
+        let resumed = machine.resume(&invocation, damaged, REVISION, &mut ledger.visit(9));
         if let Ok(Step::Finished(finished)) = resumed {
             assert_claims_fit_reads(finished);
         }
-        assert_eq!(machine.start(&invocation, &mut ledger.visit(9)), undamaged);
+        assert_eq!(machine.start(&invocation, REVISION, &mut ledger.visit(9)), undamaged);
     }
 }
 

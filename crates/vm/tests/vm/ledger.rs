@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Call, Caller, Claim, Digest, HistoryId, ObjectId, Role, Schema, Time, Verdict, Version, value,
+    Call, Caller, Claim, Digest, ObjectId, Revision, Role, Schema, Time, Verdict, Version, value,
 };
 use hopwire_vm::{Continuation, Finished, Invocation, Machine, Need, Step, World, inspect};
 use serde_json::{Value, json};
@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 const FIXTURE: &[u8] = include_bytes!("../fixture/fixture.wasm");
 static SCHEMA: LazyLock<Schema> = LazyLock::new(|| inspect(FIXTURE).unwrap());
 pub const NOW: Time = Time(5_000_000_000);
+/// For a run that is not committed.
+pub const REVISION: Revision = Revision::new(NOW, u64::MAX);
 
 thread_local! {
     /// Kept between runs, as a node keeps its own, so that anything left behind in one shows.
@@ -102,25 +104,27 @@ impl Ledger {
     pub fn run(&self, invocation: &Invocation, stops: impl IntoIterator<Item = usize>) -> Finished {
         let mut stops = stops.into_iter();
         let mut next_visit = || self.visit(stops.next().unwrap_or(1));
+        let revision = Revision::new(NOW, self.commits + 1);
         MACHINES.with_borrow_mut(|[here, there]| {
-            let mut step = here.start(invocation, &mut next_visit());
+            let mut step = here.start(invocation, revision, &mut next_visit());
             loop {
                 let bytes = match step {
                     Step::Finished(finished) => return finished,
                     Step::Suspended { continuation, .. } => encode(&continuation),
                 };
                 std::mem::swap(here, there);
-                step = here.resume(invocation, decode(&bytes).unwrap(), &mut next_visit()).unwrap();
+                step = here
+                    .resume(invocation, decode(&bytes).unwrap(), revision, &mut next_visit())
+                    .unwrap();
             }
         })
     }
 
     pub fn commit(&mut self, claims: &[Claim]) {
         self.commits += 1;
-        let id = HistoryId { time: NOW, serial: self.commits };
         for claim in claims.iter().filter(|claim| claim.appends()) {
             let version = self.objects.entry(claim.object.clone()).or_default();
-            *version = claim.applied_to(version, id);
+            *version = claim.applied_to(version);
         }
     }
 

@@ -77,7 +77,7 @@ fn an_object_is_created_once_and_destroyed_at_most_once() {
         assert_eq!(outcome(&obey(&mut ledger, steps, target)), Err(code), "{steps:?}");
     }
     let destroyed = obey(&mut ledger, &["add", "limit", "destroy"], "account:b");
-    assert_eq!(destroyed.claims[1].write, Some(Write::Destroy));
+    assert!(matches!(destroyed.claims[1].write, Some(Write::Destroy(_))));
     assert_eq!(destroyed.claims[1].tallies[0].delta, 0);
     let mut open = |id| ledger.send(id, "open", json!({"balance": 1}));
     assert_eq!(outcome(&open("account:b")), Err("destroyed"));
@@ -129,7 +129,7 @@ fn fields_that_only_a_later_version_knows_are_kept() {
     let plain = &mut ledger.version("account:b").state.as_mut().unwrap().plain;
     *plain = [&plain[..], &later].concat().into();
     let changed = obey(&mut ledger, &["limit"], "account:b");
-    assert!(matches!(&changed.claims[1].write, Some(Write::Put(new)) if new.ends_with(&later)));
+    assert!(matches!(&changed.claims[1].write, Some(Write::Put(_, new)) if new.ends_with(&later)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use hopwire_model::{
-    Call, Caller, Digest, HistoryId, ObjectId, Role, Schema, Time, Verdict, Version, value,
+    Call, Caller, Digest, ObjectId, Revision, Role, Schema, Time, Verdict, Version, value,
 };
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
 use serde_json::Value;
@@ -50,14 +50,15 @@ impl Hall {
             key: "key".into(),
         };
         let invocation = Invocation { call, program: self.program, time: Time(0) };
-        let Step::Finished(finished) = self.machine.start(&invocation, &mut self.objects) else {
+        self.serial += 1;
+        let revision = Revision::new(Time(0), self.serial);
+        let Step::Finished(finished) = self.machine.start(&invocation, revision, &mut self.objects)
+        else {
             panic!("every object is here");
         };
-        self.serial += 1;
-        let transaction = HistoryId { time: Time(0), serial: self.serial };
         for claim in finished.claims.iter().filter(|claim| claim.appends()) {
             let version = self.objects.0.entry(claim.object.clone()).or_default();
-            *version = claim.applied_to(version, transaction);
+            *version = claim.applied_to(version);
         }
         finished
     }

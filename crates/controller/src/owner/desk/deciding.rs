@@ -80,7 +80,7 @@ impl Desk {
         let id = prepare.attempt.committed_at(proposal);
         let commitment = Commitment { id, amendment: is_amended.then(|| Arc::new(amendment)) };
         if let Some((voted, version)) = lent(&prepare) {
-            self.borrowed.commit(commitment.claim(voted), version, prepare.attempt.time, id);
+            self.borrowed.commit(commitment.claim(voted), version, prepare.attempt.time);
         }
         let vote = Arc::new(Vote { prepare: Prepare { referral: None, ..prepare }, proposal });
         self.receipts.extend(vote.receipt_key());

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, StoreResult, Time};
 use hopwire_vm::Machine;
+use smallvec::SmallVec;
 
 use self::room::Room;
 use super::holds::{Access, Claimant};
@@ -141,6 +142,9 @@ impl Desk {
         let (mut access, mut contested) = (self.judge_request(prepare, books, cx)?, Vec::new());
         if !self.room.admits(claims, books.ledger.mailbag(), cx.letters_max) {
             cx.count(Counter::LettersTurnedAway);
+            access = access.max(Access::Denied);
+        }
+        if names_an_object_twice(claims) {
             access = access.max(Access::Denied);
         }
         for claim in claims {
@@ -333,4 +337,11 @@ impl Desk {
         self.borrowed.measure(footprint);
         self.room.measure(footprint);
     }
+}
+
+/// No program does. Each claim is judged alone, so two could fit that cannot both be applied.
+fn names_an_object_twice(claims: &[Claim]) -> bool {
+    let mut objects: SmallVec<[_; 8]> = claims.iter().map(|claim| &claim.object).collect();
+    objects.sort_unstable();
+    objects.windows(2).any(|pair| pair[0] == pair[1])
 }

@@ -61,7 +61,7 @@ impl Room {
 /// How many letters the claims send, and for whom. A transaction has one caller.
 fn posting(claims: &[Claim]) -> Option<(Poster, usize)> {
     let mut sent = claims.iter().filter(|claim| sends(claim));
-    let Some(Write::Put(plain)) = &sent.next()?.write else { return None };
+    let Some(Write::Put(_, plain)) = &sent.next()?.write else { return None };
     Some((Poster::of(&Letter::decode(plain)?), 1 + sent.count()))
 }
 
@@ -86,13 +86,17 @@ mod tests {
             object: format!("letter:{firm}{number}").parse().unwrap(),
             revision: Revision::UNBORN,
             tallies: Default::default(),
-            write: Some(Write::Put(letter.encode())),
+            write: Some(Write::Put(Revision::new(Time(1), 1), letter.encode())),
         }
     }
 
     fn end(firm: &str, number: usize) -> Claim {
-        let revision = Revision::written_by(HistoryId::default(), b"");
-        Claim { revision, write: Some(Write::Destroy), ..send(firm, number) }
+        let revision = Revision::new(Time(1), 1);
+        Claim {
+            revision,
+            write: Some(Write::Destroy(Revision::new(Time(2), 2))),
+            ..send(firm, number)
+        }
     }
 
     #[test]
