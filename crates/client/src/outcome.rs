@@ -37,7 +37,10 @@ pub struct Committed {
     pub hops: u32,
     /// How many times it ran before it committed.
     pub attempts: u32,
-    /// The nodes that it ran on, in order. Empty if the answer came from a receipt.
+    /// An earlier send of this key settled it, and the last one changed nothing.
+    #[serde(default)]
+    pub from_receipt: bool,
+    /// The nodes that it ran on, in order. Empty for members, and if the answer is from a receipt.
     #[serde(default)]
     pub route: Vec<String>,
 }
@@ -56,7 +59,10 @@ pub struct Refused {
     pub hops: u32,
     /// How many times it ran.
     pub attempts: u32,
-    /// The nodes that it ran on, in order. Empty if the answer came from a receipt.
+    /// An earlier send of this key settled it, and the last one changed nothing.
+    #[serde(default)]
+    pub from_receipt: bool,
+    /// The nodes that it ran on, in order. Empty for members, and if the answer is from a receipt.
     #[serde(default)]
     pub route: Vec<String>,
 }

@@ -56,9 +56,9 @@ fn describe(outcome: &Outcome, key: &str) {
             if !commit.result.is_null() {
                 say!("  result  {}", commit.result);
             }
-            if commit.route.is_empty() {
+            if commit.from_receipt {
                 say!("  answered from its receipt; nothing ran again");
-            } else {
+            } else if !commit.route.is_empty() {
                 say!("  ran on  {}", commit.route.join(" -> "));
             }
         }

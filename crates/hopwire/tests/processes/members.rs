@@ -167,3 +167,15 @@ async fn a_firm_whose_large_bodies_never_end_is_turned_away_before_it_crowds_out
     let read = acme.request(Method::GET, &format!("/v1/objects/{ACME}"), None, "").await;
     assert_eq!(read.unwrap().status, 200);
 }
+
+#[tokio::test]
+async fn a_firm_is_told_that_an_answer_is_from_a_receipt_only_when_it_is() {
+    let cluster = TestCluster::start().await;
+    cluster.commit(ACME, "open", json!({"balance": 100, "firm": "acme"})).await;
+    let issued = cluster.client.issue_tokens("member", &["acme"], None).await.unwrap();
+    let mut send = cluster.hopwire(["send", ACME, "pay", "amount=1", "--key", "invoice-1"]);
+    send.arg(format!("to={ACME}")).env("HOPWIRE_TOKEN", &issued[0].token);
+    let first = run(&mut send).expect_code(0).stdout;
+    assert!(!first.contains("receipt") && !first.contains("ran on"), "{first}");
+    run(&mut send).expect_code(0).expect_text("answered from its receipt");
+}

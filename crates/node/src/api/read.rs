@@ -186,7 +186,8 @@ pub async fn receipt(
     let (_, found) = read(&api, Query::Receipt { object, key }, None, pass).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
-    receipt.map(|found| send::settled(&found, &[])).ok_or_else(|| Code::NotFound.because(unsettled))
+    let found = receipt.ok_or_else(|| Code::NotFound.because(unsettled))?;
+    Ok(send::settled(&found, &[], caller.role))
 }
 
 /// The controller that owns an object, whether or not the object exists.

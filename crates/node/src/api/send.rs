@@ -54,6 +54,8 @@ struct Run<'a> {
     history_id: HistoryId,
     hops: u16,
     attempts: u16,
+    /// An earlier send of this key settled it, and this one changed nothing.
+    from_receipt: bool,
     /// The nodes that the program ran on. Empty for members, and if the answer came from a receipt.
     #[serde(serialize_with = "as_names")]
     #[schema(value_type = Vec<String>)]
@@ -112,9 +114,8 @@ pub async fn send(
     })?;
     api.metrics.count_send(&answer, clock::now().since(began));
     match answer {
-        Answer::Settled { receipt, .. } if role == Role::Member => Ok(settled(&receipt, &[])),
         Answer::Failed(failure) if role == Role::Member => Err(privacy::discreet(&api, failure)),
-        Answer::Settled { receipt, route } => Ok(settled(&receipt, &route)),
+        Answer::Settled { receipt, route } => Ok(settled(&receipt, &route, role)),
         other => Err(Problem::instead_of(other)),
     }
 }
@@ -140,8 +141,15 @@ impl Sending {
     }
 }
 
-pub fn settled(Receipt { history_id, record }: &Receipt, route: &[NodeId]) -> Response {
-    let run = Run { history_id: *history_id, hops: record.hops, attempts: record.attempts, route };
+/// `route` is empty if this send ran nothing.
+pub fn settled(Receipt { history_id, record }: &Receipt, route: &[NodeId], role: Role) -> Response {
+    let run = Run {
+        history_id: *history_id,
+        hops: record.hops,
+        attempts: record.attempts,
+        from_receipt: route.is_empty(),
+        route: if role == Role::Member { &[] } else { route },
+    };
     match &record.verdict {
         Verdict::Returned(result) => {
             let result = value::render(result);
