@@ -10,6 +10,7 @@ use serde::Deserialize;
 use crate::program::Program;
 
 const TARGET: &str = "wasm32-unknown-unknown";
+const NO_CARGO: &str = "cannot run cargo; a program in Rust needs Rust 1.85 or later";
 
 /// An amount that wraps is money made or lost, so arithmetic is checked.
 const PROFILE: [&str; 5] =
@@ -37,12 +38,25 @@ pub fn compile(program: &Program) -> Result<PathBuf> {
         .current_dir(&program.dir)
         .stderr(Stdio::inherit())
         .output()
-        .context("cannot run cargo; a program in Rust needs Rust 1.85 or later")?;
+        .context(NO_CARGO)?;
     ensure!(output.status.success(), "the program did not build; see Cargo's messages above");
     let messages = output.stdout.split(|&byte| byte == b'\n').rev();
     let artifacts = messages.filter_map(|line| serde_json::from_slice::<Artifact>(line).ok());
     let mut files = artifacts.flat_map(|artifact| artifact.filenames);
     files.find(|file| file.extension() == Some("wasm".as_ref())).context("Cargo made no module")
+}
+
+/// Makes the next build compile the program again. Cargo goes by files' times, and so misses an
+/// edit that puts an older file back.
+pub fn forget(program: &Program) -> Result<()> {
+    let output = Command::new("cargo")
+        .args(["clean", "--quiet", "--release", "--target", TARGET, "--package", &program.name])
+        .current_dir(&program.dir)
+        .stderr(Stdio::inherit())
+        .output()
+        .context(NO_CARGO)?;
+    ensure!(output.status.success(), "the last build could not be removed; see Cargo's messages");
+    Ok(())
 }
 
 /// Without the target, Cargo's advice is lost among hundreds of errors.

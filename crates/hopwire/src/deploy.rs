@@ -1,18 +1,20 @@
-//! `hopwire deploy`: gives a built program to the cluster.
+//! `hopwire deploy`: builds a program, and gives it to the cluster.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 
+use crate::build::build;
+use crate::cargo;
 use crate::connection::Connection;
 use crate::output::say_json;
-use crate::program::Program;
+use crate::program::{Language, Program};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The program's folder, or a module
+    /// The program's folder, which is built first. Or a module, which is deployed as it is
     #[arg(default_value = ".")]
     path: PathBuf,
     /// Print one JSON object
@@ -23,15 +25,24 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let path =
-        if args.path.is_dir() { Program::in_folder(&args.path)?.module_path() } else { args.path };
-    let module = fs::read(&path)
-        .with_context(|| format!("cannot read {}; run `hopwire build` first", path.display()))?;
-    let deployed = args.connection.client()?.deploy(module).await?;
+    let client = args.connection.client()?;
+    let deployed = client.deploy(module_at(&args.path)?).await?;
     if args.json {
         say_json(&deployed)?;
     } else {
         say!("Deployed {} ({})", deployed.name, deployed.hash);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The module that lies in a program's folder may be older than its source, so it is never used.
+fn module_at(path: &Path) -> Result<Vec<u8>> {
+    if !path.is_dir() {
+        return fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    }
+    let program = Program::in_folder(path)?;
+    if program.language == Language::Rust {
+        cargo::forget(&program)?;
+    }
+    build(&program).context("nothing was deployed; to deploy a module as it is, name its file")
 }

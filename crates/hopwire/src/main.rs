@@ -75,7 +75,7 @@ enum Command {
     Build(build::Args),
     /// Build the program in this folder, and run its tests with no cluster
     Test(test::Args),
-    /// Deploy the built program in this folder
+    /// Build the program in this folder, and deploy it
     Deploy(deploy::Args),
     /// Issue, list, expire and revoke the tokens of members, auditors and operators
     Token(token::Args),

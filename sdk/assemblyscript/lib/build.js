@@ -5,15 +5,14 @@ import path from "node:path";
 import { fileURLToPath } from "node:url";
 import { Module, TypeRef } from "assemblyscript";
 import asc from "assemblyscript/asc";
+import { correctCompiler } from "./compiler.js";
 import { FEATURES, START, makeMovable } from "./movable.js";
 import { PlaceTransform } from "./places.js";
 import { ObjectTransform, entryName } from "./transform.js";
 
 const RUNTIME = fileURLToPath(new URL("../assembly", import.meta.url));
 
-// AssemblyScript 0.28.20 cuts the only element of an i64[] to 32 bits when it joins it.
-asc.libraryFiles["util/string"] = asc.libraryFiles["util/string"]
-  .replace("itoa64(<i32>value, 10)", "itoa64(<i64>value, 10)");
+correctCompiler();
 
 /**
  * Returns the module, the file that it belongs in, and the compiler's warnings.

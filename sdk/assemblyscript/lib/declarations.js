@@ -4,6 +4,7 @@ import { CommonFlags, LiteralKind, NodeKind, Token } from "assemblyscript";
 
 const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string: "string" };
 const ZEROS = { bool: "false", i32: "0", i64: "0", string: '""' };
+const BITS = { i32: 32, i64: 64 };
 const SENDERS = ["owner", "members"];
 const RESERVED_MESSAGES = ["history", "owner", "requests"];
 
@@ -93,7 +94,7 @@ function readField(node, scope) {
   }
   const type = readType(node.type, scope);
   const zero = ZEROS[type] ?? (type.ref ? "null" : "[]");
-  return { node, name, type, default: node.initializer ? literal(node.initializer, scope) : zero };
+  return { node, name, type, default: node.initializer ? literal(node.initializer, type, scope) : zero };
 }
 
 function readMessage(node, scope) {
@@ -113,15 +114,16 @@ function readMessage(node, scope) {
     node,
     name,
     creates: hasDecorator(node, "create"),
-    parameters: parameters.map((parameter) => ({
-      node: parameter,
-      name: parameter.name.text,
-      type: readType(parameter.type, scope),
-      default: parameter.initializer ? literal(parameter.initializer, scope) : undefined,
-    })),
+    parameters: parameters.map((parameter) => readParameter(parameter, without(scope, parameters))),
     result: returnType.range.toString() === "void" ? undefined : readType(returnType, scope),
     senders: readSenders(node),
   };
+}
+
+function readParameter(node, scope) {
+  const type = readType(node.type, scope);
+  const given = node.initializer ? literal(node.initializer, type, scope) : undefined;
+  return { node, name: node.name.text, type, default: given };
 }
 
 function holdsTimer(type) {
@@ -144,26 +146,47 @@ function readType(node, scope) {
 }
 
 /** A default as JSON text. The host applies defaults too, so it must know them without running. */
-function literal(node, scope) {
-  if (node.kind === NodeKind.True || node.kind === NodeKind.False) return node.range.toString();
-  if (node.kind === NodeKind.Literal) {
-    if (node.literalKind === LiteralKind.String) return JSON.stringify(node.value);
-    if (node.literalKind === LiteralKind.Integer) {
-      return BigInt(node.range.toString().replaceAll("_", "")).toString();
-    }
-    if (node.literalKind === LiteralKind.Array) {
-      return `[${node.elementExpressions.map((element) => literal(element, scope))}]`;
-    }
+function literal(given, type, scope) {
+  const node = withoutConstant(given, scope);
+  const isLiteral = (kind) => node.kind === NodeKind.Literal && node.literalKind === kind;
+  const isNew = (...names) =>
+    node.kind === NodeKind.New && node.args.length === 0 && names.includes(node.typeName.identifier.text);
+  if (type === "bool" && [NodeKind.True, NodeKind.False].includes(node.kind)) return node.range.toString();
+  if (type === "string" && isLiteral(LiteralKind.String)) return JSON.stringify(node.value);
+  if (type.ref && isNew("Ref", "Timer")) return "null";
+  if (type.array && isNew("Array")) return "[]";
+  if (type.array && isLiteral(LiteralKind.Array)) {
+    return `[${node.elementExpressions.map((element) => literal(element, type.array, scope))}]`;
   }
-  if (node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus) {
-    return (-BigInt(literal(node.operand, scope))).toString();
+  const number = Object.hasOwn(BITS, type) ? integer(node, scope) : undefined;
+  if (number === undefined) {
+    throw new SourceError(given, "a default must be a literal of its type, or a constant of this file that is one");
   }
-  if (node.kind === NodeKind.New && node.args.length === 0) {
-    const made = { Ref: "null", Timer: "null", Array: "[]" }[node.typeName.identifier.text];
-    if (made) return made;
+  if (BigInt.asIntN(BITS[type], number) !== number) {
+    throw new SourceError(given, `the default ${number} does not fit in an ${type}`);
   }
+  return number.toString();
+}
+
+function integer(given, scope) {
+  const node = withoutConstant(given, scope);
+  if (node.kind === NodeKind.Literal && node.literalKind === LiteralKind.Integer) {
+    return BigInt(node.range.toString().replaceAll("_", ""));
+  }
+  const isNegation = node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus;
+  const operand = isNegation ? integer(node.operand, scope) : undefined;
+  return operand === undefined ? undefined : -operand;
+}
+
+/** What a constant stands for. Anything else stands for itself. */
+function withoutConstant(node, scope) {
   const isNamed = (c) => c.name.text === node.text && c.range.source === node.range.source;
   const constant = node.kind === NodeKind.Identifier && scope.constants.find(isNamed);
-  if (constant?.initializer) return literal(constant.initializer, scope);
-  throw new SourceError(node, "a default must be a literal, or a constant of this file that is one");
+  return constant?.initializer ? withoutConstant(constant.initializer, without(scope, [constant])) : node;
+}
+
+/** The scope in which these declarations' names no longer mean constants. */
+function without(scope, declarations) {
+  const isHidden = (constant) => declarations.some(({ name }) => name.text === constant.name.text);
+  return { ...scope, constants: scope.constants.filter((constant) => !isHidden(constant)) };
 }

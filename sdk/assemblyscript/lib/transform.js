@@ -51,6 +51,12 @@ function parse(text, source) {
 function complete(kind) {
   const { source } = kind.node.range;
   const [additions, ...entries] = parse(generate(kind), source);
+  const parameters = kind.messages.flatMap((message) => message.parameters);
+  // So that a call within the program, or `new`, gets the same defaults as a request.
+  for (const each of [...kind.fields, ...parameters]) {
+    if (!each.node.initializer || each.type === "tally") continue;
+    each.node.initializer = parse(`${initialValue(each)};`, source)[0].expression;
+  }
   kind.node.members.push(...additions.members);
   source.statements.push(...entries);
   for (const field of kind.fields) {
@@ -123,7 +129,15 @@ function spell(type) {
   return type.name.identifier.text + typeArguments;
 }
 
+/**
+ * Written from the schema's default, and not from the source's, so that the two cannot differ.
+ * Each use of it makes a fresh array.
+ */
 function initialValue(field) {
-  if (field.node.initializer) return field.node.initializer.range.toString();
-  return field.type.ref ? `new ${typeOf(field)}()` : field.default;
+  let element = field.node.type;
+  while (element.name.identifier.text === "Array") [element] = element.typeArguments;
+  // JSON allows two line separators in a string that the compiler does not.
+  const escaped = field.default.replaceAll("\u2028", "\\u2028").replaceAll("\u2029", "\\u2029");
+  const isId = ["Ref", "Timer"].includes(element.name.identifier.text);
+  return isId ? escaped.replaceAll("null", `new ${spell(element)}()`) : escaped;
 }

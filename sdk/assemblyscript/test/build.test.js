@@ -77,13 +77,19 @@ test("a mistake is reported in words that say what to do", async () => {
     ["other: Ref<string>;", /cannot be stored/],
     ["name: string | null = null;", /cannot be stored/],
     ["opened: i64 = now();", /a default must be a literal/],
+    ["limit: i32 = 3_000_000_000;", /does not fit in an i32/],
+    ["limit: i64 = 9_223_372_036_854_775_808;", /does not fit in an i64/],
+    ["limit: i64 = true;", /a literal of its type/],
+    ["@message m(LIMIT: i64, n: i64 = LIMIT): void {}", /a default must be a literal/],
+    ["t: Tally; @message m(a: Ref<A>): bool { return this.t == a.get().t; }", /compare the `value`/],
+    ["t: Tally; @message m(a: Ref<A>): bool { return this.t != a.get().t; }", /compare the `value`/],
     ["constructor() {}", /use a @create message/],
     ["@message history(): void {}", /the HTTP API uses/],
     ["@message roll(): i32 { return <i32>(Math.random() * 6); }", /no clock, randomness/],
     ["t: Tally; @message set(): void { this.t = new Tally(); }", /read-only/],
     ["@message wrong(): i32 { return missing; }", /Cannot find name 'missing'/],
   ]) {
-    await assert.rejects(buildSource(`@object class A {\n${members}\n}`), expected, members);
+    await assert.rejects(buildSource(`@object class A {\n${members}\n} const LIMIT = 1;`), expected, members);
   }
 });
 

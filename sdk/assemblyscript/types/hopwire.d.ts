@@ -34,7 +34,7 @@ declare class Caller {
 
 /** The id of an object. Following it moves the running program to the object's controller. */
 declare class Ref<T> {
-  /** The null reference. */
+  /** The null reference, which is false in a condition. */
   constructor();
   /** `Ref.named<Account>("acme")` is `account:acme`. */
   static named<T>(name: string): Ref<T>;
@@ -79,7 +79,7 @@ declare type Post<T> = {
 
 /** A letter that was sent. It may be a field or a result. */
 declare class Timer {
-  /** The null timer. */
+  /** The null timer, which is false in a condition. */
   constructor();
   /** Whoever chooses the id chooses what is cancelled, so take it from no stranger. */
   static withId(id: string): Timer;

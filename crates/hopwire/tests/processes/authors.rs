@@ -4,22 +4,23 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
+use std::time::SystemTime;
 
 use hopwire_client::Outcome;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::harness::{Ran, TestCluster, eventually, hopwire, run};
+use crate::harness::{Ran, TestCluster, copy_dir, eventually, hopwire, run};
 
 const EXAMPLE: &str = "../../sdk/rust/example";
 
-fn hopwire_in(dir: &Path, command: &str) -> Ran {
+fn run_in(dir: &Path, mut command: Command) -> Ran {
     static RUSTC: LazyLock<String> = LazyLock::new(|| {
         run(&mut Command::new("../../scripts/wasm32-rustc")).expect_code(0).stdout.trim().into()
     });
     // Shared, so that the macros' dependencies are compiled once.
     let target = Path::new(env!("CARGO_TARGET_TMPDIR")).join("rust-programs");
-    run(hopwire([command]).current_dir(dir).env("RUSTC", &*RUSTC).env("CARGO_TARGET_DIR", target))
+    run(command.current_dir(dir).env("RUSTC", &*RUSTC).env("CARGO_TARGET_DIR", target))
 }
 
 /// What `hopwire new` makes.
@@ -41,13 +42,12 @@ impl Program {
     }
 
     fn hopwire(&self, command: &str) -> Ran {
-        hopwire_in(&self.dir, command)
+        run_in(&self.dir, hopwire([command]))
     }
 
     async fn deploy(&self, file: &str, source: &str, cluster: &TestCluster) {
         self.write(file, source);
-        self.hopwire("build").expect_code(0);
-        run(cluster.hopwire(["deploy"]).current_dir(&self.dir)).expect_code(0);
+        run_in(&self.dir, cluster.hopwire(["deploy"])).expect_code(0);
     }
 }
 
@@ -83,6 +83,66 @@ fn a_new_program_passes_its_tests_until_it_is_broken() {
 
         fs::remove_dir_all(program.dir.join("tests")).unwrap();
         program.hopwire("test").expect_code(1).expect_text("no test was run");
+    }
+}
+
+#[test]
+fn assemblyscript_means_what_it_seems_to() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir("../../sdk/assemblyscript/test/meaning".as_ref(), dir.path());
+    run_in(dir.path(), hopwire(["test"])).expect_code(0);
+}
+
+const MEANING_IN_RUST: &str = "
+use std::collections::{BTreeSet, HashSet};
+use hopwire::*;
+#[object] struct Box { #[default(-3_000_000_000)] floor: i64, #[default([1])] seats: Vec<i32> }
+#[messages] impl Box {
+    #[create] fn open(&mut self, others: Vec<Ref<Box>>) -> i32 {
+        let distinct: HashSet<_> = others.iter().collect();
+        assert_eq!(distinct.len(), others.iter().collect::<BTreeSet<_>>().len());
+        distinct.iter().for_each(|other| other.create().seats.push(2));
+        distinct.len() as i32
+    }
+}";
+
+#[test]
+fn rust_keeps_equal_references_once_and_gives_each_object_its_own_defaults() {
+    let program = Program::new("meaning", &["--rust"]);
+    program.write("src/lib.rs", MEANING_IN_RUST);
+    let steps = r#"test it
+        send box:a open others=["box:b","box:c","box:b"] => 2
+        get box:a => floor=-3000000000 seats=[1]
+        get box:c => floor=-3000000000 seats=[1,2]"#;
+    program.write("tests/jar.test", steps);
+    program.hopwire("test").expect_code(0);
+}
+
+#[tokio::test]
+async fn a_deployment_is_of_the_source_as_it_is_now() {
+    let cluster = TestCluster::start().await;
+    let assemblyscript = "@object class Ts { @create open(): i32 { return EDITION; } }";
+    let rust = "use hopwire::*; #[object] struct Rs {}
+                #[messages] impl Rs { #[create] fn open(&self) -> i32 { EDITION } }";
+    for (kind, flags, file, source) in
+        [("ts", &[][..], "index.ts", assemblyscript), ("rs", &["--rust"][..], "src/lib.rs", rust)]
+    {
+        let program = Program::new(&format!("edited_{kind}"), flags);
+        let deploy = || run_in(&program.dir, cluster.hopwire(["deploy"]));
+        program.write(file, &source.replace("EDITION", "1"));
+        program.hopwire("build").expect_code(0);
+
+        program.write(file, source);
+        deploy().expect_code(1).expect_text("nothing was deployed");
+
+        program.write(file, &source.replace("EDITION", "1"));
+        program.hopwire("build").expect_code(0);
+        // As when a file is put back from a backup.
+        program.write(file, &source.replace("EDITION", "2"));
+        let edited = fs::File::open(program.dir.join(file)).unwrap();
+        edited.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        deploy().expect_code(0);
+        assert_eq!(cluster.commit(&format!("{kind}:a"), "open", json!({})).await.result, 2);
     }
 }
 
@@ -124,9 +184,9 @@ async fn a_cluster_says_on_which_line_a_program_trapped_after_a_hop() {
 
 #[tokio::test]
 async fn the_rust_example_holds_an_auction_across_three_controllers() {
-    hopwire_in(EXAMPLE.as_ref(), "test").expect_code(0);
+    run_in(EXAMPLE.as_ref(), hopwire(["test"])).expect_code(0);
     let cluster = TestCluster::start().await;
-    run(&mut cluster.hopwire(["deploy", EXAMPLE])).expect_code(0);
+    run_in(EXAMPLE.as_ref(), cluster.hopwire(["deploy"])).expect_code(0);
     let (ann, bob) = (cluster.id_on(1, "purse:ann").await, cluster.id_on(2, "purse:bob").await);
     let (vase, urn) = (cluster.id_on(0, "lot:vase").await, cluster.id_on(0, "lot:urn").await);
     for purse in [&ann, &bob] {

@@ -73,8 +73,6 @@ async fn a_fresh_program_builds_deploys_and_runs_on_every_node() {
     run(hopwire(["new", "pantry"]).current_dir(&dir)).expect_code(0);
     let program = dir.path().join("pantry");
     let inside = |command| run(cluster.hopwire([command]).current_dir(&program));
-    inside("deploy").expect_code(1).expect_text("hopwire build");
-    inside("build").expect_code(0);
     inside("deploy").expect_code(0).expect_text("Deployed pantry");
 
     let (mine, yours) = (cluster.id_on(0, "jar:mine").await, cluster.id_on(1, "jar:yours").await);

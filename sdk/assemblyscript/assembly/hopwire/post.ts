@@ -12,13 +12,14 @@ const AT_ONCE: i64 = -1;
 
 /** A letter that was sent. In memory it is a Blob of the letter's id, as a `Ref` is. */
 @global @final @unmanaged export class Timer {
-  /** The null timer, a field's default. */
+  /** The null timer: a field's default, and false in a condition. */
   constructor() {
     return changetype<Timer>(Blob.empty());
   }
 
   /** Whoever chooses the id chooses what is cancelled, so take it from no stranger. */
   static withId(id: string): Timer {
+    if (id.length == 0) return new Timer();
     const bytes = String.UTF8.encode(id);
     return changetype<Timer>(Blob.copyOf(changetype<usize>(bytes), bytes.byteLength));
   }
@@ -33,6 +34,19 @@ const AT_ONCE: i64 = -1;
   cancel(): bool {
     const id = changetype<Blob>(this);
     return id.length != 0 && host.cancel(host.open(id.bytes, id.length, 0, 0));
+  }
+
+  @operator("==") equals(other: Timer | null): bool {
+    return changetype<Blob>(this).isSameAs(changetype<Blob>(other));
+  }
+
+  @operator("!=") differsFrom(other: Timer | null): bool {
+    return !this.equals(other);
+  }
+
+  /** For sets and maps: see lib/compiler.js. */
+  @inline __hash(): u32 {
+    return changetype<Blob>(this).hash();
   }
 }
 

@@ -13,7 +13,7 @@ const AT_SIGN: u8 = 0x40;
  * In memory it is a Blob of the id as the host spells it, so it is never converted on the way.
  */
 @global @final @unmanaged export class Ref<T> {
-  /** The null reference. */
+  /** The null reference, which is false in a condition. */
   constructor() {
     return changetype<Ref<T>>(Blob.empty());
   }
@@ -88,12 +88,17 @@ const AT_SIGN: u8 = 0x40;
     return Heap.get<T>(host.open(this.blob.bytes, this.blob.length, at, historyId.length));
   }
 
-  @operator("==") equals(other: Ref<T>): bool {
-    return this.blob.equals(other.blob.bytes, other.blob.length);
+  @operator("==") equals(other: Ref<T> | null): bool {
+    return changetype<Blob>(this).isSameAs(changetype<Blob>(other));
   }
 
-  @operator("!=") differsFrom(other: Ref<T>): bool {
+  @operator("!=") differsFrom(other: Ref<T> | null): bool {
     return !this.equals(other);
+  }
+
+  /** For sets and maps: see lib/compiler.js. */
+  @inline __hash(): u32 {
+    return this.blob.hash();
   }
 
   @inline private get blob(): Blob {

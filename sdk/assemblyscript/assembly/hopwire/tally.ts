@@ -22,6 +22,15 @@ import * as host from "./host";
     return host.tallyValue(this.handle, this.index);
   }
 
+  @operator("==") __equals(other: Tally): bool {
+    ERROR("tallies cannot be compared; compare the `value` of each");
+    return false;
+  }
+
+  @operator("!=") __differsFrom(other: Tally): bool {
+    return !this.__equals(other);
+  }
+
   /** A tally outside an object belongs to no handle, and the host refuses any use of it. */
   constructor() {
     return Tally.__of(-2, 0);

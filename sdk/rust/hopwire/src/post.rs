@@ -18,7 +18,7 @@ pub struct Envelope {
 }
 
 /// A letter that was sent. It may be a field or a result. The default is the null timer.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Timer(Ref<()>);
 
 impl<T: Messages> Ref<T> {

@@ -1,0 +1,111 @@
+// Code that reads as if it meant one thing, and once compiled to another.
+
+const OVERDRAFT = 3_000_000_000;
+const BITS: u32 = 0xffff_ffff;
+const LEAST_I32 = -2_147_483_648;
+const SEATS: i64[] = [1, -OVERDRAFT];
+const ROWS: i32[][] = [[1], []];
+const NOBODY = new Ref<Box>();
+
+@object class Box {
+  floor: i64 = -OVERDRAFT;
+  extremes: i64[] = [-BITS, -LEAST_I32, -9_223_372_036_854_775_808, 0x7fff_ffff_ffff_ffff];
+  least: i32 = LEAST_I32;
+  text: string = "null \"é\"\u2028";
+  seats: i64[] = SEATS;
+  rows: i32[][] = ROWS;
+  friends: Ref<Box>[] = [NOBODY];
+  friend: Ref<Box>;
+  timer: Timer;
+  copy: Timer;
+
+  @create open(): void {}
+
+  @message set(floor: i64 = -BITS, seats: i64[] = SEATS): void {
+    seats.push(9);
+    this.floor = floor;
+    this.seats = seats;
+  }
+
+  @message setByCall(): void {
+    this.set();
+    this.set();
+  }
+
+  @message setByLetter(): void {
+    SEATS.push(7);
+    send(Ref.to(this)).set();
+  }
+
+  @message negateInCode(): i64 {
+    return -OVERDRAFT;
+  }
+
+  @message openTwo(first: Ref<Box>, second: Ref<Box>): void {
+    const changed = first.create();
+    second.create();
+    changed.seats.push(2);
+    changed.rows[0].push(2);
+    assert(SEATS.length == 2 && ROWS[0].length == 1);
+  }
+
+  @message distinct(boxes: Ref<Box>[]): i32 {
+    const set = new Set<Ref<Box>>();
+    const map = new Map<Ref<Box>, i32>();
+    for (let i = 0; i < boxes.length; i++) {
+      set.add(boxes[i]);
+      map.set(boxes[i], i);
+    }
+    assert(map.size == set.size && set.values().length == set.size);
+    assert(set.delete(Ref.named<Box>("a")) && map.has(Ref.named<Box>("a")));
+    return map.size;
+  }
+
+  @message locate(boxes: Ref<Box>[], box: Ref<Box>): i32[] {
+    const fixed = StaticArray.fromArray(boxes);
+    assert(fixed[0] == boxes[0] && fixed.at(-1) == boxes.at(-1));
+    assert(boxes.includes(box) == fixed.includes(box));
+    return [boxes.indexOf(box), boxes.lastIndexOf(box)];
+  }
+
+  /** Every way to ask whether there is one. */
+  @message isThere(box: Ref<Box>): bool {
+    const isThere = !box.isNull;
+    let rounds = 0;
+    for (let link = box; link; link = this.friend) rounds++;
+    if (box) rounds++;
+    assert(rounds == (isThere ? 2 : 0));
+    assert((box ? true : false) == isThere && !box != isThere && (box != null) == isThere);
+    const either = box || Ref.to(this);
+    assert(either == (isThere ? box : Ref.to(this)));
+    assert(!this.friend && !this.friends[0] && !new Array<Ref<Box>>(1)[0]);
+    return isThere;
+  }
+
+  @message nameOr(name: string): string {
+    const maybe: string | null = name == "null" ? null : name;
+    if (maybe) assert(maybe.length > 0);
+    if (name) assert(name.length > 0);
+    return name || "nobody";
+  }
+
+  @message sorted(numbers: i32[]): i32[] {
+    return numbers.sort();
+  }
+
+  @message joined(numbers: i64[]): string {
+    return numbers.join();
+  }
+
+  @message arm(): void {
+    this.timer = sendAt(Ref.to(this), now() + 9000).set();
+    this.copy = this.timer;
+  }
+
+  @message isArmed(): bool {
+    const timers = new Set<Timer>().add(this.timer).add(this.copy).add(Timer.withId(this.copy.id));
+    assert(this.timer == this.copy && timers.size == 1 && [this.timer].includes(this.copy));
+    assert(!Timer.withId("") && (this.timer != new Timer()) == !!this.timer);
+    return this.timer ? true : false;
+  }
+}
