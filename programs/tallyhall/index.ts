@@ -9,11 +9,17 @@
 //
 // A member may send only what is marked "owner", and only to its own objects. It can give to
 // another firm, and take nothing that the other has not offered.
+//
+// A refusal costs its sender nothing, so none may say more of another firm than it has to. That
+// includes `out_of_fuel`, which a sender could place just after a secret has decided something.
+// So whatever a member sends, its handler ends far within the limits of a transaction.
 
 /** Bounds a trade's value, so that fees on it cannot overflow. */
 const TRADE_VALUE_MAX: i64 = 1_000_000_000_000_000;
 const BASIS_POINTS_MAX: i64 = 1_000;
 const ESCROWS_PER_TRADE_MAX = 4;
+const CUSTODIANS_PER_TRADE_MAX = 32;
+const BOOKS_PER_TRADE_MAX = 32;
 const CUSTODY_DEPTH_MAX = 16;
 const BULK_MAX = 500;
 
@@ -85,7 +91,11 @@ const BULK_MAX = 500;
     this.requireUnfrozen();
     requireNotNegative(keep, "keep");
     let net: i64 = 0;
+    const swept = new Set<Ref<Account>>();
     for (let i = 0; i < accounts.length; i++) {
+      // Repeating an account would do nothing but use up fuel.
+      if (swept.has(accounts[i])) continue;
+      swept.add(accounts[i]);
       const account = ownAccount(accounts[i]);
       if (account == this) refuse("same_account", "an account cannot be swept into itself");
       account.requireUnfrozen();
@@ -167,9 +177,9 @@ const BULK_MAX = 500;
     const proceeds = value - sellerLevy * min(guarantors.length, offered.sharedLevies);
     this.debit(proceeds + (buyerLevy + sellerLevy) * guarantors.length);
     seller.balance.add(proceeds);
-    payGuarantors(guarantors, buyerLevy + sellerLevy);
     this.position.add(offered.quantity);
     order.destroy();
+    payGuarantors(guarantors, buyerLevy + sellerLevy);
   }
 
   /** Takes back the securities of an order that nobody has bought. */
@@ -202,6 +212,7 @@ const BULK_MAX = 500;
   }
 
   register(books: Ref<Book>[], price: i64): void {
+    requireAtMost(BOOKS_PER_TRADE_MAX, books.length, "too_many_books");
     for (let i = 0; i < books.length; i++) this.lastTicket = books[i].get().record(price);
   }
 }
@@ -434,6 +445,7 @@ function ownAccount(id: Ref<Account>): Account {
 
 /** Follows each custodian to the top of its chain. None on the way may be suspended. */
 function requireCustody(custodians: Ref<Custodian>[]): void {
+  requireAtMost(CUSTODIANS_PER_TRADE_MAX, custodians.length, "too_many_custodians");
   for (let i = 0; i < custodians.length; i++) {
     let link = custodians[i];
     for (let depth = 0; !link.isNull; depth++) {
@@ -446,9 +458,7 @@ function requireCustody(custodians: Ref<Custodian>[]): void {
 }
 
 function findGuarantors(escrows: Ref<Escrow>[]): Escrow[] {
-  if (escrows.length > ESCROWS_PER_TRADE_MAX) {
-    refuse("too_many_escrows", "the most is " + ESCROWS_PER_TRADE_MAX.toString());
-  }
+  requireAtMost(ESCROWS_PER_TRADE_MAX, escrows.length, "too_many_escrows");
   const guarantors = new Array<Escrow>(escrows.length);
   for (let i = 0; i < escrows.length; i++) {
     const escrow = escrows[i].get();
@@ -459,8 +469,9 @@ function findGuarantors(escrows: Ref<Escrow>[]): Escrow[] {
 }
 
 /**
- * It must come after every check of the sender's own. Otherwise a sender with no money could find
- * another's escrow balance by halving, from which of two refusals it gets.
+ * It must come last. Otherwise a sender who arranged to be refused after it could find another's
+ * escrow balance by halving, from which of two refusals it gets. For the same reason its own
+ * refusal does not say which escrow is full: the sender could put a full one of its own last.
  */
 function payGuarantors(guarantors: Escrow[], levy: i64): void {
   for (let i = 0; i < guarantors.length; i++) guarantors[i].receive(levy);
@@ -491,6 +502,10 @@ function requireBulk(first: i32, count: i32): void {
   if (count < 1 || count > BULK_MAX || first < 0 || first > i32.MAX_VALUE - count) {
     refuse("bad_range", "open 1 to " + BULK_MAX.toString() + " at a time, numbered from 0 up");
   }
+}
+
+function requireAtMost(most: i32, count: i32, code: string): void {
+  if (count > most) refuse(code, "the most is " + most.toString());
 }
 
 function requirePositive(amount: i64, name: string): void {

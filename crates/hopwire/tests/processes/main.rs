@@ -26,6 +26,7 @@ mod objects;
 mod payments;
 mod races;
 mod seats;
+mod secrets;
 mod tls;
 mod tutorial;
 mod unreachable;
