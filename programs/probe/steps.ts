@@ -131,7 +131,7 @@ function digestOfList(list: i64[]): i64 {
   return digest;
 }
 
-function digestOfText(text: string): i64 {
+export function digestOfText(text: string): i64 {
   let digest: i64 = 0;
   for (let index = 0; index < text.length; index++) digest = mix(digest, text.charCodeAt(index));
   return digest;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use hopwire_check::Programs;
 use hopwire_local::{Placement, Shape};
 
 /// Far below what a cluster does between faults, and far above what a stuck one does.
@@ -28,6 +29,9 @@ pub struct Args {
     /// Hot cells in use at a time, and as many escrows. More spread the contention
     #[arg(long, default_value_t = 3)]
     pub(crate) hot: usize,
+    /// The share of the calls that go to programs generated from the seed. The rest go to the probe
+    #[arg(long, default_value_t = 0.5, value_parser = parse_share, value_name = "SHARE")]
+    pub(crate) generated: f64,
     /// How long a healed cluster may take to become ready and drop its holds
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub(crate) settle: Duration,
@@ -68,7 +72,7 @@ pub struct Args {
 
     // Not from HOPWIRE_URL: a forgotten variable must not aim this load at a real cluster.
     /// Load and check the cluster at these URLs, and leave the faults to you. This deploys the
-    /// probe program there, and its cells stay
+    /// probe and the interpreter there, and their objects' histories stay
     #[arg(long, value_delimiter = ',', requires = "token", help_heading = "A running cluster")]
     #[arg(conflicts_with_all = ["faults", "controllers", "link_delay", "placement", "tls"])]
     pub(crate) url: Vec<String>,
@@ -103,6 +107,20 @@ impl Args {
         self.min_commits.unwrap_or((self.seconds * COMMITS_NEEDED_PER_SECOND) as usize)
     }
 
+    pub(crate) fn workload(&self, seed: u64, label: String) -> hopwire_check::Shape {
+        let (hot, escrows, cold, share) = (self.hot, self.hot, self.cells, self.generated);
+        let programs = (share > 0.0).then(|| Programs { share, ..Programs::draw(seed) });
+        hopwire_check::Shape {
+            label,
+            hot,
+            escrows,
+            cold,
+            letters: true,
+            programs,
+            ..Default::default()
+        }
+    }
+
     pub(crate) fn shape(&self) -> Shape {
         Shape {
             controllers: self.controllers,
@@ -111,6 +129,10 @@ impl Args {
             tls: self.tls,
         }
     }
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a number from 0 to 1")
 }
 
 fn parse_placement(text: &str) -> Result<Placement, &'static str> {

@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hopwire_check::{Record, check, elle, probe};
+use hopwire_check::{Record, Shape, check, elle, probe};
 use hopwire_client::{Client, Trust};
 use hopwire_local::LocalCluster;
 use tokio::time::{Instant, sleep};
@@ -43,13 +43,21 @@ fn rehearse(args: &Args) -> Result<Verdict> {
     let diary = Diary::create(&dir.join("diary.log"))?;
     diary.note(format_args!("seed {seed}; writing to {}", dir.display()));
 
+    // On a running cluster, not from the seed: a run with the same seed may have left cells there.
+    let own =
+        if args.url.is_empty() { String::new() } else { format!("{:x}", rand::random::<u32>()) };
+    let shape = args.workload(seed, format!("p{own}"));
+    if let Some(programs) = &shape.programs {
+        fs::write(dir.join("programs.txt"), programs.to_string())?;
+    }
+
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let record = match &args.token {
         Some(token) if !args.url.is_empty() => {
-            runtime.block_on(drive_running_cluster(args, token, seed, &diary))?
+            runtime.block_on(drive_running_cluster(args, token, seed, shape, &diary))?
         }
-        _ => runtime.block_on(drive_own_cluster(args, &dir, seed, &diary))?,
+        _ => runtime.block_on(drive_own_cluster(args, &dir, seed, shape, &diary))?,
     };
     let path = dir.join("record.jsonl");
     record.write(create(&path)?).with_context(|| format!("cannot write {}", path.display()))?;
@@ -68,7 +76,13 @@ fn rehearse(args: &Args) -> Result<Verdict> {
     Ok(verdict)
 }
 
-async fn drive_own_cluster(args: &Args, dir: &Path, seed: u64, diary: &Diary) -> Result<Record> {
+async fn drive_own_cluster(
+    args: &Args,
+    dir: &Path,
+    seed: u64,
+    shape: Shape,
+    diary: &Diary,
+) -> Result<Record> {
     let binary = std::env::current_exe()?;
     let cluster = LocalCluster::start(&binary, &dir.join("cluster"), args.shape()).await?;
     let manifest = cluster.manifest();
@@ -77,8 +91,8 @@ async fn drive_own_cluster(args: &Args, dir: &Path, seed: u64, diary: &Diary) ->
         .nodes
         .iter()
         .map(|node| Target::new(&node.name, &node.url, &manifest.token, &trust));
-    let mut load = Load::new(args, seed, "p".to_owned(), targets.collect::<Result<_>>()?, diary);
-    deploy_probe(cluster.client()).await?;
+    deploy(cluster.client(), &shape).await?;
+    let mut load = Load::new(args, seed, shape, targets.collect::<Result<_>>()?, diary);
 
     let faults = async {
         let until = Instant::now() + args.duration();
@@ -96,21 +110,25 @@ async fn drive_running_cluster(
     args: &Args,
     token: &str,
     seed: u64,
+    mut shape: Shape,
     diary: &Diary,
 ) -> Result<Record> {
     let trust = Trust::load(args.ca.as_deref())?;
     let client = Client::new(&args.url, token)?.with_trust(&trust);
     let targets = args.url.iter().map(|url| Target::new(url, url, token, &trust));
-    // Not from the seed: a run with the same seed may have left its cells in this cluster.
-    let label = format!("p{:x}", rand::random::<u32>());
-    let mut load = Load::new(args, seed, label, targets.collect::<Result<_>>()?, diary);
-    deploy_probe(&client).await?;
+    deploy(&client, &shape).await?;
+    shape.since = Some(client.now().await.context("cannot ask the cluster for the time")?);
+    let mut load = Load::new(args, seed, shape, targets.collect::<Result<_>>()?, diary);
     load.run_during(sleep(args.duration())).await;
     Ok(close(load, &client, args, diary).await)
 }
 
-async fn deploy_probe(client: &Client) -> Result<()> {
-    client.deploy(probe::MODULE).await.context("cannot deploy the probe program").map(drop)
+async fn deploy(client: &Client, shape: &Shape) -> Result<()> {
+    client.deploy(probe::MODULE).await.context("cannot deploy the probe program")?;
+    if shape.programs.is_some() {
+        client.deploy(probe::INTERPRETER).await.context("cannot deploy the interpreter")?;
+    }
+    Ok(())
 }
 
 async fn close(mut load: Load<'_>, client: &Client, args: &Args, diary: &Diary) -> Record {

@@ -55,16 +55,12 @@ impl<'a> Load<'a> {
     pub fn new(
         args: &Args,
         seed: u64,
-        label: String,
+        shape: Shape,
         targets: Vec<Target>,
         diary: &'a Diary,
     ) -> Self {
-        let (hot, escrows, cold) = (args.hot, args.hot, args.cells);
         Load {
-            workload: Workload::new(
-                seed,
-                Shape { label, hot, escrows, cold, letters: true, ..Shape::default() },
-            ),
+            workload: Workload::new(seed, shape),
             targets,
             random: ChaCha8Rng::seed_from_u64(!seed),
             clients: args.clients.into(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use hopwire_check::probe::{RUN, Request, Step};
+use hopwire_check::probe::{RUN, Request, Step, is_scripted};
 use hopwire_check::{Call, Record, Reply};
 use hopwire_client::{Client, Cluster, Outcome};
 use serde_json::json;
@@ -57,6 +57,7 @@ fn complaints(cluster: &Cluster) -> Vec<String> {
 }
 
 /// Reads and rewrites each cell that the audit found alive, which any forgotten hold would block.
+/// An object of the interpreter's may have no field to rewrite, so it is destroyed instead.
 /// This comes after the audit's cut, so it is no part of the record.
 pub async fn touch_every_cell(client: &Client, record: &Record, patience: Duration, diary: &Diary) {
     let living = record.exchanges.iter().filter(|exchange| exchange.audit).filter_map(|exchange| {
@@ -67,12 +68,18 @@ pub async fn touch_every_cell(client: &Client, record: &Record, patience: Durati
     });
     let client = &client.clone().with_patience(patience);
     let touches = stream::iter(living).map(|cell| async move {
-        let steps = vec![Step::Balance(cell.clone()), Step::Append(cell.clone())];
+        let steps = match is_scripted(cell) {
+            true => vec![Step::Script(format!("drop {cell}"))],
+            false => vec![Step::Balance(cell.clone()), Step::Append(cell.clone())],
+        };
         (cell, client.send(cell, RUN, &json!(Request { tag: 0, steps })).await)
     });
     let mut outcomes = touches.buffer_unordered(TOUCHES_IN_FLIGHT);
     while let Some((cell, outcome)) = outcomes.next().await {
-        if !matches!(outcome, Outcome::Committed(_)) {
+        // A letter may have destroyed it since the audit.
+        let is_gone = is_scripted(cell)
+            && matches!(&outcome, Outcome::Refused(refusal) if refusal.code == "not_found");
+        if !matches!(outcome, Outcome::Committed(_)) && !is_gone {
             return diary.fail(format_args!("{cell} cannot be written after healing: {outcome}"));
         }
     }

@@ -22,6 +22,7 @@ pub enum Answer {
     /// The history of a letter.
     Trail(Vec<Stamp>),
     Now(String),
+    Feed(FeedPage),
     /// Nothing that the interface allows for a well-formed call.
     Illegal,
 }
@@ -64,6 +65,43 @@ pub struct Entry {
     pub request: String,
     /// None once destroyed.
     pub fields: Option<Cell>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct FeedPage {
+    pub transactions: Vec<Settled>,
+    pub next: String,
+    pub caught_up: bool,
+}
+
+/// A transaction in the feed. It may be of any program, since the cluster need not be ours alone.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Settled {
+    pub history_id: String,
+    result: Value,
+    /// Why it was refused.
+    pub code: Option<String>,
+    entries: Vec<Append>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+struct Append {
+    object: String,
+    fields: Value,
+}
+
+impl Settled {
+    /// The result, without the ids of letters.
+    pub fn observations(&self) -> Option<Vec<String>> {
+        let result = Vec::<String>::deserialize(&self.result).ok()?;
+        Some(result.into_iter().filter(|word| !is_letter(word)).collect())
+    }
+
+    /// What it left in each object but letters. `None` if it destroyed it.
+    pub fn cells(&self) -> impl Iterator<Item = (&str, Option<Cell>)> {
+        let appends = self.entries.iter().filter(|append| !is_letter(&append.object));
+        appends.map(|append| (append.object.as_str(), Cell::deserialize(&append.fields).ok()))
+    }
 }
 
 impl Answer {
@@ -126,6 +164,7 @@ fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
         (Call::History { .. }, 200, _) => Answer::Page(Vec::deserialize(&body["entries"]).ok()?),
         (Call::History { .. }, 404, _) => Answer::Page(Vec::new()),
         (Call::Get { .. } | Call::Receipt { .. }, 404, _) => Answer::Absent,
+        (Call::Feed { .. }, 200, _) => Answer::Feed(FeedPage::deserialize(body).ok()?),
         (Call::Now, 200, _) => Answer::Now(text(&body["history_id"])?),
         _ => return None,
     })

@@ -5,7 +5,8 @@
 //! holds that record against each [`Promise`]. Neither does I/O or reads a clock, so a simulator
 //! and a real client drive them alike:
 //!
-//! 1. Deploy [`probe::MODULE`]. Receipts must be kept for longer than the run lasts.
+//! 1. Deploy [`probe::MODULE`], and [`probe::INTERPRETER`] if there are [`Programs`]. Receipts
+//!    must be kept for longer than the run lasts.
 //! 2. Whenever a client is free, take [`Workload::next_call`], make it once to any node, and give
 //!    the reply to [`Workload::handle_reply`]. The workload does its own resending.
 //! 3. Heal the faults, reply to every open call (with [`Reply::Lost`] if need be), and call
@@ -23,4 +24,4 @@ mod workload;
 pub use checker::check;
 pub use record::{Call, Exchange, Record, Reply};
 pub use report::{Counts, Promise, Report, Violation};
-pub use workload::{Shape, Ticket, Workload};
+pub use workload::{Pattern, Program, Programs, Shape, Ticket, Workload};

@@ -10,11 +10,32 @@ use serde_json::Value;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    Send { object: String, message: String, arguments: Value, key: String },
-    Get { object: String, at: Option<String> },
-    History { object: String, after: u64, limit: u64, at: Option<String> },
-    Receipt { object: String, key: String },
+    Send {
+        object: String,
+        message: String,
+        arguments: Value,
+        key: String,
+    },
+    Get {
+        object: String,
+        at: Option<String>,
+    },
+    History {
+        object: String,
+        after: u64,
+        limit: u64,
+        at: Option<String>,
+    },
+    Receipt {
+        object: String,
+        key: String,
+    },
     Now,
+    /// A page of everything that settled, up to a cut.
+    Feed {
+        after: Option<String>,
+        at: String,
+    },
 }
 
 impl Call {
@@ -30,6 +51,8 @@ impl Call {
             }
             Call::Receipt { object, key } => format!("/v1/objects/{object}/requests/{key}"),
             Call::Now => "/v1/now".to_owned(),
+            Call::Feed { after: None, at } => format!("/v1/feed?at={at}"),
+            Call::Feed { after: Some(after), at } => format!("/v1/feed?after={after}&at={at}"),
         }
     }
 }

@@ -6,6 +6,8 @@ use serde::Serialize;
 
 /// One wrong answer can make thousands of later ones look wrong. The first few tell the story.
 const VIOLATIONS_KEPT_PER_PROMISE: usize = 5;
+/// Evidence may quote a huge object.
+const LINE_BYTES_MAX: usize = 4_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -75,6 +77,8 @@ pub struct Counts {
     pub exchanges: usize,
     pub committed: usize,
     pub refused: usize,
+    /// Of those two, how many were the interpreter's.
+    pub scripted: usize,
     /// Keys that never took effect.
     pub abandoned: usize,
     /// Keys that took effect although no send heard so.
@@ -112,7 +116,11 @@ impl Report {
         self.violations_found += 1;
         let kept = self.violations.iter().filter(|violation| violation.promise == promise).count();
         if kept < VIOLATIONS_KEPT_PER_PROMISE {
-            self.violations.push(Violation { promise, evidence: evidence.to_string() });
+            let evidence = evidence.to_string();
+            let lines =
+                evidence.lines().map(|line| &line[..line.floor_char_boundary(LINE_BYTES_MAX)]);
+            self.violations
+                .push(Violation { promise, evidence: lines.collect::<Vec<_>>().join("\n") });
         }
     }
 }
@@ -125,8 +133,12 @@ impl fmt::Display for Report {
         let counts = &self.counts;
         writeln!(
             f,
-            "{} committed and {} refused ({} of them unheard), {} abandoned",
-            counts.committed, counts.refused, counts.decided_unheard, counts.abandoned
+            "{} committed and {} refused ({} of them generated, {} unheard), {} abandoned",
+            counts.committed,
+            counts.refused,
+            counts.scripted,
+            counts.decided_unheard,
+            counts.abandoned
         )?;
         writeln!(
             f,

@@ -1,6 +1,7 @@
 //! `hopwire chaos`, briefly: real processes, every kind of fault, and the checker.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
@@ -18,8 +19,18 @@ fn every_promise_holds_under_faults_and_a_doctored_record_does_not_pass() {
     // Removed only at the end, so that a failure leaves its evidence.
     let folder = tempfile::Builder::new().prefix("hopwire-chaos-").tempdir().unwrap().keep();
     let dir = folder.to_str().unwrap();
-    let (verdict, passed) =
-        chaos(&["--seed", "1", "--seconds", "20", "--controllers", "3", "--dir", dir]);
+    let (verdict, passed) = chaos(&[
+        "--seed",
+        "1",
+        "--seconds",
+        "20",
+        "--controllers",
+        "3",
+        "--generated",
+        "0",
+        "--dir",
+        dir,
+    ]);
     assert!(passed, "{verdict:#}");
     assert!(verdict["faults"].as_u64().unwrap() >= 2, "{verdict:#}");
 
@@ -36,4 +47,12 @@ fn every_promise_holds_under_faults_and_a_doctored_record_does_not_pass() {
     assert!(!passed && doctored["violations"].to_string().contains("money_conserved"));
 
     fs::remove_dir_all(folder).unwrap();
+}
+
+#[test]
+fn generated_programs_keep_every_promise_under_faults() {
+    let (verdict, passed) = chaos(&["--seconds", "10", "--controllers", "3", "--clients", "128"]);
+    assert!(passed, "{verdict:#}");
+    assert!(verdict["counts"]["scripted"].as_u64().unwrap() > 0, "{verdict:#}");
+    fs::remove_dir_all(Path::new(verdict["record"].as_str().unwrap()).parent().unwrap()).unwrap();
 }

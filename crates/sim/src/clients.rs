@@ -6,15 +6,15 @@
 use std::collections::BTreeMap;
 
 use hopwire_check::{Call, Record, Reply, Workload};
-use hopwire_controller::{Answer, Rank, Request, Ticket};
-use hopwire_model::NodeId;
+use hopwire_controller::{Answer, Found, Rank, Request, Ticket};
+use hopwire_model::{ControllerId, NodeId, Stretch};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::chance::{Chance, ms};
-use crate::interface;
 use crate::plan::{Plan, Stream};
 use crate::world::World;
+use crate::{feed, interface};
 
 pub struct Clients {
     pub workload: Workload,
@@ -28,6 +28,8 @@ struct OpenCall {
     ticket: hopwire_check::Ticket,
     call: Call,
     node: NodeId,
+    /// For a page of the feed, from the controllers that have answered.
+    stretches: Vec<Stretch>,
 }
 
 impl Clients {
@@ -57,18 +59,28 @@ impl Clients {
     pub fn call(&mut self, world: &mut World) -> bool {
         let node = NodeId(self.random.random_range(0..world.topology().nodes().len() as u16));
         let next = self.workload.next_call(&node.to_string(), microseconds(world));
-        next.map(|(ticket, call)| self.put(OpenCall { ticket, call, node }, world)).is_some()
+        next.map(|(ticket, call)| {
+            self.put(OpenCall { ticket, call, node, stretches: Vec::new() }, world)
+        })
+        .is_some()
     }
 
     /// As the HTTP API does, a node that lacks the program refreshes its catalog first.
     fn put(&mut self, open: OpenCall, world: &mut World) {
-        let knows = world.catalog(open.node).and_then(|c| c.program_for(interface::KIND)).is_some();
+        let knows = |object| {
+            let kind = &interface::kind_of(object).name;
+            world.catalog(open.node).is_some_and(|catalog| catalog.program_for(kind).is_some())
+        };
         let rank = Rank::behind(
             self.open.values().filter(|other| other.node == open.node).count(),
             &mut self.ranks,
         );
-        let request = match open.call {
-            Call::Send { .. } if !knows => Request::Refresh,
+        let request = match &open.call {
+            Call::Send { object, .. } if !knows(object) => Request::Refresh,
+            Call::Feed { after, at } => {
+                let next = ControllerId(open.stretches.len() as u16);
+                feed::request(next, after.as_deref(), at, ms(self.random.pick(self.timeouts_ms)))
+            }
             _ => interface::request(&open.call, rank, ms(self.random.pick(self.timeouts_ms))),
         };
         match world.request(open.node, request) {
@@ -79,9 +91,16 @@ impl Clients {
 
     /// `None` if the node died first. Tickets that are not ours are ignored.
     pub fn handle_answer(&mut self, ticket: Ticket, answer: Option<Answer>, world: &mut World) {
-        let Some(open) = self.open.remove(&ticket) else { return };
+        let Some(mut open) = self.open.remove(&ticket) else { return };
         let reply = match answer {
             Some(Answer::Directory(Ok(()))) => return self.put(open, world),
+            Some(Answer::Found { at, found: Found::Stretch { stretch, .. } }) => {
+                open.stretches.push(stretch);
+                if open.stretches.len() < world.topology().controllers.into() {
+                    return self.put(open, world);
+                }
+                feed::page(&open.stretches, at)
+            }
             Some(answer) => interface::reply(&open.call, &answer),
             None => Reply::Lost,
         };

@@ -12,12 +12,15 @@ use serde_json::{Value, json};
 
 pub const KIND: &str = "cell";
 
-/// The second version names all the fields of both.
-static SCHEMA: LazyLock<Schema> =
-    LazyLock::new(|| hopwire_vm::inspect(probe::NEXT_MODULE).expect("the probe is a valid module"));
+/// The probe's second version names all the fields of both.
+static SCHEMAS: LazyLock<[Schema; 2]> = LazyLock::new(|| {
+    [probe::NEXT_MODULE, probe::INTERPRETER]
+        .map(|module| hopwire_vm::inspect(module).expect("a valid module"))
+});
 
-fn cell() -> &'static Kind {
-    SCHEMA.kind(KIND).expect("the probe has cells")
+pub fn kind_of(object: &str) -> &'static Kind {
+    let kind = ObjectId::kind_of(object).expect("a well-formed id");
+    SCHEMAS.iter().find_map(|schema| schema.kind(kind)).expect("a known kind")
 }
 
 pub fn request(call: &Call, rank: Rank, timeout: Duration) -> Request {
@@ -26,7 +29,7 @@ pub fn request(call: &Call, rank: Rank, timeout: Duration) -> Request {
     let cut = |at: &Option<String>| at.as_ref().map(|at| at.parse().expect("one that we gave"));
     match call {
         Call::Send { object, message, arguments, key } => {
-            let signature = cell().message(message).expect("a message of the probe");
+            let signature = kind_of(object).message(message).expect("a message of the probe");
             let arguments = signature.encode_arguments(arguments).expect("its arguments");
             let (object, message, key) = (id(object), message.into(), key.into());
             let call = hopwire_model::Call { object, message, arguments, caller, key };
@@ -54,6 +57,7 @@ pub fn request(call: &Call, rank: Rank, timeout: Duration) -> Request {
             }
         }
         Call::Now => Request::Now { timeout },
+        Call::Feed { .. } => panic!("a page of the feed takes a request for each controller"),
     }
 }
 
@@ -99,9 +103,8 @@ fn object_view(object: &str, entry: &Entry, at: HistoryId) -> Value {
     view
 }
 
-fn entry_view(object: &str, entry: &Entry) -> Value {
-    let kind =
-        object.split_once(':').and_then(|(kind, _)| SCHEMA.kind(kind)).expect("a known kind");
+pub(crate) fn entry_view(object: &str, entry: &Entry) -> Value {
+    let kind = kind_of(object);
     json!({
         "seq": entry.seq.0,
         "history_id": entry.history_id.to_string(),

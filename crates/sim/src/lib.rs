@@ -14,6 +14,7 @@ mod clients;
 mod coverage;
 mod disk;
 mod faults;
+mod feed;
 mod healing;
 pub mod interface;
 mod plan;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use hopwire_check::Shape;
+use hopwire_check::{Programs, Shape};
 use hopwire_consensus::Tuning;
 use hopwire_controller::{Limits, Settings, Thrift, Timing, Tolerance};
 use hopwire_model::{Placement, Topology};
@@ -52,7 +52,15 @@ pub struct Plan {
 impl Plan {
     pub fn draw(seed: u64) -> Self {
         let plan = Self::draw_any(seed);
-        if seed % 10 == 7 { plan.tangled() } else { plan }
+        match seed % 10 {
+            7 => plan.tangled(),
+            0 | 2 | 4 | 6 | 8 => plan.with_programs(Programs::draw(seed)),
+            _ => plan,
+        }
+    }
+
+    pub fn with_programs(self, programs: Programs) -> Self {
+        Self { cells: Shape { programs: Some(programs), ..self.cells }, ..self }
     }
 
     /// Queues at hot cells grow long enough to share a loan only in a rush of tangles.

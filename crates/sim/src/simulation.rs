@@ -6,6 +6,7 @@ use std::time::Duration;
 use hopwire_check::{Call, Counts, Exchange, Reply, probe};
 use hopwire_controller::{Counter, Request, Settings};
 use hopwire_directory::Command;
+use hopwire_model::Digest;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -80,8 +81,11 @@ impl Simulation {
     fn found(&mut self) {
         await_service(&mut self.world, |_, _| {});
         self.world.deploy(probe::MODULE);
-        let cells = &self.plan.cells;
-        (0..cells.hot + cells.escrows + cells.cold).for_each(|_| self.call());
+        if let Some(programs) = &self.plan.cells.programs {
+            self.world.deploy(probe::INTERPRETER);
+            programs.to_string().lines().for_each(|line| self.world.trace(format_args!("{line}")));
+        }
+        (0..self.clients.workload.calls_queued()).for_each(|_| self.call());
         self.run_for(ms(400));
     }
 
@@ -109,9 +113,10 @@ impl Simulation {
     /// fault may keep it from others, which then go on running the old one.
     fn upgrade_if_due(&mut self) {
         let nodes: Vec<_> = self.world.topology().nodes().collect();
+        let next = Digest::of(probe::NEXT_MODULE);
         let mut catalogs = nodes.iter().filter_map(|&node| self.world.catalog(node));
         if self.clients.record().exchanges.len() >= self.plan.upgrade_after_calls
-            && catalogs.all(|catalog| catalog.versions().count() < 2)
+            && catalogs.all(|catalog| catalog.program(next).is_none())
         {
             let command = Command::Deploy { module: probe::NEXT_MODULE.into() };
             self.world.request(self.random.pick(&nodes), Request::Command(command));

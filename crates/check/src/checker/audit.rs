@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Event;
 use super::transactions::Transactions;
-use crate::answer::{Answer, Entry, Stamp};
+use crate::answer::{Answer, Entry, Settled, Stamp};
 use crate::record::Call;
 use crate::report::{Promise, Report};
 
@@ -15,6 +15,8 @@ pub struct Audit<'a> {
     pub trails: BTreeMap<&'a str, &'a [Stamp]>,
     /// The letters that the cut waited for.
     pub awaited: BTreeSet<&'a str>,
+    /// By identifier.
+    pub feed: BTreeMap<&'a str, &'a Settled>,
 }
 
 impl<'a> Audit<'a> {
@@ -26,10 +28,15 @@ impl<'a> Audit<'a> {
         let mut cut = None;
         let mut histories = BTreeMap::<&str, Vec<&Entry>>::new();
         let (mut trails, mut awaited) = (BTreeMap::new(), BTreeSet::new());
+        let (mut feed, mut is_caught_up) = (BTreeMap::new(), false);
         let (mut unread_keys, mut unread_cells) = subjects(transactions);
         for event in events.iter().filter(|event| event.exchange.audit) {
             match (&event.exchange.call, &event.answer) {
                 (_, Answer::Now(history_id)) => cut = Some(history_id.as_str()),
+                (_, Answer::Feed(page)) => {
+                    feed.extend(page.transactions.iter().map(|t| (t.history_id.as_str(), t)));
+                    is_caught_up = page.caught_up;
+                }
                 (Call::History { object, at, .. }, Answer::Trail(stamps)) => match at {
                     Some(_) => drop(trails.insert(object.as_str(), stamps.as_slice())),
                     None => drop(awaited.insert(object.as_str())),
@@ -48,17 +55,19 @@ impl<'a> Audit<'a> {
                 _ => {}
             }
         }
-        if let (Some(cut), 0, 0) = (cut, unread_cells.len(), unread_keys.len()) {
-            return Some(Audit { cut, histories, trails, awaited });
+        if let (Some(cut), 0, 0, true) = (cut, unread_cells.len(), unread_keys.len(), is_caught_up)
+        {
+            return Some(Audit { cut, histories, trails, awaited, feed });
         }
         let last_failure =
             events.iter().rfind(|event| event.exchange.audit && event.answer.is_inconclusive());
         let evidence = format!(
-            "the audit lacks {} histories (first: {:?}) and {} receipts (first: {:?}){}",
+            "the audit lacks {} histories (first: {:?}) and {} receipts (first: {:?}){}{}",
             unread_cells.len(),
             unread_cells.first(),
             unread_keys.len(),
             unread_keys.first(),
+            if is_caught_up { "" } else { ", and the end of the feed" },
             last_failure.map(|event| format!("\n{}", event.exchange)).unwrap_or_default(),
         );
         report.violate(Promise::Settles, evidence);

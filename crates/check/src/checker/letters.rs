@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::audit::Audit;
 use super::transactions::Transactions;
 use crate::answer::Stamp;
-use crate::probe::{Model, RUN, Request, Step, Verdict};
+use crate::probe::{Model, RUN, Request, Step, Verdict, millisecond_of};
 use crate::report::{Promise, Report};
 
 #[derive(Debug)]
@@ -21,6 +21,8 @@ pub struct Letter<'a> {
     request: Request,
     /// The entry after the one that created it.
     end: Option<&'a Stamp>,
+    /// What its target observed, according to the feed.
+    observations: Option<Vec<String>>,
 }
 
 /// All that were sent at or below the audit's cut, in the order of sending.
@@ -41,7 +43,18 @@ pub fn gather<'a>(
                 _ if sent > audit.cut => {}
                 Some([first, rest @ ..]) if first.history_id == sent && rest.len() < 2 => {
                     let (is_immediate, end) = (delay_ms.is_none(), rest.first());
-                    letters.push(Letter { id, sent, sender, target, is_immediate, request, end });
+                    let delivery = end.and_then(|end| audit.feed.get(end.history_id.as_str()));
+                    let observations = delivery.and_then(|delivery| delivery.observations());
+                    letters.push(Letter {
+                        id,
+                        sent,
+                        sender,
+                        target,
+                        is_immediate,
+                        request,
+                        end,
+                        observations,
+                    });
                 }
                 trail => {
                     let evidence = format_args!("{id}, sent at {sent}, has the history {trail:?}");
@@ -65,11 +78,13 @@ impl Letter<'_> {
             let evidence = format_args!("it was not waiting when it was delivered: {self:?}");
             report.violate(Promise::CancelledIsNeverDelivered, evidence);
         }
-        let effect = model.run(self.target, RUN, &self.request);
+        let effect = model.run(self.target, RUN, &self.request, millisecond_of(at));
         let refused = self.end.and_then(|end| end.fields.as_ref()).map(|f| f.refused.as_str());
         match (&effect.verdict, refused) {
             (_, Some("early")) => report.violate(Promise::NeverEarly, format_args!("{self:?}")),
-            (Verdict::Returned(_), None) => report.counts.delivered += 1,
+            (Verdict::Returned(expected), None) if self.observations.as_ref() == Some(expected) => {
+                report.counts.delivered += 1;
+            }
             (Verdict::Refused { code, .. }, Some(refused)) if code == refused => {
                 report.counts.deliveries_refused += 1;
             }

@@ -3,7 +3,7 @@
 use super::Event;
 use super::transactions::{Transaction, Transactions};
 use crate::answer::Answer;
-use crate::probe::{Request, Step, Verdict};
+use crate::probe::{Request, Step, Verdict, is_scripted};
 use crate::record::{Call, Exchange};
 
 pub struct Operation<'a> {
@@ -38,6 +38,9 @@ pub fn operations<'a>(events: &'a [Event], transactions: &'a Transactions) -> Ve
 fn read<'a>(event: &'a Event, audit_began_us: Option<u64>) -> Option<Operation<'a>> {
     let Event { exchange, answer: Answer::Object(found) } = event else { return None };
     let Call::Get { object, at } = &exchange.call else { return None };
+    if is_scripted(object) {
+        return None;
+    }
     // A pinned read may lie anywhere in the past, but the audit's cut was fresh when it began.
     let invoked_us = match at {
         None => exchange.invoked_us,

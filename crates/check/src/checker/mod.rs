@@ -8,6 +8,7 @@
 
 mod audit;
 mod cycles;
+mod feed;
 mod histories;
 mod letters;
 pub(crate) mod lists;
@@ -52,7 +53,8 @@ pub fn check(record: &Record) -> Report {
     letters::check(&letters, &audit, &model, &mut report);
     versions::check(&events, &mut report);
     histories::check(&audit, &transactions, &model, &mut report);
-    reads::check(&events, &transactions, &audit, &mut report);
+    feed::check(&transactions, &audit, &mut report);
+    reads::check(&events, &transactions, &letters, &audit, &mut report);
     cycles::check(&lists::operations(&events, &transactions), &mut report);
     report
 }

@@ -7,21 +7,37 @@ use std::collections::BTreeMap;
 
 use super::Event;
 use super::audit::Audit;
+use super::letters::Letter;
 use super::real_time::{Frontier, Sighting};
 use super::transactions::Transactions;
 use crate::answer::{Answer, Entry, Object};
 use crate::record::{Call, Exchange};
 use crate::report::{Promise, Report};
 
-pub fn check(events: &[Event], transactions: &Transactions, audit: &Audit, report: &mut Report) {
+/// A page may stop short of its limit once its entries are this large in all.
+const LARGE_PAGE_BYTES: usize = 1 << 20;
+
+pub fn check(
+    events: &[Event],
+    transactions: &Transactions,
+    letters: &[Letter],
+    audit: &Audit,
+    report: &mut Report,
+) {
     let began_us = transactions.values().filter_map(|transaction| {
         Some((transaction.fate?.decision.history_id.as_str(), transaction.began_us()?))
     });
+    let mut began_us: BTreeMap<_, _> = began_us.collect();
+    for letter in letters {
+        if let (Some(delivered), Some(&sent_us)) = (letter.delivered(), began_us.get(letter.sent)) {
+            began_us.insert(delivered, sent_us);
+        }
+    }
     let mut reads = Reads {
         audit,
         transactions,
         known: Frontier::of(events, Answer::latest_transaction),
-        began_us: began_us.collect(),
+        began_us,
         report,
     };
     for event in events {
@@ -37,7 +53,7 @@ struct Reads<'a> {
     transactions: &'a Transactions<'a>,
     /// Transactions that were acknowledged, or that some read had already shown.
     known: Frontier<'a>,
-    /// When each transaction was first sent, by identifier.
+    /// When each transaction was first sent, by identifier. A delivery begins with its sender.
     began_us: BTreeMap<&'a str, u64>,
     report: &'a mut Report,
 }
@@ -108,8 +124,10 @@ impl Reads<'_> {
         let history = at.map_or(self.audit.history(object), |at| self.audit.history_at(object, at));
         let mut expected = history.iter().copied().skip(after as usize).take(limit as usize);
         let matches = page.iter().all(|entry| expected.next() == Some(entry));
+        let texts = page.iter().flat_map(|entry| &entry.fields).map(|cell| cell.text.len());
         match (matches, expected.next(), at) {
             (true, None, _) => {}
+            (true, ..) if texts.sum::<usize>() >= LARGE_PAGE_BYTES => {}
             (true, Some(next), None) => {
                 self.check_may_miss(read, &next.history_id, Promise::FreshReads);
             }

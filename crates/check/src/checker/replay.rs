@@ -2,7 +2,8 @@
 
 use super::letters::Letter;
 use super::transactions::{Transaction, Transactions};
-use crate::probe::{Effect, Model, Verdict};
+use crate::answer::Decision;
+use crate::probe::{Effect, Model, Verdict, millisecond_of};
 use crate::report::{Promise, Report};
 
 pub fn replay(
@@ -38,7 +39,7 @@ pub fn replay(
             letter.replay(at, &mut model, report);
         }
         decision.letters.iter().for_each(|letter| model.add_letter(letter));
-        let Some(effect) = explain(&model, object, transaction, &decision.verdict) else {
+        let Some(effect) = explain(&model, object, transaction, decision) else {
             continue;
         };
         if effect.verdict != decision.verdict {
@@ -65,9 +66,11 @@ fn explain(
     model: &Model,
     object: &str,
     transaction: &Transaction,
-    verdict: &Verdict,
+    Decision { history_id, verdict, .. }: &Decision,
 ) -> Option<Effect> {
-    let effects =
-        || transaction.suspects().map(|send| model.run(object, send.message, &send.request));
+    let now_ms = millisecond_of(history_id);
+    let effects = || {
+        transaction.suspects().map(|send| model.run(object, send.message, &send.request, now_ms))
+    };
     effects().find(|effect| effect.verdict == *verdict).or_else(|| effects().next())
 }

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::Event;
 use crate::answer::{Answer, Decision};
-use crate::probe::{Request, Verdict};
+use crate::probe::{Request, Verdict, is_scripted};
 use crate::record::{Call, Exchange};
 use crate::report::{Promise, Report};
 
@@ -81,7 +81,7 @@ pub fn gather<'a>(events: &'a [Event<'a>], report: &mut Report) -> Transactions<
             add_fate(transaction, Fate { exchange: event.exchange, decision }, report);
         }
     }
-    for transaction in transactions.values_mut() {
+    for (&(object, _), transaction) in &mut transactions {
         transaction.sends.sort_by_key(|send| send.exchange.invoked_us);
         check_key_reuse(transaction, report);
         if transaction.fate.is_some() && transaction.began_us().is_none() {
@@ -89,6 +89,7 @@ pub fn gather<'a>(events: &'a [Event<'a>], report: &mut Report) -> Transactions<
             report.violate(Promise::NoTraceOfFailures, evidence);
         }
         count(transaction, report);
+        report.counts.scripted += usize::from(is_scripted(object) && transaction.fate.is_some());
     }
     transactions
 }

@@ -1,6 +1,7 @@
 //! The probe program on one machine, one request at a time, with every past version kept.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,12 +11,70 @@ use super::{OPEN, Request, Step};
 const BOUND: i64 = 100;
 const DIGEST_MODULUS: i64 = 1_000_003;
 /// Hopwire words these refusals itself, so only their codes are promised.
-const SYSTEM_CODES: [&str; 3] = ["not_found", "already_exists", "destroyed"];
+const SYSTEM_CODES: [&str; 7] = [
+    "not_found",
+    "already_exists",
+    "destroyed",
+    "created_and_destroyed",
+    "overflow",
+    "too_large",
+    "trapped",
+];
+/// No script writes a text so close to this that the other fields would matter.
+const OBJECT_BYTES_MAX: usize = 256 << 10;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// An object of any kind. The fields that its kind lacks keep their defaults.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Cell {
     pub list: Vec<i64>,
     pub balance: i64,
+    pub on: bool,
+    pub a: i64,
+    pub b: i64,
+    pub c: i64,
+    pub text: String,
+    pub s: i64,
+    pub t: i64,
+}
+
+/// Only the fields that are set, and only the beginning of a text.
+impl fmt::Debug for Cell {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Cell { list, balance, on, a, b, c, text, s, t } = self;
+        let mut fields = f.debug_map();
+        let numbers = [
+            ("balance", *balance),
+            ("on", (*on).into()),
+            ("a", *a),
+            ("b", *b),
+            ("c", *c),
+            ("s", *s),
+            ("t", *t),
+        ];
+        fields.entries(numbers.into_iter().filter(|&(_, number)| number != 0));
+        fields.entries((!list.is_empty()).then_some(("list", list)));
+        fields.entries(
+            (!text.is_empty()).then(|| ("text", format!("{text:.8}… ({} bytes)", text.len()))),
+        );
+        fields.finish()
+    }
+}
+
+impl Cell {
+    fn check_size(&self) -> Result<(), Verdict> {
+        match self.text.len() > OBJECT_BYTES_MAX {
+            true => Err(Verdict::refused("too_large", "")),
+            false => Ok(()),
+        }
+    }
+}
+
+/// What `now()` answers in the transaction that has this identifier, whose first 16 digits are
+/// its time in nanoseconds.
+pub fn millisecond_of(history_id: &str) -> i64 {
+    let nanoseconds = history_id.get(..16).and_then(|time| u64::from_str_radix(time, 16).ok());
+    (nanoseconds.unwrap_or(0) / 1_000_000) as i64
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -58,11 +117,19 @@ pub struct Model {
 }
 
 impl Model {
-    /// What the request would do now.
-    pub fn run(&self, object: &str, message: &str, request: &Request) -> Effect {
+    /// What the request would do next, if `now()` were `now_ms`.
+    pub fn run(&self, object: &str, message: &str, request: &Request, now_ms: i64) -> Effect {
         let observations = vec![request.tag.to_string()];
         let (touched, cancelled) = (BTreeMap::new(), BTreeSet::new());
-        let mut run = Run { model: self, request, touched, cancelled, observations };
+        let mut run = Run {
+            model: self,
+            request,
+            touched,
+            cancelled,
+            observations,
+            registers: [0; 4],
+            now_ms,
+        };
         if let Err(refusal) = run.perform_all(object, message) {
             return Effect {
                 verdict: refusal,
@@ -120,17 +187,19 @@ impl Model {
         self.history_at(id, at).last()?.cell.as_ref()
     }
 
-    fn latest(&self, id: &str) -> Option<&Cell> {
+    pub(super) fn latest(&self, id: &str) -> Option<&Cell> {
         self.history(id).last()?.cell.as_ref()
     }
 }
 
-struct Run<'a> {
-    model: &'a Model,
+pub(super) struct Run<'a> {
+    pub model: &'a Model,
     request: &'a Request,
     touched: BTreeMap<String, Option<Cell>>,
     cancelled: BTreeSet<String>,
-    observations: Vec<String>,
+    pub observations: Vec<String>,
+    pub registers: [i64; 4],
+    pub now_ms: i64,
 }
 
 impl Run<'_> {
@@ -143,7 +212,7 @@ impl Run<'_> {
             let observation = self.perform(index, step)?;
             self.observations.push(observation);
         }
-        Ok(())
+        self.touched.values().flatten().try_for_each(Cell::check_size)
     }
 
     fn perform(&mut self, index: usize, step: &Step) -> Result<String, Verdict> {
@@ -177,18 +246,20 @@ impl Run<'_> {
                 (self.model.is_waiting(letter) && self.cancelled.insert(letter.clone())).to_string()
             }
             Step::Refuse => return Err(self.refusal("asked_to")),
+            Step::Script(script) => self.interpret(script)?,
         })
     }
 
-    fn find(&mut self, id: &str) -> &mut Option<Cell> {
+    pub fn find(&mut self, id: &str) -> &mut Option<Cell> {
         self.touched.entry(id.to_owned()).or_insert_with(|| self.model.latest(id).cloned())
     }
 
-    fn get(&mut self, id: &str) -> Result<&mut Cell, Verdict> {
-        self.find(id).as_mut().ok_or_else(|| Verdict::refused("not_found", ""))
+    pub fn get(&mut self, id: &str) -> Result<&mut Cell, Verdict> {
+        let code = if self.model.latest(id).is_some() { "destroyed" } else { "not_found" };
+        self.find(id).as_mut().ok_or_else(|| Verdict::refused(code, ""))
     }
 
-    fn create(&mut self, id: &str) -> Result<(), Verdict> {
+    pub fn create(&mut self, id: &str) -> Result<(), Verdict> {
         let has_lived = !self.model.history(id).is_empty();
         match self.find(id) {
             Some(_) => Err(Verdict::refused("already_exists", "")),
@@ -201,10 +272,19 @@ impl Run<'_> {
     }
 
     fn destroy(&mut self, id: &str, heir: &str) -> Result<String, Verdict> {
-        let Cell { list, balance } = self.get(id)?.clone();
+        let Cell { list, balance, .. } = self.get(id)?.clone();
         self.move_if(balance != 0, id, heir, balance)?;
-        *self.find(id) = None;
+        self.end(id)?;
         Ok(spell(&list))
+    }
+
+    pub fn end(&mut self, id: &str) -> Result<(), Verdict> {
+        self.get(id)?.check_size()?;
+        if self.model.latest(id).is_none() {
+            return Err(Verdict::refused("created_and_destroyed", ""));
+        }
+        *self.find(id) = None;
+        Ok(())
     }
 
     fn append(&mut self, id: &str, index: usize, digest: i64) -> Result<String, Verdict> {
@@ -229,7 +309,7 @@ impl Run<'_> {
     }
 
     /// The message digests all that was observed, so a refusal made on a torn state shows.
-    fn refusal(&self, code: &str) -> Verdict {
+    pub fn refusal(&self, code: &str) -> Verdict {
         let seen = digest(self.observations.join(" ").bytes().map(i64::from));
         Verdict::refused(code, &format!("request {} saw {seen}", self.request.tag))
     }

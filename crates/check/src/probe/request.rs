@@ -70,6 +70,8 @@ pub enum Step {
     /// Observes whether the letter was still waiting.
     Cancel(String),
     Refuse,
+    /// For the interpreter, whose other steps are `Post` and `Cancel`.
+    Script(String),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -97,7 +99,7 @@ impl Request {
 }
 
 impl Step {
-    /// The cells that this step could change.
+    /// The objects that this step could change, but for those whose names a script computes.
     pub fn targets(&self) -> Vec<&str> {
         match self {
             Step::Append(cell) | Step::Copy { to: cell, .. } | Step::Create(cell) => vec![cell],
@@ -109,6 +111,10 @@ impl Step {
             Step::Read(_) | Step::Balance(_) | Step::Exists(_) => Vec::new(),
             Step::Recall { .. } | Step::Cancel(_) | Step::Refuse => Vec::new(),
             Step::Post { step, .. } => step.targets(),
+            Step::Script(script) => {
+                let is_literal = |word: &&str| word.contains(':') && !word.contains('$');
+                script.split([' ', ';']).filter(is_literal).collect()
+            }
         }
     }
 
@@ -136,6 +142,7 @@ impl Step {
             },
             "cancel" => Step::Cancel(word()?),
             "refuse" => Step::Refuse,
+            "do" => Step::Script(text.strip_prefix("do ")?.to_owned()),
             _ => return None,
         })
     }
@@ -160,6 +167,7 @@ impl fmt::Display for Step {
             Step::Post { to, delay_ms: Some(delay), step } => write!(f, "post {to} {delay} {step}"),
             Step::Cancel(letter) => write!(f, "cancel {letter}"),
             Step::Refuse => f.write_str("refuse"),
+            Step::Script(script) => write!(f, "do {script}"),
         }
     }
 }

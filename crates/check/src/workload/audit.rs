@@ -1,4 +1,4 @@
-//! The closing audit: every history and object at one last cut, and every receipt.
+//! The closing audit: the feed, every history and every object at one last cut, and every receipt.
 //!
 //! A request that ended unknown may still commit at any time. Fixing the cut first makes that
 //! harmless: a receipt that is missing afterwards proves that its request is not below the cut.
@@ -8,13 +8,17 @@ use std::collections::{BTreeSet, VecDeque};
 use serde::Deserialize;
 
 use super::letters::{self, Letters};
-use crate::answer::Answer;
+use crate::answer::{Answer, Settled};
 use crate::probe::Request;
 use crate::record::{Call, Record};
 
 const PAGE_ENTRIES: u64 = 200;
 
 pub struct Audit {
+    /// What the ids of this run's objects have in them.
+    mark: String,
+    /// The feed starts after this.
+    since: Option<String>,
     cells: BTreeSet<String>,
     keys: BTreeSet<(String, String)>,
     /// Until it is time for the cut.
@@ -25,7 +29,7 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub fn new(record: &Record) -> Audit {
+    pub fn new(record: &Record, label: &str, since: Option<String>) -> Audit {
         let (mut cells, mut keys) = (BTreeSet::new(), BTreeSet::new());
         for exchange in &record.exchanges {
             let Call::Send { object, arguments, key, .. } = &exchange.call else { continue };
@@ -37,7 +41,16 @@ impl Audit {
             }
         }
         let (letters, calls) = Letters::new(record);
-        Audit { cells, keys, letters: Some(letters), cut: None, queue: calls.into(), open_calls: 0 }
+        Audit {
+            mark: format!(":{label}-"),
+            since,
+            cells,
+            keys,
+            letters: Some(letters),
+            cut: None,
+            queue: calls.into(),
+            open_calls: 0,
+        }
     }
 
     pub fn next_call(&mut self, now_us: u64) -> Option<Call> {
@@ -64,6 +77,17 @@ impl Audit {
         match (call, answer) {
             (call, Answer::Aborted | Answer::Unknown) => self.queue.push_back(call),
             (_, Answer::Now(cut)) => self.ask_everything(cut),
+            // Only the feed can tell of an object whose name a script computed.
+            (Call::Feed { at, .. }, Answer::Feed(page)) => {
+                for (object, _) in page.transactions.iter().flat_map(Settled::cells) {
+                    if object.contains(&self.mark) && self.cells.insert(object.to_owned()) {
+                        self.queue.extend(read_back(object, &at));
+                    }
+                }
+                if !page.caught_up {
+                    self.queue.push_front(Call::Feed { after: Some(page.next.clone()), at });
+                }
+            }
             (_, Answer::Decided(decision)) if self.cut.is_some() => {
                 let trails = decision.letters.iter().map(|id| letters::trail(id, self.cut.clone()));
                 self.queue.extend(trails);
@@ -84,12 +108,15 @@ impl Audit {
 
     fn ask_everything(&mut self, cut: &str) {
         self.cut = Some(cut.to_owned());
-        for object in std::mem::take(&mut self.cells) {
-            let at = Some(cut.to_owned());
-            self.queue.push_back(Call::Get { object: object.clone(), at: at.clone() });
-            self.queue.push_back(Call::History { object, after: 0, limit: PAGE_ENTRIES, at });
-        }
+        self.queue.push_back(Call::Feed { after: self.since.clone(), at: cut.to_owned() });
+        self.queue.extend(self.cells.iter().flat_map(|object| read_back(object, cut)));
         let keys = std::mem::take(&mut self.keys);
         self.queue.extend(keys.into_iter().map(|(object, key)| Call::Receipt { object, key }));
     }
+}
+
+fn read_back(object: &str, cut: &str) -> [Call; 2] {
+    let (object, at) = (object.to_owned(), Some(cut.to_owned()));
+    let get = Call::Get { object: object.clone(), at: at.clone() };
+    [get, Call::History { object, after: 0, limit: PAGE_ENTRIES, at }]
 }

@@ -43,8 +43,9 @@ impl Mix<'_> {
         plan
     }
 
-    pub fn read(&mut self) -> Call {
-        let object = self.any();
+    /// Of any cell, unless an object is given.
+    pub fn read(&mut self, object: Option<String>) -> Call {
+        let object = object.unwrap_or_else(|| self.any());
         let at = if self.random.random_bool(0.4) { self.pin() } else { None };
         match self.random.random_range(0..10) {
             0 => Call::Now,

@@ -1,22 +1,25 @@
-//! Seeded clients of the probe program, and the record they keep.
+//! Seeded clients of the probe and of generated programs, and the record they keep.
 
 mod audit;
 mod cells;
 mod letters;
 mod mix;
+mod programs;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 
 use crate::answer::Answer;
-use crate::probe::{OPEN, RUN, Request, Step, Verdict};
+use crate::probe::{OPEN, RUN, Request, Step, Verdict, is_scripted};
 use crate::record::{Call, Exchange, Record, Reply};
 use audit::Audit;
 use cells::{Cells, Retirement};
 use mix::{Mix, Plan};
+use programs::{Heard, Repertoire};
+pub use programs::{Pattern, Program, Programs};
 
 /// How many cells of each sort there are at a time. Fewer cells mean more conflicts.
 #[derive(Clone, Debug)]
@@ -34,6 +37,10 @@ pub struct Shape {
     pub letters: bool,
     /// Whether most requests rewrite two hot cells.
     pub tangled: bool,
+    /// What the interpreter is sent, beside the probe's traffic.
+    pub programs: Option<Programs>,
+    /// A cut from before the run, if the cluster has a past that the audit need not read.
+    pub since: Option<String>,
 }
 
 impl Default for Shape {
@@ -46,6 +53,8 @@ impl Default for Shape {
             list_length: 16,
             letters: false,
             tangled: false,
+            programs: None,
+            since: None,
         }
     }
 }
@@ -68,12 +77,18 @@ pub struct Workload {
     identifiers: Vec<String>,
     /// Every letter that clients heard of, to cancel. `None` if they send none.
     letters: Option<Vec<String>>,
+    /// The same for the interpreter. A program can cancel only its own.
+    scripts_letters: Vec<String>,
     /// Where in the record each key was first sent.
     first_sends: Vec<usize>,
     /// By key, until the first reply.
     retirements: BTreeMap<String, Retirement>,
     audit: Option<Audit>,
     tangled: bool,
+    programs: Option<Repertoire>,
+    /// The keys of the programs' setup.
+    setup_keys: BTreeSet<String>,
+    since: Option<String>,
 }
 
 impl Workload {
@@ -81,6 +96,9 @@ impl Workload {
         let mut workload = Workload {
             random: ChaCha8Rng::seed_from_u64(seed),
             cells: Cells::new(&shape),
+            programs: shape.programs.map(|programs| Repertoire::new(programs, &shape.label)),
+            setup_keys: BTreeSet::new(),
+            since: shape.since,
             label: shape.label,
             record: Record::default(),
             next_tag: 1,
@@ -88,6 +106,7 @@ impl Workload {
             resends: VecDeque::new(),
             identifiers: Vec::new(),
             letters: shape.letters.then(Vec::new),
+            scripts_letters: Vec::new(),
             first_sends: Vec::new(),
             retirements: BTreeMap::new(),
             audit: None,
@@ -96,7 +115,26 @@ impl Workload {
         for cell in workload.cells.founders() {
             workload.open(cell);
         }
+        let setup = workload.programs.as_mut().map(|all| all.setup(&mut workload.random));
+        for plan in setup.into_iter().flatten() {
+            let key = workload.new_key();
+            workload.setup_keys.insert(key.clone());
+            let call = workload.send(plan, key);
+            workload.urgent.push_back(call);
+        }
         workload
+    }
+
+    /// How many of the next calls are fixed already. At first, those that create the objects.
+    pub fn calls_queued(&self) -> usize {
+        self.urgent.len()
+    }
+
+    /// Makes the next call a new request that nothing races, for a load that is to be measured.
+    pub fn queue_request(&mut self) {
+        let (plan, key) = (self.new_plan(), self.new_key());
+        let call = self.send(plan, key);
+        self.urgent.push_front(call);
     }
 
     /// The call that a free client should now make to `node`. None only during the audit, while
@@ -136,7 +174,7 @@ impl Workload {
     /// Stops the load. From now on the calls read back every history and receipt, and are
     /// repeated until they are answered. Calls still open count as lost.
     pub fn begin_audit(&mut self) {
-        self.audit.get_or_insert_with(|| Audit::new(&self.record));
+        self.audit.get_or_insert_with(|| Audit::new(&self.record, &self.label, self.since.take()));
     }
 
     pub fn is_finished(&self) -> bool {
@@ -164,16 +202,28 @@ impl Workload {
             return self.retire(retirement);
         }
         match self.random.random_range(0..100) {
-            0..22 => self.mix().read(),
+            0..22 => {
+                let object = self.programs.as_ref().and_then(|all| all.object(&mut self.random));
+                self.mix().read(object)
+            }
             22..29 => self.revisit().unwrap_or(Call::Now),
             _ => self.new_request(),
         }
     }
 
-    fn new_request(&mut self) -> Call {
+    fn new_plan(&mut self) -> Plan {
+        let heard = Heard { identifiers: &self.identifiers, letters: &self.scripts_letters };
+        if let Some(programs) = &mut self.programs
+            && let Some(plan) = programs.request(heard, &mut self.random)
+        {
+            return plan;
+        }
         let tangles = self.tangled && self.random.random_bool(0.8);
-        let plan =
-            if tangles { self.mix().tangle_that_may_fail() } else { self.mix().transaction() };
+        if tangles { self.mix().tangle_that_may_fail() } else { self.mix().transaction() }
+    }
+
+    fn new_request(&mut self) -> Call {
+        let plan = self.new_plan();
         let object = plan.object.clone();
         let key = self.new_key();
         let call = self.send(plan, key.clone());
@@ -207,8 +257,11 @@ impl Workload {
 
     /// A different request under a key that is already in use.
     fn rival(&mut self, object: String, key: String) -> Call {
-        let steps = vec![Step::Append(self.cells.cold(&mut self.random))];
-        self.send(Plan { object, message: RUN, steps }, key)
+        let step = match is_scripted(&object) {
+            true => Step::Script(format!("has {object} x")),
+            false => Step::Append(self.cells.cold(&mut self.random)),
+        };
+        self.send(Plan { object, message: RUN, steps: vec![step] }, key)
     }
 
     fn open(&mut self, object: String) {
@@ -250,8 +303,17 @@ impl Workload {
 
     fn react(&mut self, call: Call, answer: &Answer) {
         self.identifiers.extend(answer.latest_identifier().map(str::to_owned));
-        if let (Some(letters), Answer::Decided(decision)) = (&mut self.letters, answer) {
-            letters.extend_from_slice(&decision.letters);
+        if let (
+            Call::Send { object, .. } | Call::Receipt { object, .. },
+            Answer::Decided(decision),
+        ) = (&call, answer)
+        {
+            let heard = if is_scripted(object) {
+                Some(&mut self.scripts_letters)
+            } else {
+                self.letters.as_mut()
+            };
+            heard.into_iter().for_each(|heard| heard.extend_from_slice(&decision.letters));
         }
         let Call::Send { object, message, arguments, key } = &call else { return };
         let committed = matches!(answer, Answer::Decided(decision)
@@ -267,7 +329,8 @@ impl Workload {
             }
         }
         // Some are left unresolved on purpose: what was only ever aborted must leave no trace.
-        let is_needed = message == OPEN && self.cells.is_in_use(object);
+        let is_needed =
+            message == OPEN && (self.cells.is_in_use(object) || self.setup_keys.contains(key));
         if answer.is_inconclusive() && (is_needed || self.random.random_bool(0.6)) {
             self.resends.push_back(call);
         }

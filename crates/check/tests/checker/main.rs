@@ -1,5 +1,6 @@
 //! The checker must pass a cluster that keeps the promises, and name the one that another breaks.
 
+mod generated;
 mod reference;
 
 use hopwire_check::{Call, Promise, Record, Reply, check, elle};
@@ -128,6 +129,11 @@ fn every_other_kind_of_stale_read_is_caught() {
 #[test]
 fn a_pinned_read_of_the_present_is_caught() {
     assert_caught(Flaw::IgnoresPins, &[Promise::ConsistentCuts]);
+}
+
+#[test]
+fn a_transaction_that_the_feed_leaves_out_is_caught() {
+    assert_caught(Flaw::OmitsFromTheFeed, &[Promise::Durable]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_check::probe::{Effect, Model, Request, Verdict, Version};
+use hopwire_check::probe::{Cell, Effect, Model, Request, Verdict, Version, millisecond_of};
 use hopwire_check::{Call, Record, Reply, Shape, Workload};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,6 +29,20 @@ pub enum Flaw {
     ServesStaleNow,
     HidesReceipts,
     IgnoresPins,
+    /// Writes what it computed from an old state, yet answers rightly. Only histories can tell.
+    LosesUpdates,
+    /// Skips an add that overflows, and commits the rest.
+    IgnoresOverflow,
+    /// Keeps what a script wrote before it trapped.
+    AppliesTraps,
+    /// Lets a creation through, from before its name was used and destroyed.
+    RevivesNames,
+    /// Of the objects that a script creates, one gets another name.
+    MisnamesCreations,
+    /// Also creates an object that no script named.
+    InventsAnObject,
+    ShortensTexts,
+    OmitsFromTheFeed,
 }
 
 struct Reference {
@@ -39,12 +53,17 @@ struct Reference {
     past: (Model, String),
     clock: u64,
     receipts: BTreeMap<(String, String), (Value, Reply)>,
+    feed: Vec<Value>,
     is_healed: bool,
 }
 
-/// Each call is invoked, takes effect and is answered at three separate moments.
 pub fn record(seed: u64, calls: usize, flaw: Flaw) -> Record {
-    let mut workload = Workload::new(seed, Shape::default());
+    record_of(Shape::default(), seed, calls, flaw)
+}
+
+/// Each call is invoked, takes effect and is answered at three separate moments.
+pub fn record_of(shape: Shape, seed: u64, calls: usize, flaw: Flaw) -> Record {
+    let mut workload = Workload::new(seed, shape);
     let mut cluster = Reference::new(seed, flaw);
     let (mut requests, mut replies) = (Vec::new(), Vec::new());
     for now_us in 0.. {
@@ -81,6 +100,7 @@ impl Reference {
             past: (Model::default(), identifier(0)),
             clock: 0,
             receipts: BTreeMap::new(),
+            feed: Vec::new(),
             is_healed: false,
         }
     }
@@ -140,6 +160,11 @@ impl Reference {
                 http(200, json!({"history_id": past}))
             }
             Call::Now => http(200, json!({"history_id": now})),
+            Call::Feed { at, .. } => {
+                let is_below = |item: &&Value| item["history_id"].as_str() <= Some(at);
+                let page: Vec<_> = self.feed.iter().filter(is_below).collect();
+                http(200, json!({"transactions": page, "next": at, "caught_up": true}))
+            }
         }
     }
 
@@ -177,6 +202,9 @@ impl Reference {
             ),
         };
         if !self.strikes(Flaw::LosesACommit) {
+            if !self.strikes(Flaw::OmitsFromTheFeed) {
+                self.feed.push(feed_item(&history_id, &effect));
+            }
             self.model.apply(&history_id, key, effect);
             self.receipts.insert(name, (arguments.clone(), reply.clone()));
         }
@@ -184,8 +212,10 @@ impl Reference {
     }
 
     fn run(&mut self, object: &str, message: &str, request: &Request) -> Effect {
-        let mut effect = self.model.run(object, message, request);
-        let stale = self.past.0.run(object, message, request).verdict;
+        let now_ms = millisecond_of(&identifier(self.clock));
+        let mut effect = self.model.run(object, message, request, now_ms);
+        let Effect { verdict: stale, changes: stale_changes, .. } =
+            self.past.0.run(object, message, request, now_ms);
         let is_refusal = |verdict: &Verdict| matches!(verdict, Verdict::Refused { .. });
         let flaw =
             if is_refusal(&stale) { Flaw::RefusesUnvalidated } else { Flaw::SkipsValidation };
@@ -199,9 +229,45 @@ impl Reference {
         if is_refusal(&effect.verdict) && self.strikes(Flaw::AppliesRefusals) {
             let mut shortened = request.clone();
             shortened.steps.pop();
-            effect.changes = self.model.run(object, message, &shortened).changes;
+            effect.changes = self.model.run(object, message, &shortened, now_ms).changes;
         }
+        if !is_refusal(&effect.verdict) && self.strikes(Flaw::LosesUpdates) {
+            effect.changes.extend(stale_changes);
+        }
+        self.spoil_script(&mut effect, |model, edit| {
+            let steps =
+                request.steps.iter().map(|step| edit(&step.to_string()).try_into().unwrap());
+            model.run(object, message, &Request { steps: steps.collect(), ..*request }, now_ms)
+        });
         effect
+    }
+
+    /// `rerun` gives the effect of the request once its steps are edited.
+    fn spoil_script(
+        &mut self,
+        effect: &mut Effect,
+        rerun: impl Fn(&Model, fn(&str) -> String) -> Effect,
+    ) {
+        let code = match &effect.verdict {
+            Verdict::Refused { code, .. } => code.clone(),
+            Verdict::Returned(_) => String::new(),
+        };
+        let created = effect.changes.keys().find(|id| self.model.history(id).is_empty()).cloned();
+        if code == "overflow" && self.strikes(Flaw::IgnoresOverflow) {
+            *effect = rerun(&self.model, |step| step.replace("add ", "if 0 add "));
+        } else if code == "trapped" && self.strikes(Flaw::AppliesTraps) {
+            effect.changes = rerun(&self.model, |step| step.replace("1 / w", "1 / 1")).changes;
+        } else if code == "destroyed" && self.strikes(Flaw::RevivesNames) {
+            *effect = rerun(&self.past.0, str::to_owned);
+        } else if let Some(id) = created.as_ref().filter(|_| self.strikes(Flaw::MisnamesCreations))
+        {
+            let cell = effect.changes.remove(id).unwrap();
+            effect.changes.insert(format!("{id}0"), cell);
+        } else if let Some(id) = created.filter(|_| self.strikes(Flaw::InventsAnObject)) {
+            effect.changes.insert(format!("{id}-extra"), Some(Cell::default()));
+        } else if self.strikes(Flaw::ShortensTexts) {
+            effect.changes.values_mut().flatten().for_each(|cell| cell.text.truncate(100));
+        }
     }
 
     fn choose_identifier(&mut self, object: &str, request: &Request) -> String {
@@ -217,11 +283,21 @@ impl Reference {
 }
 
 fn identifier(clock: u64) -> String {
-    format!("{clock:012}")
+    format!("{:016x}", clock * 1_000)
 }
 
 fn entry((version, seq): (&Version, u64)) -> Value {
     json!({"seq": seq, "history_id": version.history_id, "request": version.key, "fields": version.cell})
+}
+
+fn feed_item(history_id: &str, effect: &Effect) -> Value {
+    let (result, code) = match &effect.verdict {
+        Verdict::Returned(result) => (Some(result), None),
+        Verdict::Refused { code, .. } => (None, Some(code)),
+    };
+    let entries = effect.changes.iter().map(|(id, cell)| json!({"object": id, "fields": cell}));
+    let entries: Vec<_> = entries.collect();
+    json!({"history_id": history_id, "result": result, "code": code, "entries": entries})
 }
 
 fn http(status: u16, body: Value) -> Reply {

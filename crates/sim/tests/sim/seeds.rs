@@ -32,6 +32,12 @@ fn storms_that_fill_the_room_for_letters_keep_every_promise() {
 fn seeds_that_once_failed_pass() {
     let batch = Batch::run(SEEDS_THAT_ONCE_FAILED, None);
     assert!(batch.failed.is_empty(), "{batch}");
+    // They failed on the probe alone.
+    for mut plan in SEEDS_THAT_ONCE_FAILED.iter().copied().map(Plan::draw) {
+        if plan.cells.programs.take().is_some() {
+            simulate(plan);
+        }
+    }
 }
 
 #[test]

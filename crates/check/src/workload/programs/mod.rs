@@ -1,0 +1,181 @@
+//! Programs for the interpreter: drawn from a seed, or written by hand.
+//!
+//! A program is one line of text, so that a trace shows it and a test can quote it:
+//!
+//! ```text
+//! run gen_mark:{run}-m{i<8} | do load gen_count:{run}-next a x; make gen_mark:{run}-invoice$x
+//! ```
+//!
+//! That is a message, the object it is sent to, and the steps. Each request fills the holes anew:
+//!
+//! | Hole | Becomes |
+//! |---|---|
+//! | `{i<8}` | A number below 8. The same hole is the same number throughout a request |
+//! | `{tag}` | A number that no other request has |
+//! | `{era}` | A number that a few requests in a row share, for names to fight over |
+//! | `{cut}` | A history identifier that some client was given |
+//! | `{letter}` | The id of a letter that some client heard of |
+//! | `{run}` | The label of the run |
+
+mod draw;
+mod families;
+mod patterns;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use rand::Rng;
+use rand::seq::{IndexedMutRandom, IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+pub use self::patterns::Pattern;
+use super::mix::{Plan, mostly_recent};
+use crate::probe::{OPEN, RUN, Step};
+
+const REQUESTS_PER_ERA: usize = 4;
+/// Below every transaction, for a request that is made before any identifier is known.
+const FIRST_CUT: &str = "00000000000000000000000000000000";
+/// Well formed, and never sent.
+const NO_LETTER: &str = "letter:gen_mark.0.0.0.0";
+
+#[derive(Clone)]
+pub struct Programs {
+    /// Of all new requests and reads. The rest are the probe's.
+    pub share: f64,
+    /// Each is sent until it is answered, when the run begins.
+    pub setup: Vec<String>,
+    pub programs: Vec<Program>,
+}
+
+#[derive(Clone)]
+pub struct Program {
+    pub text: String,
+    /// How often it is sent, against the others.
+    pub weight: u32,
+    /// The most times it is sent. A record keeps several copies of each huge object.
+    pub uses: usize,
+}
+
+impl Programs {
+    /// These programs alone, each with its weight.
+    pub fn written(setup: &[&str], programs: &[(u32, &str)]) -> Programs {
+        let program = |&(weight, text): &(u32, &str)| Program {
+            text: text.to_owned(),
+            weight,
+            uses: usize::MAX,
+        };
+        Programs {
+            share: 1.0,
+            setup: setup.iter().map(|&text| text.to_owned()).collect(),
+            programs: programs.iter().map(program).collect(),
+        }
+    }
+}
+
+impl fmt::Debug for Programs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} programs for a share of {}", self.programs.len(), self.share)
+    }
+}
+
+impl fmt::Display for Programs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.setup.iter().try_for_each(|text| writeln!(f, "setup: {text}"))?;
+        let mut programs = self.programs.iter();
+        programs.try_for_each(|Program { text, weight, .. }| writeln!(f, "weight {weight}: {text}"))
+    }
+}
+
+/// Programs in use.
+pub struct Repertoire {
+    programs: Programs,
+    label: String,
+    requests: usize,
+    /// What requests have named, as often as they did, so that reads go where the writes go.
+    named: Vec<String>,
+}
+
+/// What clients have been told so far.
+#[derive(Clone, Copy, Default)]
+pub struct Heard<'a> {
+    pub identifiers: &'a [String],
+    pub letters: &'a [String],
+}
+
+impl Repertoire {
+    pub fn new(programs: Programs, label: &str) -> Repertoire {
+        Repertoire { programs, label: label.to_owned(), requests: 0, named: Vec::new() }
+    }
+
+    pub fn setup(&mut self, random: &mut ChaCha8Rng) -> Vec<Plan> {
+        let setup = self.programs.setup.clone();
+        setup.iter().map(|text| self.plan(text, Heard::default(), random)).collect()
+    }
+
+    /// `None` if it is the probe's turn.
+    pub fn request(&mut self, heard: Heard, random: &mut ChaCha8Rng) -> Option<Plan> {
+        let Programs { share, programs, .. } = &mut self.programs;
+        if !random.random_bool(*share) {
+            return None;
+        }
+        let weight = |program: &Program| if program.uses == 0 { 0 } else { program.weight };
+        let program = programs.choose_weighted_mut(random, weight).ok()?;
+        program.uses -= 1;
+        let text = program.text.clone();
+        Some(self.plan(&text, heard, random))
+    }
+
+    /// An object to read, or `None` if it is the probe's turn.
+    pub fn object(&self, random: &mut ChaCha8Rng) -> Option<String> {
+        random
+            .random_bool(self.programs.share)
+            .then(|| mostly_recent(random, &self.named))?
+            .cloned()
+    }
+
+    /// # Panics
+    /// If the program is malformed.
+    fn plan(&mut self, text: &str, heard: Heard, random: &mut ChaCha8Rng) -> Plan {
+        self.requests += 1;
+        let filled = self.fill(text, heard, random);
+        let mut parts = filled.split(" | ");
+        let (message, object) = match parts.next().and_then(|head| head.split_once(' ')) {
+            Some((OPEN, object)) => (OPEN, object.to_owned()),
+            Some((RUN, object)) => (RUN, object.to_owned()),
+            _ => panic!("a program begins with `open OBJECT` or `run OBJECT`: {text}"),
+        };
+        let step = |step: &str| Step::try_from(step.to_owned()).unwrap_or_else(|e| panic!("{e}"));
+        let steps: Vec<Step> = parts.map(step).collect();
+        let targets = steps.iter().flat_map(Step::targets).chain([object.as_str()]);
+        self.named.extend(targets.collect::<Vec<_>>().choose(random).map(|&id| id.to_owned()));
+        Plan { object, message, steps }
+    }
+
+    fn fill(&self, text: &str, heard: Heard, random: &mut ChaCha8Rng) -> String {
+        let mut values = BTreeMap::new();
+        let mut pieces = text.split(['{', '}']);
+        let mut filled = pieces.next().unwrap_or_default().to_owned();
+        while let (Some(hole), Some(after)) = (pieces.next(), pieces.next()) {
+            filled += values.entry(hole).or_insert_with(|| self.value(hole, heard, random));
+            filled += after;
+        }
+        filled
+    }
+
+    fn value(&self, hole: &str, heard: Heard, random: &mut ChaCha8Rng) -> String {
+        let mut recent = |all, or: &str| mostly_recent(random, all).cloned().unwrap_or(or.into());
+        match hole {
+            "run" => self.label.clone(),
+            "tag" => self.requests.to_string(),
+            "cut" => recent(heard.identifiers, FIRST_CUT),
+            "letter" => recent(heard.letters, NO_LETTER),
+            "era" => (self.requests / REQUESTS_PER_ERA + random.random_range(0..2)).to_string(),
+            _ => {
+                let bound = hole.split_once('<').and_then(|(_, bound)| bound.parse::<u64>().ok());
+                random
+                    .random_range(0..bound.unwrap_or_else(|| panic!("no hole is {hole}")))
+                    .to_string()
+            }
+        }
+    }
+}
