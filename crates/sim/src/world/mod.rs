@@ -3,6 +3,7 @@
 //! The world does nothing of its own accord. Its driver makes requests, does harm, and lets it
 //! run until there is something to [`Notice`].
 
+mod assumptions;
 mod clocks;
 mod durability;
 mod harm;
@@ -22,6 +23,7 @@ use hopwire_model::{ControllerId, NodeId, SavedLog, Topology};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3;
 
+use self::assumptions::Assumptions;
 pub use self::harm::Death;
 use self::machine::{Input, Machine, Process};
 use self::network::Network;
@@ -51,6 +53,7 @@ pub struct World {
     notices: VecDeque<Notice>,
     tickets_issued: u64,
     chronicles: BTreeMap<Option<ControllerId>, Chronicle>,
+    assumptions: Assumptions,
     /// Of the lives that have ended.
     coverage: Coverage,
     fingerprint: Xxh3,
@@ -93,6 +96,7 @@ impl World {
             notices: VecDeque::new(),
             tickets_issued: 0,
             chronicles: BTreeMap::new(),
+            assumptions: Assumptions::default(),
             coverage: Coverage::default(),
             fingerprint: Xxh3::new(),
             plan,
@@ -215,6 +219,12 @@ impl World {
         let mut laggards =
             running().filter(|(n, s)| !self.chronicles[&n.controller()].is_all_in(s));
         laggards.next().map(|(node, _)| node)
+    }
+
+    /// For a cluster that has drained.
+    pub fn demand_a_whole_record(&self) {
+        self.assumptions.demand_identifiers_above_proposals();
+        Chronicle::demand_whole_transactions(self.chronicles.values());
     }
 
     pub fn coverage(&self) -> Coverage {

@@ -96,6 +96,7 @@ impl World {
             let sign = Sign::of(&output);
             let peer = if let Output::Send { to, .. } = output { to } else { node };
             self.demand_durability(node, &output);
+            self.assumptions.observe(node, &output);
             self.carry_out(node, output, sign);
             match &mut self.ambush {
                 Some((awaited, 0)) if Some(*awaited) == sign => {
