@@ -2,7 +2,7 @@
 //!
 //! Every node is a real [`hopwire_controller::Replica`]. Only what lies around it is simulated:
 //! the [`world`] of machines, clocks, disks and links. A seed draws a [`Plan`], and [`simulate`]
-//! carries it out: clients call the probe program while a storm of faults rages, the faults end,
+//! carries it out: clients call the probe and generated programs while a storm of faults rages, the faults end,
 //! the cluster must heal unaided, and the clients' record goes to the checker.
 //!
 //! A seed replays exactly. Whatever goes wrong is a panic, be it a replica's own assertion or one
@@ -26,4 +26,5 @@ pub use coverage::Coverage;
 pub use disk::MemoryStore;
 pub use healing::{await_drained, await_service};
 pub use plan::Plan;
+pub use simulation::rate::{Figures, Throughput, simulate_at_rate};
 pub use simulation::{Summary, simulate};

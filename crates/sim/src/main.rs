@@ -3,9 +3,11 @@
 use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{ArgGroup, Parser};
-use hopwire_sim::{Batch, Plan, fresh_seeds, simulate};
+use hopwire_check::Programs;
+use hopwire_sim::{Batch, Plan, fresh_seeds, simulate, simulate_at_rate};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -26,6 +28,10 @@ struct Args {
     /// Print every message, write, answer and fault.
     #[arg(long, requires = "seed")]
     trace: bool,
+    /// No faults: send the seed's programs at this many a second to four controllers, 30 ms apart,
+    /// and print how they fare.
+    #[arg(long, requires = "seed")]
+    rate: Option<NonZero<u32>>,
     /// Use this many threads, instead of one for each core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -38,6 +44,14 @@ fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    if let (Some(seed), Some(rate)) = (args.seed, args.rate) {
+        let programs = Programs { share: 1.0, ..Programs::draw(seed) };
+        println!("{programs}");
+        let plan =
+            Plan { is_traced: args.trace, ..Plan::ordinary(seed, 4) }.with_programs(programs);
+        print!("{}", simulate_at_rate(plan, rate.get().into(), Duration::from_secs(5)));
+        return ExitCode::SUCCESS;
+    }
     if let Some(seed) = args.seed {
         println!("{:#?}", simulate(Plan { is_traced: args.trace, ..Plan::draw(seed) }));
         return ExitCode::SUCCESS;

@@ -1,5 +1,7 @@
 //! One seed from end to end: found, storm, heal, audit, drain, check.
 
+pub mod rate;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -51,13 +53,10 @@ pub fn simulate(plan: Plan) -> Summary {
     simulation.weather_the_storm();
     simulation.heal();
     simulation.demand_new_work();
-    simulation.audit();
-    let Simulation { mut world, clients, .. } = simulation;
-    let report = hopwire_check::check(clients.record());
-    assert!(report.is_clean(), "{report}");
-    await_drained(&mut world);
+    let counts = simulation.judge();
+    let Simulation { world, .. } = simulation;
     Summary {
-        counts: report.counts,
+        counts,
         coverage: world.coverage(),
         simulated: world.now(),
         fingerprint: world.fingerprint(),
@@ -176,6 +175,15 @@ impl Simulation {
                 && turned_away(&self.world) > turned_away_before;
             assert!(is_conclusive || is_excused, "a healed cluster turned work away: {exchange}");
         }
+    }
+
+    fn judge(&mut self) -> Counts {
+        self.audit();
+        let report = hopwire_check::check(self.clients.record());
+        assert!(report.is_clean(), "{report}");
+        await_drained(&mut self.world);
+        self.world.demand_a_whole_record();
+        report.counts
     }
 
     fn audit(&mut self) {

@@ -131,10 +131,12 @@ impl Workload {
     }
 
     /// Makes the next call a new request that nothing races, for a load that is to be measured.
-    pub fn queue_request(&mut self) {
-        let (plan, key) = (self.new_plan(), self.new_key());
+    /// Returns its program's place among the [`Programs`], or `None` if it is the probe's.
+    pub fn queue_request(&mut self) -> Option<usize> {
+        let ((program, plan), key) = (self.new_plan(), self.new_key());
         let call = self.send(plan, key);
         self.urgent.push_front(call);
+        program
     }
 
     /// The call that a free client should now make to `node`. None only during the audit, while
@@ -211,19 +213,19 @@ impl Workload {
         }
     }
 
-    fn new_plan(&mut self) -> Plan {
+    fn new_plan(&mut self) -> (Option<usize>, Plan) {
         let heard = Heard { identifiers: &self.identifiers, letters: &self.scripts_letters };
         if let Some(programs) = &mut self.programs
-            && let Some(plan) = programs.request(heard, &mut self.random)
+            && let Some((program, plan)) = programs.request(heard, &mut self.random)
         {
-            return plan;
+            return (Some(program), plan);
         }
         let tangles = self.tangled && self.random.random_bool(0.8);
-        if tangles { self.mix().tangle_that_may_fail() } else { self.mix().transaction() }
+        (None, if tangles { self.mix().tangle_that_may_fail() } else { self.mix().transaction() })
     }
 
     fn new_request(&mut self) -> Call {
-        let plan = self.new_plan();
+        let (_, plan) = self.new_plan();
         let object = plan.object.clone();
         let key = self.new_key();
         let call = self.send(plan, key.clone());

@@ -5,6 +5,7 @@ mod backlog;
 mod catching_up;
 mod clock;
 mod deciding;
+mod generated;
 mod large;
 mod letters;
 mod loans;

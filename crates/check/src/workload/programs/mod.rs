@@ -25,7 +25,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use rand::Rng;
-use rand::seq::{IndexedMutRandom, IndexedRandom};
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::patterns::Pattern;
@@ -81,8 +82,10 @@ impl fmt::Debug for Programs {
 impl fmt::Display for Programs {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.setup.iter().try_for_each(|text| writeln!(f, "setup: {text}"))?;
-        let mut programs = self.programs.iter();
-        programs.try_for_each(|Program { text, weight, .. }| writeln!(f, "weight {weight}: {text}"))
+        for (place, Program { text, weight, .. }) in self.programs.iter().enumerate() {
+            writeln!(f, "program {place}, weight {weight}: {text}")?;
+        }
+        Ok(())
     }
 }
 
@@ -112,17 +115,17 @@ impl Repertoire {
         setup.iter().map(|text| self.plan(text, Heard::default(), random)).collect()
     }
 
-    /// `None` if it is the probe's turn.
-    pub fn request(&mut self, heard: Heard, random: &mut ChaCha8Rng) -> Option<Plan> {
+    /// With its program's place. `None` if it is the probe's turn.
+    pub fn request(&mut self, heard: Heard, random: &mut ChaCha8Rng) -> Option<(usize, Plan)> {
         let Programs { share, programs, .. } = &mut self.programs;
         if !random.random_bool(*share) {
             return None;
         }
         let weight = |program: &Program| if program.uses == 0 { 0 } else { program.weight };
-        let program = programs.choose_weighted_mut(random, weight).ok()?;
-        program.uses -= 1;
-        let text = program.text.clone();
-        Some(self.plan(&text, heard, random))
+        let place = random.sample(WeightedIndex::new(programs.iter().map(weight)).ok()?);
+        programs[place].uses -= 1;
+        let text = programs[place].text.clone();
+        Some((place, self.plan(&text, heard, random)))
     }
 
     /// An object to read, or `None` if it is the probe's turn.
