@@ -87,7 +87,8 @@ impl Case<'_> {
     fn run(&self, record: &Record) -> Result<Option<Finished>> {
         let Some(module) = self.programs.module(record.program) else { return Ok(None) };
         let Record { call, program, time, .. } = record;
-        let invocation = Invocation { call: call.clone(), program: *program, time: *time };
+        let now = self.transaction.id.time;
+        let invocation = Invocation { call: call.clone(), program: *program, time: *time, now };
         let mut world = JustBefore { case: self, failure: None };
         let step = MACHINE.with_borrow_mut(|machine| {
             machine.load(*program, module).expect("it was inspected");

@@ -218,6 +218,8 @@ pub enum Counter {
     RelaunchedElsewhere,
     ClockBlurred,
     FoundNoHost,
+    Mistimed,
+    CommitAwaitedItsTime,
 }
 
 pub type Counters = std::collections::BTreeMap<Counter, u64>;

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::admission::{Bars, Gate, Notices, Rank};
 use crate::api::{Answer, Counter, Counters, Failure, Ticket};
+use crate::leads::Leads;
 use crate::limits::Footprint;
 use crate::limits::Limits;
 use crate::links::Links;
@@ -48,6 +49,7 @@ pub struct Context {
     notices: Notices,
     pub random: ChaCha8Rng,
     pub counters: Counters,
+    pub leads: Leads,
     pub tracer: Tracer,
     pub outputs: VecDeque<Output>,
     /// What this node has sent to itself.
@@ -82,6 +84,7 @@ impl Context {
             bars: Bars::default(),
             notices: Notices::default(),
             counters: Counters::new(),
+            leads: Leads::default(),
             tracer: Tracer::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -122,6 +125,11 @@ impl Context {
     /// fresh one can be seconds later, after a late poll or while the witnesses disagree.
     pub fn horizon(&self) -> Option<Time> {
         Some(self.passed_time()? + FUTURE_SLACK)
+    }
+
+    /// A fresh time, or as near to one as an attempt may bear.
+    pub fn attempt_time(&self) -> Option<Time> {
+        Some(self.fresh_time()?.min(self.horizon()?))
     }
 
     pub fn passes_at(&self, time: Time) -> Option<Moment> {

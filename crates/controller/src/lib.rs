@@ -19,6 +19,7 @@ mod context;
 mod duty;
 mod gateway;
 mod hearing;
+mod leads;
 mod limits;
 mod links;
 mod message;

@@ -33,6 +33,8 @@ pub const LOAN_SPAN: Duration = ms(250);
 /// How far beyond our own clock a time from a client or a peer may be, and so how far ahead
 /// we may date an attempt.
 pub const FUTURE_SLACK: Duration = ms(1_000);
+/// How far beyond a voter's clock the time may be that a program was told. Its holds last until then.
+pub const DATED_AHEAD_MAX: Duration = ms(300);
 
 /// Any values are safe, and they may differ from node to node. To make progress as well:
 ///

@@ -112,7 +112,7 @@ impl Vote {
         match standing {
             Standing::Yes(_) | Standing::Sealed(_) | Standing::Committed(_) => Self::Yes,
             Standing::Aborted(contested) => Self::No(contested.first().map(|c| c.object.clone())),
-            Standing::Forgotten => Self::No(None),
+            Standing::Forgotten | Standing::Mistimed(_) => Self::No(None),
         }
     }
 }

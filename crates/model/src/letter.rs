@@ -109,7 +109,7 @@ impl Letter {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.due_ms.map(|ms| Time(ms.saturating_mul(1_000_000)))
+        self.due_ms.map(Time::from_millisecond)
     }
 
     /// Its plain fields, in the order of [`kind`].

@@ -67,7 +67,7 @@ pub enum Verdict {
 pub struct Record {
     pub call: Call,
     pub program: Digest,
-    /// The time that the program was told.
+    /// The request's own time, which is below its identifier's. `now()` is the identifier's.
     pub time: Time,
     pub verdict: Verdict,
     /// Every object it appended to, on any controller.

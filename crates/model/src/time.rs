@@ -53,6 +53,15 @@ impl Time {
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
+
+    /// Since 1970: as much of a time as a program sees.
+    pub fn millisecond(self) -> u64 {
+        self.0 / 1_000_000
+    }
+
+    pub fn from_millisecond(millisecond: u64) -> Self {
+        Self(millisecond.saturating_mul(1_000_000))
+    }
 }
 
 /// Names one try at committing a transaction. An attempt never changes once it is announced.

@@ -95,8 +95,8 @@ impl Stage {
     }
 
     pub fn transact(&mut self, call: Call) -> Verdict {
-        let finished =
-            self.run(&Invocation { call, program: self.program, time: self.latest.time });
+        let time = self.latest.time;
+        let finished = self.run(&Invocation { call, program: self.program, time, now: time });
         self.commit(&finished.claims);
         finished.verdict
     }

@@ -70,7 +70,7 @@ impl Bench {
             caller: Caller { role: Role::Operator, name: "operator".into() },
             key: "key".into(),
         };
-        Ok(Invocation { call, program: Digest::of(FIXTURE), time: Time(1) })
+        Ok(Invocation { call, program: Digest::of(FIXTURE), time: Time(1), now: Time(1) })
     }
 
     /// Hops after every `reads` reads, through the wire's encoding, and notes each hop's size.

@@ -51,6 +51,10 @@ impl Continuation {
         &self.need
     }
 
+    pub fn called_now(&self) -> bool {
+        self.footprint.called_now
+    }
+
     pub(crate) fn could_come_from(&self, invocation: &Invocation) -> bool {
         let addressed = Need { object: invocation.call.object.clone(), at: None };
         let (place, is_delivery) = (self.footprint.find(&addressed), addressed.object.is_letter());

@@ -23,6 +23,8 @@ pub(crate) struct Footprint {
     objects: Vec<Touched>,
     /// Plain fields read and written so far.
     bytes: usize,
+    /// The time is read like anything else, and must be validated.
+    pub called_now: bool,
 }
 
 /// One object as it was read, and what the program has done to it since.
@@ -126,7 +128,7 @@ impl Footprint {
         let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
         claims.extend(unpinned.map(|touched| touched.claim(commits, revision)));
         let reads = self.objects.into_iter().map(|touched| (touched.need, touched.version));
-        Finished { verdict, claims, reads: reads.collect() }
+        Finished { verdict, claims, reads: reads.collect(), called_now: self.called_now }
     }
 }
 

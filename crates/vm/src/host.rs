@@ -158,7 +158,10 @@ fn caller_role(caller: Caller) -> Result<u32, Error> {
 }
 
 fn now(caller: Caller) -> Result<u64, Error> {
-    serve(caller, |transaction, _, _| Ok(transaction.invocation.time.0 / 1_000_000))
+    serve(caller, |transaction, _, _| {
+        transaction.footprint.called_now = true;
+        Ok(transaction.invocation.now.millisecond())
+    })
 }
 
 /// The only call at which a program can be suspended.

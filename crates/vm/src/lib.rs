@@ -34,8 +34,11 @@ pub use program::{InvalidModule, inspect};
 pub struct Invocation {
     pub call: Call,
     pub program: Digest,
-    /// The time that the program is told.
+    /// The request's own time, the same in all its runs. It names the letters that it sends, and
+    /// is the latest at which it may read.
     pub time: Time,
+    /// What `now()` answers, to the millisecond. It may be changed until the program has asked.
+    pub now: Time,
 }
 
 /// An object that a program wants to read.
@@ -67,4 +70,6 @@ pub struct Finished {
     pub claims: Vec<Claim>,
     /// All that the world gave, in order: enough to run the program again.
     pub reads: Vec<(Need, Version)>,
+    /// If so, all this holds only in the millisecond that it was told.
+    pub called_now: bool,
 }

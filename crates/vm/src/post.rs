@@ -35,7 +35,7 @@ pub(crate) fn send(
     if !are_values_of(declared.parameters.iter().map(|parameter| &parameter.r#type), arguments) {
         return Err(Refusal::misuse("the arguments do not match the schema"));
     }
-    let (Invocation { call, program, time }, sending) =
+    let (Invocation { call, program, time, .. }, sending) =
         (&transaction.invocation, transaction.call());
     let letter = Letter {
         caller: sending.caller.clone(),

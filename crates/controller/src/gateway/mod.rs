@@ -6,6 +6,7 @@
 
 mod answers;
 mod commit;
+mod dating;
 mod leftovers;
 mod read;
 mod resend;

@@ -11,6 +11,7 @@ use rand::Rng;
 
 use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
+use super::dating::{Dating, Timeliness};
 use super::resend;
 use super::tactic::Tactic;
 use crate::admission::Rank;
@@ -37,9 +38,16 @@ pub struct Transaction {
     began: Option<Time>,
     /// The lowest fresh time since it came. Any from here on is above all that was acknowledged before.
     earliest: Time,
+    /// The request's own time, from its first launch on.
+    time: Option<Time>,
+    dating: Dating,
     phase: Phase,
     launches: u16,
     attempts: u16,
+    /// The attempts that aborted, other than for their time.
+    losses: u16,
+    /// The last of them had no object in its way.
+    lost_to_nobody: bool,
     /// Of the last run that finished.
     route: Vec<NodeId>,
     /// What stood in the way of the first attempt, until the second has failed too.
@@ -67,6 +75,11 @@ enum Phase {
         first_launch: u16,
         relaunch_at: Moment,
     },
+    /// The program is back, dated too far ahead to be voted on yet.
+    Early {
+        home: Box<Homecoming>,
+        until: Moment,
+    },
     Voting(Box<Commit>),
     Answered,
 }
@@ -88,9 +101,13 @@ impl Transaction {
             serial: cx.serial(),
             began: None,
             earliest: Time::MAX,
+            time: None,
+            dating: Dating::default(),
             phase: Phase::Resting { until: cx.now },
             launches: 0,
             attempts: 0,
+            losses: 0,
+            lost_to_nobody: false,
             route: Vec::new(),
             first_loss: Vec::new(),
             contested: Vec::new(),
@@ -127,6 +144,7 @@ impl Transaction {
         match ending {
             Ending::Finished { invocation, finished, ahead: Some(attempt) } => {
                 self.route = journey.route();
+                self.dating.note_run(&invocation, &journey, finished.called_now);
                 let plan = Plan::new(cx.me, attempt, invocation, finished, journey);
                 return Some(self.put_to_vote(plan, Commit::take_up, cx));
             }
@@ -180,13 +198,18 @@ impl Transaction {
                 cx.count(Counter::RunRelaunched);
                 self.launch(cx);
             }
+            Phase::Early { home, until } if cx.now >= *until => {
+                let (first_launch, home) = (home.journey.launch, home.clone());
+                self.phase = Phase::Running { first_launch, relaunch_at: Moment::MAX };
+                cx.send(cx.me, Message::Home(home));
+            }
             Phase::Voting(commit) => commit.tick(cx),
             _ => {}
         }
     }
 
     pub fn launch(&mut self, cx: &mut Context) {
-        let Some((fresh, time)) = self.tell_time(cx) else {
+        let Some((fresh, now)) = self.tell_time(cx) else {
             return self.rest(Failure::NoClock, cx);
         };
         if let Failure::Unreachable(needed) = self.obstacle
@@ -198,7 +221,9 @@ impl Transaction {
         else {
             return self.fail(Failure::NoProgram, cx);
         };
-        let invocation = Invocation { call: self.call.clone(), program: program.hash, time };
+        let time = *self.time.get_or_insert(now);
+        let (call, now) = (self.call.clone(), now.max(time.next()));
+        let invocation = Invocation { call, program: program.hash, time, now };
         self.launches += 1;
         let first_launch = match self.phase {
             Phase::Running { first_launch, .. } => first_launch,
@@ -213,7 +238,8 @@ impl Transaction {
         let age = Age { began: *self.began.get_or_insert(fresh), serial: self.serial };
         cx.trace(self.ticket, || Event::Launched(self.launches));
         let marks = cx.tracer.follows(self.ticket).then(Vec::new);
-        let journey = Journey { marks, ..Journey::new(age, self.launches) };
+        let lead = self.dating.lead(&self.call, cx);
+        let journey = Journey { marks, lead, ..Journey::new(age, self.launches) };
         let rank = if self.attempts == 0 { self.rank } else { Rank::FIRST };
         let keeps_reads = !self.first_loss.is_empty();
         // Nobody can take a loan's turn away, so it must not be kept while waiting for another.
@@ -229,7 +255,7 @@ impl Transaction {
         }
     }
 
-    /// A fresh time, and the time to tell the program. They are the same unless the clock is
+    /// A fresh time, and the time to give the run. They are the same unless the clock is
     /// blurred, and then it may have to wait, though no longer than its answer would have had to.
     fn tell_time(&mut self, cx: &mut Context) -> Option<(Time, Time)> {
         let (fresh, horizon) = cx.fresh_time().zip(cx.horizon())?;
@@ -251,7 +277,9 @@ impl Transaction {
         cx: &mut Context,
     ) -> Option<AttemptId> {
         let earlier_route = std::mem::replace(&mut self.route, journey.route());
-        let tactic = Tactic::choose(&finished.claims, &journey.hot, &self.first_loss, cx);
+        // A decider's run is told another time, and so may never agree with what was voted on.
+        let hot = if finished.called_now && self.lost_to_nobody { &[] } else { &journey.hot[..] };
+        let tactic = Tactic::choose(&finished.claims, hot, &self.first_loss, cx);
         let decider = match tactic {
             Tactic::Queue(objects, loan) => {
                 self.loan = loan;
@@ -261,11 +289,27 @@ impl Transaction {
             Tactic::Refer(decider) => Some(decider),
             Tactic::Vote | Tactic::Bookmark => None,
         };
-        let Some(attempt) = Plan::name_attempt(&invocation, cx) else {
+        // The other tactics run the program again, once its identifier is known.
+        let is_dated = finished.called_now && matches!(tactic, Tactic::Vote);
+        self.dating.note_run(&invocation, &journey, is_dated);
+        match is_dated.then(|| Timeliness::of(&invocation, cx)) {
+            Some(Timeliness::Early(by)) => {
+                let ending = Ending::Finished { invocation, finished, ahead: None };
+                let home = Box::new(Homecoming { journey, ending });
+                self.phase = Phase::Early { home, until: cx.now + by };
+                return None;
+            }
+            Some(Timeliness::Late(reached)) => {
+                self.date_again(cx.topology.owner(&self.call.object), reached, cx);
+                return None;
+            }
+            Some(Timeliness::Due) | None => {}
+        }
+        let Some(attempt) = Plan::name_attempt(&invocation, is_dated, cx) else {
             self.rest(Failure::NoClock, cx);
             return None;
         };
-        let insist = self.attempts + 1 >= ATTEMPTS_BEFORE_RESERVING;
+        let insist = self.losses + 1 >= ATTEMPTS_BEFORE_RESERVING;
         if insist {
             self.insisted_at.extend(self.route.iter().filter_map(|node| node.controller()));
         }
@@ -274,7 +318,8 @@ impl Transaction {
             decider == Some(loan.borrower) && finished.claims.iter().any(is_lent)
         });
         let first = Plan::new(cx.me, attempt, invocation, finished, journey);
-        let plan = Plan { earlier_route, insist, decider, loan, ..first };
+        let now_ms = first.now_ms.filter(|_| is_dated);
+        let plan = Plan { now_ms, earlier_route, insist, decider, loan, ..first };
         let begin = if let Tactic::Bookmark = tactic { Commit::bookmark } else { Commit::begin };
         Some(self.put_to_vote(plan, begin, cx))
     }
@@ -302,12 +347,15 @@ impl Transaction {
         match decision {
             Decision::Committed(receipt) => {
                 cx.count(Counter::Committed);
+                self.dating.note_commit(&self.call, cx);
                 let route = std::mem::take(&mut self.route);
                 self.settle(*receipt, route, answers, cx);
             }
             Decision::Aborted { failure, contested } => {
                 cx.count(Counter::Retried);
-                if self.attempts < ATTEMPTS_BEFORE_RESERVING {
+                self.losses += 1;
+                self.lost_to_nobody = contested.is_empty();
+                if self.losses < ATTEMPTS_BEFORE_RESERVING {
                     self.first_loss = contested;
                 } else {
                     self.first_loss.clear();
@@ -318,11 +366,22 @@ impl Transaction {
                 }
                 self.rest(failure, cx);
             }
+            Decision::Mistimed(at, reached) => self.date_again(at, reached, cx),
             Decision::Forgotten => {
                 cx.count(Counter::HeardForgotten);
                 self.may_have_committed = true;
                 self.launch(cx);
             }
+        }
+    }
+
+    /// Runs the program again with a better lead. Nobody stood in its way, so it has lost nothing.
+    fn date_again(&mut self, missed_at: ControllerId, reached: Time, cx: &mut Context) {
+        if self.dating.note_miss(&self.call, reached, cx) {
+            self.phase = Phase::Resting { until: cx.now };
+            self.launch(cx);
+        } else {
+            self.rest(Failure::Overloaded(Some(missed_at)), cx);
         }
     }
 

@@ -84,7 +84,7 @@ impl Transactions {
         cx: &mut Context,
     ) {
         let Some(&serial) = self.by_attempt.get(&attempt) else {
-            if let Standing::Yes(_) | Standing::Aborted(_) = standing {
+            if let Standing::Yes(_) | Standing::Aborted(_) | Standing::Mistimed(_) = standing {
                 self.unclaimed.push_front((attempt, from, standing.clone()));
                 self.unclaimed.truncate(cx.limits.early_reports);
             }

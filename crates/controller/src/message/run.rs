@@ -1,5 +1,7 @@
 //! A program on its travels, and what it brings home.
 
+use std::time::Duration;
+
 use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId, ObjectId};
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -73,13 +75,16 @@ pub struct Journey {
     pub hot: Vec<(ObjectId, Warmth)>,
     /// For a run under a bookmark: the cut that all its reads are pinned to.
     pub cut: Option<HistoryId>,
+    /// How far ahead of its host's clock `now()` is.
+    pub lead: Duration,
     /// Only if the transaction is traced.
     pub marks: Option<Vec<Mark>>,
 }
 
 impl Journey {
     pub fn new(age: Age, launch: u16) -> Self {
-        Self { age, launch, stops: Vec::new(), hot: Vec::new(), cut: None, marks: None }
+        let (stops, hot, cut, lead, marks) = Default::default();
+        Self { age, launch, stops, hot, cut, lead, marks }
     }
 
     pub fn hops(&self) -> u16 {

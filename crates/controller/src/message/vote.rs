@@ -62,6 +62,8 @@ pub struct Prepare {
     pub insist: bool,
     /// Only for the decider, and only once every other participant has voted Yes.
     pub referral: Option<Box<Referral>>,
+    /// The millisecond that `now()` gave, if the program asked. The identifier must lie in it.
+    pub now_ms: Option<u64>,
     /// The attempt has a decider, here or elsewhere.
     pub has_decider: bool,
     /// It only keeps a place for the receipt, whose record will come with the commit.
@@ -144,4 +146,6 @@ pub enum Standing {
     Aborted(Vec<Contest>),
     /// Too old to get a vote. Either it never had one here, or every participant has its outcome.
     Forgotten,
+    /// A No for the time alone: it does not suit a controller that has got to this one.
+    Mistimed(Time),
 }

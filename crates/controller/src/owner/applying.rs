@@ -98,6 +98,7 @@ impl<S: Store> Owner<S> {
             }
             let standing = match ruling {
                 Ruling::Abort { contested, .. } => Standing::Aborted(contested),
+                Ruling::Mistimed { reached, .. } => Standing::Mistimed(reached),
                 _ => self.ledger.standing(attempt).expect("just ruled on"),
             };
             cx.send(asker.node, Message::Report { attempt, standing });

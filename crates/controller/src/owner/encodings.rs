@@ -63,6 +63,7 @@ fn vote() -> Arc<Vote> {
         receipt: Some((record.call.receipt_key(), Box::new(record))),
         insist: true,
         referral: None,
+        now_ms: Some(30),
         has_decider: false,
         is_bookmark: false,
         loan: Some(Box::new(Loan { object: claim(None).object, borrower: ControllerId(29) })),
@@ -86,6 +87,7 @@ fn every_ruling() -> Vec<Ruling> {
         Ruling::Decide { vote: vote(), commitment: commitment() },
         Ruling::Floor(Time(20)),
         Ruling::Close(Time(21)),
+        Ruling::Mistimed { attempt, asker: ASKER, reached: Time(31) },
     ]
 }
 
@@ -112,7 +114,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (6, "db407175ced2c82c90368fab97af72109ebbfc64800dc4998b546e8c28f67a31"),
+        (6, "56dbbf8803665c700da06937b4abc234778a76959cde47be629641c62af757ff"),
         "{advice}"
     );
 }

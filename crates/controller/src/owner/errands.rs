@@ -77,7 +77,7 @@ impl<S: Store> Owner<S> {
         match errand {
             Errand::Prepare(prepare) => desk.handle_prepare(*prepare, books, cx)?,
             Errand::Outcome { attempt, outcome, asker } => {
-                desk.handle_outcome(attempt, outcome, asker, books)?;
+                desk.handle_outcome(attempt, outcome, asker, books, cx)?;
             }
             Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
             Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),

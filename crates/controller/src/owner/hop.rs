@@ -147,6 +147,7 @@ impl<S: Store> Owner<S> {
 
     fn execute(&mut self, mut run: Box<Run>, stay: Stay, cx: &mut Context) -> StoreResult<()> {
         self.backlog.count_run();
+        set_now(&mut run, cx);
         let suspended = run.suspended.take();
         cx.count(if suspended.is_some() {
             Counter::ProgramResumed
@@ -220,6 +221,14 @@ impl<S: Store> Owner<S> {
     }
 }
 
+/// Moves `now()` on until the program has asked, so that the lead need cover only what follows.
+fn set_now(run: &mut Run, cx: &Context) {
+    let has_asked = run.suspended.as_ref().is_some_and(|(_, program)| program.called_now());
+    if let (false, None, Some(time)) = (has_asked, run.journey.cut, cx.attempt_time()) {
+        run.invocation.now = (time + run.journey.lead).max(run.invocation.time.next());
+    }
+}
+
 /// Whether it has waited here until its gateway launched another, as it does unless it expects the
 /// program to queue. Its age is no guide: in a slow cluster all are old, and none would be run.
 fn is_relaunched(run: &Run, stay: Stay, cx: &Context) -> bool {
@@ -229,7 +238,7 @@ fn is_relaunched(run: &Run, stay: Stay, cx: &Context) -> bool {
 /// One that a cut held back would keep a hot object's turn with nobody left to use it. It has only
 /// just arrived, so nothing but its age can tell.
 fn has_missed_its_turn(run: &Run, cx: &Context) -> bool {
-    cx.passed_time().is_some_and(|now| now > run.invocation.time + cx.timing.last_turn)
+    cx.passed_time().is_some_and(|now| now > run.invocation.now + cx.timing.last_turn)
 }
 
 /// Returns whether the machine now has it. This node's catalog may be a moment behind.

@@ -47,6 +47,12 @@ pub enum Ruling {
     Floor(Time),
     /// No attempt from before this time will get a vote.
     Close(Time),
+    /// A No to an attempt for its time alone.
+    Mistimed {
+        attempt: AttemptId,
+        asker: Asker,
+        reached: Time,
+    },
 }
 
 impl Ruling {
@@ -63,7 +69,9 @@ impl Ruling {
             Self::Yes(vote) | Self::Decide { vote, .. } => {
                 Some((vote.prepare.coordinator, vote.prepare.attempt))
             }
-            Self::Seal { attempt, asker } => Some((*asker, *attempt)),
+            Self::Seal { attempt, asker } | Self::Mistimed { attempt, asker, .. } => {
+                Some((*asker, *attempt))
+            }
             Self::Abort { attempt, asker, .. } | Self::Commit { attempt, asker, .. } => {
                 asker.zip(Some(*attempt))
             }
@@ -179,7 +187,7 @@ impl Ledger {
             Ruling::Seal { attempt, .. } => {
                 self.pending.get_mut(attempt).expect("only a Yes is sealed").sealed = true;
             }
-            Ruling::Abort { attempt, .. } => {
+            Ruling::Abort { attempt, .. } | Ruling::Mistimed { attempt, .. } => {
                 self.decided.insert(*attempt, Decided::Aborted);
                 let vote = self.remove_pending(*attempt);
                 for claim in vote.iter().flat_map(|vote| vote.appends()) {

@@ -235,11 +235,15 @@ impl<S: Store> Owner<S> {
         let Some(leading) = &mut self.leading else { return Ok(()) };
         let desk = &mut leading.desk;
         let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
+        let passed = cx.passed_time();
+        if let Some(passed) = passed {
+            desk.commit_passed(passed, books, cx)?;
+        }
         while let Some(object) = desk.table.pop_stirred() {
             desk.judge_waiters(&object, books, cx)?;
             self.lobby.rouse(&Obstacle::Subject(Subject::Object(object)));
         }
-        if let Some(passed) = cx.passed_time() {
+        if let Some(passed) = passed {
             desk.raise_floor(passed);
         }
         if leading.next_entry(cx).is_none_or(|due| cx.now < due) {
@@ -290,12 +294,14 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn next_wakeup(&self, cx: &Context) -> Moment {
-        let next_floor = self.leading.as_ref().and_then(|leading| leading.desk.next_floor());
-        let raise_at = next_floor.and_then(|time| cx.passes_at(time));
+        let desk = self.leading.as_ref().map(|leading| &leading.desk);
+        let raise_at = desk.and_then(|desk| cx.passes_at(desk.next_floor()?));
+        let commit_at = desk.and_then(|desk| cx.passes_at(desk.next_early_commit()?));
         let deliver_at = self.leading.as_ref().map(|leading| leading.courier.next_wakeup(cx));
         let propose_at = self.leading.as_ref().and_then(|leading| leading.next_entry(cx));
         let times = [
             raise_at,
+            commit_at,
             deliver_at,
             propose_at,
             (!self.backlog.is_empty()).then_some(cx.now),

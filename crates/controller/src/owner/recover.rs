@@ -84,7 +84,7 @@ impl Recovery {
             }
             Standing::Committed(commitment) => Outcome::Committed(commitment.clone()),
             // A commit is not forgotten while we are in doubt, so this one never had the vote.
-            Standing::Aborted(_) | Standing::Forgotten => Outcome::Aborted,
+            Standing::Aborted(_) | Standing::Mistimed(_) | Standing::Forgotten => Outcome::Aborted,
         };
         inquiry.unsealed.clear();
         cx.count(match outcome {

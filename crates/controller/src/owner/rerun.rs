@@ -6,8 +6,8 @@
 //! never held across the network.
 
 use hopwire_model::{
-    Archive, Claim, ControllerId, ObjectId, Record, StoreError, StoreResult, TallyClaim, Version,
-    Write,
+    Archive, Claim, ControllerId, ObjectId, Record, StoreError, StoreResult, TallyClaim, Time,
+    Version, Write,
 };
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
 
@@ -24,10 +24,12 @@ pub struct Rerun {
     pub amendment: Amendment,
 }
 
-/// `None` if the second run went beyond what was voted on. `borrowed` is an object of another
-/// controller that earlier runs have changed under the same loan.
+/// `None` if the second run went beyond what was voted on. `now` is the time at which it would
+/// commit. `borrowed` is an object of another controller that earlier runs have changed under the
+/// same loan.
 pub fn run(
     referral: &Referral,
+    now: Time,
     borrowed: Option<(&ObjectId, &Version)>,
     machine: &mut Machine,
     table: &Table,
@@ -38,7 +40,7 @@ pub fn run(
     if !load_program(machine, *program, cx) {
         return Ok(None);
     }
-    let invocation = Invocation { call: call.clone(), program: *program, time: *time };
+    let invocation = Invocation { call: call.clone(), program: *program, time: *time, now };
     let revision = cx.draw_revision(*time);
     let mut world = Replay { referral, borrowed, table, books, cx, error: None };
     match machine.start(&invocation, revision, &mut world) {

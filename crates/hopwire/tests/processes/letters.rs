@@ -9,7 +9,7 @@ use crate::harness::{TestCluster, committed, eventually};
 use crate::members::client_for;
 
 /// Cluster time in milliseconds, which a history identifier begins with in nanoseconds.
-fn time_of(history_id: &str) -> u64 {
+pub fn time_of(history_id: &str) -> u64 {
     u64::from_str_radix(&history_id[..16], 16).unwrap() / 1_000_000
 }
 

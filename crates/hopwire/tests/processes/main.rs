@@ -22,6 +22,7 @@ mod forgeries;
 mod hops;
 mod letters;
 mod members;
+mod now;
 mod objects;
 mod payments;
 mod races;

@@ -83,7 +83,7 @@ impl Assumptions {
                 return hold(&mut self.proposals, vote, *time, "a participant votes once");
             }
             Standing::Committed(commitment) => Some(commitment.id),
-            Standing::Aborted(_) => None,
+            Standing::Aborted(_) | Standing::Mistimed(_) => None,
             Standing::Forgotten => return,
         };
         hold(&mut self.outcomes, attempt, outcome, "an attempt has one outcome");

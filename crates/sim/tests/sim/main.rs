@@ -1,6 +1,7 @@
 mod adds;
 mod ahead;
 mod arrears;
+mod auction;
 mod backlog;
 mod catching_up;
 mod clock;
@@ -11,6 +12,7 @@ mod letters;
 mod loans;
 mod lost_coordinator;
 mod no_majority;
+mod now;
 mod one_way;
 mod reservations;
 mod seeds;

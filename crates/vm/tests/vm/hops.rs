@@ -45,8 +45,9 @@ fn the_steps_before_a_hop_do_not_run_again() {
     let ledger = Ledger::with_accounts();
     let mut invocation = invocation("account:a", "timesAround", json!({"other": "account:b"}));
     let travelling = continuation(machine().start(&invocation, REVISION, &mut ledger.visit(1)));
+    assert!(travelling.called_now());
     // Run again from the start, it would see the new time twice.
-    invocation.time = invocation.time + Duration::from_secs(1);
+    invocation.now = invocation.now + Duration::from_secs(1);
     let step = machine().resume(&invocation, travelling, REVISION, &mut ledger.visit(1));
     let Ok(Step::Finished(finished)) = step else { panic!("{step:?}") };
     assert_eq!(outcome(&finished), Ok(json!([5000, 6000])));

@@ -24,7 +24,12 @@ fn only_letter(finished: &Finished) -> ObjectId {
 }
 
 fn delivery(letter: &ObjectId, time: Time) -> Invocation {
-    Invocation { call: letter::delivery(letter), time, ..invocation(A, "open", json!({})) }
+    Invocation {
+        call: letter::delivery(letter),
+        time,
+        now: time,
+        ..invocation(A, "open", json!({}))
+    }
 }
 
 /// With hops and without, as [`Ledger::send`] does.

@@ -49,7 +49,7 @@ impl Hall {
             caller: Caller { role, name: self.member.unwrap_or("operator").into() },
             key: "key".into(),
         };
-        let invocation = Invocation { call, program: self.program, time: Time(0) };
+        let invocation = Invocation { call, program: self.program, time: Time(0), now: Time(0) };
         self.serial += 1;
         let revision = Revision::new(Time(0), self.serial);
         let Step::Finished(finished) = self.machine.start(&invocation, revision, &mut self.objects)

@@ -22,10 +22,10 @@ pub fn send_ahead(run: &Run, finished: &Finished, cx: &mut Context) -> Option<At
     if is_near(cx.me) || !is_plain || !run.journey.stops.iter().any(|stop| is_near(stop.node)) {
         return None;
     }
-    let attempt = Plan::name_attempt(&run.invocation, cx)?;
-    if attempt.time.since(run.invocation.time) > cx.timing.ahead_within {
+    if cx.attempt_time()?.since(run.invocation.time) > cx.timing.ahead_within {
         return None;
     }
+    let attempt = Plan::name_attempt(&run.invocation, finished.called_now, cx)?;
     cx.count(Counter::PreparedAhead);
     let (invocation, journey) = (run.invocation.clone(), run.journey.clone());
     let plan = Plan::new(run.gateway, attempt, invocation, finished.clone(), journey);

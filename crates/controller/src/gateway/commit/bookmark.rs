@@ -42,7 +42,8 @@ impl Commit {
         }
         let Record { call, program, time, .. } = self.record.clone();
         let journey = Journey { cut: Some(cut), ..Journey::new(self.shares[0].prepare.age, 0) };
-        let run = Run::new(cx.me, Invocation { call, program, time }, journey, Rank::FIRST);
+        let invocation = Invocation { call, program, time, now: cut.time };
+        let run = Run::new(cx.me, invocation, journey, Rank::FIRST);
         if let Some(first_stop) = cx.next_stop(&run) {
             cx.send_watched(first_stop, Message::Run(Box::new(run)));
         }

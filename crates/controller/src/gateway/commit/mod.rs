@@ -59,6 +59,8 @@ pub enum Decision {
         failure: Failure,
         contested: Vec<Contest>,
     },
+    /// Aborted, since this controller had got to a time that `now()` did not suit.
+    Mistimed(ControllerId, Time),
     /// The participants have moved on. Only the receipt can tell what happened.
     Forgotten,
 }
@@ -94,6 +96,10 @@ impl Commit {
             Standing::Yes(proposal) | Standing::Sealed(proposal) => proposal,
             Standing::Committed(commitment) => return Some(self.commit(commitment, cx)),
             Standing::Aborted(contested) => return Some(self.abort(contested, cx)),
+            Standing::Mistimed(reached) => {
+                self.announce(&Outcome::Aborted, &[], cx);
+                return Some(Decision::Mistimed(from, reached));
+            }
             Standing::Forgotten => return Some(Decision::Forgotten),
         };
         self.shares.iter_mut().find(|share| share.controller == from)?.proposal = Some(proposal);

@@ -13,6 +13,8 @@ pub struct Plan {
     pub record: Record,
     pub claims: Vec<Claim>,
     pub reads: Vec<(Need, Version)>,
+    /// The millisecond in which it must commit, if any.
+    pub now_ms: Option<u64>,
     pub stops: Vec<Stop>,
     /// Where the transaction ran before. A run that queues at a leader leaves the gateway's
     /// region, and would otherwise have nobody there to report the votes.
@@ -28,7 +30,7 @@ impl Plan {
         gateway: NodeId,
         attempt: AttemptId,
         invocation: Invocation,
-        Finished { verdict, claims, reads }: Finished,
+        Finished { verdict, claims, reads, called_now }: Finished,
         journey: Journey,
     ) -> Self {
         let record = Record {
@@ -44,14 +46,34 @@ impl Plan {
         };
         let Journey { age, stops, .. } = journey;
         let (earlier_route, insist, decider, loan) = Default::default();
-        Self { gateway, age, record, claims, reads, stops, earlier_route, insist, decider, loan }
+        let now_ms = called_now.then(|| invocation.now.millisecond());
+        Self {
+            gateway,
+            age,
+            record,
+            claims,
+            reads,
+            now_ms,
+            stops,
+            earlier_route,
+            insist,
+            decider,
+            loan,
+        }
     }
 
-    /// Above the time the program was told, and so above any cut it read at, and above all that was
-    /// acknowledged before its request came.
-    pub fn name_attempt(invocation: &Invocation, cx: &mut Context) -> Option<AttemptId> {
-        let time = cx.fresh_time()?.min(cx.horizon()?).max(invocation.time.next());
-        Some(AttemptId { time, serial: cx.serial() })
+    /// Above the request's time, and so above any cut it read at, and above all that was
+    /// acknowledged before it came. If it `is_dated` by `now()`, as early as that allows.
+    pub fn name_attempt(
+        invocation: &Invocation,
+        is_dated: bool,
+        cx: &mut Context,
+    ) -> Option<AttemptId> {
+        let time = match is_dated {
+            true => Time::from_millisecond(invocation.now.millisecond()),
+            false => cx.attempt_time()?,
+        };
+        Some(AttemptId { time: time.max(invocation.time.next()), serial: cx.serial() })
     }
 
     pub(super) fn learn_leaders(&self, cx: &mut Context) {
@@ -110,6 +132,7 @@ impl Plan {
             receipt: is_home.then(|| (record.call.receipt_key(), Box::new(record.clone()))),
             insist: self.insist,
             referral: None,
+            now_ms: self.now_ms,
             has_decider: self.decider.is_some(),
             is_bookmark: false,
             loan: self.loan.clone().filter(is_party).map(Box::new),

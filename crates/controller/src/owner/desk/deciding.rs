@@ -44,7 +44,8 @@ impl Desk {
         if borrowed.is_some() {
             cx.count(Counter::LoanShared);
         }
-        let rerun = rerun::run(referral, borrowed, &mut self.machine, &self.table, books, cx)?;
+        let now = self.proposal(&prepare);
+        let rerun = rerun::run(referral, now, borrowed, &mut self.machine, &self.table, books, cx)?;
         let Some(rerun) = rerun else {
             cx.count(Counter::RerunDiverged);
             let (_, contested) = self.judge_claims(&prepare, &prepare.claims, books, cx)?;
@@ -72,7 +73,7 @@ impl Desk {
         prepare.claims = claims;
         self.cancel_reservations(&prepare);
         let referral = prepare.referral.as_ref().expect("only a referral is run again");
-        let proposal = referral.highest_proposal.max(prepare.attempt.time).max(self.floor.next());
+        let proposal = self.proposal(&prepare);
         let is_amended = amendment.record != referral.record || !amendment.claims.is_empty();
         if is_amended {
             cx.count(Counter::Amended);

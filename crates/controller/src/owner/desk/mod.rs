@@ -4,6 +4,7 @@
 //! the leader inherited. Nothing on it is ever told to anyone. What it rules goes into the log,
 //! and is reported from the ledger if it commits. So a deposed leader's desk does no harm.
 
+mod dating;
 mod deciding;
 mod floor;
 mod room;
@@ -43,6 +44,8 @@ pub struct Desk {
     room: Room,
     /// Prepares waiting for younger holders, each with the end of its patience.
     waiting: BTreeMap<Age, (Prepare, Moment)>,
+    /// Commits whose identifiers have yet to pass, with whoever wants to hear of each.
+    early: BTreeMap<(Time, AttemptId), (Commitment, Option<Asker>)>,
     /// The lowest and highest times that readers want the floor to reach.
     floor_wanted: Option<(Time, Time)>,
     /// Raisings of the floor that are in the log, but not yet in the ledger.
@@ -118,7 +121,14 @@ impl Desk {
         if prepare.referral.is_some() {
             return self.judge_referral(prepare, patience, books, cx);
         }
-        match self.judge_claims(&prepare, &prepare.claims, books, cx)? {
+        let (access, contested) = self.judge_claims(&prepare, &prepare.claims, books, cx)?;
+        if access <= Access::Wait
+            && let Some(reached) = self.mistiming(&prepare, cx)
+        {
+            self.vote_mistimed(&prepare, reached, cx);
+            return Ok(());
+        }
+        match (access, contested) {
             (Access::Granted, _) => self.vote_yes(prepare, cx),
             // Any add that it waited for would leave it stale, and it has better ways to try.
             (Access::Wait, contested)
@@ -175,9 +185,14 @@ impl Desk {
         Ok(if is_from_future || is_repeat { Access::Denied } else { Access::Granted })
     }
 
+    fn proposal(&self, prepare: &Prepare) -> Time {
+        let others = prepare.referral.as_ref().map(|referral| referral.highest_proposal);
+        prepare.attempt.time.max(self.floor.next()).max(others.unwrap_or_default())
+    }
+
     fn vote_yes(&mut self, prepare: Prepare, cx: &mut Context) {
         cx.count(Counter::VotedYes);
-        let proposal = prepare.attempt.time.max(self.floor.next());
+        let proposal = self.proposal(&prepare);
         let vote = Arc::new(Vote { prepare, proposal });
         self.rulings.push(Ruling::Yes(vote.clone()));
         self.hold(Pending { vote, sealed: false, since: cx.now });
@@ -242,11 +257,16 @@ impl Desk {
         outcome: Outcome,
         asker: Option<Asker>,
         books: &mut Books<impl Archive>,
+        cx: &mut Context,
     ) -> StoreResult<()> {
         match (outcome, self.pending.contains_key(&attempt)) {
             (Outcome::Aborted, true) => self.abort(attempt, None, Vec::new()),
             (Outcome::Aborted, false) => self.fence(attempt, None),
             (Outcome::Committed(_), false) => {}
+            (Outcome::Committed(commitment), true) if self.is_early(attempt, &commitment, cx) => {
+                cx.count(Counter::CommitAwaitedItsTime);
+                self.early.insert((commitment.id.time, attempt), (commitment, asker));
+            }
             (Outcome::Committed(commitment), true) => {
                 let Pending { vote, .. } = self.pending.remove(&attempt).expect("just seen");
                 self.commit(&vote, &commitment, books)?;
@@ -290,7 +310,7 @@ impl Desk {
         if let Ruling::Floor(_) = ruling {
             self.floors_in_flight = self.floors_in_flight.saturating_sub(1);
         }
-        if let Ruling::Abort { attempt, .. } = ruling {
+        if let Ruling::Abort { attempt, .. } | Ruling::Mistimed { attempt, .. } = ruling {
             self.deciding.remove(attempt);
         }
         if let (Some(commitment), Some(vote)) = (ruling.commitment(), vote) {
@@ -335,6 +355,7 @@ impl Desk {
         ]);
         self.table.measure(footprint);
         self.borrowed.measure(footprint);
+        footprint.insert("early commits", self.early.len());
         self.room.measure(footprint);
     }
 }

@@ -1,0 +1,69 @@
+//! One transaction's tries at committing in the millisecond that `now()` gave its program.
+
+use std::time::Duration;
+
+use hopwire_model::{Call, Time};
+use hopwire_vm::Invocation;
+
+use crate::context::Context;
+use crate::leads::LEAD_MAX;
+use crate::message::Journey;
+
+/// Each miss tells what the next run needs. So these are run again at once, however long they took.
+const MISSES_EXCUSED: u16 = 3;
+
+#[derive(Default)]
+pub struct Dating {
+    /// When the run that is being voted on called `now()`, by its host's clock.
+    called_at: Option<Time>,
+    /// What its own last miss taught. A slow program needs more than its message is ever given.
+    lead: Option<Duration>,
+    misses: u16,
+}
+
+/// Whether a run that called `now()` can be put to the vote.
+pub enum Timeliness {
+    Due,
+    /// By this much. It holds nothing while it waits.
+    Early(Duration),
+    /// So late that a voter might not even say by how much.
+    Late(Time),
+}
+
+impl Timeliness {
+    pub fn of(invocation: &Invocation, cx: &Context) -> Self {
+        let Some((passed, fresh)) = cx.passed_time().zip(cx.fresh_time()) else { return Self::Due };
+        if invocation.now + cx.timing.close_after / 2 < passed {
+            Self::Late(fresh)
+        } else if invocation.now > fresh + LEAD_MAX {
+            Self::Early(invocation.now.since(fresh + LEAD_MAX))
+        } else {
+            Self::Due
+        }
+    }
+}
+
+impl Dating {
+    pub fn lead(&self, call: &Call, cx: &Context) -> Duration {
+        self.lead.unwrap_or_else(|| cx.leads.of(call))
+    }
+
+    pub fn note_run(&mut self, invocation: &Invocation, journey: &Journey, is_dated: bool) {
+        self.called_at = is_dated.then(|| invocation.now - journey.lead);
+    }
+
+    /// Returns whether the miss is excused.
+    pub fn note_miss(&mut self, call: &Call, reached: Time, cx: &mut Context) -> bool {
+        self.lead = self.called_at.map(|called| cx.leads.note_miss(call, reached.since(called)));
+        self.misses += 1;
+        self.misses <= MISSES_EXCUSED
+    }
+
+    pub fn note_commit(&self, call: &Call, cx: &mut Context) {
+        if let Some(called) = self.called_at
+            && let Some(fresh) = cx.fresh_time()
+        {
+            cx.leads.note_commit(call, fresh.since(called));
+        }
+    }
+}
