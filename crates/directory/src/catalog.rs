@@ -1,4 +1,4 @@
-//! What the directory knows and every node caches: programs, tokens and moved nodes.
+//! What the directory knows and every node caches: programs, tokens, quotas and moved nodes.
 //!
 //! Every command names the version of the catalog that it was given against, and may replace only
 //! what has not changed since. So a command can be repeated freely, and a copy that turns up late
@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::Change;
 use crate::credentials::Credentials;
-use crate::{Credential, Rejection};
+use crate::{Credential, QuotaSettings, Quotas, Rejection};
+
+/// Stands for all members, since none has this name.
+const EVERY_MEMBER: &str = "";
 
 /// Counts the changes to the catalog.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +56,7 @@ pub(crate) struct Listing {
     /// The same, by each of its kinds.
     kinds: BTreeMap<String, Digest>,
     addresses: BTreeMap<NodeId, Setting<Address>>,
+    quotas: BTreeMap<String, Setting<QuotaSettings>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +103,23 @@ impl Catalog {
         self.credentials.iter()
     }
 
+    /// The member's own where it has any, and else the defaults.
+    pub fn quotas(&self, member: &str) -> Quotas {
+        let settings = [EVERY_MEMBER, member].map(|name| self.listing.quotas.get(name));
+        let settings = settings.into_iter().flatten().map(|setting| setting.value);
+        settings.fold(Quotas::BUILT_IN, Quotas::overridden_by)
+    }
+
+    pub fn default_quotas(&self) -> Quotas {
+        self.quotas(EVERY_MEMBER)
+    }
+
+    /// All that is set: first for every member, which is `None`, and then by name.
+    pub fn quota_settings(&self) -> impl Iterator<Item = (Option<&str>, QuotaSettings)> {
+        let set = self.listing.quotas.iter().filter(|(_, set)| set.value != Default::default());
+        set.map(|(name, set)| ((name != EVERY_MEMBER).then_some(name.as_str()), set.value))
+    }
+
     /// What [`crate::Command::Record`] does.
     pub fn record(&mut self, credentials: Vec<Credential>) -> Result<(), Rejection> {
         let next = CatalogVersion(self.version().0 + 1);
@@ -113,6 +134,7 @@ impl Catalog {
             Change::Deploy(program) => self.deploy(program, seen),
             Change::Relocate { node, address } => self.relocate(node, address, seen),
             Change::Record(credentials) => self.record(credentials),
+            Change::SetQuotas { member, settings } => self.set_quotas(member, settings, seen),
         }
     }
 
@@ -164,6 +186,24 @@ impl Catalog {
             _ => {
                 let setting = self.next_setting(to);
                 self.listing.addresses.insert(node, setting);
+                Ok(())
+            }
+        }
+    }
+
+    fn set_quotas(
+        &mut self,
+        member: Option<String>,
+        settings: QuotaSettings,
+        seen: CatalogVersion,
+    ) -> Result<(), Rejection> {
+        let member = member.unwrap_or_else(|| EVERY_MEMBER.into());
+        match self.listing.quotas.get(&member) {
+            Some(current) if current.value == settings => Ok(()),
+            Some(current) if current.since > seen => Err(Rejection::Overtaken("the quotas".into())),
+            _ => {
+                let setting = self.next_setting(settings);
+                self.listing.quotas.insert(member, setting);
                 Ok(())
             }
         }
@@ -231,9 +271,15 @@ mod tests {
         };
         let bank = program("bank", "account", &[]);
         let mended = Program { hash: Digest::of(b"mended"), ..bank.clone() };
-        for (first, second) in
-            [(moved_to("a"), moved_to("b")), (Change::Deploy(bank), Change::Deploy(mended))]
-        {
+        let limited_to = |connections| Change::SetQuotas {
+            member: None,
+            settings: QuotaSettings { connections, ..QuotaSettings::default() },
+        };
+        for (first, second) in [
+            (moved_to("a"), moved_to("b")),
+            (Change::Deploy(bank), Change::Deploy(mended)),
+            (limited_to(Some(1)), limited_to(None)),
+        ] {
             let mut catalog = Catalog::default();
             catalog.apply(first.clone(), CatalogVersion(0)).unwrap();
             catalog.apply(second, CatalogVersion(1)).unwrap();

@@ -5,7 +5,7 @@ use hopwire_model::{Digest, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::CREDENTIALS_MAX;
-use crate::{Address, Catalog, Credential, Program};
+use crate::{Address, Catalog, Credential, Program, QuotaSettings};
 
 const ADDRESS_BYTES_MAX: usize = 512;
 
@@ -17,6 +17,8 @@ pub enum Command {
     Relocate { node: NodeId, address: Address },
     /// Issues the credentials that are new, and expires or revokes those that are known.
     Record(Vec<Credential>),
+    /// Replaces what was set for a member, or with `None` the defaults for all.
+    SetQuotas { member: Option<String>, settings: QuotaSettings },
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -26,6 +28,7 @@ pub(crate) enum Change {
     Deploy(Program),
     Relocate { node: NodeId, address: Address },
     Record(Vec<Credential>),
+    SetQuotas { member: Option<String>, settings: QuotaSettings },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +72,7 @@ impl Command {
                 Ok(Change::Deploy(Program { hash, schema, module }))
             }
             Self::Record(credentials) => Ok(Change::Record(credentials)),
+            Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
             Self::Relocate { node, address } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
                 if usize::from(node.0) >= topology.nodes().len() {

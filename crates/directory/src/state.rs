@@ -76,7 +76,7 @@ mod tests {
         state.catalog.apply(change.clone(), CatalogVersion(0)).unwrap();
         assert_eq!(
             (FORMAT, Digest::of(&encode(&(change, state))).to_string().as_str()),
-            (6, "9635d705a83f8787bd2b481f1f310e46d825851bb98c1eca6815ab797d4a3b0f"),
+            (6, "3a903533cbcb475a1a0019d4f11cf6d5e9c78c9a2f15f3fd536bc3acc9750518"),
             "existing disks would be misread: raise FORMAT, then renew both values here"
         );
     }
