@@ -128,6 +128,10 @@ pub enum Failure {
     /// `None` for a node of the directory.
     #[error("the cluster has more work than it can finish in time; send again later")]
     Overloaded(Option<ControllerId>),
+    #[error("you are over your fuel quota; send less, or ask the operator for more")]
+    OverFuelQuota { on: ControllerId, for_seconds: u64 },
+    #[error("a disk is nearly full, so no new work is taken until the operator has made room")]
+    DiskFull(Option<ControllerId>),
     #[error("not decided in time; send again with the same key")]
     Unknown,
     #[error("this key was already used with another message or other arguments")]
@@ -144,6 +148,8 @@ pub struct Status {
     /// It has caught up, and can tell the time.
     pub ready: bool,
     pub leader: Option<NodeId>,
+    /// Its group takes no new work meanwhile.
+    pub is_disk_nearly_full: bool,
     pub consensus: hopwire_consensus::Status,
     /// Yes votes whose outcome is not yet known here.
     pub pending: u32,

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use smallvec::SmallVec;
 
-use crate::admission::{Bars, Gate, Notices, Rank};
+use crate::admission::{Bars, FullDisks, Gate, Notices, Rank};
 use crate::api::{Answer, Counter, Counters, Failure, Ticket};
 use crate::leads::Leads;
 use crate::limits::Footprint;
@@ -46,6 +46,7 @@ pub struct Context {
     pub relief: SmallVec<[NodeId; 2]>,
     pub gate: Gate,
     pub bars: Bars,
+    pub full_disks: FullDisks,
     notices: Notices,
     pub random: ChaCha8Rng,
     pub counters: Counters,
@@ -82,6 +83,7 @@ impl Context {
             relief: SmallVec::new(),
             gate: Gate::new(tolerance),
             bars: Bars::default(),
+            full_disks: FullDisks::default(),
             notices: Notices::default(),
             counters: Counters::new(),
             leads: Leads::default(),

@@ -98,7 +98,7 @@ impl<S: Store> Replica<S> {
             tuning,
         };
         let duty = if me.controller().is_some() {
-            Duty::Owner(Box::new(Owner::start(group, log, checkpoint, store, now)?))
+            Duty::Owner(Box::new(Owner::start(group, cx.thrift, log, checkpoint, store, now)?))
         } else {
             let directory = Directory::new(me, topology, group, log, checkpoint, now)?;
             Duty::Directory(Box::new(directory), store)
@@ -167,6 +167,17 @@ impl<S: Store> Replica<S> {
         self.cx.links.lost(peer, now);
         if peer.controller() == self.cx.me.controller() {
             self.duty.handle_link_down(peer, now);
+        }
+    }
+
+    /// Call it several times a second, for as long as it is so.
+    pub fn handle_disk_nearly_full(&mut self, now: Moment) {
+        let cx = &mut self.cx;
+        cx.now = now;
+        // Any node may be asked to change the directory.
+        let group = cx.me.controller();
+        for node in cx.topology.nodes().filter(|n| group.is_none() || n.controller() == group) {
+            cx.send(node, Message::DiskNearlyFull);
         }
     }
 
@@ -241,6 +252,7 @@ impl<S: Store> Replica<S> {
             node: self.cx.me,
             ready: group.is_ready() && self.cx.directory.clock().upper(now).is_some(),
             leader: group.leader(now).map(|replica| self.cx.me.sibling(replica)),
+            is_disk_nearly_full: self.cx.full_disks.has(self.cx.me, now),
             consensus: group.status(now),
             pending: owner.map_or(0, Owner::pending),
             in_doubt: owner.map_or(Vec::new(), |owner| owner.in_doubt(now)),
@@ -318,6 +330,7 @@ impl<S: Store> Replica<S> {
                     cx.bars.set(from.controller(), Some(bar), cx.now);
                 }
             }
+            (Message::DiskNearlyFull, _) => cx.full_disks.note(from, cx.now),
             (Message::AskStatus { survey }, _) => {
                 let status = Box::new(self.status(self.cx.now));
                 self.cx.send(from, Message::Status { survey, status });

@@ -116,7 +116,9 @@ pub(crate) fn entry_view(object: &str, entry: &Entry) -> Value {
 fn failed(failure: &Failure) -> (u16, Value) {
     match failure {
         Failure::Contended(_) => problem(429, "aborted", "contended"),
-        Failure::Overloaded(_) => problem(429, "aborted", "overloaded"),
+        Failure::Overloaded(_) | Failure::OverFuelQuota { .. } | Failure::DiskFull(_) => {
+            problem(429, "aborted", "overloaded")
+        }
         Failure::Unreachable(_) | Failure::NoClock => problem(503, "aborted", "unreachable"),
         Failure::Unknown => problem(504, "unknown", "undecided"),
         Failure::KeyReused => problem(409, "rejected", "key_reused"),

@@ -140,7 +140,7 @@ fn miserly(load: u32) -> Thrift {
         relay_load: load,
         funnel_load: load,
         aides: 1,
-        runs_per_turn: 2 + load as usize,
+        fuel_per_turn: 40_000 * (2 + u64::from(load)),
         relief_margin: ms(load.into()),
     }
 }

@@ -55,6 +55,16 @@ impl Continuation {
         self.footprint.called_now
     }
 
+    /// The bytes of plain fields that it carries for each object.
+    pub fn object_sizes(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.footprint.sizes()
+    }
+
+    /// About how many it takes to send, besides its objects.
+    pub fn program_bytes(&self) -> usize {
+        self.result.len() + self.frozen.as_ref().map_or(0, |own| own.memory.len() + own.stack.len())
+    }
+
     pub(crate) fn could_come_from(&self, invocation: &Invocation) -> bool {
         let addressed = Need { object: invocation.call.object.clone(), at: None };
         let (place, is_delivery) = (self.footprint.find(&addressed), addressed.object.is_letter());

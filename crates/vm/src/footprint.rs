@@ -43,6 +43,13 @@ impl Footprint {
         self.objects.len()
     }
 
+    pub fn sizes(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.objects.iter().map(|touched| {
+            let read = touched.version.state.as_ref().map_or(0, |state| state.plain.len());
+            read + touched.written.as_ref().map_or(0, |plain| plain.len())
+        })
+    }
+
     pub fn find(&self, need: &Need) -> Option<Handle> {
         self.objects.iter().position(|touched| touched.need == *need).map(|index| index as Handle)
     }

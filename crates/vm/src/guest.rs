@@ -32,6 +32,8 @@ const REWINDING: i32 = 2;
 const HEADER_BYTES: usize = 8;
 /// Moving visits each frame once, so this stops only a module that does not really unwind.
 const MOVE_FUEL: u64 = 2 * FUEL_MAX;
+/// Memory is cleared before a run and compared after it, which takes none of the program's fuel.
+const MEMORY_BYTES_PER_FUEL: usize = 8;
 
 /// Which message to run: the place of its kind in the schema, and its own place in that kind.
 pub(crate) type Entry = (usize, usize);
@@ -46,6 +48,8 @@ pub(crate) struct Guest {
     place: Option<Global>,
     files: Files,
     entries: Vec<Vec<TypedFunc<(), ()>>>,
+    /// Since it was last taken, unwinding and rewinding included.
+    fuel_burnt: u64,
 }
 
 /// A program that has called `open`, and is waiting for the answer.
@@ -86,12 +90,19 @@ impl Guest {
             files: program.files.clone(),
             entries: entries.collect::<Result<_, _>>()?,
             store,
+            fuel_burnt: 0,
         })
     }
 
     /// Memory cannot shrink, so an instance that has grown cannot be made as new.
     pub fn is_reusable(&self) -> bool {
         self.memory.data_size(&self.store) == self.image.bytes()
+    }
+
+    /// The work done since the last call.
+    pub fn take_fuel_burnt(&mut self) -> u64 {
+        let upkeep = self.memory.data_size(&self.store) / MEMORY_BYTES_PER_FUEL;
+        std::mem::take(&mut self.fuel_burnt) + upkeep as u64
     }
 
     /// The transaction that the program's calls to the host act on.
@@ -111,15 +122,14 @@ impl Guest {
 
     /// Lets `open` return `handle`, and runs on.
     pub fn answer(&mut self, paused: Paused, handle: Handle) -> Stop {
-        let ended = paused.0.resume(&mut self.store, &[Val::I32(handle as i32)]);
-        self.located(stop(ended))
+        self.run(|store| paused.0.resume(store, &[Val::I32(handle as i32)]))
     }
 
     /// `None` if the module does not unwind as asyncify's modules do.
     pub fn freeze(&mut self, paused: Paused) -> Option<Frozen> {
         let memory = self.memory.data(&self.store);
         let mut frozen = Frozen {
-            fuel: self.store.get_fuel().ok()?,
+            fuel: self.fuel(),
             pages: (memory.len() / PAGE_BYTES) as u32,
             memory: patch::between(&self.image, memory).into(),
             globals: self.globals.iter().map(|(g, _)| to_bits(&g.get(&self.store))).collect(),
@@ -171,7 +181,17 @@ impl Guest {
     }
 
     fn call(&mut self, (kind, message): Entry) -> Stop {
-        let ended = self.entries[kind][message].call_resumable(&mut self.store, ());
+        let entry = self.entries[kind][message];
+        self.run(|store| entry.call_resumable(store, ()))
+    }
+
+    fn run(
+        &mut self,
+        run: impl FnOnce(&mut Store<Host>) -> Result<TypedResumableCall<()>, wasmi::Error>,
+    ) -> Stop {
+        let before = self.fuel();
+        let ended = run(&mut self.store);
+        self.fuel_burnt += before - self.fuel();
         self.located(stop(ended))
     }
 
@@ -187,6 +207,10 @@ impl Guest {
         for ((global, _), bits) in self.globals.iter().zip(bits) {
             set_bits(&mut self.store, *global, *bits);
         }
+    }
+
+    fn fuel(&self) -> u64 {
+        self.store.get_fuel().expect("the engine meters fuel")
     }
 
     fn set_fuel(&mut self, fuel: u64) {

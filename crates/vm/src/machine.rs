@@ -21,6 +21,7 @@ use crate::{
 #[derive(Default)]
 pub struct Machine {
     programs: BTreeMap<Digest, Loaded>,
+    fuel_burnt: u64,
 }
 
 /// A program, and the one instance that all its transactions take turns in.
@@ -47,6 +48,12 @@ impl Machine {
         self.programs.contains_key(&program)
     }
 
+    /// The work that this machine has done since the last call. Unlike a program's own fuel it
+    /// depends on where the program was suspended, so it may decide no verdict.
+    pub fn take_fuel_burnt(&mut self) -> u64 {
+        std::mem::take(&mut self.fuel_burnt)
+    }
+
     /// If the program ends here, its writes bear `revision`. The program never sees it. Whoever
     /// may commit them must draw a new one for each call, of this or of [`Self::resume`].
     ///
@@ -65,6 +72,7 @@ impl Machine {
             return suspended(transaction, need, None);
         };
         let step = loaded.begin(transaction, need, version, world);
+        self.fuel_burnt += loaded.guest.take_fuel_burnt();
         loaded.renew();
         step
     }
@@ -88,6 +96,7 @@ impl Machine {
         };
         let step =
             loaded.carry_on(Transaction::new(invocation, revision), continuation, version, world);
+        self.fuel_burnt += loaded.guest.take_fuel_burnt();
         loaded.renew();
         step.ok_or(InvalidContinuation::Damaged)
     }

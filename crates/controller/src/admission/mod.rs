@@ -17,6 +17,7 @@
 mod bars;
 mod gate;
 mod lag;
+mod space;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use self::bars::{Bars, Notices};
 pub use self::gate::{Gate, Tolerance};
 pub use self::lag::Lag;
+pub use self::space::FullDisks;
 
 /// In thousandths of a request. The lower, the surer of admission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

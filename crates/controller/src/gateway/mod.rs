@@ -15,6 +15,7 @@ mod tactic;
 mod transaction;
 mod transactions;
 
+use hopwire_directory::Command;
 use hopwire_model::{AttemptId, ControllerId, Moment};
 
 use self::answers::Answers;
@@ -22,7 +23,7 @@ pub use self::commit::send_ahead;
 use self::read::Reads;
 use self::survey::Surveys;
 use self::transactions::Transactions;
-use crate::api::{Found, Request, Status, Ticket};
+use crate::api::{Answer, Failure, Found, Request, Status, Ticket};
 use crate::context::Context;
 use crate::limits::Footprint;
 use crate::message::{Homecoming, Standing};
@@ -46,6 +47,10 @@ impl Gateway {
             }
             Request::Now { timeout } => {
                 self.reads.begin(ticket, None, None, timeout, &mut self.answers, cx)
+            }
+            // The other commands are small, and a revocation must always get through.
+            Request::Command(Command::Deploy { .. }) if cx.full_disks.has_any_of(None, cx.now) => {
+                cx.answer(ticket, Answer::Failed(Failure::DiskFull(None)));
             }
             Request::Command(command) => cx.directory.submit(ticket.0, command, cx.now),
             Request::Refresh => cx.directory.refresh(ticket.0, cx.now),

@@ -83,6 +83,8 @@ pub enum Message {
     },
     /// One of a transaction's messages, to or from a very busy replica, by way of its aide.
     Parcel(Parcel),
+    /// The sender's is.
+    DiskNearlyFull,
 }
 
 impl Message {

@@ -8,11 +8,11 @@ use hopwire_model::{Digest, NodeId, REPLICAS, Store, StoreResult, Time};
 use hopwire_vm::{Machine, Step};
 use rand::seq::IndexedRandom;
 
-use super::Owner;
-use super::backlog::Queued;
 use super::ledger::{Books, Subject};
 use super::lobby::{Obstacle, Stay, Visit, Visitor};
 use super::objects::{Halt, Objects};
+use super::{Owner, fuel};
+use crate::admission::Rank;
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::gateway::send_ahead;
@@ -56,17 +56,17 @@ impl<S: Store> Owner<S> {
         stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        if self.backlog.has_room(cx.thrift.runs_per_turn) {
+        let caller = &run.invocation.call.caller.name;
+        if self.backlog.has_room(caller, cx.now) {
             return self.host(run, stay, cx);
         }
         cx.count(Counter::RunBacklogged);
-        self.backlog.push(run, stay, cx.now);
+        self.backlog.push(caller.clone(), (run, stay), cx.now);
         Ok(())
     }
 
     pub(super) fn work_off_backlog(&mut self, cx: &mut Context) -> StoreResult<()> {
-        while let Some(Queued { run, stay, .. }) = self.backlog.pop_within(cx.thrift.runs_per_turn)
-        {
+        while let Some((run, stay)) = self.backlog.pop(cx.now) {
             if is_relaunched(&run, stay, cx) {
                 go_home(*run, Ending::Stopped(cx.overloaded()), cx);
             } else {
@@ -110,6 +110,7 @@ impl<S: Store> Owner<S> {
         if run.suspended.is_none() && run.journey.cut.is_none() {
             let key = run.invocation.call.receipt_key();
             if let Some((history_id, record)) = self.store.receipt(key)? {
+                self.backlog.charge(&record.call.caller.name, fuel::for_receipt(&record), cx.now);
                 go_home(*run, Ending::Receipt(Receipt { history_id, record }), cx);
                 return Ok(());
             }
@@ -122,6 +123,10 @@ impl<S: Store> Owner<S> {
                 return Ok(());
             }
         }
+        if let Some(failure) = self.lack_of_room(&run, cx) {
+            go_home(*run, Ending::TurnedAway(failure), cx);
+            return Ok(());
+        }
         if load_program(&mut self.machine, run.invocation.program, cx) {
             self.note_stop(&mut run, leader, cx);
             self.execute(run, stay, cx)
@@ -129,6 +134,20 @@ impl<S: Store> Owner<S> {
             self.delay(run, Obstacle::NotReady, stay, cx);
             Ok(())
         }
+    }
+
+    /// Work that this node has begun, or that has cost a vote, is let finish. Otherwise a program
+    /// that costs more than its caller's quota would never end.
+    fn lack_of_room(&self, run: &Run, cx: &Context) -> Option<Failure> {
+        if run.rank == Rank::FIRST || run.journey.stops.iter().any(|stop| stop.node == cx.me) {
+            return None;
+        }
+        let (here, caller) = (cx.me.controller(), &run.invocation.call.caller);
+        if cx.full_disks.has_any_of(here, cx.now) {
+            return Some(Failure::DiskFull(here));
+        }
+        let for_seconds = self.spending.excess(caller, cx.directory.catalog(), cx.now)?;
+        Some(Failure::OverFuelQuota { on: here?, for_seconds })
     }
 
     fn note_stop(&self, run: &mut Run, leader: NodeId, cx: &mut Context) {
@@ -146,7 +165,6 @@ impl<S: Store> Owner<S> {
     }
 
     fn execute(&mut self, mut run: Box<Run>, stay: Stay, cx: &mut Context) -> StoreResult<()> {
-        self.backlog.count_run();
         set_now(&mut run, cx);
         let suspended = run.suspended.take();
         cx.count(if suspended.is_some() {
@@ -174,7 +192,11 @@ impl<S: Store> Owner<S> {
                 self.machine.resume(&run.invocation, program, revision, &mut objects)
             }
         };
-        let halt = objects.halt;
+        let (halt, call) = (objects.halt, &run.invocation.call);
+        let for_data = step.as_ref().map_or(0, |step| fuel::for_data(call, step));
+        let cost = self.machine.take_fuel_burnt() + for_data;
+        self.backlog.charge(&call.caller.name, cost, cx.now);
+        self.spending.charge(&call.caller, cost, cx.directory.catalog(), cx.now);
         match step {
             Ok(Step::Suspended { need, continuation }) => {
                 run.suspended = Some((need, continuation));

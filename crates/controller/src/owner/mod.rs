@@ -16,6 +16,7 @@ mod encodings;
 mod entries;
 mod errands;
 mod escrow;
+mod fuel;
 mod heat;
 mod holders;
 mod holds;
@@ -46,18 +47,20 @@ use self::backlog::Backlog;
 use self::courier::Courier;
 use self::desk::Desk;
 pub use self::entries::replay;
+use self::fuel::Spending;
 use self::heat::Heat;
 pub use self::heat::Warmth;
 pub use self::holdups::Holdup;
 use self::ledger::{Books, Ledger, Ruling, Subject};
-use self::lobby::{Lobby, Obstacle, Visit, Visitor};
+use self::lobby::{Lobby, Obstacle, Stay, Visit, Visitor};
 use self::recover::Recovery;
 use self::scan::Stretches;
 use crate::api::{InDoubt, Request, Ticket};
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Errand, Standing};
+use crate::message::{Errand, Run, Standing};
 use crate::timing::BEATS_FOR_OUTCOMES;
+use crate::traffic::Thrift;
 
 pub struct Owner<S> {
     group: Group,
@@ -67,7 +70,8 @@ pub struct Owner<S> {
     heat: Heat,
     machine: Machine,
     lobby: Lobby,
-    backlog: Backlog,
+    backlog: Backlog<(Box<Run>, Stay)>,
+    spending: Spending,
     stretches: Stretches,
     /// Errands that came while there was no leader to take them, with when and from whom.
     stranded: VecDeque<(Moment, NodeId, Errand)>,
@@ -100,6 +104,7 @@ impl Leading {
 impl<S: Store> Owner<S> {
     pub fn start(
         settings: hopwire_consensus::Settings,
+        thrift: Thrift,
         log: SavedLog,
         checkpoint: Option<Checkpoint>,
         store: S,
@@ -114,7 +119,8 @@ impl<S: Store> Owner<S> {
             heat: Heat::default(),
             machine: Machine::new(),
             lobby: Lobby::default(),
-            backlog: Backlog::default(),
+            backlog: Backlog::new(thrift.fuel_per_turn),
+            spending: Spending::default(),
             stretches: Stretches::default(),
             stranded: VecDeque::new(),
             last_led: now,
@@ -190,12 +196,15 @@ impl<S: Store> Owner<S> {
         self.lobby.wait(obstacle, visitor, cx);
     }
 
-    pub fn backlog(&self) -> &Backlog {
+    pub fn backlog(&self) -> &Backlog<(Box<Run>, Stay)> {
         &self.backlog
     }
 
     pub fn end_turn(&mut self) {
         self.backlog.end_turn();
+        if let Some(leading) = &mut self.leading {
+            leading.desk.end_turn();
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> StoreResult<()> {
@@ -271,6 +280,7 @@ impl<S: Store> Owner<S> {
             self.forget_at = cx.now + cx.timing.forget_every;
             self.forget(cx);
             self.heat.cool();
+            self.backlog.forget_idle_callers(cx.now);
         }
         Ok(())
     }
@@ -304,7 +314,7 @@ impl<S: Store> Owner<S> {
             commit_at,
             deliver_at,
             propose_at,
-            (!self.backlog.is_empty()).then_some(cx.now),
+            self.backlog.next_wakeup(cx.now),
             self.stretches.next_wakeup(cx.now),
         ];
         times.into_iter().flatten().fold(self.group.next_wakeup(), Moment::min)

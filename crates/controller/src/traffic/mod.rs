@@ -34,8 +34,8 @@ pub struct Thrift {
     /// The least load at which a replica uses a funnel.
     pub funnel_load: u32,
     pub aides: usize,
-    /// The most programs that a replica runs in one turn.
-    pub runs_per_turn: usize,
+    /// A replica starts no more programs in a turn that has burnt this much.
+    pub fuel_per_turn: u64,
     /// By how much a leader's turns must be later than a follower's, for it to pass programs on.
     pub relief_margin: Duration,
 }
@@ -46,7 +46,7 @@ impl Default for Thrift {
             relay_load: 300,
             funnel_load: 300,
             aides: 4,
-            runs_per_turn: 128,
+            fuel_per_turn: 4_000_000,
             relief_margin: Duration::from_millis(8),
         }
     }

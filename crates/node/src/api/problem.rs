@@ -11,6 +11,8 @@ use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 use utoipa::{PartialSchema, ToSchema};
 
+pub const RETRY_AFTER_SECONDS_MAX: u16 = 4;
+
 /// Clients depend on these names: add to them, and never change one. `docs/errors.md` explains each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -55,6 +57,16 @@ enum Outcome {
     Unknown,
 }
 
+/// What an `overloaded` request met, if it was not the cluster's load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    FuelQuota,
+    MemoryQuota,
+    ConnectionQuota,
+    DiskSpace,
+}
+
 /// The body of every answer but a success or a program's refusal.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Problem {
@@ -69,6 +81,8 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u16>)]
     controller: Option<Option<u16>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    limit: Option<Limit>,
     #[serde(skip)]
     retry_after_seconds: u16,
 }
@@ -92,6 +106,7 @@ impl Code {
             message: message.to_string(),
             object: None,
             controller: None,
+            limit: None,
             retry_after_seconds: 1,
         }
     }
@@ -117,6 +132,21 @@ impl Code {
     }
 }
 
+impl Limit {
+    pub fn met(self, message: impl Display) -> Problem {
+        Problem { limit: Some(self), ..Code::Overloaded.because(message) }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::FuelQuota => "fuel_quota",
+            Self::MemoryQuota => "memory_quota",
+            Self::ConnectionQuota => "connection_quota",
+            Self::DiskSpace => "disk_space",
+        }
+    }
+}
+
 impl Problem {
     /// For an answer that is not the success which its request asked for.
     pub fn instead_of(answer: Answer) -> Self {
@@ -129,6 +159,18 @@ impl Problem {
 
     pub fn is_overloaded(&self) -> bool {
         self.code == Code::Overloaded
+    }
+
+    pub fn is_unauthorized(&self) -> bool {
+        self.code == Code::Unauthorized
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        self.code == Code::Undecided
+    }
+
+    pub fn message(&self) -> &str {
+        &self.message
     }
 
     pub fn about(self, object: impl Display) -> Self {
@@ -154,6 +196,11 @@ impl From<Failure> for Problem {
             }
             Failure::NoClock => Code::Unreachable.because(failure).at(None),
             Failure::Overloaded(controller) => Code::Overloaded.because(&failure).at(*controller),
+            Failure::OverFuelQuota { on, for_seconds } => {
+                let seconds = (*for_seconds).min(RETRY_AFTER_SECONDS_MAX.into()) as u16;
+                Limit::FuelQuota.met(&failure).at(Some(*on)).retry_after(seconds)
+            }
+            Failure::DiskFull(group) => Limit::DiskSpace.met(&failure).at(*group),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),
             Failure::NoProgram => Code::UnknownKind.because(failure),
@@ -194,6 +241,7 @@ impl From<ArgumentError> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let mut response = super::json(self.code.status(), &self);
+        self.limit.map(|limit| response.extensions_mut().insert(limit));
         let headers = response.headers_mut();
         if self.outcome == Outcome::Aborted {
             headers.insert(header::RETRY_AFTER, self.retry_after_seconds.into());

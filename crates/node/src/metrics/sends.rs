@@ -58,7 +58,9 @@ impl Ending {
                 Verdict::Refused { .. } => Self::Refused,
             },
             Answer::Failed(Failure::Contended(_)) => Self::Contended,
-            Answer::Failed(Failure::Overloaded(_)) => Self::Overloaded,
+            Answer::Failed(
+                Failure::Overloaded(_) | Failure::OverFuelQuota { .. } | Failure::DiskFull(_),
+            ) => Self::Overloaded,
             Answer::Failed(Failure::Unreachable(_) | Failure::NoClock) => Self::Unreachable,
             Answer::Failed(Failure::Unknown) => Self::Unknown,
             _ => Self::Rejected,

@@ -14,7 +14,7 @@ const BURST: usize = 150;
 /// Sends a burst to a replica that runs one program a turn, and stops it for `stall_ms` after the
 /// first. Returns how many programs were started by the time that all had committed.
 fn programs_started(stall_ms: u64) -> u64 {
-    let thrift = Thrift { runs_per_turn: 1, ..Thrift::default() };
+    let thrift = Thrift { fuel_per_turn: 1, ..Thrift::default() };
     let mut world = stage_planned(Plan { thrift, ..Plan::ordinary(1, 3) });
     let host = NodeId::new(Some(ControllerId(0)), GATEWAY.replica());
     world.pause(host, ms(50));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hopwire_model::{Archive, Claim, Moment, StoreResult, Version};
+use hopwire_vm::limits::FUEL_MAX;
 
 use super::Desk;
 use crate::api::Counter;
@@ -11,6 +12,9 @@ use crate::message::{Commitment, Contest, Prepare};
 use crate::owner::holds::Access;
 use crate::owner::ledger::{Books, Ruling, Vote};
 use crate::owner::rerun::{self, Rerun};
+
+/// Second runs pass no backlog, so beyond this much in one turn a referral gets a No.
+const RERUN_FUEL_PER_TURN: u64 = FUEL_MAX / 2;
 
 impl Desk {
     pub(super) fn judge_referral(
@@ -36,6 +40,11 @@ impl Desk {
             self.wait(prepare, held, patience, cx);
             return Ok(());
         }
+        if self.burnt_this_turn >= RERUN_FUEL_PER_TURN {
+            let (_, contested) = self.judge_claims(&prepare, &prepare.claims, books, cx)?;
+            self.vote_no(&prepare, contested, cx);
+            return Ok(());
+        }
         let referral = prepare.referral.as_ref().expect("only a referral is run again");
         cx.count(Counter::RanAgain);
         let borrowed = lent(&prepare).and_then(|(voted, version)| {
@@ -46,6 +55,7 @@ impl Desk {
         }
         let now = self.proposal(&prepare);
         let rerun = rerun::run(referral, now, borrowed, &mut self.machine, &self.table, books, cx)?;
+        self.burnt_this_turn += self.machine.take_fuel_burnt();
         let Some(rerun) = rerun else {
             cx.count(Counter::RerunDiverged);
             let (_, contested) = self.judge_claims(&prepare, &prepare.claims, books, cx)?;

@@ -34,6 +34,8 @@ pub struct Desk {
     pub table: Table,
     borrowed: Borrowed,
     machine: Machine,
+    /// By the second runs of referrals.
+    burnt_this_turn: u64,
     floor: Time,
     closed: Time,
     pending: HashMap<AttemptId, Pending>,
@@ -68,6 +70,10 @@ impl Desk {
             && self.deciding.is_empty()
             && self.receipts.is_empty()
             && self.room.is_clear()
+    }
+
+    pub fn end_turn(&mut self) {
+        self.burnt_this_turn = 0;
     }
 
     pub fn rulings(&self) -> &[Ruling] {

@@ -1,0 +1,46 @@
+use super::*;
+
+const RATION: u64 = 800;
+
+fn at(milliseconds: u64) -> Moment {
+    Moment(0) + Duration::from_millis(milliseconds)
+}
+
+/// A run is its caller and its cost.
+type Costed = Backlog<(&'static str, u64)>;
+
+fn queue(backlog: &mut Costed, caller: &'static str, fuel: u64, count: usize, now: Moment) {
+    (0..count).for_each(|_| backlog.push(caller.into(), (caller, fuel), now));
+}
+
+/// The callers whose programs ran, in order.
+fn turn(backlog: &mut Costed, now: Moment) -> String {
+    let mut ran = String::new();
+    while let Some((caller, fuel)) = backlog.pop(now) {
+        backlog.charge(&caller.into(), fuel, now);
+        ran += caller;
+    }
+    backlog.end_turn();
+    ran
+}
+
+#[test]
+fn callers_get_equal_fuel_however_much_each_has_queued() {
+    let mut backlog = Backlog::new(RATION);
+    queue(&mut backlog, "a", 100, 500, at(0));
+    queue(&mut backlog, "b", 10, 200, at(0));
+    let ran = turn(&mut backlog, at(0));
+    assert_eq!((ran.matches('a').count(), ran.matches('b').count()), (4, 40));
+}
+
+#[test]
+fn after_a_long_run_only_light_callers_run_for_a_while() {
+    let mut backlog = Backlog::new(RATION);
+    queue(&mut backlog, "h", LONG_RUN_FUEL, 4, at(0));
+    assert_eq!([0, 50].map(|now| turn(&mut backlog, at(now))), ["h", ""]);
+    assert_eq!(backlog.next_wakeup(at(50)), Some(at(200)));
+    assert_eq!(backlog.delay(at(50)), Duration::from_millis(50));
+    queue(&mut backlog, "l", 10, 1, at(100));
+    assert_eq!([100, 200].map(|now| turn(&mut backlog, at(now))), ["l", "h"]);
+    assert_eq!(backlog.delay(at(200)), Duration::ZERO);
+}
