@@ -87,6 +87,9 @@ pub struct Node {
     /// It leads its group.
     #[serde(default)]
     pub leader: bool,
+    /// Its group takes no new work until it has more free space.
+    #[serde(default)]
+    pub disk_nearly_full: bool,
     /// Attempts whose holds must stay until other controllers answer.
     #[serde(default)]
     pub in_doubt: Vec<InDoubt>,

@@ -87,6 +87,9 @@ pub struct Problem {
     /// The controller at fault, where one is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controller: Option<u16>,
+    /// With `overloaded`: `fuel_quota`, `memory_quota`, `connection_quota` or `disk_space`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<String>,
 }
 
 impl Outcome {

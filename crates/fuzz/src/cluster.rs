@@ -67,6 +67,7 @@ impl Cluster {
                 keys: keys.clone(),
                 listen: None,
                 trust_disk: false,
+                disk_reserve: None,
                 traces: Default::default(),
             };
             thread::spawn(|| drop(hopwire_node::run(options).inspect_err(|e| eprintln!("{e}"))))

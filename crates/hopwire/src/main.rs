@@ -23,6 +23,7 @@ mod interrupt;
 mod new;
 mod node;
 mod program;
+mod quota;
 mod replace;
 mod sdk;
 mod send;
@@ -79,6 +80,8 @@ enum Command {
     Deploy(deploy::Args),
     /// Issue, list, expire and revoke the tokens of members, auditors and operators
     Token(token::Args),
+    /// Show and set how much fuel, memory and how many connections each member may use
+    Quota(quota::Args),
     /// Write a new cluster's configuration, keys and founding disks
     Init(init::Args),
     /// Make the key and certificate that a new machine needs to take a seat
@@ -112,6 +115,7 @@ fn main() -> ExitCode {
         Command::Test(args) => test::run(args),
         Command::Deploy(args) => block_on(deploy::run(args)),
         Command::Token(args) => block_on(token::run(args)),
+        Command::Quota(args) => block_on(quota::run(args)),
         Command::Init(args) => init::run(args),
         Command::Certify(args) => certify::run(args),
         Command::Node(args) => node::run(args),

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use hopwire_node::config::ClusterConfig;
 use hopwire_node::tls::{self, KeyFolder};
 use hopwire_node::{NodeOptions, OtlpEndpoint, TraceOptions};
@@ -37,6 +38,9 @@ pub struct Seat {
     /// Listen here, such as 0.0.0.0, and not on the host that the configuration names
     #[arg(long, value_name = "HOST")]
     pub listen: Option<String>,
+    /// Refuse new work while the disk has less free [default: 1GiB, or a quarter of a small disk]
+    #[arg(long, env = "HOPWIRE_DISK_RESERVE", value_name = "SIZE")]
+    disk_reserve: Option<ByteSize>,
     /// `json` writes one object a line. HOPWIRE_LOG sets the level, such as `debug`
     #[arg(long, env = "HOPWIRE_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
@@ -74,8 +78,18 @@ pub fn serve(seat: Seat, config: ClusterConfig, trust_disk: bool) -> Result<Exit
     }
     let traces =
         TraceOptions { per_second: seat.traces_per_second, endpoint: seat.otlp_endpoint.clone() };
+    let disk_reserve = seat.disk_reserve.map(|size| size.0);
     let (keys, Seat { data_dir, listen, .. }) = (seat.keys(), seat);
-    hopwire_node::run(NodeOptions { config, node, data_dir, keys, listen, trust_disk, traces })?;
+    hopwire_node::run(NodeOptions {
+        config,
+        node,
+        data_dir,
+        keys,
+        listen,
+        trust_disk,
+        disk_reserve,
+        traces,
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 

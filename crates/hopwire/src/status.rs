@@ -35,6 +35,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     } else {
         say!("{}", group_table(&cluster))
     }
+    explain_full_disks(&cluster);
     explain_rejoins(&cluster);
     list_holds_in_doubt(&cluster);
     Ok(ExitCode::SUCCESS)
@@ -63,6 +64,7 @@ fn group_table(cluster: &Cluster) -> Table<5> {
         let name = group[0].controller.map_or("directory".into(), controller_name);
         let health = match group.iter().filter(|node| node.ready).count() {
             _ if !group.iter().any(|node| node.leader) => "NO LEADER",
+            _ if group.iter().any(|node| node.disk_nearly_full) => "DISK FULL",
             ready if ready < group.len() => "degraded",
             _ => "ok",
         };
@@ -94,6 +96,19 @@ fn role(node: &Node) -> &'static str {
 fn awaited_replicas(node: &Node) -> Vec<usize> {
     let awaited = node.rest.get("consensus").map(|consensus| consensus["waiting_for"].clone());
     awaited.and_then(|list| serde_json::from_value(list).ok()).unwrap_or_default()
+}
+
+fn explain_full_disks(cluster: &Cluster) {
+    let full = cluster.nodes.iter().filter(|node| node.disk_nearly_full);
+    let names: Vec<_> = full.map(|node| node.name.as_str()).collect();
+    if !names.is_empty() {
+        say!(
+            "
+The disk is nearly full on {}.
+Such a node's group serves reads, but takes no new work until you make room or stop the node.",
+            names.join(", ")
+        );
+    }
 }
 
 fn explain_rejoins(cluster: &Cluster) {

@@ -12,31 +12,35 @@ mod openapi;
 mod places;
 mod privacy;
 mod problem;
+mod quotas;
 mod read;
 mod routes;
 mod scan;
+mod security_log;
 mod send;
 mod server;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod tokens;
 mod unread;
+mod unsent;
 
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use hopwire_model::NodeId;
+use hopwire_model::{Caller, NodeId};
 use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 
 use self::access::Enquiries;
-pub use self::crowd::CONNECTIONS_MAX;
 use self::door::Door;
 use self::places::{Place, Places};
 use self::problem::Problem;
 pub use self::problem::error_codes;
+use self::security_log::FailedLogins;
 pub use self::server::serve;
 use crate::config::ClusterConfig;
 use crate::inbox::ReplicaHandle;
@@ -51,6 +55,7 @@ pub struct Api {
     places: Places,
     door: Door,
     enquiries: Enquiries,
+    failed_logins: FailedLogins,
 }
 
 type Shared = State<Arc<Api>>;
@@ -72,7 +77,12 @@ impl Api {
             places,
             door,
             enquiries: Enquiries::default(),
+            failed_logins: FailedLogins::default(),
         })
+    }
+
+    fn place_for(&self, caller: &Caller) -> Result<Place, Problem> {
+        self.places.take(caller, &self.replica.catalog())
     }
 }
 

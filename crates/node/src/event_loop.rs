@@ -196,6 +196,7 @@ impl<'a> EventLoop<'a> {
             Input::Status(reply) => drop(reply.send(self.replica.status(clock::now()))),
             Input::Gather(wanted, gatherer) => self.gather(wanted, gatherer),
             Input::Cut(nodes) => self.surroundings.peers.cut(&nodes),
+            Input::DiskNearlyFull => self.replica.handle_disk_nearly_full(clock::now()),
         }
         Ok(())
     }

@@ -16,6 +16,8 @@ pub enum Input {
     Gather(Wanted, mpsc::Sender<Glance>),
     /// Replaces the set of nodes to which nothing is sent.
     Cut(Vec<NodeId>),
+    /// Repeated for as long as it is so.
+    DiskNearlyFull,
 }
 
 /// The last moment at which the node was in touch with the directory, and cluster time then.
@@ -34,6 +36,7 @@ pub struct Inbox {
 }
 
 /// The handlers' end.
+#[derive(Clone)]
 pub struct ReplicaHandle {
     inputs: mpsc::UnboundedSender<Input>,
     catalog: watch::Receiver<Arc<Catalog>>,
@@ -82,6 +85,14 @@ impl ReplicaHandle {
 
     pub fn cut(&self, nodes: Vec<NodeId>) {
         let _ = self.inputs.send(Input::Cut(nodes));
+    }
+
+    pub fn tell_disk_nearly_full(&self) {
+        let _ = self.inputs.send(Input::DiskNearlyFull);
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.inputs.is_closed()
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

@@ -9,6 +9,8 @@ mod clock;
 pub mod config;
 pub mod console;
 mod data_dir;
+mod descriptors;
+mod disk_space;
 mod error;
 mod event_loop;
 mod frame;

@@ -7,7 +7,7 @@ use hopwire_controller::Status;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
@@ -32,6 +32,9 @@ pub struct Metrics {
     pub traces_exported: Counter,
     pub traces_dropped: Counter,
     pub step_seconds: LabelledHistogram,
+    pub disk_free_bytes: Gauge,
+    pub failed_logins: Counter,
+    pub limits_met: Family<[(&'static str, &'static str); 1], Counter>,
     send_seconds: Histogram,
     sends: Sends,
 }
@@ -53,6 +56,9 @@ impl Default for Metrics {
             step_seconds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(1e-3, 2.0, 12))
             }),
+            disk_free_bytes: Gauge::default(),
+            failed_logins: Counter::default(),
+            limits_met: Family::default(),
             send_seconds: Histogram::new(send_buckets()),
             sends: Sends::default(),
         }
@@ -74,6 +80,7 @@ impl Metrics {
         for (name, help, counter) in [
             ("turns", "Turns of the event loop", &self.turns),
             ("repairs", "Times damaged data was set aside", &self.repairs),
+            ("failed_logins", "Requests without a token in force", &self.failed_logins),
             ("peer_messages_sent", "Messages for other nodes", &self.messages_sent),
             (
                 "peer_messages_dropped",
@@ -107,6 +114,9 @@ impl Metrics {
             "Time in each step of the sampled transactions",
             self.step_seconds.clone(),
         );
+        let (free, met) = (self.disk_free_bytes.clone(), self.limits_met.clone());
+        registry.register("disk_free_bytes", "Room on the disk of the data directory", free);
+        registry.register("limits_met", "Requests refused for a quota or a full disk", met);
         let sends = Family::<[(&str, String); 1], Counter>::default();
         for (outcome, count) in self.send_counts().outcomes {
             sends.get_or_create(&[("outcome", outcome)]).inc_by(count);
@@ -147,6 +157,11 @@ fn register_replica(registry: &mut Registry, status: &Status) {
             status.leader.is_some().into(),
         ),
         ("disk_stalled", "Whether a write to the log is overdue", log.disk_stalled.into()),
+        (
+            "disk_nearly_full",
+            "Whether it refuses new work for want of space",
+            status.is_disk_nearly_full.into(),
+        ),
         ("term", "Its group's term, which rises with each election", log.term as i64),
         ("log_committed_index", "The last entry known to be committed", log.committed as i64),
         ("log_applied_index", "The last entry applied here", log.applied as i64),

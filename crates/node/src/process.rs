@@ -8,21 +8,22 @@ use std::time::{Duration, Instant};
 use hopwire_controller::{Replica, Saved, Settings};
 use hopwire_model::{NodeId, StoreError};
 use hopwire_store::Opened;
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::Signal;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{error, info, warn};
 
 use crate::config::ClusterConfig;
 use crate::data_dir::DataDir;
+use crate::descriptors::{self, Shares};
 use crate::event_loop::{EventLoop, Surroundings};
 use crate::listener::Listener;
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::observe::{Observer, TraceOptions};
-use crate::peer::{self, Peers};
+use crate::peer::Peers;
 use crate::tls::{KeyFolder, Tls};
-use crate::{NodeError, api, clock, http_thread, inbox, pace};
+use crate::{NodeError, api, clock, disk_space, http_thread, inbox, pace};
 
 /// A disk that needs more repairs than this within the window is not worth another.
 const REPAIRS_MAX: usize = 5;
@@ -40,6 +41,8 @@ pub struct NodeOptions {
     /// The operator's word that the disk holds everything this replica ever acknowledged, so that
     /// it need not hear from both peers first. If that is false, saved transactions can be lost.
     pub trust_disk: bool,
+    /// New work is refused while the disk has fewer bytes free. `None` leaves it to the node.
+    pub disk_reserve: Option<u64>,
     pub traces: TraceOptions,
 }
 
@@ -48,7 +51,7 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
     options.config.validate()?;
     options.config.node_named(&options.node.to_string())?;
     options.listen.iter().try_for_each(|host| options.config.check_host(host))?;
-    raise_open_files_limit();
+    descriptors::raise_limit();
     let metrics = Arc::new(Metrics::default());
     let runtime = pace::paced_runtime(Builder::new_current_thread(), metrics.clone())
         .map_err(NodeError::System)?;
@@ -69,6 +72,13 @@ async fn serve(options: NodeOptions, metrics: Arc<Metrics>) -> Result<(), NodeEr
     let peers =
         Peers::start(options.node, config.clone(), tls.clone(), peer_listener, metrics.clone())
             .map_err(NodeError::System)?;
+    disk_space::watch(
+        options.data_dir.clone(),
+        options.disk_reserve,
+        replica.clone(),
+        metrics.clone(),
+    )
+    .map_err(NodeError::System)?;
     let api = api::Api::new(options.node, config.clone(), replica, metrics.clone());
     let serve_clients = |listener| api::serve(listener, tls, api);
     http_thread::start(http_listener, metrics.clone(), serve_clients).map_err(NodeError::System)?;
@@ -97,8 +107,9 @@ fn claim_directory_and_ports(
         Listener::bind(listen.as_ref().unwrap_or(&host), port, places)
     };
     let existing = data_dir.exists().then(lock).transpose()?;
-    let peers = bind(config.address(*node).peer_socket()?, peer::HANDSHAKES_MAX)?;
-    let http = bind(config.address(*node).http_socket()?, api::CONNECTIONS_MAX)?;
+    let shares = Shares::current(config.nodes.len());
+    let peers = bind(config.address(*node).peer_socket()?, shares.handshakes)?;
+    let http = bind(config.address(*node).http_socket()?, shares.clients)?;
     Ok((existing.map_or_else(lock, Ok)?, peers, http))
 }
 
@@ -179,12 +190,4 @@ fn stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
-}
-
-/// The usual soft limit of 1,024 is less than a large cluster's peers, clients and files.
-fn raise_open_files_limit() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        warn!(%error, "cannot raise the limit on open files");
-    }
 }

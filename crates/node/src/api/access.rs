@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, Semaphore};
 use super::crowd::Visit;
 use super::door::{Knock, Pass};
 use super::problem::{Code, Problem};
-use super::{Api, catalog, input};
+use super::{Api, catalog, input, places};
 use crate::clock;
 use crate::inbox::Touch;
 
@@ -61,7 +61,14 @@ impl Rule {
         request: &mut Parts,
     ) -> Result<Option<Knock<'a>>, Problem> {
         let admitted = self.admit(api, request).await;
-        if self == Self::Public { Ok(None) } else { admitted }
+        match &admitted {
+            _ if self == Self::Public => return Ok(None),
+            Err(problem) if problem.is_unauthorized() => {
+                api.failed_logins.note(api, request, problem);
+            }
+            _ => {}
+        }
+        admitted
     }
 
     async fn admit<'a>(
@@ -79,7 +86,10 @@ impl Rule {
         let touch = api.replica.touch().map(|Touch { time, at }| (time, clock::now().since(at)));
         check_in_force(&credential, touch.map(|(time, age)| time + age))?;
         if let Some(visit) = request.extensions.get::<Arc<Visit>>() {
-            visit.recognise(&credential.caller);
+            let quota = || api.replica.catalog().quotas(&credential.caller.name).connections;
+            visit
+                .recognise(&credential.caller, quota)
+                .map_err(|over| over.at(api.me.controller()))?;
         }
         self.check_touch(touch.map(|(_, age)| age), hash == api.config.operator_token_hash)?;
         self.check_role(credential.caller.role)?;
@@ -168,6 +178,8 @@ async fn let_read_in<'a>(
     let id = parameters.iter().flatten().find(|&(name, _)| name == "id");
     let owner = id.and_then(|(_, id)| Some(api.config.topology().owner(&id.parse().ok()?)));
     let timeout = input::timeout(&request.headers).unwrap_or(input::TIMEOUT_DEFAULT);
+    let mut place_in_line = api.place_for(caller)?;
+    place_in_line.make_room_for(places::head_bytes(request))?;
     let mut knock = api.door.knock(caller, owner, timeout);
     request.extensions.insert(knock.enter().await?);
     Ok(knock)
@@ -205,7 +217,7 @@ fn check_in_force(credential: &Credential, now: Option<Time>) -> Result<(), Prob
     Ok(())
 }
 
-fn credential(api: &Api, catalog: &Catalog, hash: Digest) -> Option<Credential> {
+pub fn credential(api: &Api, catalog: &Catalog, hash: Digest) -> Option<Credential> {
     let founding = || (hash == api.config.operator_token_hash).then(|| founding_credential(api));
     catalog.credential(&hash).cloned().or_else(founding)
 }

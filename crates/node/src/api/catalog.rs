@@ -13,8 +13,10 @@ use http::header;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::access::Authorized;
 use super::input::{self, InPath};
 use super::problem::{Code, Problem};
+use super::security_log::Changes;
 use super::{Api, Reply, Shared, ok};
 use crate::config::NodeAddress;
 
@@ -53,7 +55,8 @@ impl<'a> ProgramView<'a> {
     get, path = "/v1/programs", tag = "programs",
     responses((status = 200, body = Programs, description = "Each with its kinds and messages")),
 )]
-pub async fn programs(State(api): Shared) -> Reply {
+pub async fn programs(State(api): Shared, Authorized(caller): Authorized) -> Reply {
+    let _place = api.place_for(&caller)?;
     let catalog = refreshed(&api).await?;
     ok(&Programs { programs: catalog.programs().map(ProgramView::of).collect() })
 }
@@ -132,8 +135,11 @@ pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, 
 }
 
 pub async fn command(api: &Api, command: Command) -> Result<(), Problem> {
-    match api.replica.ask(Request::Command(command)).await {
+    let changes = Changes::of(&command, &api.replica.catalog());
+    let result = match api.replica.ask(Request::Command(command)).await {
         Answer::Directory(Ok(())) => Ok(()),
         other => Err(Problem::instead_of(other)),
-    }
+    };
+    changes.log(&result);
+    result
 }

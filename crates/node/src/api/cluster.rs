@@ -41,6 +41,8 @@ struct NodeView<'a> {
     leader: bool,
     /// The leader that it has recently heard from.
     led_by: Option<String>,
+    /// Its group takes no new work until it has more free space.
+    disk_nearly_full: bool,
     /// Yes votes whose outcome it does not know yet.
     pending: u32,
     in_doubt: Vec<InDoubtView<'a>>,
@@ -109,6 +111,7 @@ impl<'a> NodeView<'a> {
             ready: status.is_some_and(|status| status.ready),
             leader: leader == Some(node),
             led_by: leader.map(|leader| leader.to_string()),
+            disk_nearly_full: status.is_some_and(|status| status.is_disk_nearly_full),
             pending: status.map_or(0, |status| status.pending),
             in_doubt: status.iter().flat_map(|up| &up.in_doubt).map(InDoubtView::of).collect(),
             consensus: status.map(|status| &status.consensus),

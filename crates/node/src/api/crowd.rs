@@ -1,25 +1,37 @@
-//! Who holds this node's client connections, so that nobody can hold them all.
+//! Who holds this node's client connections and their memory, so that nobody can hold it all.
 //!
 //! A connection is a stranger's until it has carried a valid token. A new connection is never made
-//! to wait: when there are too many, the party that holds the most loses its oldest.
+//! to wait: when there are too many, the party that holds the most loses its oldest. Before it
+//! comes to that, a member is refused more than its quota, or than it leaves free.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::{IpAddr, Ipv6Addr};
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use hopwire_model::{Caller, Role};
 use tokio::sync::Notify;
+use tracing::warn;
 
-const STRANGERS_MAX: usize = 2_048;
-const CALLERS_MAX: usize = 14_000;
-/// With room for those that have been told to leave, and have not yet.
-pub const CONNECTIONS_MAX: usize = 16_384;
+use super::problem::{Limit, Problem};
+use super::unsent::{Exchange, Unsent};
+
+/// The part of all connections that is for strangers, and the part for those that have been told
+/// to leave and have not yet.
+const STRANGERS_PART: usize = 8;
+const LEAVING_PART: usize = 32;
 /// Over HTTP/2 a stranger could ask for thousands of answers at once, and read none.
 const STRANGER_REQUESTS_MAX: u32 = 256;
+const UNSENT_BYTES_MAX: usize = 128 << 20;
 
 #[derive(Default)]
-pub struct Crowd(Mutex<Rooms>);
+pub struct Crowd {
+    rooms: Mutex<Rooms>,
+    unsent_bytes: Arc<AtomicUsize>,
+}
 
 #[derive(Default)]
 struct Rooms {
@@ -28,50 +40,106 @@ struct Rooms {
     callers: Room<(Role, String)>,
 }
 
-/// By party, and then in order of arrival.
 struct Room<Party> {
-    parties: HashMap<Party, BTreeMap<u64, Arc<Notify>>>,
+    parties: HashMap<Party, Connections>,
     count: usize,
+    count_max: usize,
+}
+
+/// In order of arrival.
+type Connections = BTreeMap<u64, Connection>;
+
+#[derive(Clone)]
+struct Connection {
+    dismissal: Arc<Notify>,
+    unsent: Arc<Unsent>,
 }
 
 /// One connection's place in the crowd. It leaves when this is dropped.
 pub struct Visit {
     crowd: Arc<Crowd>,
     number: u64,
-    source: IpAddr,
+    address: SocketAddr,
     caller: Mutex<Option<(Role, String)>>,
     is_known: AtomicBool,
     requests: AtomicU32,
-    dismissal: Arc<Notify>,
+    connection: Connection,
 }
 
 impl Crowd {
-    pub fn enter(self: &Arc<Self>, address: IpAddr) -> Visit {
-        let (source, dismissal) = (source(address), Arc::new(Notify::new()));
-        let mut rooms = lock(&self.0);
+    /// `capacity` is how many connections the node can have open.
+    pub fn enter(self: &Arc<Self>, address: SocketAddr, capacity: usize) -> Visit {
+        let unsent = Arc::new(Unsent::new(self.unsent_bytes.clone()));
+        let connection = Connection { dismissal: Arc::default(), unsent };
+        let mut rooms = lock(&self.rooms);
+        rooms.strangers.count_max = capacity / STRANGERS_PART;
+        rooms.callers.count_max = capacity - capacity / STRANGERS_PART - capacity / LEAVING_PART;
         rooms.arrivals += 1;
         let number = rooms.arrivals;
-        rooms.strangers.enter(source, number, dismissal.clone(), STRANGERS_MAX);
+        rooms.strangers.enter(source(address), number, connection.clone());
         let (caller, is_known, requests) = Default::default();
-        Visit { crowd: self.clone(), number, source, caller, is_known, requests, dismissal }
+        Visit { crowd: self.clone(), number, address, caller, is_known, requests, connection }
+    }
+
+    /// Closes the connections of whoever leaves most unread. Strangers count as one party, or with
+    /// enough addresses each could hold less than a firm does.
+    fn free_memory(&self) {
+        if self.unsent_bytes.load(Relaxed) <= UNSENT_BYTES_MAX {
+            return;
+        }
+        let Rooms { strangers, callers, .. } = &*lock(&self.rooms);
+        let strangers = ("strangers", strangers.parties.values().collect());
+        let callers = callers.parties.iter().map(|((_, name), own)| (name.as_str(), vec![own]));
+        let parties = callers.chain([strangers]).map(|(name, connections): (_, Vec<_>)| {
+            let all = connections.into_iter().flat_map(BTreeMap::values);
+            let holding: Vec<_> = all.filter(|one| one.unsent.bytes() > 0).collect();
+            (holding.iter().map(|one| one.unsent.bytes()).sum::<usize>(), name, holding)
+        });
+        if let Some((bytes, of, holding)) = parties.max_by_key(|&(bytes, ..)| bytes) {
+            warn!(
+                of,
+                bytes,
+                count = holding.len(),
+                "closing connections that leave answers unread"
+            );
+            holding.into_iter().for_each(Connection::dismiss);
+        }
     }
 }
 
 impl Visit {
-    pub async fn dismissed(&self) {
-        self.dismissal.notified().await;
+    pub fn address(&self) -> SocketAddr {
+        self.address
     }
 
-    /// The connection counts against the first caller that it carries.
-    pub fn recognise(&self, caller: &Caller) {
-        if self.is_known.swap(true, Relaxed) {
-            return;
+    pub async fn dismissed(&self) {
+        self.connection.dismissal.notified().await;
+    }
+
+    /// The connection counts against the first caller that it carries, and that has room for it.
+    pub fn recognise(&self, caller: &Caller, quota: impl FnOnce() -> u64) -> Result<(), Problem> {
+        if self.is_known.load(Relaxed) {
+            return Ok(());
         }
         let party = (caller.role, caller.name.to_string());
-        let mut rooms = lock(&self.crowd.0);
-        rooms.strangers.leave(&self.source, self.number);
-        rooms.callers.enter(party.clone(), self.number, self.dismissal.clone(), CALLERS_MAX);
+        let mut rooms = lock(&self.crowd.rooms);
+        if caller.role != Role::Operator {
+            rooms.callers.check_share(&party, quota())?;
+        }
+        rooms.strangers.leave(&source(self.address), self.number);
+        rooms.callers.enter(party.clone(), self.number, self.connection.clone());
         *lock(&self.caller) = Some(party);
+        self.is_known.store(true, Relaxed);
+        Ok(())
+    }
+
+    pub fn begin_exchange(&self) -> Exchange {
+        self.connection.unsent.begin()
+    }
+
+    /// It comes before the answer is counted, so that one alone can be of any size.
+    pub fn make_room_for_answer(&self) {
+        self.crowd.free_memory();
     }
 
     /// For answers that the client is free to leave unread.
@@ -79,33 +147,54 @@ impl Visit {
         if !self.is_known.load(Relaxed)
             && self.requests.fetch_add(1, Relaxed) >= STRANGER_REQUESTS_MAX
         {
-            self.dismissal.notify_one();
+            self.connection.dismiss();
         }
     }
 }
 
 impl Drop for Visit {
     fn drop(&mut self) {
-        let mut rooms = lock(&self.crowd.0);
+        self.connection.unsent.close();
+        let mut rooms = lock(&self.crowd.rooms);
         match lock(&self.caller).take() {
             Some(party) => rooms.callers.leave(&party, self.number),
-            None => rooms.strangers.leave(&self.source, self.number),
+            None => rooms.strangers.leave(&source(self.address), self.number),
         };
+    }
+}
+
+impl Connection {
+    fn dismiss(&self) {
+        self.unsent.close();
+        self.dismissal.notify_one();
     }
 }
 
 impl<Party> Default for Room<Party> {
     fn default() -> Self {
-        Self { parties: HashMap::new(), count: 0 }
+        Self { parties: HashMap::new(), count: 0, count_max: 0 }
     }
 }
 
 impl<Party: Clone + Eq + std::hash::Hash> Room<Party> {
-    fn enter(&mut self, party: Party, number: u64, dismissal: Arc<Notify>, count_max: usize) {
-        if self.count >= count_max {
+    fn check_share(&self, party: &Party, quota: u64) -> Result<(), Problem> {
+        let held = self.parties.get(party).map_or(0, BTreeMap::len);
+        let limit = if held as u64 >= quota {
+            format!("your quota of {quota} connections")
+        } else if held > self.count_max.saturating_sub(self.count) {
+            "your fair share of connections".into()
+        } else {
+            return Ok(());
+        };
+        let advice = "close some, or send everything down one with HTTP/2";
+        Err(Limit::ConnectionQuota.met(format_args!("you are over {limit} to this node; {advice}")))
+    }
+
+    fn enter(&mut self, party: Party, number: u64, connection: Connection) {
+        while self.count >= self.count_max.max(1) {
             self.dismiss_one();
         }
-        self.parties.entry(party).or_default().insert(number, dismissal);
+        self.parties.entry(party).or_default().insert(number, connection);
         self.count += 1;
     }
 
@@ -116,25 +205,25 @@ impl<Party: Clone + Eq + std::hash::Hash> Room<Party> {
         let Some((_, number, party)) = oldest.max_by_key(|&(held, age, _)| (held, age)) else {
             return;
         };
-        if let Some(dismissal) = self.leave(&party.clone(), number.0) {
-            dismissal.notify_one();
+        if let Some(connection) = self.leave(&party.clone(), number.0) {
+            connection.dismiss();
         }
     }
 
-    fn leave(&mut self, party: &Party, number: u64) -> Option<Arc<Notify>> {
+    fn leave(&mut self, party: &Party, number: u64) -> Option<Connection> {
         let visits = self.parties.get_mut(party)?;
-        let dismissal = visits.remove(&number)?;
+        let connection = visits.remove(&number)?;
         if visits.is_empty() {
             self.parties.remove(party);
         }
         self.count -= 1;
-        Some(dismissal)
+        Some(connection)
     }
 }
 
 /// Whoever has one IPv6 address has the whole /64.
-fn source(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
+fn source(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,
     }
@@ -142,54 +231,4 @@ fn source(address: IpAddr) -> IpAddr {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::pin::pin;
-    use std::task::{Context, Waker};
-
-    use super::*;
-
-    fn is_dismissed(visit: &Visit) -> bool {
-        pin!(visit.dismissed()).poll(&mut Context::from_waker(Waker::noop())).is_ready()
-    }
-
-    fn stranger(crowd: &Arc<Crowd>, host: u8) -> Visit {
-        crowd.enter([10, 0, 0, host].into())
-    }
-
-    fn member(crowd: &Arc<Crowd>, name: &str) -> Visit {
-        let visit = stranger(crowd, 1);
-        visit.recognise(&Caller { role: Role::Member, name: name.into() });
-        visit
-    }
-
-    #[test]
-    fn a_flood_of_strangers_pushes_out_only_its_own() {
-        let crowd = Arc::default();
-        let (acme, newcomer) = (member(&crowd, "acme"), stranger(&crowd, 2));
-        let flood: Vec<_> = (0..2 * STRANGERS_MAX).map(|_| stranger(&crowd, 1)).collect();
-        assert!(!is_dismissed(&acme) && !is_dismissed(&newcomer));
-        assert_eq!(flood.iter().filter(|visit| !is_dismissed(visit)).count(), STRANGERS_MAX - 1);
-        drop((acme, newcomer, flood));
-        let rooms = lock(&crowd.0);
-        assert!(rooms.strangers.parties.is_empty() && rooms.callers.count == 0);
-    }
-
-    #[test]
-    fn a_firm_that_hoards_connections_pushes_out_only_its_own() {
-        let crowd = Arc::default();
-        let acme = member(&crowd, "acme");
-        let hoard: Vec<_> = (0..CALLERS_MAX).map(|_| member(&crowd, "bolt")).collect();
-        assert!(!is_dismissed(&acme) && is_dismissed(&hoard[0]) && !is_dismissed(&hoard[1]));
-    }
-
-    #[test]
-    fn only_a_stranger_runs_out_of_answers() {
-        let crowd = Arc::default();
-        let visits = [member(&crowd, "acme"), stranger(&crowd, 1)];
-        (0..=STRANGER_REQUESTS_MAX).for_each(|_| visits.iter().for_each(Visit::count_answer));
-        assert_eq!(visits.each_ref().map(is_dismissed), [false, true]);
-    }
 }

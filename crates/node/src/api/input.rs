@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
+use hopwire_model::schema::{ARGUMENT_BYTES_MAX, ArgumentError};
+use hopwire_model::value::DEPTH_MAX;
 use hopwire_model::{HistoryId, ObjectId, RequestKey};
 use http::HeaderMap;
 use http::request::Parts;
@@ -89,13 +91,40 @@ pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
     }
 }
 
-/// An empty body is `null`.
+/// An empty body is `null`. What it returns can take a few megabytes that no place accounts for,
+/// so a member's must not be kept across an `await`.
 pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    check_shape(bytes)?;
     let parsed = serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes });
     parsed.map_err(|error| match error.is_data() {
         true => Code::InvalidArguments.because(error),
         false => Code::MalformedJson.because(format_args!("the body is not JSON: {error}")),
     })
+}
+
+/// A parsed `[` takes over a hundred times its size. So a body is parsed only if it is no deeper,
+/// and has no more values, than arguments can have.
+fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
+    let (mut depth, mut encoded_bytes_min) = (0_usize, 0);
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    for &byte in bytes {
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = true,
+            b'"' => is_in_string = !is_in_string,
+            _ if is_in_string => {}
+            b'[' | b'{' => (depth, encoded_bytes_min) = (depth + 1, encoded_bytes_min + 1),
+            b']' | b'}' => depth = depth.saturating_sub(1),
+            b',' => encoded_bytes_min += 1,
+            _ => {}
+        }
+        if depth > 1 + DEPTH_MAX {
+            let advice = format_args!("arrays may nest {DEPTH_MAX} deep at most");
+            return Err(Code::MalformedJson.because(advice));
+        }
+    }
+    let fits = encoded_bytes_min <= ARGUMENT_BYTES_MAX;
+    fits.then_some(()).ok_or_else(|| ArgumentError::TooLarge.into())
 }
 
 pub async fn body(

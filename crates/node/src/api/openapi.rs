@@ -12,7 +12,7 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::Timeout;
-use super::{activity, catalog, cluster, feed, read, scan, send, tokens};
+use super::{activity, catalog, cluster, feed, quotas, read, scan, send, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -21,6 +21,7 @@ use super::{activity, catalog, cluster, feed, read, scan, send, tokens};
         document, send::send, read::object, read::history, read::receipt, read::owner, read::now,
         catalog::programs, catalog::deploy, catalog::relocate,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,
+        quotas::list, quotas::set_for_all, quotas::set_for_one,
         feed::feed, scan::kind, scan::stretch, cluster::controllers,
         catalog::modules, catalog::module,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,

@@ -104,7 +104,7 @@ pub async fn object(
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let place = api.places.take(&caller)?;
+    let place = api.place_for(&caller)?;
     let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?, pass).await?;
     let entry = match entry {
         Some(entry) if entry.version.state.is_some() => entry,
@@ -142,10 +142,11 @@ pub async fn history(
     InQuery(page): InQuery<Page>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let place = api.places.take(&caller)?;
+    let place = api.place_for(&caller)?;
     let after = Seq(page.after.unwrap_or(0));
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
     let at = input::cut(page.at.as_deref())?;
+    let _turn = place.wait_for_page(pass.timeout).await?;
     let (at, entries) = match caller.role {
         Role::Member => {
             privacy::own_history(&api, &caller, &object, (after, limit), at, pass).await?
@@ -182,7 +183,7 @@ pub async fn receipt(
 ) -> Reply {
     let object = input::object_id(&id)?;
     let key = ReceiptKey::new(&object, &caller, &input::key(&key)?);
-    let _place = api.places.take(&caller)?;
+    let _place = api.place_for(&caller)?;
     let (_, found) = read(&api, Query::Receipt { object, key }, None, pass).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
@@ -205,7 +206,7 @@ pub async fn owner(State(api): Shared, InPath(id): InPath<String>) -> Reply {
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
 pub async fn now(State(api): Shared, pass: Pass, Authorized(caller): Authorized) -> Reply {
-    let _place = api.places.take(&caller)?;
+    let _place = api.place_for(&caller)?;
     match api.replica.ask(Request::Now { timeout: pass.timeout }).await {
         Answer::Now(cut) => ok(&Now { history_id: cut.to_string() }),
         other => Err(Problem::instead_of(other)),

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::handler::Handler;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, on};
 use http::Method;
+use tracing::Instrument;
 
 use super::access::{Authorized, Rule};
 use super::input::InPath;
-use super::problem::{Code, Problem};
+use super::problem::{Code, Limit, Problem};
 use super::{
-    Api, Reply, Shared, activity, catalog, cluster, feed, openapi, read, scan, send, tokens,
+    Api, Reply, Shared, activity, catalog, cluster, feed, openapi, quotas, read, scan,
+    security_log, send, tokens,
 };
 use crate::console;
 
@@ -50,6 +52,9 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::POST, "/v1/tokens", Operators, tokens::issue),
         route(Method::PUT, "/v1/tokens/{id}/expiry", Operators, tokens::expire),
         route(Method::DELETE, "/v1/tokens/{id}", Operators, tokens::revoke),
+        route(Method::GET, "/v1/quotas", Operators, quotas::list),
+        route(Method::PUT, "/v1/quotas", Operators, quotas::set_for_all),
+        route(Method::PUT, "/v1/quotas/{member}", Operators, quotas::set_for_one),
         route(Method::GET, "/v1/node", Diagnosis, cluster::node),
         route(Method::GET, "/v1/cluster", Diagnosis, cluster::cluster),
         route(Method::GET, "/v1/activity", Diagnosis, activity::activity),
@@ -83,10 +88,27 @@ fn route<T: 'static>(
 ) -> Route {
     let guard = move |State(api): Shared, request: Request| async move {
         let (mut parts, body) = request.into_parts();
-        match rule.enforce(&api, &mut parts).await {
-            Ok(_inside) => handler.call(Request::from_parts(parts, body), api.clone()).await,
+        // One that nobody will read would pile up while the request waits.
+        let body = Some(body).filter(|_| ![Method::GET, Method::HEAD].contains(&parts.method));
+        let answer = match rule.enforce(&api, &mut parts).await {
+            Ok(_inside) => {
+                let span = (rule == Rule::Operators).then(|| security_log::span(&api, &parts));
+                let request = Request::from_parts(parts, body.unwrap_or_default());
+                let answer = handler.call(request, api.clone());
+                match span {
+                    // A task of its own, so that hanging up keeps no change out of the log.
+                    Some(span) => {
+                        tokio::spawn(answer.instrument(span)).await.unwrap_or_else(|_| stopping())
+                    }
+                    None => answer.await,
+                }
+            }
             Err(problem) => problem.into_response(),
+        };
+        if let Some(limit) = answer.extensions().get::<Limit>() {
+            api.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
         }
+        answer
     };
     let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");
     Route { method, path, guarded: on(filter, guard) }
@@ -105,4 +127,8 @@ async fn send_to_reserved_name(
 
 async fn unknown_route() -> Problem {
     Code::UnknownRoute.because("no such method and path here; /openapi.json lists them")
+}
+
+fn stopping() -> Response {
+    Code::Undecided.because("this node is stopping; ask another").into_response()
 }

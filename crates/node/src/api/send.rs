@@ -86,7 +86,7 @@ struct Sending {
         (status = 200, body = Committed, description = "Saved"),
         (status = 422, body = Refused, description = "Refused by the program"),
         (status = 409, body = Problem, description = "The key was used with other arguments"),
-        (status = 429, body = Problem, description = "Aborted: contended or overloaded"),
+        (status = 429, body = Problem, description = "Aborted: contended or overloaded. `limit` names a quota or a full disk"),
         (status = 503, body = Problem, description = "Aborted: unreachable"),
         (status = 504, body = Problem, description = "Unknown: send again with the same key"),
     ),
@@ -98,7 +98,7 @@ pub async fn send(
     request: HttpRequest,
 ) -> Reply {
     let began = clock::now();
-    let mut place = api.places.take(&caller)?;
+    let mut place = api.place_for(&caller)?;
     let (key, timeout) =
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
     let parent = Parent::of(request.headers());

@@ -6,24 +6,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use http::Request;
+use axum::response::Response;
+use http::{HeaderValue, Request, header};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::crowd::{Crowd, Visit};
+use super::problem::Limit;
+use super::stall::StallGuard;
 use super::unread::LentBody;
+use super::unsent::{CountedBody, Exchange};
+use crate::descriptors::Shares;
 use crate::listener::Listener;
 use crate::tls::{Stream, Tls};
 
 /// A firm sends all its transactions down one connection, and each waits a wide-area round trip.
 const STREAMS_MAX: u32 = 16_384;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// So much of a body can pile up before its token has been checked.
+const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+/// Beyond what is in flight. The kernel would take megabytes for a client that does not read.
+const SOCKET_UNSENT_BYTES_MAX: u32 = 256 << 10;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
 /// It also ends an idle HTTP/1.1 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -31,12 +41,13 @@ const PING_AFTER: Duration = Duration::from_secs(30);
 const HTTP2_PREFACE: &[u8; 24] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 pub async fn serve(listener: Listener, tls: Option<Tls>, api: Arc<Api>) {
+    let nodes = api.config.nodes.len();
     let (router, crowd) = (super::routes::router(api), Arc::<Crowd>::default());
     loop {
         let (socket, place) = listener.accept().await;
         let Ok(address) = socket.peer_addr() else { continue };
-        let (router, tls, visit) =
-            (router.clone(), tls.clone(), Arc::new(crowd.enter(address.ip())));
+        let visit = Arc::new(crowd.enter(address, Shares::current(nodes).clients));
+        let (router, tls) = (router.clone(), tls.clone());
         tokio::spawn(async move {
             tokio::select! {
                 () = visit.dismissed() => {}
@@ -45,12 +56,16 @@ pub async fn serve(listener: Listener, tls: Option<Tls>, api: Arc<Api>) {
             }
             drop(place);
         });
+        // Whoever has just made way must close its socket before the next is opened.
+        tokio::task::yield_now().await;
     }
 }
 
 /// With whether the client speaks HTTP/2.
 async fn open(socket: TcpStream, tls: Option<Tls>) -> io::Result<(Stream, bool)> {
     socket.set_nodelay(true)?;
+    // Not every kernel has it, and the connection works without.
+    let _ = SockRef::from(&socket).set_tcp_notsent_lowat(SOCKET_UNSENT_BYTES_MAX);
     match tls {
         Some(tls) => tls.accept_client(socket).await,
         None => opens_as_http2(&socket).await.map(|is_http2| (Box::new(socket) as _, is_http2)),
@@ -64,12 +79,18 @@ async fn serve_connection(
     visit: Arc<Visit>,
 ) -> io::Result<()> {
     let (stream, is_http2) = timeout(HEADER_TIMEOUT, open(socket, tls)).await??;
-    let (stream, router) = (TokioIo::new(stream), TowerToHyperService::new(router));
+    let (stream, router) =
+        (TokioIo::new(StallGuard::new(stream)), TowerToHyperService::new(router));
     let served = if is_http2 {
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(visit.clone());
             let (answer, visit) = (router.call(request), visit.clone());
-            async move { answer.await.inspect(|_| visit.count_answer()) }
+            let exchange = visit.begin_exchange();
+            async move {
+                let Ok(answer) = answer.await;
+                visit.count_answer();
+                Ok::<_, Infallible>(counted(answer, exchange, &visit))
+            }
         });
         http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
@@ -78,6 +99,7 @@ async fn serve_connection(
             // A client that gives up on all its requests at once is not attacking.
             .max_pending_accept_reset_streams(STREAMS_MAX as usize)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .max_header_list_size(HEADER_BYTES_MAX)
             .serve_connection(stream, service)
             .await
@@ -86,20 +108,32 @@ async fn serve_connection(
             request.extensions_mut().insert(visit.clone());
             let request = request.map(LentBody::new);
             let (body, answer) = (request.body().clone(), router.call(request));
+            let (exchange, visit) = (visit.begin_exchange(), visit.clone());
             async move {
                 let Ok(mut answer) = answer.await;
                 body.finish(&mut answer).await;
-                Ok::<_, Infallible>(answer)
+                if answer.extensions().get() == Some(&Limit::ConnectionQuota) {
+                    let close = HeaderValue::from_static("close");
+                    answer.headers_mut().insert(header::CONNECTION, close);
+                }
+                Ok::<_, Infallible>(counted(answer, exchange, &visit))
             }
         });
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
-            .max_buf_size(4 * HEADER_BYTES_MAX as usize)
+            // Otherwise an answer may be copied to a buffer, where it is no longer counted.
+            .writev(true)
+            .max_buf_size(2 * HEADER_BYTES_MAX as usize)
             .serve_connection(stream, service)
             .await
     };
     served.map_err(io::Error::other)
+}
+
+fn counted(answer: Response, exchange: Exchange, visit: &Visit) -> Response<CountedBody> {
+    visit.make_room_for_answer();
+    answer.map(|body| exchange.answer_with(body))
 }
 
 /// Hyper can tell the versions apart itself, but would wait for ever on a silent client.

@@ -174,7 +174,7 @@ fn credentials(api: &Api, catalog: &Catalog) -> impl Iterator<Item = Credential>
 }
 
 /// A name must be able to follow the `@` of an id, and must not hold one.
-fn check_names(names: &[String]) -> Result<(), Problem> {
+pub fn check_names(names: &[String]) -> Result<(), Problem> {
     let is_name = |name: &String| {
         (1..=NAME_BYTES_MAX).contains(&name.len())
             && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
@@ -192,6 +192,6 @@ fn cluster_time(api: &Api) -> Result<Time, Problem> {
     Ok(touch.time + clock::now().since(touch.at))
 }
 
-fn id_of(hash: &Digest) -> String {
+pub fn id_of(hash: &Digest) -> String {
     hex::encode(&hash.0[..ID_BYTES])
 }

@@ -8,12 +8,12 @@ use hopwire_controller::Rank;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::lock;
+use crate::api::problem::RETRY_AFTER_SECONDS_MAX;
 
 /// How often the first in line looks for room.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A caller is within its share when none of its requests has been turned away for this long.
 const REOPENS_AFTER: Duration = Duration::from_secs(1);
-const RETRY_AFTER_SECONDS_MAX: u64 = 4;
 
 #[derive(Default)]
 pub struct Line {
@@ -41,7 +41,7 @@ impl Line {
     /// The longer an overload has lasted, the longer it is likely to.
     pub fn retry_after_seconds(&self) -> u16 {
         let lasted = self.closed_since().map_or(0, |since| since.elapsed().as_secs());
-        (1 + lasted / 4).min(RETRY_AFTER_SECONDS_MAX) as u16
+        (1 + lasted / 4).min(RETRY_AFTER_SECONDS_MAX.into()) as u16
     }
 
     /// Gets to the front, and there tries until it has a rank that passes, or time is up.
