@@ -338,6 +338,11 @@ def overloaded_names_a_controller_that_does_not_exist(record):
 
 
 @breaks(service.aborts_name_their_cause)
+def overloaded_names_a_limit_that_does_not_exist(record):
+    abort_last_send(record, "overloaded", "1", controller=0, limit="patience")
+
+
+@breaks(service.aborts_name_their_cause)
 def overloaded_does_not_say_when_to_return(record):
     abort_last_send(record, "overloaded", controller=0)
 

@@ -5,6 +5,7 @@ from collections import defaultdict
 OUTCOMES = {200: "committed", 422: "refused", 429: "aborted", 503: "aborted", 504: "unknown"}
 OUTCOMES |= dict.fromkeys([400, 401, 403, 404, 409, 413], "rejected")
 ABORT_CODES = ("contended", "unreachable", "overloaded", "not_ready")
+LIMITS = ("fuel_quota", "memory_quota", "connection_quota", "disk_space")
 
 
 def clear_answers(evidence):
@@ -27,6 +28,9 @@ def aborts_name_their_cause(evidence):
             yield body.get("controller", "missing") in controllers, "it names no controller, nor the directory", call
         if code == "overloaded":
             yield call.get("retry_after") in ("1", "2", "3", "4"), "no `Retry-After` of 1 to 4 s", call
+        if "limit" in body:
+            allowed = ("disk_space",) if call["caller"] == "operator" else LIMITS
+            yield code == "overloaded" and body["limit"] in allowed, "it names a limit that cannot apply", call
         if code == "contended" and call["caller"] == "operator":
             yield bool(body.get("object")), "it names no object", call
 

@@ -102,6 +102,14 @@ def test_resends_to_an_overloaded_cluster_stop_when_the_budget_is_spent() -> Non
     assert 300 < len(keys) < 550
 
 
+def test_a_quota_is_named() -> None:
+    over: Answer = (429, {**OVERLOADED[1], "limit": "fuel_quota"}, OVERLOADED[2])
+    with serve(over) as (url, _), Client(url, "t", patience=0.5) as client:
+        with pytest.raises(Aborted) as raised:
+            client.send("a:b", "m")
+        assert raised.value.limit == "fuel_quota"
+
+
 def test_one_nodes_trouble_does_not_delay_a_resend_to_another() -> None:
     with serve(CUT_OFF, COMMITTED) as (url, _), Client([url, url], "t") as client:
         client.send("a:b", "m")

@@ -11,6 +11,8 @@ export class HopwireError extends Error {
   object?: string;
   /** The controller at fault, where one is known. Null stands for the directory. */
   controller?: number | null;
+  /** With `overloaded`: `fuel_quota`, `memory_quota`, `connection_quota` or `disk_space`. */
+  limit?: string;
 
   constructor(code: string, message: string) {
     super(message ? `${message} (${code})` : code);

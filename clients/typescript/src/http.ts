@@ -22,6 +22,7 @@ interface Problem {
   message?: string;
   object?: string;
   controller?: number | null;
+  limit?: string;
   historyId?: string;
 }
 
@@ -35,13 +36,13 @@ const FAILURES = new Map<string, typeof HopwireError>([
 export function success({ status, body }: Response): object {
   const found = decodeObject(body);
   if (status === 200 && found) return found;
-  const { outcome, code, message = "", object, controller, historyId }: Problem = found ?? {};
+  const { outcome, code, message = "", object, controller, limit, historyId }: Problem = found ?? {};
   // Only a node's own word proves that nothing was applied: a proxy's 503 does not.
   const failure =
     outcome && code
       ? new (FAILURES.get(outcome) ?? Unknown)(code, message)
       : new Unknown("no_answer", `HTTP ${status}, and not from a Hopwire node`);
-  throw Object.assign(failure, { status, object, controller }, historyId && { historyId });
+  throw Object.assign(failure, { status, object, controller, limit }, historyId && { historyId });
 }
 
 export function path(segments: string[], query: Record<string, unknown> = {}): string {

@@ -84,6 +84,13 @@ test("resends to an overloaded cluster stop when the budget is spent", async () 
   assert.ok(keys.length > 300 && keys.length < 550, `${keys.length} sends`);
 });
 
+test("a quota is named", async () => {
+  const over = '{"outcome":"aborted","code":"overloaded","limit":"fuel_quota"}';
+  const { url } = await serve([[429, over, { "retry-after": "1" }]]);
+  const sent = new Client({ urls: url, token, patienceMs: 500 }).send("a:b", "m");
+  await assert.rejects(sent, { name: "Aborted", limit: "fuel_quota" });
+});
+
 test("one node's trouble does not delay a resend to another", async () => {
   const { url } = await serve([CUT_OFF, COMMITTED]);
   await new Client({ urls: [url, url], token }).send("a:b", "m");

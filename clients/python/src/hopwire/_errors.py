@@ -12,6 +12,8 @@ class HopwireError(Exception):
     object: str | None = None
     #: The controller at fault, where one is known.
     controller: int | None = None
+    #: With `overloaded`: `fuel_quota`, `memory_quota`, `connection_quota` or `disk_space`.
+    limit: str | None = None
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)

@@ -46,6 +46,7 @@ class Response:
             sort = _FAILURES.get(str(body["outcome"]), Unknown)
             failure = sort(body["code"], body.get("message", ""))
             failure.object, failure.controller = body.get("object"), body.get("controller")
+            failure.limit = body.get("limit")
             if isinstance(failure, Refused):
                 failure.history_id = body["history_id"]
         else:

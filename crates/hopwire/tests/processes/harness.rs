@@ -58,6 +58,11 @@ impl TestCluster {
         Self { cluster, client, _dir: dir, _turn }
     }
 
+    /// The smallest cluster there is.
+    pub async fn start_small() -> Self {
+        Self::start_shaped(Shape { controllers: 1, ..Shape::default() }).await
+    }
+
     /// With the program in `tests/probe` deployed.
     pub async fn start_with_probe() -> Self {
         static MODULE: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -78,6 +83,15 @@ impl TestCluster {
 
     pub fn names(&self) -> Vec<String> {
         self.manifest().nodes.into_iter().map(|node| node.name).collect()
+    }
+
+    /// A new token for the member `name`.
+    pub async fn token_for(&self, name: &str) -> String {
+        self.client.issue_tokens("member", &[name], None).await.unwrap().remove(0).token
+    }
+
+    pub fn log_of(&self, name: &str) -> String {
+        fs::read_to_string(self.folder().log_path(name)).unwrap_or_default()
     }
 
     /// An id that starts with `prefix` and belongs to `controller`.
@@ -168,7 +182,7 @@ impl Drop for TestCluster {
             return self.assert_no_node_stopped();
         }
         for name in self.names() {
-            let log = fs::read_to_string(self.folder().log_path(&name)).unwrap_or_default();
+            let log = self.log_of(&name);
             let lines: Vec<_> = log.lines().collect();
             eprintln!("--- {name}\n{}", lines[lines.len().saturating_sub(12)..].join("\n"));
         }

@@ -1,0 +1,164 @@
+//! With no quota set, one member or stranger still cannot stop the others.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use hopwire_client::{Client, Outcome, fresh_key};
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+
+use crate::harness::{TestCluster, committed, compile, eventually, replicas};
+use crate::raw::{self, Raw};
+
+const NODE: &str = "c0-a";
+
+/// Any member can make any mill work hard, or grow.
+pub const MILL: &str = r#"
+@object class Mill {
+  turns: i64 = 0;
+  load: string = "";
+  uses: Tally = new Tally();
+
+  @create open(bytes: i32): void { this.load = "x".repeat(bytes); }
+  @message("members") use(): void { this.uses.add(1); }
+  @message("members") grind(rounds: i32): i64 { return grind(rounds); }
+  @message("members") turn(rounds: i32): void { this.turns += 1 + (grind(rounds) & 1); }
+}
+
+function grind(rounds: i32): i64 {
+  let value: i64 = 1;
+  for (let round = 0; round < rounds; round++) value = value * 31 + round;
+  return value;
+}
+"#;
+
+pub async fn start_with_mills(bytes: usize) -> TestCluster {
+    let module = compile(MILL);
+    let cluster = TestCluster::start_small().await;
+    cluster.client.deploy(module).await.unwrap();
+    cluster.commit("mill:theirs", "open", json!({"bytes": bytes})).await;
+    cluster.commit("mill:ours", "open", json!({"bytes": 0})).await;
+    cluster
+}
+
+fn peak_megabytes(cluster: &TestCluster) -> u64 {
+    let pid = cluster.manifest().node(NODE).unwrap().pid;
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+}
+
+async fn term(cluster: &TestCluster) -> u64 {
+    let nodes = cluster.survey().await.into_iter().filter(|node| node.controller.is_some());
+    nodes.filter_map(|node| node.rest["consensus"]["term"].as_u64()).max().unwrap()
+}
+
+#[tokio::test]
+async fn bodies_of_any_shape_take_little_memory() {
+    let cluster = TestCluster::start_small().await;
+    let (token, before) = (cluster.token_for("mallory").await, peak_megabytes(&cluster));
+    let nested = |depth: usize| "[".repeat(depth) + &"]".repeat(depth);
+    for (element, count) in [(nested(100), 1300), ("0".into(), 130_000)] {
+        let body = format!(r#"{{"to": [{}]}}"#, vec![element; count].join(","));
+        let request = raw::request("POST /v1/objects/account:x/pay", &token, &body);
+        let (most, last) = request.split_at(request.len() - 1);
+        let mut clients: Vec<_> = (0..100).map(|_| Raw::connect(&cluster, NODE)).collect();
+        // So that they all arrive together.
+        for part in [most, last] {
+            clients.iter_mut().for_each(|client| client.write(part));
+        }
+        clients.iter_mut().for_each(|client| assert!(client.read().status >= 400));
+    }
+    let growth = peak_megabytes(&cluster) - before;
+    assert!(growth < 200, "it grew by {growth} MB");
+}
+
+#[tokio::test]
+async fn answers_that_are_never_read_take_little_memory() {
+    const STREAMS: u32 = 16_000;
+    let cluster = TestCluster::start_small().await;
+    let (token, before) = (cluster.token_for("mallory").await, peak_megabytes(&cluster));
+    let requests = raw::deaf_requests("/openapi.json", &token, STREAMS);
+    let mut clients: Vec<_> = (0..40).map(|_| Raw::connect(&cluster, NODE)).collect();
+    for client in &mut clients {
+        client.write(&requests);
+        client.skip_heads(STREAMS);
+    }
+    let growth = peak_megabytes(&cluster) - before;
+    assert!(growth < 300, "it grew by {growth} MB");
+    committed(cluster.client_of(NODE).send("account:a", "open", &json!({"balance": 1})).await);
+}
+
+#[tokio::test]
+async fn idle_connections_leave_a_node_enough_files() {
+    const FILES: usize = 400;
+    let cluster = TestCluster::start_small().await;
+    cluster.kill(NODE).unwrap();
+    let limited =
+        ["sh", "-c", &format!(r#"ulimit -n {FILES} && exec "$@""#), "sh"].map(String::from);
+    cluster.restart_with(NODE, |command| drop(command.splice(..0, limited))).unwrap();
+    cluster.wait_ready().await.unwrap();
+    let ask = raw::request("GET /v1/objects/a:b/owner", &cluster.token_for("mallory").await, "");
+    let mut idle = Vec::new();
+    for _ in 0..FILES {
+        let mut member = Raw::connect(&cluster, NODE);
+        member.write(&ask);
+        let told = member.read();
+        assert!(told.status == 200 || told.body["limit"] == "connection_quota", "{}", told.body);
+        idle.extend([member, Raw::connect(&cluster, NODE)]);
+    }
+
+    let mut rival = Raw::connect(&cluster, NODE);
+    rival.write(raw::request("GET /v1/now", &cluster.token_for("acme").await, ""));
+    assert_eq!(rival.read().status, 200);
+    let pid = cluster.manifest().node(NODE).unwrap().pid;
+    let open = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
+    assert!(open < FILES - 100, "{open} files are open");
+}
+
+/// One member keeps many of these open at every replica, while another sends light ones.
+async fn check_heavy_sends(bytes: usize, message: &'static str, arguments: Value) {
+    let cluster = start_with_mills(bytes).await;
+    let (mallory, acme) = (cluster.token_for("mallory").await, cluster.token_for("acme").await);
+    let (before, settled) = (term(&cluster).await, Arc::new(AtomicUsize::new(0)));
+    let mut flood = JoinSet::new();
+    for node in replicas(0) {
+        let client: Client = cluster.client_of(&node).with_token(&mallory).unwrap();
+        for _ in 0..300 {
+            let (client, arguments, settled) = (client.clone(), arguments.clone(), settled.clone());
+            flood.spawn(async move {
+                loop {
+                    match client.send_once("mill:theirs", message, &arguments, &fresh_key()).await {
+                        Outcome::Committed(_) => drop(settled.fetch_add(1, Relaxed)),
+                        _ => tokio::time::sleep(std::time::Duration::from_millis(500)).await,
+                    }
+                }
+            });
+        }
+    }
+    let has_settled = |count| (settled.load(Relaxed) >= count).then_some(());
+    eventually("a heavy commit", async || has_settled(1)).await;
+    let acme = cluster.client_of(NODE).with_token(&acme).unwrap();
+    for _ in 0..30 {
+        committed(acme.send_once("mill:ours", "use", &json!({}), &fresh_key()).await);
+    }
+    eventually("more heavy commits", async || has_settled(10)).await;
+    flood.shutdown().await;
+    assert_eq!(term(&cluster).await, before, "a leader was unseated");
+}
+
+#[tokio::test]
+async fn programs_that_burn_much_fuel_unseat_no_leader_and_starve_no_firm() {
+    check_heavy_sends(0, "grind", json!({"rounds": 1_000_000})).await;
+}
+
+#[tokio::test]
+async fn heavy_programs_that_run_again_at_the_owner_do_neither() {
+    check_heavy_sends(0, "turn", json!({"rounds": 1_000_000})).await;
+}
+
+#[tokio::test]
+async fn small_adds_to_a_large_object_do_neither() {
+    check_heavy_sends(250_000, "use", json!({})).await;
+}
