@@ -25,6 +25,12 @@ impl Client {
         self.request_patiently(Method::PUT, &path, body.into()).await?.success().map(drop)
     }
 
+    /// Lets the cluster's time follow the wall clocks up to `to`, which is in RFC 3339.
+    pub async fn allow_leap(&self, to: &str) -> Result<(), Error> {
+        let body = json!({"to": to}).to_string();
+        self.request_patiently(Method::PUT, "/v1/time/leap", body.into()).await?.success().map(drop)
+    }
+
     /// Every node's role and health.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
         self.fetch("/v1/cluster").await?.success()?.json()

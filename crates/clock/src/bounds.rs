@@ -1,10 +1,12 @@
 //! What a node knows of one witness's time.
 
+use std::cmp::{max_by_key, min_by_key};
+
 use hopwire_model::{Moment, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::DRIFT_LIMIT_PPM;
 use crate::dial::STEERING_LIMIT_PPM;
+use crate::{DRIFT_LIMIT_PPM, LEASE};
 
 /// A witness's time gains or loses at most `SPREAD / SCALE`, 732 ppm, on a node's own clock.
 const SPREAD: i128 = 3;
@@ -24,7 +26,15 @@ pub struct Reading {
     pub ceiling: Time,
 }
 
-/// Two lines over a node's own clock, between which a witness's time lies until `expires`.
+impl Reading {
+    /// When the witness asked for this ceiling. It has since applied all that the directory's log
+    /// held then.
+    pub fn reserved_at(&self) -> Time {
+        self.ceiling - LEASE
+    }
+}
+
+/// Two lines over a node's own clock, between which a witness's time lies until they expire.
 ///
 /// All upper lines have one slope and all lower lines another. So a line is just its intercept,
 /// and the best of many samples is a minimum and a maximum: each side keeps the one trip that met
@@ -32,58 +42,69 @@ pub struct Reading {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bounds {
     lower_intercept: i128,
-    upper_intercept: i128,
-    ceiling: Time,
-    expires: Moment,
+    tightest: UpperLine,
+    /// Takes over when the tightest expires.
+    longest_lived: UpperLine,
     pub heard: Moment,
     pub samples: u32,
+}
+
+/// It expires with its own sample, and later ones do not prolong it. If our clock has stood still
+/// since, it is too low, and perhaps by too little for any poll to prove.
+#[derive(Clone, Copy, Debug)]
+struct UpperLine {
+    intercept: i128,
+    expires: Moment,
 }
 
 impl Bounds {
     /// The witness showed its time at some instant between `sent` and `received`.
     pub fn from_round_trip(sent: Moment, reading: Reading, received: Moment) -> Self {
         let shown = i128::from(reading.shown.0);
-        let upper_intercept = shown + MARGIN_NANOS - at_fastest(sent);
+        let intercept = shown + MARGIN_NANOS - at_fastest(sent);
+        let upper = UpperLine { intercept, expires: expiry(intercept, reading.ceiling) };
         Self {
             lower_intercept: shown - MARGIN_NANOS - at_slowest(received),
-            upper_intercept,
-            ceiling: reading.ceiling,
-            expires: expiry(upper_intercept, reading.ceiling),
+            tightest: upper,
+            longest_lived: upper,
             heard: received,
             samples: 1,
         }
     }
 
     /// What both say together, or `None` if they cannot both be right. Neither may have expired.
-    pub fn intersect(self, newer: Self) -> Option<Self> {
-        let upper_intercept = self.upper_intercept.min(newer.upper_intercept);
-        let ceiling = self.ceiling.max(newer.ceiling);
+    pub fn intersect(self, sample: Self) -> Option<Self> {
+        let (now, new) = (sample.heard, sample.tightest);
         let both = Self {
-            lower_intercept: self.lower_intercept.max(newer.lower_intercept),
-            upper_intercept,
-            ceiling,
-            expires: expiry(upper_intercept, ceiling),
-            heard: newer.heard,
+            lower_intercept: self.lower_intercept.max(sample.lower_intercept),
+            tightest: min_by_key(new, self.upper_line(now), |line| line.intercept),
+            longest_lived: max_by_key(self.longest_lived, new, |line| line.expires),
+            heard: now,
             samples: self.samples.saturating_add(1),
         };
-        (both.lower(both.heard) <= both.upper(both.heard)).then_some(both)
+        (both.lower(now) <= both.upper(now)).then_some(both)
     }
 
     #[inline]
     pub fn holds_at(&self, now: Moment) -> bool {
-        now < self.expires
+        now < self.longest_lived.expires
     }
 
     /// Meaningless once the bounds have expired.
     #[inline]
     pub fn upper(&self, now: Moment) -> Time {
-        Time(saturate(self.upper_intercept + at_fastest(now)))
+        Time(saturate(self.upper_line(now).intercept + at_fastest(now)))
+    }
+
+    #[inline]
+    fn upper_line(&self, now: Moment) -> UpperLine {
+        if now < self.tightest.expires { self.tightest } else { self.longest_lived }
     }
 
     /// Stops rising at expiry, below the ceiling. It stays true, since a witness never goes back.
     #[inline]
     pub fn lower(&self, now: Moment) -> Time {
-        Time(saturate(self.lower_intercept + at_slowest(now.min(self.expires))))
+        Time(saturate(self.lower_intercept + at_slowest(now.min(self.longest_lived.expires))))
     }
 
     /// The best guess, which is right if the fastest trips out and back took equally long.

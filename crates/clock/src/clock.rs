@@ -72,7 +72,7 @@ impl Clock {
     }
 
     /// How often a reading has proved the bounds wrong. Above zero, some monotonic clock has
-    /// broken the drift limit.
+    /// stood still or broken the drift limit.
     pub fn contradictions(&self) -> u64 {
         self.contradictions
     }
@@ -187,6 +187,17 @@ mod tests {
         assert_eq!((clock.upper(at(102)), clock.contradictions()), (None, 1));
         poll_two(&mut clock, 200, 600, 202);
         assert!(clock.upper(at(202)) > Some(reading(600).shown));
+    }
+
+    #[test]
+    fn a_loss_of_time_too_small_to_prove_is_gone_within_a_lease() {
+        let (mut clock, lost) = (Clock::new(0), 55);
+        poll_two(&mut clock, 0, 30, 60);
+        for sent in (250..=6_000).step_by(250) {
+            poll_two(&mut clock, sent, sent + lost + 30, sent + 60);
+        }
+        assert_eq!(clock.contradictions(), 0);
+        assert!(clock.upper(at(6_060)) > Some(reading(6_060 + lost).shown));
     }
 
     #[test]

@@ -2,6 +2,8 @@
 
 use hopwire_model::{Moment, Time};
 
+use crate::nanos_ahead;
+
 /// Above the drift limit, so that steering can hold any clock to the others'. Every node's bounds
 /// must allow for it, so more would lengthen the wait of every commit.
 pub(crate) const STEERING_LIMIT_PPM: i64 = 300;
@@ -27,10 +29,11 @@ impl Dial {
         Time(self.shown_then.0.saturating_add(elapsed.saturating_add_signed(correction as i64)))
     }
 
-    /// Changes the rate, never the time shown.
-    pub fn steer_toward(&mut self, target: Time, now: Moment) {
+    /// Changes the rate, never the time shown. The witnesses all add about the same `bias_ppm`, so
+    /// it moves the cluster's time and does not part them.
+    pub fn steer_toward(&mut self, target: Time, bias_ppm: i64, now: Moment) {
         let shown = self.shows(now);
-        let wanted_ppm = target.0.wrapping_sub(shown.0).cast_signed() / GAP_NANOS_PER_PPM;
+        let wanted_ppm = nanos_ahead(target, shown) / GAP_NANOS_PER_PPM + bias_ppm;
         *self = Self {
             since: now.max(self.since),
             shown_then: shown,

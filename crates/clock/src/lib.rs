@@ -16,11 +16,17 @@
 //! reaches that ceiling. So a witness that has reached its ceiling, or has been silent for a whole
 //! lease, is bound by no reading anywhere. It may then set itself to any time above the ceiling,
 //! and it picks the time that the others show. That is how a witness starts, restarts, and mends
-//! itself when it is far off.
+//! itself when it is far off, and how all three leap when the wall clocks are far ahead.
+//!
+//! **A clock that stands still,** as when a hypervisor pauses a machine, breaks the first
+//! assumption. That machine's `upper` is then too low for up to a lease, and it cannot tell, so
+//! whatever must follow real time takes the later `upper` of two machines. A witness that stood
+//! still is outvoted by the other two, as long as they agree.
 
 mod bounds;
 mod clock;
 mod dial;
+mod offset;
 mod peers;
 mod roster;
 mod walls;
@@ -28,10 +34,13 @@ mod witness;
 
 use std::time::Duration;
 
+use hopwire_model::Time;
+
 pub use bounds::Reading;
 pub use clock::{Clock, PollId};
+pub use offset::WallOffset;
 pub use roster::{Motion, Roster};
-pub use witness::{Report, Witness, WitnessEvent};
+pub use witness::{Witness, WitnessEvent};
 
 /// How far from true time a monotonic clock may run, in parts per million.
 pub const DRIFT_LIMIT_PPM: u32 = 200;
@@ -43,9 +52,17 @@ pub const LEASE: Duration = Duration::from_secs(6);
 /// How often a node polls the witnesses. Bounds widen by 0.4 ms between two polls.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The furthest that cluster time follows the wall clocks without an operator's word.
+pub const LEAP_MAX: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
 const WITNESSES: usize = hopwire_model::REPLICAS as usize;
 
 /// Of three values, the one that a majority is at or above, and a majority at or below.
 fn median<T: Ord + Copy>([a, b, c]: [T; WITNESSES]) -> T {
     a.min(b).max(a.max(b).min(c))
+}
+
+/// Negative if `time` is behind.
+fn nanos_ahead(time: Time, of: Time) -> i64 {
+    (i128::from(time.0) - i128::from(of.0)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }

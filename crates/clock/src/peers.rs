@@ -32,10 +32,12 @@ impl Peers {
     }
 
     /// Where a witness that may not go below `floor` starts; `None` if it had better wait.
-    /// It follows the earlier of two, so that one which has run ahead gains no majority.
+    /// It follows the later of two: the earlier may have stood still, and must gain no majority.
     pub fn starting_time(&self, floor: Time) -> Option<Time> {
-        let well_known = self.speaking.iter().filter(|peer| peer.samples >= SAMPLES_TO_START);
-        let present = well_known.map(|peer| peer.middle(self.now)).min()?;
+        if self.speaking.iter().any(|peer| peer.samples < SAMPLES_TO_START) {
+            return None;
+        }
+        let present = self.speaking.iter().map(|peer| peer.middle(self.now)).max()?;
         // A lone peer tells no time without us. Rather than wait long, have it come to us.
         let must_lead = self.speaking.len() == 1 && floor.since(present) > LEASE;
         (present >= floor || must_lead).then_some(present.max(floor))
@@ -48,6 +50,11 @@ impl Peers {
         let times = near.map(|peer| peer.middle(self.now));
         let (earliest, latest) = times.fold((own, own), |(low, high), t| (low.min(t), high.max(t)));
         Time(earliest.0.midpoint(latest.0))
+    }
+
+    /// Whether a majority shows about `own`.
+    pub fn second(&self, own: Time) -> bool {
+        self.speaking.iter().any(|peer| self.compare(peer, own).is_eq())
     }
 
     /// Whether `own` is the time that should give way. Between just two witnesses that

@@ -1,9 +1,12 @@
 //! What the witnesses keep in the directory's log, because their own disks may lie.
 
+use std::time::Duration;
+
 use hopwire_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::{LEASE, WITNESSES};
+use crate::walls::AGREEMENT;
+use crate::{LEAP_MAX, LEASE, WITNESSES};
 
 /// Who sits in each witness's seat, and how high a time may have been shown from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,9 +14,13 @@ pub struct Roster {
     pub(crate) seats: [Seat; WITNESSES],
     /// Counts the reservations granted to anyone.
     pub(crate) grants: u64,
-    /// The highest time that a witness has started from with nobody to follow. Nodes may have
+    /// The highest time that a witness has started from without following another. Nodes may have
     /// built on it, so the others must come up to it even if they never hear that witness.
-    pub(crate) cold_start: Time,
+    pub(crate) least_time: Time,
+    /// The latest. Each witness makes it when its lease has run out.
+    pub(crate) leap: Leap,
+    /// An operator's word that the wall clocks may be followed up to this time.
+    leap_allowed_to: Time,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,8 +44,23 @@ pub(crate) struct Life {
 pub struct Motion {
     pub(crate) seat: u8,
     pub(crate) life: Life,
-    /// `None` takes the seat, after which earlier holders are granted nothing.
-    pub(crate) reservation: Option<Reservation>,
+    pub(crate) wish: Wish,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wish {
+    /// After this, earlier holders are granted nothing.
+    TakeSeat,
+    Reserve(Reservation),
+    Leap(Leap),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Leap {
+    pub number: u64,
+    pub by: Duration,
+    /// The time shown when the wall clocks were that far ahead.
+    pub from: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,16 +70,19 @@ pub(crate) struct Reservation {
     /// Set by a witness that has nobody to follow: grant this only if the count of grants is
     /// still the same. Of several that start together, one wins and the others follow it.
     pub if_grants: Option<u64>,
+    /// Whether it starts from a time that it did not take from another witness.
+    pub leads: bool,
 }
 
 impl Roster {
     pub fn apply(&mut self, motion: Motion) {
+        let highest_ceiling = self.highest_ceiling();
         let Some(seat) = self.seats.get_mut(usize::from(motion.seat)) else { return };
-        match motion.reservation {
-            None if motion.life.generation == seat.holder.generation + 1 => {
+        match motion.wish {
+            Wish::TakeSeat if motion.life.generation == seat.holder.generation + 1 => {
                 *seat = Seat { holder: motion.life, granted: 0, ceiling: seat.ceiling };
             }
-            Some(reservation)
+            Wish::Reserve(reservation)
                 if motion.life == seat.holder
                     && reservation.number > seat.granted
                     && reservation.if_grants.is_none_or(|grants| grants == self.grants) =>
@@ -65,12 +90,33 @@ impl Roster {
                 seat.granted = reservation.number;
                 seat.ceiling = seat.ceiling.max(reservation.ceiling);
                 self.grants += 1;
-                if reservation.if_grants.is_some() {
-                    self.cold_start = self.cold_start.max(reservation.ceiling - LEASE);
+                if reservation.leads {
+                    self.least_time = self.least_time.max(reservation.ceiling - LEASE);
                 }
+            }
+            // A late one could repeat a leap that a cold start has made meanwhile.
+            Wish::Leap(leap)
+                if leap.number == self.leap.number + 1
+                    && highest_ceiling.since(leap.from) < LEASE + AGREEMENT =>
+            {
+                self.leap = leap;
             }
             _ => {}
         }
+    }
+
+    /// The cluster's time as far as the log shows it, which is the same on every replica.
+    pub fn logged_time(&self) -> Time {
+        self.highest_ceiling() - LEASE
+    }
+
+    pub fn allow_leap_to(&mut self, time: Time) {
+        self.leap_allowed_to = time;
+    }
+
+    /// How far the wall clocks may be followed from `time`.
+    pub(crate) fn furthest_leap(&self, time: Time) -> Time {
+        self.leap_allowed_to.max(time + LEAP_MAX)
     }
 
     pub(crate) fn highest_ceiling(&self) -> Time {

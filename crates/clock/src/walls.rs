@@ -1,4 +1,6 @@
-//! The one use of wall clocks: choosing a time to start from when no witness has one.
+//! What the nodes' wall clocks say. Order never depends on them, only how near to true time the
+//! cluster's time is. Time can never be taken back, so they are believed less the further ahead
+//! they are.
 
 use std::time::Duration;
 
@@ -7,36 +9,63 @@ use hopwire_model::{Moment, Time};
 use crate::{WITNESSES, median};
 
 /// Two wall clocks this close vouch for each other.
-const AGREEMENT: Duration = Duration::from_secs(1);
+pub(crate) const AGREEMENT: Duration = Duration::from_secs(1);
 /// How long two that disagree wait for the third.
 const PATIENCE: Duration = Duration::from_secs(2);
 const FRESH_FOR: Duration = Duration::from_secs(2);
+/// So much passes in any restart, and two of the witnesses' clocks are enough to say so.
+const RESTART_TAKES: Duration = Duration::from_secs(10);
 
-/// The latest word of each witness's wall clock.
-#[derive(Debug, Default)]
+/// The latest word of each node's wall clock, the witnesses' first.
+#[derive(Debug)]
 pub(crate) struct Walls {
-    heard: [Option<(Time, Moment)>; WITNESSES],
+    heard: Vec<Option<(Time, Moment)>>,
 }
 
 impl Walls {
-    pub fn record(&mut self, witness: u8, wall: Time, now: Moment) {
-        if let Some(heard) = self.heard.get_mut(usize::from(witness)) {
+    pub fn new(nodes: usize) -> Self {
+        Self { heard: vec![None; nodes.max(WITNESSES)] }
+    }
+
+    pub fn record(&mut self, node: usize, wall: Time, now: Moment) {
+        if let Some(heard) = self.heard.get_mut(node) {
             *heard = Some((wall, now));
         }
     }
 
-    pub fn of(&self, witness: u8, now: Moment) -> Option<Time> {
-        let (wall, then) = self.heard[usize::from(witness)]?;
-        (now.since(then) < FRESH_FOR).then(|| wall + now.since(then))
+    /// Where to start when no witness has a time, and the cluster's had got to `last`, or to zero
+    /// if it is new. `None` if it had better wait. Starting behind is put right later.
+    pub fn cold_start(
+        &self,
+        last: Time,
+        furthest: Time,
+        waited: Duration,
+        now: Moment,
+    ) -> Option<Time> {
+        let walls = [0, 1, 2].map(|witness| self.of(witness, now));
+        let (earliest, middle, latest) =
+            (walls.into_iter().min()?, median(walls)?, walls.into_iter().max()??);
+        if earliest.is_none() && latest.since(middle) >= AGREEMENT && waited <= PATIENCE {
+            return None;
+        }
+        let all_agree = earliest.is_some_and(|earliest| latest.since(earliest) < AGREEMENT);
+        let is_believed = last == Time(0)
+            || middle.since(last) < RESTART_TAKES
+            || (all_agree && middle <= furthest);
+        Some(if is_believed { middle.max(last) } else { last })
     }
 
-    /// A time that no single clock can push ahead. Of two it is the earlier: time that starts
-    /// behind is put right at the next cold start, but time can never be taken back.
-    pub fn agreed(&self, waited: Duration, now: Moment) -> Option<Time> {
-        let walls = [0, 1, 2].map(|witness| self.of(witness, now));
-        let middle = median(walls)?;
-        let latest = walls.into_iter().max()??;
-        let settled = walls.iter().all(Option::is_some) || latest.since(middle) < AGREEMENT;
-        (settled || waited > PATIENCE).then_some(middle)
+    /// The time that more than half of all nodes agree on. One that is unheard agrees with nobody.
+    pub fn majority(&self, now: Moment) -> Option<Time> {
+        let mut walls: Vec<_> = (0..self.heard.len()).filter_map(|n| self.of(n, now)).collect();
+        walls.sort_unstable();
+        let half = self.heard.len() / 2;
+        let closest = walls.windows(half + 1).min_by_key(|most| most[half].since(most[0]))?;
+        (closest[half].since(closest[0]) < AGREEMENT).then_some(closest[half / 2])
+    }
+
+    fn of(&self, node: usize, now: Moment) -> Option<Time> {
+        let (wall, then) = self.heard[node]?;
+        (now.since(then) < FRESH_FOR).then(|| wall + now.since(then))
     }
 }

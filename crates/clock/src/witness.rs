@@ -5,20 +5,22 @@
 //!                       ▲                         │                     │
 //!                       └────────refused──────────┴───ceiling reached───┘
 //! ```
+//!
+//! One that reaches its ceiling with a leap to make has its time chosen, and is not silent.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hopwire_model::{Moment, Time};
+use hopwire_model::{Moment, NodeId, Time};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 
 use crate::dial::Dial;
+use crate::offset::Offset;
 use crate::peers::Peers;
-use crate::roster::{Life, Reservation};
+use crate::roster::{Leap, Life, Reservation, Wish};
 use crate::walls::Walls;
-use crate::{Clock, LEASE, Motion, POLL_INTERVAL, PollId, Reading, Roster};
+use crate::{Clock, LEASE, Motion, POLL_INTERVAL, PollId, Reading, Roster, WallOffset};
 
 /// Outlasts any lease of an earlier holder, by more than two clocks can drift apart meanwhile.
 const SILENCE: Duration = LEASE.saturating_add(Duration::from_millis(20));
@@ -29,16 +31,9 @@ const EAGER_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A peer that was granted a ceiling this recently is about to be heard from.
 const PEER_EXPECTED_FOR: Duration = Duration::from_millis(1_500);
 
-/// A witness's answer to another's poll.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Report {
-    reading: Option<Reading>,
-    wall: Option<Time>,
-}
-
 #[derive(Clone, Copy, Debug)]
 pub enum WitnessEvent {
-    /// Ask the other two witnesses for their [`Report`].
+    /// Ask the other two witnesses for their [`Reading`].
     Poll(PollId),
     /// Put this in the directory's log. It is asked for again if it gets lost.
     Propose(Motion),
@@ -74,6 +69,9 @@ pub struct Witness {
     reservations: u64,
     peers: Clock,
     walls: Walls,
+    offset: Option<Offset>,
+    /// The number of the latest leap that its dial need not make.
+    leaps: u64,
     /// The peers' ceilings as last seen in the roster, and when they changed.
     peer_ceilings: [Time; 2],
     peer_expected_until: Moment,
@@ -84,7 +82,7 @@ pub struct Witness {
 
 impl Witness {
     /// `seed` must differ each time a process starts.
-    pub fn new(seat: u8, seed: u64, now: Moment) -> Self {
+    pub fn new(seat: u8, nodes: usize, seed: u64, now: Moment) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         Self {
             seat,
@@ -94,7 +92,9 @@ impl Witness {
             last_dial: None,
             reservations: 0,
             peers: Clock::new(random.random()),
-            walls: Walls::default(),
+            walls: Walls::new(nodes),
+            offset: None,
+            leaps: 0,
             peer_ceilings: [Time(0); 2],
             peer_expected_until: now,
             next_poll: now,
@@ -109,26 +109,25 @@ impl Witness {
         Some(Reading { shown: dial.shows(now), ceiling }).filter(|reading| reading.shown < ceiling)
     }
 
-    pub fn report(&self, now: Moment) -> Report {
-        Report { reading: self.reading(now), wall: self.walls.of(self.seat, now) }
-    }
-
-    pub fn handle_report(&mut self, from: u8, poll: PollId, report: Report, now: Moment) {
-        if from == self.seat {
-            return;
-        }
-        if let Some(wall) = report.wall {
-            self.walls.record(from, wall, now);
-        }
-        if let Some(reading) = report.reading {
+    /// Takes another witness's answer to our poll.
+    pub fn handle_reading(&mut self, from: u8, poll: PollId, reading: Reading, now: Moment) {
+        if from != self.seat {
             self.peers.record(from, poll, reading, now);
             self.steer(now);
         }
     }
 
+    pub fn handle_wall(&mut self, node: NodeId, wall: Time, now: Moment) {
+        self.walls.record(usize::from(node.0), wall, now);
+    }
+
+    /// `None` unless most wall clocks agree, and this witness is in step with another.
+    pub fn wall_offset(&self) -> Option<WallOffset> {
+        self.offset.as_ref().map(Offset::describe)
+    }
+
     /// `roster` holds committed motions only, and is `None` until the replica has caught up.
-    pub fn advance(&mut self, now: Moment, wall: Time, roster: Option<&Roster>) {
-        self.walls.record(self.seat, wall, now);
+    pub fn advance(&mut self, now: Moment, roster: Option<&Roster>) {
         if let Some(roster) = roster {
             self.watch_peers(roster, now);
             self.phase = self.next_phase(roster, now);
@@ -138,6 +137,8 @@ impl Witness {
             let is_speaking = matches!(self.phase, Phase::Speaking { .. });
             self.next_poll = now + if is_speaking { POLL_INTERVAL } else { EAGER_POLL_INTERVAL };
             self.events.push_back(WitnessEvent::Poll(self.peers.begin_poll(now)));
+            self.offset = roster.and_then(|roster| self.measure_offset(roster, now));
+            self.propose_leap(now);
             self.steer(now);
         }
     }
@@ -169,6 +170,8 @@ impl Witness {
                 self.try_to_start(roster, now.since(free_at), now).unwrap_or(self.phase)
             }
             Phase::Starting { dial, reservation } if seat.granted == reservation.number => {
+                // If it followed a peer that had leapt, that leap is in the roster by now.
+                self.leaps = roster.leap.number;
                 Phase::Speaking { dial, ceiling: reservation.ceiling, renewal: None }
             }
             Phase::Starting { dial, reservation } => {
@@ -185,10 +188,14 @@ impl Witness {
                 (self.floor, self.last_dial) = (ceiling, Some(dial));
                 // If our clock misbehaved, samples taken meanwhile would mislead us again.
                 self.peers.forget();
-                Phase::Silent { free_at: now }
+                if roster.leap.number == self.leaps + 1 {
+                    self.start(dial.shows(now) + roster.leap.by, None, true, now)
+                } else {
+                    Phase::Silent { free_at: now }
+                }
             }
             Phase::Speaking { dial, ceiling, renewal: None }
-                if dial.shows(now) >= roster.cold_start =>
+                if dial.shows(now) >= roster.least_time && self.leaps == roster.leap.number =>
             {
                 let renewal = self.renew(dial.shows(now), ceiling, now);
                 Phase::Speaking { dial, ceiling, renewal }
@@ -198,15 +205,20 @@ impl Witness {
     }
 
     fn try_to_start(&mut self, roster: &Roster, waited: Duration, now: Moment) -> Option<Phase> {
-        self.floor = self.floor.max(roster.cold_start);
+        self.floor = self.floor.max(roster.least_time);
         let peers = Peers::heard_by(&self.peers, now);
         let (time, if_grants) = if peers.are_silent() {
             (self.cold_starting_time(roster, waited, now)?, Some(roster.grants))
         } else {
             (peers.starting_time(self.floor)?, None)
         };
-        let reservation = self.reserve(time, if_grants);
-        Some(Phase::Starting { dial: Dial::set_to(time, now), reservation })
+        Some(self.start(time, if_grants, if_grants.is_some(), now))
+    }
+
+    fn start(&mut self, time: Time, if_grants: Option<u64>, leads: bool, now: Moment) -> Phase {
+        self.offset = None;
+        let reservation = Reservation { if_grants, leads, ..self.reserve(time) };
+        Phase::Starting { dial: Dial::set_to(time, now), reservation }
     }
 
     fn cold_starting_time(&self, roster: &Roster, waited: Duration, now: Moment) -> Option<Time> {
@@ -216,7 +228,10 @@ impl Witness {
         let time = match self.last_dial {
             Some(dial) => dial.shows(now),
             // Above the others' ceilings too, so that they can follow at once.
-            None => self.walls.agreed(waited, now)?.max(roster.highest_ceiling()),
+            None => {
+                let last = roster.highest_ceiling();
+                self.walls.cold_start(last, roster.furthest_leap(last), waited, now)?
+            }
         };
         Some(time.max(self.floor))
     }
@@ -224,25 +239,47 @@ impl Witness {
     /// A witness that is far off lets its lease run out, which frees it to be set afresh.
     fn renew(&mut self, shown: Time, ceiling: Time, now: Moment) -> Option<Reservation> {
         let is_due = ceiling.since(shown) <= LEASE - RENEW_EVERY;
-        (is_due && !Peers::heard_by(&self.peers, now).outvote(shown))
-            .then(|| self.reserve(shown, None))
+        (is_due && !Peers::heard_by(&self.peers, now).outvote(shown)).then(|| self.reserve(shown))
     }
 
-    fn reserve(&mut self, shown: Time, if_grants: Option<u64>) -> Reservation {
+    fn reserve(&mut self, shown: Time) -> Reservation {
         self.reservations += 1;
-        Reservation { number: self.reservations, ceiling: shown + LEASE, if_grants }
+        Reservation {
+            number: self.reservations,
+            ceiling: shown + LEASE,
+            if_grants: None,
+            leads: false,
+        }
     }
 
     fn propose(&mut self, now: Moment) {
-        let reservation = match self.phase {
-            Phase::Joining => None,
+        let wish = match self.phase {
+            Phase::Joining => Wish::TakeSeat,
             Phase::Starting { reservation, .. }
-            | Phase::Speaking { renewal: Some(reservation), .. } => Some(reservation),
+            | Phase::Speaking { renewal: Some(reservation), .. } => Wish::Reserve(reservation),
             Phase::Silent { .. } | Phase::Speaking { .. } => return,
         };
-        let motion = Motion { seat: self.seat, life: self.life, reservation };
+        let motion = Motion { seat: self.seat, life: self.life, wish };
         if self.last_proposed.is_none_or(|(last, at)| last != motion || now >= at + RESEND_AFTER) {
             self.last_proposed = Some((motion, now));
+            self.events.push_back(WitnessEvent::Propose(motion));
+        }
+    }
+
+    fn measure_offset(&self, roster: &Roster, now: Moment) -> Option<Offset> {
+        let shown = self.reading(now)?.shown;
+        let is_in_step =
+            self.leaps == roster.leap.number && Peers::heard_by(&self.peers, now).second(shown);
+        let wall = self.walls.majority(now).filter(|_| is_in_step)?;
+        Some(Offset::measure(self.offset, wall, shown, roster.furthest_leap(shown), now))
+    }
+
+    fn propose_leap(&mut self, now: Moment) {
+        if let Some(by) = self.offset.and_then(|offset| offset.leap_due(now))
+            && let Some(Reading { shown, .. }) = self.reading(now)
+        {
+            let wish = Wish::Leap(Leap { number: self.leaps + 1, by, from: shown });
+            let motion = Motion { seat: self.seat, life: self.life, wish };
             self.events.push_back(WitnessEvent::Propose(motion));
         }
     }
@@ -259,7 +296,7 @@ impl Witness {
     fn steer(&mut self, now: Moment) {
         if let Phase::Starting { dial, .. } | Phase::Speaking { dial, .. } = &mut self.phase {
             let target = Peers::heard_by(&self.peers, now).steering_target(dial.shows(now));
-            dial.steer_toward(target, now);
+            dial.steer_toward(target, self.offset.as_ref().map_or(0, Offset::bias_ppm), now);
         }
     }
 }

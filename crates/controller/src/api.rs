@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use hopwire_directory::DirectoryError;
+use hopwire_directory::{DirectoryError, WallOffset};
 use hopwire_model::{
-    AttemptId, Call, ControllerId, Entry, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Seq,
-    Stretch, Topology,
+    AttemptId, Call, ControllerId, Digest, Entry, HistoryId, NodeId, ObjectId, ReceiptKey, Record,
+    Seq, Stretch, Topology,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +24,10 @@ pub enum Request {
     Read { query: Query, at: Option<HistoryId>, rank: Rank, timeout: Duration },
     /// Asks for a cut that covers everything acknowledged so far.
     Now { timeout: Duration },
-    /// Changes the directory.
-    Command(hopwire_directory::Command),
+    /// Asks only whether a second machine finds this node's catalog fresh enough, as a read does.
+    Confirm { timeout: Duration },
+    /// Changes the directory, unless the token with this hash was revoked or has expired.
+    Command(hopwire_directory::Command, Digest),
     /// Brings this node's catalog up to date.
     Refresh,
     /// Asks every node for its status.
@@ -64,15 +66,10 @@ impl Query {
 pub enum Answer {
     /// To `Send`: committed or refused, for good. `route` lists the nodes that the program ran
     /// on, and is empty if the answer comes from a receipt.
-    Settled {
-        receipt: Box<Receipt>,
-        route: Vec<NodeId>,
-    },
+    Settled { receipt: Box<Receipt>, route: Vec<NodeId> },
     /// To `Read`.
-    Found {
-        at: HistoryId,
-        found: Found,
-    },
+    Found { at: HistoryId, found: Found },
+    /// To `Now` and `Confirm`.
     Now(HistoryId),
     /// To `Command` and `Refresh`.
     Directory(Result<(), DirectoryError>),
@@ -125,6 +122,8 @@ pub enum Failure {
     Unreachable(ControllerId),
     #[error("this node cannot tell the time without a majority of the directory; try another")]
     NoClock,
+    #[error("this node had not yet heard of the latest tokens and programs; send again")]
+    OutOfDate,
     /// `None` for a node of the directory.
     #[error("the cluster has more work than it can finish in time; send again later")]
     Overloaded(Option<ControllerId>),
@@ -145,8 +144,10 @@ pub enum Failure {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub node: NodeId,
-    /// It has caught up, and can tell the time.
+    /// It has caught up, can tell the time, and has a fresh catalog.
     pub ready: bool,
+    /// On a node of the directory.
+    pub wall_offset: Option<WallOffset>,
     pub leader: Option<NodeId>,
     /// Its group takes no new work meanwhile.
     pub is_disk_nearly_full: bool,
@@ -226,6 +227,7 @@ pub enum Counter {
     FoundNoHost,
     Mistimed,
     CommitAwaitedItsTime,
+    AskedTime,
 }
 
 pub type Counters = std::collections::BTreeMap<Counter, u64>;

@@ -17,6 +17,7 @@ use crate::limits::Limits;
 use crate::links::Links;
 use crate::message::{Message, Run};
 use crate::replica::{Output, Settings};
+use crate::second_clock::SecondClock;
 use crate::timing::{FUTURE_SLACK, Timing};
 use crate::trace::Tracer;
 use crate::traffic::{Company, Funnel, Reminders, Thrift};
@@ -34,6 +35,7 @@ pub struct Context {
     pub limits: Limits,
     pub now: Moment,
     pub directory: Subscriber,
+    pub second_clock: SecondClock,
     pub links: Links,
     pub company: Company,
     pub funnel: Funnel,
@@ -74,6 +76,7 @@ impl Context {
             limits,
             now,
             directory: Subscriber::new(me, topology, random.random(), catalog, now),
+            second_clock: SecondClock::default(),
             links: Links::new(me, topology, timing),
             company: Company::default(),
             funnel: Funnel::new(topology.nodes().len()),

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hopwire_consensus::Group;
-use hopwire_directory::{Directory, DirectoryEvent};
-use hopwire_model::{Moment, NodeId, Store, StoreResult, Time, WriteNumber};
+use hopwire_directory::{Directory, DirectoryEvent, WallOffset};
+use hopwire_model::{Moment, NodeId, Store, StoreResult, WriteNumber};
 
 use crate::context::Context;
 use crate::message::Message;
@@ -29,6 +29,13 @@ impl<S: Store> Duty<S> {
         self.owner().map_or(Duration::ZERO, |owner| owner.backlog().delay(now))
     }
 
+    pub fn wall_offset(&self) -> Option<WallOffset> {
+        match self {
+            Self::Owner(_) => None,
+            Self::Directory(directory, _) => directory.wall_offset(),
+        }
+    }
+
     pub fn group(&self) -> &Group {
         match self {
             Self::Owner(owner) => owner.group(),
@@ -50,12 +57,12 @@ impl<S: Store> Duty<S> {
         }
     }
 
-    pub fn advance(&mut self, wall: Time, cx: &mut Context) -> StoreResult<()> {
+    pub fn advance(&mut self, cx: &mut Context) -> StoreResult<()> {
         let (directory, store) = match self {
             Self::Owner(owner) => return owner.advance(cx),
             Self::Directory(directory, store) => (directory, store),
         };
-        directory.advance(cx.now, wall, store)?;
+        directory.advance(cx.now, store)?;
         while let Some(event) = directory.poll_event() {
             match event {
                 DirectoryEvent::Send { to, message } => cx.send(to, Message::Directory(message)),

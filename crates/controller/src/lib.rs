@@ -25,6 +25,7 @@ mod links;
 mod message;
 mod owner;
 mod replica;
+mod second_clock;
 mod timing;
 pub mod trace;
 mod traffic;

@@ -18,6 +18,7 @@ use crate::gateway::Gateway;
 use crate::limits::{Footprint, Limits};
 use crate::message::Message;
 use crate::owner::{Holdup, Owner};
+use crate::second_clock;
 use crate::timing::{BEAT_MAX, BEATS_PER_ROUND_TRIP, TICK, Timing};
 use crate::trace::Trace;
 use crate::traffic::Thrift;
@@ -201,14 +202,15 @@ impl<S: Store> Replica<S> {
         }
         loop {
             self.drain_loopback()?;
-            self.advance_subscriber();
-            self.duty.advance(wall, &mut self.cx)?;
+            self.advance_subscriber(wall);
+            self.duty.advance(&mut self.cx)?;
             self.gateway.advance(&mut self.cx);
             self.deliver_letters();
             if self.cx.loopback.is_empty() && self.cx.own_answers.is_empty() {
                 if let Duty::Owner(owner) = &mut self.duty {
                     owner.end_turn();
                 }
+                second_clock::ask_if_wanted(&mut self.cx);
                 self.cx.send_due();
                 self.was_idle = self.is_idle();
                 return Ok(());
@@ -250,7 +252,8 @@ impl<S: Store> Replica<S> {
         let (group, owner) = (self.duty.group(), self.duty.owner());
         Status {
             node: self.cx.me,
-            ready: group.is_ready() && self.cx.directory.clock().upper(now).is_some(),
+            ready: group.is_ready() && self.time_if_current(now).is_some(),
+            wall_offset: self.duty.wall_offset(),
             leader: group.leader(now).map(|replica| self.cx.me.sibling(replica)),
             is_disk_nearly_full: self.cx.full_disks.has(self.cx.me, now),
             consensus: group.status(now),
@@ -312,6 +315,8 @@ impl<S: Store> Replica<S> {
                     self.dispatch(from, message)?;
                 }
             }
+            (Message::AskTime { question }, _) => second_clock::answer(from, question, cx),
+            (Message::Opinion(opinion), _) => self.gateway.handle_opinion(opinion, cx),
             (Message::Ping, _) => cx.send(from, Message::Pong),
             (Message::Pong, _) => cx.links.hearing.handle_pong(from),
             (Message::Probe { life, sent }, duty) => {
@@ -403,9 +408,9 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn advance_subscriber(&mut self) {
+    fn advance_subscriber(&mut self, wall: Time) {
         let cx = &mut self.cx;
-        cx.directory.advance(cx.now);
+        cx.directory.advance(cx.now, wall);
         while let Some(event) = cx.directory.poll_event() {
             match event {
                 SubscriberEvent::Send { to, message } => cx.send(to, Message::Directory(message)),

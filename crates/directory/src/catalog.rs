@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopwire_model::schema::Schema;
-use hopwire_model::{Digest, NodeId};
+use hopwire_model::{Digest, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::command::Change;
@@ -99,6 +99,12 @@ impl Catalog {
         self.credentials.get(token_hash)
     }
 
+    /// Whether the token was revoked, or has expired by `time`. The founding token is not listed
+    /// until then, so an unknown one has not ended.
+    pub fn has_ended(&self, token_hash: &Digest, time: Time) -> bool {
+        self.credential(token_hash).is_some_and(|known| known.revoked || time >= known.expires)
+    }
+
     pub fn credentials(&self) -> impl Iterator<Item = &Credential> {
         self.credentials.iter()
     }
@@ -135,6 +141,8 @@ impl Catalog {
             Change::Relocate { node, address } => self.relocate(node, address, seen),
             Change::Record(credentials) => self.record(credentials),
             Change::SetQuotas { member, settings } => self.set_quotas(member, settings, seen),
+            // It concerns the witnesses alone.
+            Change::AllowLeap(_) => Ok(()),
         }
     }
 

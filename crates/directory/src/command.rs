@@ -1,7 +1,7 @@
 //! What an operator may ask of the directory, and why it may say no.
 
 use bytes::Bytes;
-use hopwire_model::{Digest, NodeId, Topology};
+use hopwire_model::{Digest, NodeId, Time, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::CREDENTIALS_MAX;
@@ -19,6 +19,8 @@ pub enum Command {
     Record(Vec<Credential>),
     /// Replaces what was set for a member, or with `None` the defaults for all.
     SetQuotas { member: Option<String>, settings: QuotaSettings },
+    /// Lets cluster time follow the wall clocks up to this time, however far ahead it is.
+    AllowLeap(Time),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -29,6 +31,7 @@ pub(crate) enum Change {
     Relocate { node: NodeId, address: Address },
     Record(Vec<Credential>),
     SetQuotas { member: Option<String>, settings: QuotaSettings },
+    AllowLeap(Time),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,6 +60,8 @@ pub enum Rejection {
     Overtaken(String),
     #[error("a cluster can issue {CREDENTIALS_MAX} tokens in its life; give them longer lifetimes")]
     TooManyTokens,
+    #[error("this token was revoked or has expired; ask the operator")]
+    Unauthorized,
 }
 
 impl Command {
@@ -73,6 +78,7 @@ impl Command {
             }
             Self::Record(credentials) => Ok(Change::Record(credentials)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
+            Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
             Self::Relocate { node, address } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
                 if usize::from(node.0) >= topology.nodes().len() {

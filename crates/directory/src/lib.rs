@@ -10,6 +10,7 @@
 mod catalog;
 mod command;
 mod credentials;
+mod freshness;
 mod message;
 mod mirror;
 mod petitions;
@@ -21,6 +22,8 @@ mod subscriber;
 pub use catalog::{Address, Catalog, CatalogVersion, Program};
 pub use command::{Command, DirectoryError, Rejection};
 pub use credentials::Credential;
+pub use freshness::Freshness;
+pub use hopwire_clock::WallOffset;
 pub use message::Message;
 pub use petitions::REQUEST_TIMEOUT;
 pub use quotas::{QuotaSettings, Quotas};

@@ -1,8 +1,8 @@
 //! What subscribers and directory replicas say to each other.
 
 use bytes::Bytes;
-use hopwire_clock::{PollId, Reading, Report};
-use hopwire_model::Time;
+use hopwire_clock::{PollId, Reading};
+use hopwire_model::{Digest, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::mirror::{Held, Parcel};
@@ -28,7 +28,7 @@ pub(crate) enum Body {
 /// From a subscriber to any replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
-    Poll { poll: PollId, settled: Time },
+    Poll { poll: PollId, wall: Time, settled: Time },
     Fetch(Held),
     Request { id: RequestId, order: Option<Order> },
 }
@@ -48,7 +48,7 @@ pub(crate) enum Sibling {
     /// An entry for the leader to propose. It is passed on no further.
     Forward(Bytes),
     Poll(PollId),
-    Report(PollId, Report),
+    Reading(PollId, Reading),
 }
 
 /// The answer to a poll.
@@ -68,10 +68,12 @@ pub(crate) struct Bulletin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RequestId(pub u64);
 
-/// A command, and the version of the catalog that it was given against.
+/// A command, who gave it, and the version of the catalog that it was given against.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Order {
-    pub command: Command,
+pub(crate) struct Order<C = Command> {
+    pub command: C,
+    /// The hash of the token.
+    pub token: Digest,
     pub seen: CatalogVersion,
 }
 

@@ -5,18 +5,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_model::{Digest, Moment};
+use hopwire_model::{Digest, Moment, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Listing;
 use crate::credentials::Dated;
-use crate::{Catalog, CatalogVersion, Program};
+use crate::{Catalog, CatalogVersion, Freshness, Program};
 
 /// A parcel is closed once it holds this much, so a long history of versions travels in several.
 const PARCEL_BYTES: usize = 1 << 20;
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// How long a node may know of a newer catalog and still act on its own.
-const LAG_MAX: Duration = Duration::from_secs(2);
 
 /// What a node need not be sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,30 +67,41 @@ pub(crate) struct Mirror {
     /// The catalog's programs, and those that have arrived for its next version.
     held: BTreeMap<Digest, Arc<Program>>,
     next_fetch: Moment,
-    /// Versions that were offered and have not arrived, each with when it was first heard of.
-    awaited: BTreeMap<CatalogVersion, Moment>,
+    as_of: Time,
+    /// Versions that were offered and have not arrived, each with the `as_of` that it will bring.
+    awaited: BTreeMap<CatalogVersion, Time>,
 }
 
 impl Mirror {
     pub fn new(catalog: Catalog, now: Moment) -> Self {
         let (held, awaited) = (catalog.programs.clone(), BTreeMap::new());
-        Self { catalog: Arc::new(catalog), held, next_fetch: now, awaited }
+        Self { catalog: Arc::new(catalog), held, next_fetch: now, as_of: Time(0), awaited }
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.catalog
     }
 
-    pub fn is_lagging(&self, now: Moment) -> bool {
-        self.awaited.first_key_value().is_some_and(|(_, &heard)| now.since(heard) > LAG_MAX)
+    pub fn freshness(&self) -> Freshness {
+        Freshness { version: self.catalog.version(), as_of: self.as_of }
+    }
+
+    /// The latest version that this process has heard of.
+    pub fn newest(&self) -> CatalogVersion {
+        self.awaited.keys().next_back().copied().unwrap_or(self.catalog.version())
+    }
+
+    pub fn note(&mut self, Freshness { version, as_of }: Freshness) {
+        let known = if version > self.catalog.version() {
+            self.awaited.entry(version).or_default()
+        } else {
+            &mut self.as_of
+        };
+        *known = as_of.max(*known);
     }
 
     /// If it is time to fetch from a replica that has `offered`: what not to send.
     pub fn begin_fetch(&mut self, offered: CatalogVersion, now: Moment) -> Option<Held> {
-        let newest = self.awaited.keys().next_back().copied().unwrap_or(self.catalog.version());
-        if offered > newest {
-            self.awaited.insert(offered, now);
-        }
         (offered > self.catalog.version() && now >= self.next_fetch).then(|| {
             self.next_fetch = now + FETCH_AGAIN_AFTER;
             Held { programs: self.held.keys().copied().collect(), version: self.catalog.version() }
@@ -116,7 +125,8 @@ impl Mirror {
             return false;
         };
         self.next_fetch = now;
-        self.awaited.retain(|&awaited, _| awaited > listing.version);
+        let arrived = self.awaited.extract_if(..=listing.version, |_, _| true);
+        self.as_of = arrived.map(|(_, as_of)| as_of).fold(self.as_of, Time::max);
         let mut credentials = self.catalog.credentials.clone();
         credentials.adopt(changes);
         let programs = listing.deployed.iter().map(|hash| (*hash, Arc::clone(&self.held[hash])));
@@ -186,14 +196,16 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_cannot_fetch_what_it_was_offered_knows_that_it_lags() {
+    fn a_copy_is_only_as_fresh_as_the_latest_word_about_a_version_that_it_has() {
         let (mut catalog, mut mirror) = (Catalog::default(), Mirror::new(Catalog::default(), NOW));
+        let offer =
+            |version, as_of| Freshness { version: CatalogVersion(version), as_of: Time(as_of) };
+        mirror.note(offer(0, 10));
+        mirror.note(offer(1, 20));
+        mirror.note(offer(2, 30));
+        assert_eq!((mirror.freshness(), mirror.newest()), (offer(0, 10), CatalogVersion(2)));
         deploy(&mut catalog, 0);
-        let held = mirror.begin_fetch(catalog.version(), NOW).unwrap();
-        let later = NOW + 2 * LAG_MAX;
-        mirror.begin_fetch(catalog.version(), later);
-        assert!(!mirror.is_lagging(NOW + LAG_MAX) && mirror.is_lagging(later));
-        mirror.unpack(Parcel::pack(&catalog, &held), later);
-        assert!(!mirror.is_lagging(later));
+        catch_up(&mut mirror, &catalog);
+        assert_eq!((mirror.freshness(), mirror.newest()), (offer(1, 20), CatalogVersion(2)));
     }
 }

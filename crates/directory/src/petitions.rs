@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hopwire_model::Moment;
+use hopwire_model::{Digest, Moment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -27,8 +27,8 @@ struct Petition {
 #[derive(Debug)]
 enum Stage {
     /// The look under way left before this was asked for, so it may miss a change.
-    Queued(Option<Command>),
-    Looking(Option<Command>),
+    Queued(Option<(Command, Digest)>),
+    Looking(Option<(Command, Digest)>),
     Ordering(Request),
     Answered(Answer),
 }
@@ -54,7 +54,7 @@ impl Petitions {
         Self { petitions: Vec::new(), look: None, random: ChaCha8Rng::seed_from_u64(seed) }
     }
 
-    pub fn add(&mut self, ticket: u64, command: Option<Command>, now: Moment) {
+    pub fn add(&mut self, ticket: u64, command: Option<(Command, Digest)>, now: Moment) {
         let deadline = now + REQUEST_TIMEOUT;
         self.petitions.push(Petition { ticket, deadline, stage: Stage::Queued(command) });
     }
@@ -64,8 +64,8 @@ impl Petitions {
         for petition in &mut self.petitions {
             petition.stage = match &mut petition.stage {
                 Stage::Looking(command) if ends_look => match command.take() {
-                    Some(command) => {
-                        let order = Order { command, seen: answer.version };
+                    Some((command, token)) => {
+                        let order = Order { command, token, seen: answer.version };
                         Stage::Ordering(Request::new(Some(order), &mut self.random, now))
                     }
                     None => Stage::Answered(answer.clone()),

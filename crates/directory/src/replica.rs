@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopwire_clock::{PollId, Witness, WitnessEvent};
+use hopwire_clock::{PollId, WallOffset, Witness, WitnessEvent};
 use hopwire_consensus::{Event, Group, Settings};
 use hopwire_model::encoding::encode;
 use hopwire_model::{
@@ -52,7 +52,7 @@ impl Directory {
         Ok(Self {
             me,
             topology,
-            witness: Witness::new(me.replica(), settings.seed ^ now.0, now),
+            witness: Witness::new(me.replica(), topology.nodes().len(), settings.seed ^ now.0, now),
             group: Group::new(settings, log, position, now),
             is_leading: false,
             state,
@@ -88,15 +88,9 @@ impl Directory {
         self.group.handle_synced(number, took);
     }
 
-    /// `wall` is used only to start cluster time when no witness has it.
-    pub fn advance(
-        &mut self,
-        now: Moment,
-        wall: Time,
-        store: &mut impl Checkpoints,
-    ) -> StoreResult<()> {
+    pub fn advance(&mut self, now: Moment, store: &mut impl Checkpoints) -> StoreResult<()> {
         self.advance_group(now, store)?;
-        self.witness.advance(now, wall, self.group.is_ready().then_some(&self.state.roster));
+        self.witness.advance(now, self.group.is_ready().then_some(&self.state.roster));
         while let Some(event) = self.witness.poll_event() {
             match event {
                 WitnessEvent::Poll(poll) => self.poll_siblings(poll),
@@ -126,9 +120,16 @@ impl Directory {
         self.witness.reading(now).is_some()
     }
 
+    pub fn wall_offset(&self) -> Option<WallOffset> {
+        self.witness.wall_offset()
+    }
+
     fn handle_query(&mut self, from: NodeId, query: Query, now: Moment) {
         match query {
-            Query::Poll { poll, settled } => self.handle_poll(from, poll, settled, now),
+            Query::Poll { poll, wall, settled } => {
+                self.witness.handle_wall(from, wall, now);
+                self.handle_poll(from, poll, settled, now);
+            }
             Query::Fetch(held) => {
                 self.send(from, Reply::Parcel(Parcel::pack(&self.state.catalog, &held)));
             }
@@ -152,7 +153,9 @@ impl Directory {
 
     fn handle_request(&mut self, from: NodeId, id: RequestId, order: Option<Order>, now: Moment) {
         let catalog = &self.state.catalog;
-        let check = |order: Order| Ok((order.command.check(catalog, self.topology)?, order.seen));
+        let check = |Order { command, token, seen }: Order| {
+            Ok(Order { command: command.check(catalog, self.topology)?, token, seen })
+        };
         match order.map(check).transpose() {
             Ok(change) => {
                 let origin = Origin { subscriber: from, id, taken_by: self.me };
@@ -182,9 +185,13 @@ impl Directory {
                 self.group.propose(entry);
             }
             Sibling::Forward(_) => {}
-            Sibling::Poll(poll) => self.send(from, Sibling::Report(poll, self.witness.report(now))),
-            Sibling::Report(poll, report) => {
-                self.witness.handle_report(from.replica(), poll, report, now);
+            Sibling::Poll(poll) => {
+                if let Some(reading) = self.witness.reading(now) {
+                    self.send(from, Sibling::Reading(poll, reading));
+                }
+            }
+            Sibling::Reading(poll, reading) => {
+                self.witness.handle_reading(from.replica(), poll, reading, now);
             }
         }
         Ok(())

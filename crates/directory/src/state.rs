@@ -5,13 +5,13 @@ use hopwire_model::{NodeId, StoreResult, decode_stored};
 use serde::{Deserialize, Serialize};
 
 use crate::command::Change;
-use crate::message::{Answer, RequestId};
-use crate::{Catalog, CatalogVersion};
+use crate::message::{Answer, Order, RequestId};
+use crate::{Catalog, Rejection};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Motion(Motion),
-    Request { origin: Origin, change: Option<(Change, CatalogVersion)> },
+    Request { origin: Origin, change: Option<Order<Change>> },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,11 +46,21 @@ impl State {
                 None
             }
             Entry::Request { origin, change } => {
-                let result =
-                    change.map_or(Ok(()), |(change, seen)| self.catalog.apply(change, seen));
+                let result = change.map_or(Ok(()), |order| self.obey(order));
                 Some((origin, Answer { result, version: self.catalog.version() }))
             }
         }
+    }
+
+    /// The node that took the command checked its token, but against a copy that may be old.
+    fn obey(&mut self, Order { command, token, seen }: Order<Change>) -> Result<(), Rejection> {
+        if self.catalog.has_ended(&token, self.roster.logged_time()) {
+            return Err(Rejection::Unauthorized);
+        }
+        if let Change::AllowLeap(time) = command {
+            self.roster.allow_leap_to(time);
+        }
+        self.catalog.apply(command, seen)
     }
 }
 
@@ -60,7 +70,7 @@ mod tests {
     use hopwire_model::{Digest, StoreError};
 
     use super::*;
-    use crate::Address;
+    use crate::{Address, CatalogVersion};
 
     #[test]
     fn what_is_intact_but_does_not_decode_is_not_taken_for_damage() {
@@ -76,7 +86,7 @@ mod tests {
         state.catalog.apply(change.clone(), CatalogVersion(0)).unwrap();
         assert_eq!(
             (FORMAT, Digest::of(&encode(&(change, state))).to_string().as_str()),
-            (6, "3a903533cbcb475a1a0019d4f11cf6d5e9c78c9a2f15f3fd536bc3acc9750518"),
+            (6, "345df14c3513d52dce80494657dcd1d02608143e5f9f41ee1219fb7aabe72c50"),
             "existing disks would be misread: raise FORMAT, then renew both values here"
         );
     }

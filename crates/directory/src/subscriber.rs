@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_clock::{Clock, POLL_INTERVAL};
-use hopwire_model::{ControllerId, Moment, NodeId, REPLICAS, Time, Topology};
+use hopwire_model::{ControllerId, Digest, Moment, NodeId, REPLICAS, Time, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::message::{Body, Bulletin, Query, Reply};
 use crate::mirror::Mirror;
 use crate::petitions::Petitions;
-use crate::{Catalog, CatalogVersion, Command, DirectoryError, Message};
+use crate::{Catalog, CatalogVersion, Command, DirectoryError, Freshness, Message};
 
 /// A node that cannot tell the time can do nothing else either, so it asks more often.
 const EAGER_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -76,19 +76,29 @@ impl Subscriber {
         self.mirror.catalog()
     }
 
-    /// Cluster time, if this node's catalog lacks no change that was acknowledged more than
-    /// [`hopwire_clock::LEASE`] and two seconds ago.
-    ///
-    /// A reading ends at a ceiling in the directory's log, at most a lease ahead. So a node that
-    /// can tell the time has had a bulletin from a replica that had applied all older changes.
+    pub fn freshness(&self) -> Freshness {
+        self.mirror.freshness()
+    }
+
+    /// The latest version of the catalog that this process has heard of.
+    pub fn newest_version(&self) -> CatalogVersion {
+        self.mirror.newest()
+    }
+
+    /// Another node has heard of this version.
+    pub fn hear_of(&mut self, version: CatalogVersion) {
+        self.mirror.note(Freshness { version, as_of: Time(0) });
+    }
+
+    /// Cluster time, if this node's catalog is fresh enough to act on.
     pub fn time_if_current(&self, now: Moment) -> Option<Time> {
-        self.clock.upper(now).filter(|_| !self.mirror.is_lagging(now))
+        self.clock.upper(now).filter(|&time| self.freshness().suffices(self.newest_version(), time))
     }
 
     /// Answered exactly once, within [`crate::REQUEST_TIMEOUT`]; with success only after this
-    /// node's catalog shows the change.
-    pub fn submit(&mut self, ticket: u64, command: Command, now: Moment) {
-        self.petitions.add(ticket, Some(command), now);
+    /// node's catalog shows the change. `token` is the hash of the operator's.
+    pub fn submit(&mut self, ticket: u64, command: Command, token: Digest, now: Moment) {
+        self.petitions.add(ticket, Some((command, token)), now);
         self.run_petitions(now);
     }
 
@@ -133,9 +143,9 @@ impl Subscriber {
         self.run_petitions(now);
     }
 
-    pub fn advance(&mut self, now: Moment) {
+    pub fn advance(&mut self, now: Moment, wall: Time) {
         if now >= self.next_poll {
-            self.poll(now);
+            self.poll(now, wall);
         }
         if now >= self.petitions.next_wakeup() {
             self.run_petitions(now);
@@ -150,11 +160,11 @@ impl Subscriber {
         self.events.pop_front()
     }
 
-    fn poll(&mut self, now: Moment) {
+    fn poll(&mut self, now: Moment, wall: Time) {
         let poll = self.clock.begin_poll(now);
         let settled = self.me.controller().map_or(Time(0), |own| self.settled(own));
         for replica in NodeId::DIRECTORY {
-            self.send(replica, Query::Poll { poll, settled });
+            self.send(replica, Query::Poll { poll, wall, settled });
         }
         // Nodes that started together must not go on polling together, and queue behind each other.
         let interval = if self.clock.tells_time(now) { POLL_INTERVAL } else { EAGER_POLL_INTERVAL };
@@ -165,6 +175,8 @@ impl Subscriber {
         if let Some(reading) = bulletin.reading {
             self.clock.record(replica, bulletin.poll, reading, now);
         }
+        let as_of = bulletin.reading.map_or(Time(0), |reading| reading.reserved_at());
+        self.mirror.note(Freshness { version: bulletin.version, as_of });
         self.takes_requests_until[usize::from(replica)] =
             if bulletin.takes_requests { now + RESPONSIVE_FOR } else { now };
         for (known, heard) in self.settled.iter_mut().zip(bulletin.settled) {

@@ -20,6 +20,7 @@ mod get;
 mod history;
 mod init;
 mod interrupt;
+mod leap;
 mod new;
 mod node;
 mod program;
@@ -90,6 +91,8 @@ enum Command {
     Node(node::Args),
     /// Put this machine in the seat of a dead node, and run it
     Replace(replace::Args),
+    /// Let the cluster's time leap ahead by over 30 days, after a long outage
+    Leap(leap::Args),
     /// Do harm to a cluster under load, and check what its clients saw against every promise
     Chaos(hopwire_chaos::Args),
     /// Say what an error code means, and what to do about it
@@ -120,6 +123,7 @@ fn main() -> ExitCode {
         Command::Certify(args) => certify::run(args),
         Command::Node(args) => node::run(args),
         Command::Replace(args) => replace::run(args),
+        Command::Leap(args) => block_on(leap::run(args)),
         Command::Chaos(args) => hopwire_chaos::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Completions(args) => completions::run(args, Cli::command()),

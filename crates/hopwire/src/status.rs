@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hopwire_client::{Cluster, Node};
+use hopwire_node::WallOffset;
 
 use crate::connection::Connection;
 use crate::output::{Table, say_json};
@@ -37,6 +38,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     explain_full_disks(&cluster);
     explain_rejoins(&cluster);
+    explain_wall_offset(&cluster);
     list_holds_in_doubt(&cluster);
     Ok(ExitCode::SUCCESS)
 }
@@ -131,6 +133,14 @@ Bring those peers back, or use `hopwire replace`. Only if you are sure that the 
 was not restored or damaged, restart it with --trust-disk-and-risk-losing-commits.",
             waits.join("\n")
         );
+    }
+}
+
+fn explain_wall_offset(cluster: &Cluster) {
+    let offsets = cluster.nodes.iter().filter_map(|node| node.rest.get("wall_offset").cloned());
+    let mut offsets = offsets.filter_map(|offset| serde_json::from_value(offset).ok());
+    if let Some(offset) = offsets.find(WallOffset::is_large) {
+        say!("\n{offset}");
     }
 }
 

@@ -43,7 +43,11 @@ fn nanos(clock: ClockId) -> i64 {
 
 /// Only a hint: it may be stepped either way.
 pub fn wall() -> Time {
-    Time::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    as_time(SystemTime::now())
+}
+
+pub fn as_time(time: SystemTime) -> Time {
+    Time::default() + time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
 /// CPU time of all this process's threads.

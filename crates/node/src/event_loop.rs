@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use foldhash::HashMap;
-use hopwire_controller::{Answer, Output, Replica, Request, Ticket};
-use hopwire_model::{NodeId, StoreError, StoreResult};
+use hopwire_controller::{Answer, Failure, Output, Replica, Request, Ticket};
+use hopwire_model::{Digest, NodeId, StoreError, StoreResult};
 use hopwire_store::FileStore;
 use tokio::sync::{mpsc, oneshot};
 
@@ -122,7 +122,9 @@ impl<'a> EventLoop<'a> {
         self.obey();
         self.publish_bars();
         let now = clock::now();
-        if let Some(time) = self.replica.time_if_current(now) {
+        let time = self.replica.time_if_current(now);
+        self.surroundings.peers.trust_addresses(time.is_some());
+        if let Some(time) = time {
             self.surroundings.inbox.touch.send_replace(Some(Touch { at: now, time }));
         }
         for (reply, answer) in self.answers.drain(..) {
@@ -181,7 +183,12 @@ impl<'a> EventLoop<'a> {
 
     fn handle_input(&mut self, input: Input) -> StoreResult<()> {
         match input {
-            Input::Request(request, parent, reply) => {
+            // The catalog has changed since the token was checked. Its resend will be told why.
+            Input::Request(_, Some(origin), reply) if self.has_ended(&origin.token) => {
+                self.answers.push((reply, Answer::Failed(Failure::OutOfDate)));
+            }
+            Input::Request(request, origin, reply) => {
+                let parent = origin.and_then(|origin| origin.parent);
                 self.tickets_issued += 1;
                 let ticket = Ticket(self.tickets_issued);
                 self.waiting.insert(ticket, reply);
@@ -199,6 +206,11 @@ impl<'a> EventLoop<'a> {
             Input::DiskNearlyFull => self.replica.handle_disk_nearly_full(clock::now()),
         }
         Ok(())
+    }
+
+    fn has_ended(&self, token: &Digest) -> bool {
+        let time = self.replica.time_if_current(clock::now()).unwrap_or_default();
+        self.replica.catalog().has_ended(token, time)
     }
 
     fn obey(&mut self) {

@@ -1,16 +1,18 @@
 //! How the HTTP handlers, on their thread, reach the event loop on the replica's.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_controller::{Answer, Bars, Failure, Request, Status};
 use hopwire_directory::Catalog;
-use hopwire_model::{Moment, NodeId, Time};
+use hopwire_model::{Digest, Moment, NodeId, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::clock;
 use crate::observe::{Glance, Parent, Wanted};
 
 pub enum Input {
-    Request(Request, Option<Parent>, oneshot::Sender<Answer>),
+    Request(Request, Option<Origin>, oneshot::Sender<Answer>),
     Status(oneshot::Sender<Status>),
     /// Asks every node for a glance.
     Gather(Wanted, mpsc::Sender<Glance>),
@@ -18,6 +20,15 @@ pub enum Input {
     Cut(Vec<NodeId>),
     /// Repeated for as long as it is so.
     DiskNearlyFull,
+}
+
+/// Of a send.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    /// The hash of its token.
+    pub token: Digest,
+    /// The caller's trace, if it has one.
+    pub parent: Option<Parent>,
 }
 
 /// The last moment at which the node was in touch with the directory, and cluster time then.
@@ -38,6 +49,7 @@ pub struct Inbox {
 /// The handlers' end.
 #[derive(Clone)]
 pub struct ReplicaHandle {
+    started: Moment,
     inputs: mpsc::UnboundedSender<Input>,
     catalog: watch::Receiver<Arc<Catalog>>,
     touch: watch::Receiver<Option<Touch>>,
@@ -50,19 +62,18 @@ pub fn channel() -> (ReplicaHandle, Inbox) {
     let (touched, touch) = watch::channel(None);
     let (barred, bars) = watch::channel(Bars::default());
     let inbox = Inbox { inputs: received, catalog: published, touch: touched, bars: barred };
-    (ReplicaHandle { inputs, catalog, touch, bars }, inbox)
+    (ReplicaHandle { started: clock::now(), inputs, catalog, touch, bars }, inbox)
 }
 
 impl ReplicaHandle {
     /// A replica that stops takes its open requests with it, and their fate is unknown.
     pub async fn ask(&self, request: Request) -> Answer {
-        self.ask_under(None, request).await
+        self.ask_for(None, request).await
     }
 
-    /// As part of the caller's trace, if it has one.
-    pub async fn ask_under(&self, parent: Option<Parent>, request: Request) -> Answer {
+    pub async fn ask_for(&self, origin: Option<Origin>, request: Request) -> Answer {
         let (reply, answer) = oneshot::channel();
-        let _ = self.inputs.send(Input::Request(request, parent, reply));
+        let _ = self.inputs.send(Input::Request(request, origin, reply));
         answer.await.unwrap_or(Answer::Failed(Failure::Unknown))
     }
 
@@ -97,6 +108,12 @@ impl ReplicaHandle {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.catalog.borrow().clone()
+    }
+
+    /// Gives up once the process is older than `age`.
+    pub async fn await_first_touch(&self, age: Duration) {
+        let (mut touch, left) = (self.touch.clone(), (self.started + age).since(clock::now()));
+        drop(tokio::time::timeout(left, touch.wait_for(Option::is_some)).await);
     }
 
     pub fn touch(&self) -> Option<Touch> {

@@ -27,6 +27,8 @@ mod progress;
 pub mod tls;
 mod wire;
 
+pub use hopwire_directory::WallOffset;
+
 pub use api::error_codes;
 pub use data_dir::found;
 pub use error::NodeError;

@@ -15,7 +15,7 @@ mod probe;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
@@ -63,6 +63,8 @@ struct Network {
     addresses: RefCell<Vec<Rc<str>>>,
     /// The nodes whose address is the directory's word, and not just the configuration's.
     moved: RefCell<BTreeSet<NodeId>>,
+    /// Whether that word is fresh.
+    is_current: Cell<bool>,
     metrics: Arc<Metrics>,
 }
 
@@ -71,9 +73,11 @@ impl Network {
         self.addresses.borrow()[usize::from(node.0)].clone()
     }
 
-    /// Consensus needs each seat to have one process that its peers can reach.
+    /// Consensus needs each seat to have one process that its peers can reach. But by an
+    /// old catalog, a caller at an unknown address may as well be a later machine as an earlier.
     fn is_replaced(&self, node: NodeId, address: &str) -> bool {
-        self.moved.borrow().contains(&node) && *self.address(node) != *address
+        let is_sure = self.is_current.get() || address == self.config.address(node).peer;
+        is_sure && self.moved.borrow().contains(&node) && *self.address(node) != *address
     }
 
     fn is_distant(&self, node: NodeId) -> bool {
@@ -110,8 +114,8 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         let topology = config.topology();
         let addresses = topology.nodes().map(|node| config.address(node).peer.as_str().into());
         let addresses = RefCell::new(addresses.collect());
-        let network =
-            Rc::new(Network { me, config, tls, addresses, moved: RefCell::default(), metrics });
+        let (moved, is_current) = Default::default();
+        let network = Rc::new(Network { me, config, tls, addresses, moved, is_current, metrics });
         let (notifier, notices) = mpsc::unbounded_channel();
         spawn_local(connection::accept_all(listener, network.clone(), notifier.clone()));
         spawn_local(connection::dial_ahead(network.clone(), notifier.clone()));
@@ -188,6 +192,15 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
             info!(%node, address, "a node has moved");
             self.network.addresses.borrow_mut()[usize::from(node.0)] = address.into();
             self.link(node).keep_only(address);
+        }
+    }
+
+    /// Says whether the last [`Self::relocate`] is known to be the directory's latest word.
+    pub fn trust_addresses(&mut self, is_current: bool) {
+        if !self.network.is_current.replace(is_current) && is_current {
+            for &node in self.network.moved.borrow().iter() {
+                self.links[usize::from(node.0)].keep_only(&self.network.address(node));
+            }
         }
     }
 

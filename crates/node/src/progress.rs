@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use hopwire_controller::{Counter, Status};
+use hopwire_directory::WallOffset;
 use hopwire_model::{Moment, NodeId};
 use tracing::{info, warn};
 
 /// A status is too dear to take on every turn.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
+const WARN_OF_CLOCKS_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Progress {
@@ -17,6 +19,7 @@ pub struct Progress {
     leader: Option<NodeId>,
     ready: bool,
     restored: u64,
+    next_clock_warning: Moment,
 }
 
 impl Progress {
@@ -26,6 +29,7 @@ impl Progress {
             let status = status();
             self.report_changes(&status);
             self.remind_of_trouble(now, &status);
+            self.warn_of_wall_clocks(now, &status);
         }
     }
 
@@ -47,6 +51,15 @@ impl Progress {
             _ => {}
         }
         (self.leader, self.ready, self.restored) = (status.leader, status.ready, restored);
+    }
+
+    fn warn_of_wall_clocks(&mut self, now: Moment, status: &Status) {
+        let Some(offset) = status.wall_offset.filter(WallOffset::is_large) else { return };
+        if now < self.next_clock_warning {
+            return;
+        }
+        self.next_clock_warning = now + WARN_OF_CLOCKS_EVERY;
+        warn!("{offset}");
     }
 
     fn remind_of_trouble(&mut self, now: Moment, status: &Status) {

@@ -1,7 +1,8 @@
 //! The storm: which harm is done, to whom, and for how long.
 //!
-//! It keeps to the one limit under which the promises hold: in each group, at most one replica at
-//! a time has a disk that lost what it had synced, until that replica is ready again.
+//! It keeps to the limits under which the promises hold: in each group, at most one replica at
+//! a time has a disk that lost what it had synced, until that replica is ready again. And no two
+//! clocks stand still within 15 seconds of each other.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,11 +17,12 @@ use rand_chacha::ChaCha8Rng;
 use crate::chance::{Chance, ms};
 use crate::disk::Disk;
 use crate::plan::{Plan, Stream};
-use crate::world::{Cut, Death, Sign, Weather, World};
+use crate::world::{Cut, Death, FOUNDER, Sign, Weather, World};
 
 const HOUR_NS: i64 = 3_600_000_000_000;
 /// Around each timeout: resends, elections, inquiries, and the closing of old attempts.
 const OUTAGES_MS: [u64; 8] = [5, 100, 400, 400, 1_000, 1_000, 2_500, 8_000];
+const FREEZES_APART: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -43,6 +45,10 @@ pub enum Fault {
     Relocation,
     Ambush(Sign),
     SlowDisk,
+    /// A controller's machine is paused together with its clock.
+    Freeze,
+    /// The same for a witness. The other two must agree meanwhile, so few faults go with this.
+    FreezeWitness,
 }
 
 impl Fault {
@@ -80,6 +86,7 @@ pub struct Storm {
     backups: BTreeMap<NodeId, Vec<Disk>>,
     /// In each group, the replica whose disk has lied and that may not have caught up.
     liars: BTreeMap<Option<ControllerId>, NodeId>,
+    next_freeze: Duration,
 }
 
 impl Storm {
@@ -90,6 +97,7 @@ impl Storm {
             random: plan.random(Stream::Faults),
             backups: plan.topology.nodes().map(|node| (node, vec![Disk::founding()])).collect(),
             liars: BTreeMap::new(),
+            next_freeze: Duration::ZERO,
         };
         for node in plan.topology.nodes() {
             storm.change_drift(node, world);
@@ -135,6 +143,9 @@ impl Storm {
             }
             Fault::BadDisk => self.spoil_disk(victim, span, world),
             Fault::Pause => world.pause(victim, span),
+            Fault::Freeze if victim.controller().is_none() => world.pause(victim, span),
+            Fault::Freeze => self.freeze(victim, span, world),
+            Fault::FreezeWitness => self.freeze(NodeId::new(None, victim.replica()), span, world),
             Fault::DiskStall => world.stall_disk(victim, span),
             Fault::SlowDisk => world.slow_disk(victim, ms(self.random.pick(&[80, 400])), 4 * span),
             Fault::Isolation => self.partition(&[victim], span, world),
@@ -179,6 +190,13 @@ impl Storm {
         let death = self.random.pick(&[Death::Killed, Death::PowerCut]);
         for &node in nodes {
             world.crash(node, death, span + self.random.up_to(span / 4));
+        }
+    }
+
+    fn freeze(&mut self, node: NodeId, span: Duration, world: &mut World) {
+        if world.now() >= self.next_freeze {
+            self.next_freeze = world.now() + span + FREEZES_APART;
+            world.freeze(node, span);
         }
     }
 
@@ -261,7 +279,10 @@ impl Storm {
     fn relocate(&mut self, node: NodeId, world: &mut World) {
         let peer = format!("{node}:{}", self.random.random_range(1_024..u16::MAX));
         let address = Address { url: format!("http://{peer}"), peer };
-        world.request(self.any_node(world), Request::Command(Command::Relocate { node, address }));
+        world.request(
+            self.any_node(world),
+            Request::Command(Command::Relocate { node, address }, FOUNDER),
+        );
         world.request(node, Request::Survey);
     }
 }

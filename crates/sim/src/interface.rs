@@ -119,7 +119,9 @@ fn failed(failure: &Failure) -> (u16, Value) {
         Failure::Overloaded(_) | Failure::OverFuelQuota { .. } | Failure::DiskFull(_) => {
             problem(429, "aborted", "overloaded")
         }
-        Failure::Unreachable(_) | Failure::NoClock => problem(503, "aborted", "unreachable"),
+        Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate => {
+            problem(503, "aborted", "unreachable")
+        }
         Failure::Unknown => problem(504, "unknown", "undecided"),
         Failure::KeyReused => problem(409, "rejected", "key_reused"),
         // Clients name only deployed kinds and identifiers they were given, so the checker objects.

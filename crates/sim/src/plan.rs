@@ -51,7 +51,14 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
-        let plan = Self::draw_any(seed);
+        let mut plan = Self::draw_any(seed);
+        if seed % 40 == 9 {
+            // Witnesses agree to within a far trip only if that takes some time.
+            plan.link_delay = plan.link_delay.max(ms(1));
+            plan.faults = vec![Fault::FreezeWitness, Fault::Drift, Fault::Relocation];
+        } else if seed % 4 == 1 {
+            plan.faults.push(Fault::Freeze);
+        }
         match seed % 10 {
             7 => plan.tangled(),
             0 | 2 | 4 | 6 | 8 => plan.with_programs(Programs::draw(seed)),

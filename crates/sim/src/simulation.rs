@@ -18,7 +18,7 @@ use crate::coverage::Coverage;
 use crate::faults::Storm;
 use crate::healing::{await_drained, await_service};
 use crate::plan::{Plan, Stream};
-use crate::world::{Notice, World};
+use crate::world::{FOUNDER, Notice, World};
 
 const STORM_LONGEST: Duration = ms(30_000);
 /// How often an answer is followed at once by another call.
@@ -118,7 +118,7 @@ impl Simulation {
             && catalogs.all(|catalog| catalog.program(next).is_none())
         {
             let command = Command::Deploy { module: probe::NEXT_MODULE.into() };
-            self.world.request(self.random.pick(&nodes), Request::Command(command));
+            self.world.request(self.random.pick(&nodes), Request::Command(command, FOUNDER));
         }
     }
 

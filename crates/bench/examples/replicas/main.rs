@@ -76,7 +76,8 @@ impl Bench {
         while !self.cluster.is_ready() {
             self.cluster.turn()?;
         }
-        let deploy = Request::Command(Command::Deploy { module: TALLYHALL.into() });
+        let deploy =
+            Request::Command(Command::Deploy { module: TALLYHALL.into() }, Default::default());
         self.cluster.request(NodeId::DIRECTORY[0], Ticket(0), deploy);
         let until_leaders_settle = Duration::from_secs(5).div_duration_f64(TURN) as usize;
         (0..until_leaders_settle).try_for_each(|_| self.cluster.turn().map(drop))

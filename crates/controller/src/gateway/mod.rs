@@ -16,7 +16,7 @@ mod transaction;
 mod transactions;
 
 use hopwire_directory::Command;
-use hopwire_model::{AttemptId, ControllerId, Moment};
+use hopwire_model::{AttemptId, ControllerId, HistoryId, Moment};
 
 use self::answers::Answers;
 pub use self::commit::send_ahead;
@@ -27,6 +27,7 @@ use crate::api::{Answer, Failure, Found, Request, Status, Ticket};
 use crate::context::Context;
 use crate::limits::Footprint;
 use crate::message::{Homecoming, Standing};
+use crate::second_clock::{self, Opinion};
 
 #[derive(Default)]
 pub struct Gateway {
@@ -48,11 +49,19 @@ impl Gateway {
             Request::Now { timeout } => {
                 self.reads.begin(ticket, None, None, timeout, &mut self.answers, cx)
             }
+            Request::Confirm { timeout } => {
+                let long_past = Some(HistoryId::default());
+                self.reads.begin(ticket, None, long_past, timeout, &mut self.answers, cx)
+            }
             // The other commands are small, and a revocation must always get through.
-            Request::Command(Command::Deploy { .. }) if cx.full_disks.has_any_of(None, cx.now) => {
+            Request::Command(Command::Deploy { .. }, _)
+                if cx.full_disks.has_any_of(None, cx.now) =>
+            {
                 cx.answer(ticket, Answer::Failed(Failure::DiskFull(None)));
             }
-            Request::Command(command) => cx.directory.submit(ticket.0, command, cx.now),
+            Request::Command(command, token) => {
+                cx.directory.submit(ticket.0, command, token, cx.now)
+            }
             Request::Refresh => cx.directory.refresh(ticket.0, cx.now),
             Request::Survey => self.surveys.begin(ticket, cx),
         }
@@ -75,6 +84,13 @@ impl Gateway {
 
     pub fn handle_found(&mut self, read: u64, found: Found) {
         self.reads.handle_found(read, found, &mut self.answers);
+    }
+
+    pub fn handle_opinion(&mut self, opinion: Opinion, cx: &mut Context) {
+        if let Some(serials) = second_clock::hear(opinion, cx) {
+            self.transactions.wake(serials.clone(), cx);
+            self.reads.wake(serials, &mut self.answers, cx);
+        }
     }
 
     pub fn handle_held_up(&mut self, read: u64, by: ControllerId) {

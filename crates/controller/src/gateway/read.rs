@@ -1,9 +1,10 @@
 //! Reads from outside a transaction: pick a cut, and ask a replica of the owner.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, HistoryId, Moment, NodeId};
+use hopwire_model::{ControllerId, HistoryId, Moment, NodeId, Time};
 
 use super::answers::Answers;
 use crate::admission::Rank;
@@ -11,6 +12,7 @@ use crate::api::{Answer, Failure, Found, Query, Ticket};
 use crate::context::Context;
 use crate::limits::Footprint;
 use crate::message::{Message, Read};
+use crate::second_clock::Arrival;
 use crate::timing::FUTURE_SLACK;
 
 #[derive(Default)]
@@ -25,6 +27,8 @@ struct OpenRead {
     at: Option<HistoryId>,
     /// Whether the client chose the cut.
     is_pinned: bool,
+    /// Until a second machine has told the time.
+    arrival: Option<Arrival>,
     asked: Option<NodeId>,
     /// Whom to name if time runs out, when the owner itself is not at fault.
     held_up_by: Option<ControllerId>,
@@ -57,6 +61,7 @@ impl Reads {
             query,
             at,
             is_pinned,
+            arrival: Some(Arrival::new(serial, cx)),
             asked: None,
             held_up_by: None,
             ask_at: cx.now,
@@ -79,6 +84,13 @@ impl Reads {
         }
     }
 
+    pub fn wake(&mut self, serials: Range<u64>, answers: &mut Answers, cx: &mut Context) {
+        let over = self.open.extract_if(serials, |&serial, read| {
+            read.arrival.is_some() && !read.pursue(serial, answers, cx)
+        });
+        over.for_each(drop);
+    }
+
     pub fn tick(&mut self, answers: &mut Answers, cx: &mut Context) {
         self.open.retain(|&serial, read| cx.now < read.ask_at || read.pursue(serial, answers, cx));
     }
@@ -96,8 +108,10 @@ impl OpenRead {
     /// Asks the next replica. Returns whether the read is still open.
     fn pursue(&mut self, serial: u64, answers: &mut Answers, cx: &mut Context) -> bool {
         let is_overdue = cx.now >= self.deadline;
-        let Some(fresh) = cx.fresh_time() else {
-            return !is_overdue || self.fail(Failure::NoClock, cx);
+        let fresh = match self.tell_time(cx) {
+            Ok(fresh) => fresh,
+            Err(Failure::NoClock) if !is_overdue => return true,
+            Err(failure) => return self.fail(failure, cx),
         };
         let at = *self.at.get_or_insert(HistoryId::cut_at(fresh));
         // A fresh time falls when a better reading comes in, so our own cut can seem early too.
@@ -123,6 +137,14 @@ impl OpenRead {
             self.ask_at = cx.now + 2 * cx.timing.resend_after;
         }
         true
+    }
+
+    fn tell_time(&mut self, cx: &mut Context) -> Result<Time, Failure> {
+        let own = cx.fresh_time().ok_or(Failure::NoClock)?;
+        let Some(arrival) = &mut self.arrival else { return Ok(own) };
+        let second = arrival.clear(true, cx)?;
+        self.arrival = None;
+        Ok(own.max(second.unwrap_or(own)))
     }
 
     fn fail(&self, failure: Failure, cx: &mut Context) -> bool {

@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::message::{
     Age, Contest, Ending, Errand, Homecoming, Journey, Loan, Message, Run, Standing,
 };
+use crate::second_clock::Arrival;
 use crate::timing::TICK;
 use crate::trace::{Event, Vote};
 
@@ -35,10 +36,11 @@ pub struct Transaction {
     rank: Rank,
     _place: Arc<()>,
     serial: u64,
+    arrival: Arrival,
     began: Option<Time>,
     /// The lowest fresh time since it came. Any from here on is above all that was acknowledged before.
     earliest: Time,
-    /// The request's own time, from its first launch on.
+    /// The request's own time, once a second machine's clock has had its say.
     time: Option<Time>,
     dating: Dating,
     phase: Phase,
@@ -93,12 +95,14 @@ impl Transaction {
         timeout: Duration,
         cx: &mut Context,
     ) -> Self {
+        let serial = cx.serial();
         Self {
             ticket,
             call,
             rank,
             _place: place,
-            serial: cx.serial(),
+            serial,
+            arrival: Arrival::new(serial, cx),
             began: None,
             earliest: Time::MAX,
             time: None,
@@ -141,6 +145,9 @@ impl Transaction {
             _ => return None,
         }
         cx.trace(self.ticket, || journey.came_home());
+        if let Ending::Finished { invocation, .. } = &ending {
+            self.time = Some(invocation.time);
+        }
         match ending {
             Ending::Finished { invocation, finished, ahead: Some(attempt) } => {
                 self.route = journey.route();
@@ -208,10 +215,28 @@ impl Transaction {
         }
     }
 
+    pub fn wake(&mut self, cx: &mut Context) {
+        if self.launches == 0 && matches!(self.phase, Phase::Resting { .. }) {
+            self.launch(cx);
+        }
+    }
+
     pub fn launch(&mut self, cx: &mut Context) {
+        // The first stop is the second clock, unless it is this node or has sent the program back.
+        let must_ask = cx.owns(&self.call.object) || self.obstacle == Failure::NoClock;
+        let cleared = if self.time.is_some() { Ok(None) } else { self.arrival.clear(must_ask, cx) };
         let Some((fresh, now)) = self.tell_time(cx) else {
             return self.rest(Failure::NoClock, cx);
         };
+        match cleared {
+            Ok(second) => self.time = self.time.or(second.map(|second| second.max(now))),
+            // The usual wait for a neighbour, which is no obstacle yet.
+            Err(Failure::NoClock) if self.launches == 0 && cx.now < self.give_up_at => {
+                return self.phase = Phase::Resting { until: cx.now + TICK };
+            }
+            Err(Failure::NoClock) => return self.rest(Failure::NoClock, cx),
+            Err(failure) => return self.fail(failure, cx),
+        }
         if let Failure::Unreachable(needed) = self.obstacle
             && cx.links.alive_from(cx.links.leader(needed)).is_none()
         {
@@ -221,7 +246,7 @@ impl Transaction {
         else {
             return self.fail(Failure::NoProgram, cx);
         };
-        let time = *self.time.get_or_insert(now);
+        let time = self.time.unwrap_or(now);
         let (call, now) = (self.call.clone(), now.max(time.next()));
         let invocation = Invocation { call, program: program.hash, time, now };
         self.launches += 1;
@@ -244,8 +269,13 @@ impl Transaction {
         let keeps_reads = !self.first_loss.is_empty();
         // Nobody can take a loan's turn away, so it must not be kept while waiting for another.
         let borrower = self.loan.as_ref().filter(|_| contested.len() == 1).map(|l| l.borrower);
-        let run =
-            Run { contested, borrower, keeps_reads, ..Run::new(cx.me, invocation, journey, rank) };
+        let run = Run {
+            contested,
+            borrower,
+            keeps_reads,
+            undated: self.time.is_none().then(|| self.arrival.catalog(cx)),
+            ..Run::new(cx.me, invocation, journey, rank)
+        };
         if let Some(failure) = cx.foresee_refusal(&run) {
             return self.fail(failure, cx);
         }

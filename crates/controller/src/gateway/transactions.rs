@@ -2,6 +2,7 @@
 //! homecoming or a report is for.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,6 +98,15 @@ impl Transactions {
         if transaction.is_answered() {
             self.open.remove(&serial);
         }
+    }
+
+    /// Another node has told the time, which those that were never launched may be waiting for.
+    pub fn wake(&mut self, serials: Range<u64>, cx: &mut Context) {
+        let woken = self.open.extract_if(serials, |_, transaction| {
+            transaction.wake(cx);
+            transaction.is_answered()
+        });
+        woken.for_each(drop);
     }
 
     pub fn tick(&mut self, cx: &mut Context) {

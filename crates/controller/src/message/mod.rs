@@ -19,6 +19,7 @@ pub use self::vote::{
 };
 use crate::admission::Rank;
 use crate::api::{Found, Query, Status};
+use crate::second_clock::Opinion;
 use crate::traffic::Parcel;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +86,12 @@ pub enum Message {
     Parcel(Parcel),
     /// The sender's is.
     DiskNearlyFull,
+
+    /// See [`crate::second_clock`].
+    AskTime {
+        question: u64,
+    },
+    Opinion(Opinion),
 }
 
 impl Message {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hopwire_directory::Freshness;
 use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId, ObjectId};
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub struct Run {
     pub invocation: Invocation,
     pub journey: Journey,
     pub rank: Rank,
+    /// Its gateway's catalog, until a second machine has checked that and the invocation's time.
+    pub undated: Option<Freshness>,
     /// Objects that this transaction has lost before, and must queue for as it reads them.
     pub contested: Vec<Contest>,
     /// Its likely decider, if it queues for just one object and would have that one lent.
@@ -43,6 +46,7 @@ impl Run {
             invocation,
             journey,
             rank,
+            undated: None,
             contested: Vec::new(),
             borrower: None,
             keeps_reads: false,

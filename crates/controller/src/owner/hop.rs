@@ -17,6 +17,7 @@ use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::gateway::send_ahead;
 use crate::message::{Ending, Homecoming, Message, Run, Stop};
+use crate::second_clock;
 
 impl<S: Store> Owner<S> {
     pub fn handle_run(
@@ -125,6 +126,10 @@ impl<S: Store> Owner<S> {
         }
         if let Some(failure) = self.lack_of_room(&run, cx) {
             go_home(*run, Ending::TurnedAway(failure), cx);
+            return Ok(());
+        }
+        if !second_clock::date(&mut run, cx) {
+            go_home(*run, Ending::Stopped(Failure::NoClock), cx);
             return Ok(());
         }
         if load_program(&mut self.machine, run.invocation.program, cx) {

@@ -1,8 +1,8 @@
 //! Commands, refreshes and settled marks, from one subscriber to another.
 
 use bytes::Bytes;
-use hopwire_directory::{Address, Command, DirectoryError, REQUEST_TIMEOUT, Rejection};
-use hopwire_model::{ControllerId, Digest, NodeId, Time};
+use hopwire_directory::{Address, Command, Credential, DirectoryError, REQUEST_TIMEOUT, Rejection};
+use hopwire_model::{Caller, ControllerId, Digest, NodeId, Role, Time};
 use rand::Rng;
 
 use crate::faults::{Nemesis, heal, rough_world, seeds};
@@ -18,11 +18,24 @@ fn running_world() -> World {
 }
 
 /// Gives a command, or refreshes, and runs the world until that is answered.
-fn ask(world: &mut World, machine: usize, command: Option<Command>) -> Result<(), DirectoryError> {
+pub fn ask(
+    world: &mut World,
+    machine: usize,
+    command: Option<Command>,
+) -> Result<(), DirectoryError> {
+    ask_as("founder", world, machine, command)
+}
+
+fn ask_as(
+    token: &str,
+    world: &mut World,
+    machine: usize,
+    command: Option<Command>,
+) -> Result<(), DirectoryError> {
     let ticket = world.real;
     let (subscriber, now) = world.subscriber(machine);
     match command {
-        Some(command) => subscriber.submit(ticket, command, now),
+        Some(command) => subscriber.submit(ticket, command, Digest::of(token.as_bytes()), now),
         None => subscriber.refresh(ticket, now),
     }
     world.run_machine(machine, None);
@@ -108,6 +121,48 @@ fn a_bad_command_is_rejected_and_a_lost_majority_is_unavailable() {
     world.kill(1);
     assert_eq!(ask(&mut world, 3, relocate(MOVED, 2)), Err(DirectoryError::Unavailable));
     assert_eq!(ask(&mut world, 3, None), Err(DirectoryError::Unavailable));
+}
+
+#[test]
+fn the_directory_refuses_a_token_that_has_ended_whatever_the_asking_node_believes() {
+    let mut world = running_world();
+    let expires = world.highest_passed + seconds(5);
+    let record = |name: &str, revoked| {
+        let caller = Caller { role: Role::Operator, name: name.into() };
+        let hash = Digest::of(name.as_bytes());
+        Some(Command::Record(vec![Credential { hash, caller, issued: Time(1), expires, revoked }]))
+    };
+    let refused = Err(Rejection::Unauthorized.into());
+    assert_eq!(ask(&mut world, 3, record("sacked", true)), Ok(()));
+    assert_eq!(ask_as("sacked", &mut world, 8, record("heir", false)), refused);
+    assert_eq!(ask(&mut world, 3, record("temporary", false)), Ok(()));
+    assert_eq!(ask_as("temporary", &mut world, 8, relocate(MOVED, 1)), Ok(()));
+    world.run_for(seconds(6));
+    assert_eq!(ask_as("temporary", &mut world, 8, relocate(MOVED, 2)), refused);
+    assert_eq!(host_seen_by(&mut world, 8), 1);
+    assert_eq!(world.subscriber(8).0.catalog().credentials().count(), 2);
+}
+
+#[test]
+fn a_node_that_returns_is_not_current_until_it_has_what_it_missed() {
+    for seed in 0..24 {
+        let mut world = World::new(seed, Network { delay: millis(30), ..Network::default() });
+        world.run_for(seconds(5));
+        let away = world.real + 10_000_000_000;
+        world.machines[8].paused_until = away;
+        assert_eq!(ask(&mut world, 3, relocate(MOVED, 1)), Ok(()));
+        world.run_until(seconds(10), |world| world.real >= away);
+        // Its fetches take as long as its polls.
+        world.cuts.insert((8, 2));
+        if seed % 2 == 0 {
+            world.restart(8);
+        }
+        world.run_until(seconds(2), |world| {
+            let (node, now) = world.running().nth(8).unwrap();
+            node.time_if_current(now).is_some()
+        });
+        assert_eq!(host_seen_by(&mut world, 8), 1, "seed {seed}");
+    }
 }
 
 #[test]

@@ -182,6 +182,13 @@ fn time_does_not_go_back_with_the_wall_clocks_when_everything_restarts() {
 #[test]
 fn time_follows_a_witness_that_started_hours_ahead_and_died_at_once() {
     let mut world = settled_world(0);
+    // It takes all three wall clocks, so this goes on reporting the third's while that is paused.
+    let reporter = world.machines.len();
+    world.machines.push(Machine::new(world.machines[2].seat, Disk::default()));
+    world.routes.push(world.routes[2].clone());
+    world.restart(reporter);
+    world.machines[reporter].process.as_mut().unwrap().directory = None;
+    world.machines[reporter].wall_error_nanos = 7 * HOUR_NANOS;
     for witness in [0, 1] {
         world.machines[witness].wall_error_nanos = 7 * HOUR_NANOS;
         world.restart(witness);
@@ -193,6 +200,7 @@ fn time_follows_a_witness_that_started_hours_ahead_and_died_at_once() {
     [0, 1].into_iter().for_each(|witness| world.restart(witness));
     world.run_for(seconds(2));
     world.kill(ahead);
+    world.kill(reporter);
     world.machines.iter_mut().for_each(|machine| machine.wall_error_nanos = 0);
     world.run_for(3 * LEASE);
     assert!(world.tells_time() && world.error() > seconds(6 * 3_600), "{:?}", world.error());

@@ -49,12 +49,17 @@ impl Machine {
     }
 
     pub fn now(&self, real: u64) -> Moment {
-        let elapsed = (real - self.since).cast_signed();
+        let elapsed = real.saturating_sub(self.since).cast_signed();
         Moment(self.shown.0.strict_add_signed(elapsed + elapsed * self.drift_ppm / 1_000_000))
     }
 
     pub fn set_drift(&mut self, drift_ppm: i64, real: u64) {
         (self.shown, self.since, self.drift_ppm) = (self.now(real), real, drift_ppm);
+    }
+
+    /// Pauses the machine together with its monotonic clock, as a hypervisor does.
+    pub fn freeze(&mut self, real: u64, until: u64) {
+        (self.shown, self.since, self.paused_until) = (self.now(real), until, until);
     }
 
     /// A new process knows nothing of the last one's monotonic clock.
@@ -100,7 +105,7 @@ impl Machine {
             }
             _ => {}
         }
-        subscriber.advance(now);
+        subscriber.advance(now, wall);
         let mut outputs = Vec::new();
         while let Some(event) = subscriber.poll_event() {
             outputs.push(match event {
@@ -110,7 +115,7 @@ impl Machine {
             });
         }
         if let Some(directory) = directory {
-            run_directory(directory, &mut self.disk, now, wall, &mut outputs);
+            run_directory(directory, &mut self.disk, now, &mut outputs);
         }
         outputs
     }
@@ -121,11 +126,10 @@ fn run_directory(
     directory: &mut Directory,
     disk: &mut Disk,
     now: Moment,
-    wall: Time,
     outputs: &mut Vec<Output>,
 ) {
     loop {
-        directory.advance(now, wall, disk).unwrap();
+        directory.advance(now, disk).unwrap();
         let mut written = None;
         while let Some(event) = directory.poll_event() {
             match event {

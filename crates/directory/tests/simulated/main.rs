@@ -4,6 +4,8 @@
 mod commands;
 mod disk;
 mod faults;
+mod frozen;
 mod machine;
 mod wait;
+mod walls;
 mod world;

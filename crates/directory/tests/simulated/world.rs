@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopwire_clock::DRIFT_LIMIT_PPM;
+use hopwire_clock::{DRIFT_LIMIT_PPM, LEASE};
 use hopwire_directory::{DirectoryError, Message, Subscriber};
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{Moment, NodeId, Time};
@@ -48,6 +48,8 @@ pub struct World {
     pub highest_passed: Time,
     /// The promise is made, and checked, only while this is true.
     pub is_drift_limited: bool,
+    /// For each machine, until when its own upper bound may be too low, since its clock stood still.
+    pub excused_until: BTreeMap<usize, u64>,
     /// The widest `upper - passed` on any running node since this was reset; `MAX` if one had none.
     longest_wait: Duration,
     packets: BTreeMap<(u64, u64), Packet>,
@@ -69,6 +71,7 @@ impl World {
             answers: BTreeMap::new(),
             highest_passed: Time(0),
             is_drift_limited: true,
+            excused_until: BTreeMap::new(),
             longest_wait: Duration::ZERO,
             packets: BTreeMap::new(),
             packets_sent: 0,
@@ -88,6 +91,13 @@ impl World {
 
     pub fn restart(&mut self, machine: usize) {
         self.machines[machine].start(self.random.random(), self.real);
+    }
+
+    /// Pauses a machine together with its monotonic clock. It must have mended itself a lease later.
+    pub fn freeze(&mut self, machine: usize, span: Duration) {
+        let until = self.real + span.as_nanos() as u64;
+        self.machines[machine].freeze(self.real, until);
+        self.excused_until.insert(machine, until + LEASE.as_nanos() as u64);
     }
 
     pub fn kill(&mut self, machine: usize) {
@@ -175,7 +185,10 @@ impl World {
         let passed = self.running().filter_map(|(s, now)| s.clock().passed(now)).max();
         self.highest_passed = self.highest_passed.max(passed.unwrap_or_default());
         let mut longest_wait = self.longest_wait;
-        for (subscriber, now) in self.running() {
+        for (index, machine) in self.machines.iter().enumerate() {
+            let is_excused = self.excused_until.get(&index).is_some_and(|&end| self.real < end);
+            let Some(process) = machine.process.as_ref().filter(|_| !is_excused) else { continue };
+            let (subscriber, now) = (&process.subscriber, machine.now(self.real));
             let upper = subscriber.clock().upper(now);
             assert!(
                 upper.is_none_or(|upper| upper > self.highest_passed),

@@ -1,7 +1,11 @@
 //! Who is calling, and whether a route is for them.
 //!
 //! A token is hashed and looked up in this node's copy of the catalog. The copy is believed only
-//! while the node is in touch with the directory, which bounds how long a revocation can be missed.
+//! while the directory's word on it is fresh, which bounds how long a revocation can be missed.
+//!
+//! A machine whose clock stood still misjudges that. So nothing rests on this first check alone:
+//! a command is checked again by the directory, a send by the event loop and then by a second
+//! machine's clock, and a read after a second machine has vouched for the catalog.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +28,8 @@ use crate::inbox::Touch;
 const TOUCH_LASTS: Duration = Duration::from_secs(1);
 /// An outage of the directory is when operators most need to see how nodes are.
 const DIAGNOSIS_LASTS: Duration = Duration::from_secs(60 * 60);
+/// How long a node that has just started tries for the latest catalog before it allows diagnosis.
+const FIRST_TOUCH_WITHIN: Duration = Duration::from_secs(2);
 const ENQUIRY_INTERVAL: Duration = Duration::from_millis(100);
 const ENQUIRERS_MAX: usize = 256;
 
@@ -77,6 +83,9 @@ impl Rule {
         request: &mut Parts,
     ) -> Result<Option<Knock<'a>>, Problem> {
         let hash = token_hash(&request.headers)?;
+        if self == Self::Diagnosis {
+            Box::pin(api.replica.await_first_touch(FIRST_TOUCH_WITHIN)).await;
+        }
         let credential = match credential(api, &api.replica.catalog(), hash) {
             Some(credential) => credential,
             None if self == Self::Public => return Ok(None),
@@ -102,6 +111,12 @@ impl Rule {
         };
         request.extensions.insert(Authorized(credential.caller));
         Ok(knock)
+    }
+
+    /// The token of a request that changes nothing, and so can still be refused once it is done.
+    pub fn reader(self, request: &Parts) -> Option<Digest> {
+        let is_read = self != Self::Public && request.method.is_safe();
+        is_read.then(|| token_hash(&request.headers).ok()).flatten()
     }
 
     /// The founding token can look at a node that has never reached the directory.
@@ -205,6 +220,11 @@ pub fn token_hash(headers: &HeaderMap) -> Result<Digest, Problem> {
         }
         _ => Err(no_token()),
     }
+}
+
+pub fn check_again(api: &Api, token: Digest) -> Result<(), Problem> {
+    let now = api.replica.touch().map(|touch| touch.time);
+    api.replica.catalog().credential(&token).map_or(Ok(()), |known| check_in_force(known, now))
 }
 
 fn check_in_force(credential: &Credential, now: Option<Time>) -> Result<(), Problem> {

@@ -9,11 +9,12 @@ use hopwire_controller::{Answer, Request};
 use hopwire_directory::{Address, Catalog, Command, Program};
 use hopwire_model::schema::Kind;
 use hopwire_model::{Digest, ObjectId};
-use http::header;
+use http::{HeaderMap, header};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::access::Authorized;
+use super::access::{self, Authorized};
+use super::door::Pass;
 use super::input::{self, InPath};
 use super::problem::{Code, Problem};
 use super::security_log::Changes;
@@ -67,10 +68,10 @@ pub async fn programs(State(api): Shared, Authorized(caller): Authorized) -> Rep
     request_body(content_type = "application/wasm", description = "From `hopwire build`"),
     responses((status = 200, body = ProgramView, description = "It is in force")),
 )]
-pub async fn deploy(State(api): Shared, body: Body) -> Reply {
+pub async fn deploy(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
     let module = input::body(body, MODULE_BYTES_MAX, None).await?;
     let hash = Digest::of(&module);
-    command(&api, Command::Deploy { module: module.into() }).await?;
+    command(&api, &headers, Command::Deploy { module: module.into() }).await?;
     let catalog = api.replica.catalog();
     let lost = || Code::Undecided.because("this node restarted meanwhile; deploy again");
     ok(&ProgramView::of(catalog.program(hash).ok_or_else(lost)?))
@@ -104,13 +105,18 @@ pub async fn module(State(api): Shared, InPath(hash): InPath<String>) -> Reply {
     params(("name" = String, Path, example = "c7-b")), request_body = NodeAddress,
     responses((status = 200, body = NodeAddress, description = "The directory has saved it")),
 )]
-pub async fn relocate(State(api): Shared, InPath(name): InPath<String>, body: Body) -> Reply {
+pub async fn relocate(
+    State(api): Shared,
+    InPath(name): InPath<String>,
+    headers: HeaderMap,
+    body: Body,
+) -> Reply {
     let moved: NodeAddress =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let node = api.config.node_named(&name).map_err(|error| Code::UnknownNode.because(error))?;
     api.config.check_address(&moved).map_err(|error| Code::InvalidAddress.because(error))?;
     let address = Address { peer: moved.peer.clone(), url: moved.url.clone() };
-    command(&api, Command::Relocate { node, address }).await?;
+    command(&api, &headers, Command::Relocate { node, address }).await?;
     ok(&moved)
 }
 
@@ -124,6 +130,14 @@ pub async fn refreshed(api: &Api) -> Result<Arc<Catalog>, Problem> {
     }
 }
 
+/// For a route that makes no read, and so has no other machine judge this node's catalog.
+pub async fn confirm(api: &Api, Pass { timeout, .. }: Pass) -> Result<(), Problem> {
+    match api.replica.ask(Request::Confirm { timeout }).await {
+        Answer::Now(_) => Ok(()),
+        other => Err(Problem::instead_of(other)),
+    }
+}
+
 pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, Problem> {
     if object.is_letter() {
         return Ok(hopwire_model::letter::kind());
@@ -134,12 +148,14 @@ pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, 
     })
 }
 
-pub async fn command(api: &Api, command: Command) -> Result<(), Problem> {
+/// The directory checks the token in `headers` again, against its own state.
+pub async fn command(api: &Api, headers: &HeaderMap, command: Command) -> Result<(), Problem> {
     let changes = Changes::of(&command, &api.replica.catalog());
-    let result = match api.replica.ask(Request::Command(command)).await {
-        Answer::Directory(Ok(())) => Ok(()),
-        other => Err(Problem::instead_of(other)),
-    };
+    let result =
+        match api.replica.ask(Request::Command(command, access::token_hash(headers)?)).await {
+            Answer::Directory(Ok(())) => Ok(()),
+            other => Err(Problem::instead_of(other)),
+        };
     changes.log(&result);
     result
 }

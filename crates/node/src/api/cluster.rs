@@ -3,13 +3,17 @@
 use axum::body::Body;
 use axum::extract::State;
 use hopwire_controller::{Answer, Counters, InDoubt, Request, Status};
+use hopwire_directory::{Command, WallOffset};
 use hopwire_model::{NodeId, ObjectId, Placement};
+use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::door::Pass;
 use super::input;
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, ok, text};
+use super::{Api, Reply, Shared, catalog, ok, text};
+use crate::clock;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -43,6 +47,10 @@ struct NodeView<'a> {
     led_by: Option<String>,
     /// Its group takes no new work until it has more free space.
     disk_nearly_full: bool,
+    /// On a node of the directory: how far most wall clocks are `ahead_ms` of the cluster's time,
+    /// and whether following them `needs_operator`. Null if they do not agree.
+    #[schema(value_type = Option<Object>)]
+    wall_offset: Option<WallOffset>,
     /// Yes votes whose outcome it does not know yet.
     pending: u32,
     in_doubt: Vec<InDoubtView<'a>>,
@@ -83,6 +91,13 @@ struct Cuts {
     nodes: Vec<String>,
 }
 
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct LeapLimit {
+    /// RFC 3339. It replaces the one given before.
+    to: String,
+}
+
 impl<'a> ClusterView<'a> {
     pub fn new(api: &Api, statuses: &'a [Status]) -> Self {
         let view = |node| NodeView::new(api, node, statuses.iter().find(|up| up.node == node));
@@ -112,6 +127,7 @@ impl<'a> NodeView<'a> {
             leader: leader == Some(node),
             led_by: leader.map(|leader| leader.to_string()),
             disk_nearly_full: status.is_some_and(|status| status.is_disk_nearly_full),
+            wall_offset: status.and_then(|status| status.wall_offset),
             pending: status.map_or(0, |status| status.pending),
             in_doubt: status.iter().flat_map(|up| &up.in_doubt).map(InDoubtView::of).collect(),
             consensus: status.map(|status| &status.consensus),
@@ -145,8 +161,9 @@ pub async fn cluster(State(api): Shared) -> Reply {
     get, path = "/v1/controllers", tag = "audit",
     responses((status = 200, body = Controllers, description = "Every replica, up or not")),
 )]
-pub async fn controllers(State(api): Shared) -> Reply {
+pub async fn controllers(State(api): Shared, pass: Pass) -> Reply {
     let _place = api.places.take_for_scan()?;
+    catalog::confirm(&api, pass).await?;
     let statuses = survey(&api).await?;
     let view = |node| {
         let status = statuses.iter().find(|up| up.node == node);
@@ -204,6 +221,21 @@ pub async fn health() -> &'static str {
 )]
 pub async fn readiness(State(api): Shared) -> Result<&'static str, Problem> {
     status(&api).await?.ready.then_some("ready\n").ok_or_else(not_ready)
+}
+
+/// Lets the cluster's time follow the wall clocks up to a date, even if that is over 30 days ahead.
+#[utoipa::path(
+    put, path = "/v1/time/leap", tag = "cluster", request_body = LeapLimit,
+    responses((status = 200, body = LeapLimit, description = "The directory has saved it")),
+)]
+pub async fn allow_leap(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
+    let limit: LeapLimit =
+        input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
+    let to = humantime::parse_rfc3339_weak(&limit.to).map_err(|_| {
+        Code::InvalidArguments.because("give `to` as a time in UTC, like 2031-05-17T12:00:00Z")
+    })?;
+    catalog::command(&api, &headers, Command::AllowLeap(clock::as_time(to))).await?;
+    ok(&limit)
 }
 
 /// Makes this node drop what it would send to some others. Only with `rehearsal = true`.

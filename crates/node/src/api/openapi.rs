@@ -25,7 +25,7 @@ use super::{activity, catalog, cluster, feed, quotas, read, scan, send, tokens};
         feed::feed, scan::kind, scan::stretch, cluster::controllers,
         catalog::modules, catalog::module,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
-        cluster::cut, activity::activity,
+        cluster::allow_leap, cluster::cut, activity::activity,
     ),
     security(("token" = [])),
     modifiers(&TrueOfEveryRoute),

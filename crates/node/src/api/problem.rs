@@ -194,7 +194,7 @@ impl From<Failure> for Problem {
             Failure::Unreachable(controller) => {
                 Code::Unreachable.because(&failure).at(Some(*controller))
             }
-            Failure::NoClock => Code::Unreachable.because(failure).at(None),
+            Failure::NoClock | Failure::OutOfDate => Code::Unreachable.because(failure).at(None),
             Failure::Overloaded(controller) => Code::Overloaded.because(&failure).at(*controller),
             Failure::OverFuelQuota { on, for_seconds } => {
                 let seconds = (*for_seconds).min(RETRY_AFTER_SECONDS_MAX.into()) as u16;
@@ -222,6 +222,7 @@ impl From<DirectoryError> for Problem {
                 Rejection::NoSuchNode(_) => Code::UnknownNode,
                 Rejection::InvalidAddress => Code::InvalidAddress,
                 Rejection::Overtaken(_) => Code::Overtaken,
+                Rejection::Unauthorized => Code::Unauthorized,
                 Rejection::TooManyTokens => Code::TooLarge,
             },
         };

@@ -6,6 +6,7 @@ use std::num::NonZeroU64;
 use axum::body::Body;
 use axum::extract::State;
 use hopwire_directory::{Catalog, Command, QuotaSettings, Quotas};
+use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -83,8 +84,8 @@ pub async fn list(State(api): Shared) -> Reply {
     put, path = "/v1/quotas", tag = "quotas", request_body = Settings,
     responses((status = 200, body = QuotaList, description = "The directory has saved them")),
 )]
-pub async fn set_for_all(State(api): Shared, body: Body) -> Reply {
-    set(&api, None, body).await
+pub async fn set_for_all(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
+    set(&api, None, &headers, body).await
 }
 
 /// Replaces what is set for one member. `{}` leaves it with the defaults.
@@ -93,14 +94,20 @@ pub async fn set_for_all(State(api): Shared, body: Body) -> Reply {
     params(("member" = String, Path, example = "acme")), request_body = Settings,
     responses((status = 200, body = QuotaList, description = "The directory has saved them")),
 )]
-pub async fn set_for_one(State(api): Shared, InPath(member): InPath<String>, body: Body) -> Reply {
+pub async fn set_for_one(
+    State(api): Shared,
+    InPath(member): InPath<String>,
+    headers: HeaderMap,
+    body: Body,
+) -> Reply {
     tokens::check_names(std::slice::from_ref(&member))?;
-    set(&api, Some(member), body).await
+    set(&api, Some(member), &headers, body).await
 }
 
-async fn set(api: &Api, member: Option<String>, body: Body) -> Reply {
+async fn set(api: &Api, member: Option<String>, headers: &HeaderMap, body: Body) -> Reply {
     let settings: Settings =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
-    catalog::command(api, Command::SetQuotas { member, settings: settings.into() }).await?;
+    catalog::command(api, headers, Command::SetQuotas { member, settings: settings.into() })
+        .await?;
     ok(&QuotaList::of(&api.replica.catalog()))
 }

@@ -196,8 +196,10 @@ pub async fn receipt(
     get, path = "/v1/objects/{id}/owner", tag = "objects", params(("id" = String, Path)),
     responses((status = 200, body = Owner, description = "Its controller's number")),
 )]
-pub async fn owner(State(api): Shared, InPath(id): InPath<String>) -> Reply {
-    ok(&Owner { controller: api.config.topology().owner(&input::object_id(&id)?).0 })
+pub async fn owner(State(api): Shared, pass: Pass, InPath(id): InPath<String>) -> Reply {
+    let controller = api.config.topology().owner(&input::object_id(&id)?).0;
+    catalog::confirm(&api, pass).await?;
+    ok(&Owner { controller })
 }
 
 /// A cut that covers everything acknowledged before the call.

@@ -11,7 +11,7 @@ use axum::routing::{MethodFilter, MethodRouter, on};
 use http::Method;
 use tracing::Instrument;
 
-use super::access::{Authorized, Rule};
+use super::access::{self, Authorized, Rule};
 use super::input::InPath;
 use super::problem::{Code, Limit, Problem};
 use super::{
@@ -48,6 +48,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
         route(Method::PUT, "/v1/members/{name}", Operators, catalog::relocate),
+        route(Method::PUT, "/v1/time/leap", Operators, cluster::allow_leap),
         route(Method::GET, "/v1/tokens", Operators, tokens::list),
         route(Method::POST, "/v1/tokens", Operators, tokens::issue),
         route(Method::PUT, "/v1/tokens/{id}/expiry", Operators, tokens::expire),
@@ -93,15 +94,18 @@ fn route<T: 'static>(
         let answer = match rule.enforce(&api, &mut parts).await {
             Ok(_inside) => {
                 let span = (rule == Rule::Operators).then(|| security_log::span(&api, &parts));
+                let reader = rule.reader(&parts);
                 let request = Request::from_parts(parts, body.unwrap_or_default());
                 let answer = handler.call(request, api.clone());
-                match span {
+                let answer = match span {
                     // A task of its own, so that hanging up keeps no change out of the log.
                     Some(span) => {
                         tokio::spawn(answer.instrument(span)).await.unwrap_or_else(|_| stopping())
                     }
                     None => answer.await,
-                }
+                };
+                let refusal = reader.and_then(|token| access::check_again(&api, token).err());
+                refusal.map_or(answer, Problem::into_response)
             }
             Err(problem) => problem.into_response(),
         };

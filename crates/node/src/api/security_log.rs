@@ -4,7 +4,7 @@
 //! a stranger wrote: a token is named by its id, and only if the cluster knows it.
 
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use hopwire_directory::{Catalog, Command, Credential};
 use hopwire_model::{Digest, Moment, Time};
@@ -78,6 +78,10 @@ impl Changes {
                 vec![format!("moved node {node} to {:?} and {:?}", address.peer, address.url)]
             }
             Command::Record(all) => all.iter().map(|given| token_change(given, before)).collect(),
+            Command::AllowLeap(to) => {
+                let to = humantime::format_rfc3339_seconds(UNIX_EPOCH + to.since(Time(0)));
+                vec![format!("allowed the cluster's time to leap up to {to}")]
+            }
             Command::SetQuotas { member, settings } => {
                 let member = member.as_deref().unwrap_or("all members");
                 let settings = serde_json::to_string(settings).expect("they are plain data");

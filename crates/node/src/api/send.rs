@@ -14,13 +14,14 @@ use serde::{Serialize, Serializer};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::access::Authorized;
+use super::access::{Authorized, token_hash};
 use super::door::Pass;
 use super::input::{self, InPath};
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, catalog, json, privacy};
 use crate::clock;
 use crate::config::as_text;
+use crate::inbox::Origin;
 use crate::observe::Parent;
 
 /// A transaction that is saved. A resend gets the same `history_id` and `result`.
@@ -68,7 +69,7 @@ struct Sending {
     message: String,
     body: Vec<u8>,
     key: RequestKey,
-    parent: Option<Parent>,
+    origin: Origin,
 }
 
 /// Runs a transaction, exactly once for each key.
@@ -101,11 +102,12 @@ pub async fn send(
     let mut place = api.place_for(&caller)?;
     let (key, timeout) =
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
-    let parent = Parent::of(request.headers());
+    let origin =
+        Origin { token: token_hash(request.headers())?, parent: Parent::of(request.headers()) };
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
-    let sending = Sending { object, message, body, key, parent };
+    let sending = Sending { object, message, body, key, origin };
     let role = caller.role;
     let answer = sending.put(&api, &caller, timeout).await.inspect_err(|problem| {
         if problem.is_overloaded() {
@@ -123,7 +125,7 @@ pub async fn send(
 impl Sending {
     /// The body is parsed only once there is room, so that a refusal costs little.
     async fn put(self, api: &Api, caller: &Caller, timeout: Duration) -> Result<Answer, Problem> {
-        let Self { object, message, body, key, parent } = self;
+        let Self { object, message, body, key, origin } = self;
         let owner = api.config.topology().owner(&object);
         let mut knock = api.door.knock(caller, Some(owner), timeout).with_key(&key);
         let mut pass = knock.enter().await?;
@@ -133,7 +135,7 @@ impl Sending {
         loop {
             let Pass { rank, timeout } = pass;
             let request = Request::Send { call: call.clone(), rank, timeout };
-            match api.replica.ask_under(parent, request).await {
+            match api.replica.ask_for(Some(origin), request).await {
                 Answer::Failed(Failure::Overloaded(by)) => pass = knock.enter_again(by).await?,
                 answer => return Ok(answer),
             }

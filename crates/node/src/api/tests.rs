@@ -59,6 +59,7 @@ impl TestNode {
                 let Input::Request(request, _, reply) = input else { continue };
                 let _ = reply.send(match (request, &answer) {
                     (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
+                    (Asked::Confirm { .. }, _) => Answer::Now(Default::default()),
                     _ => answer.clone(),
                 });
             }

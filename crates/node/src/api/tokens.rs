@@ -90,7 +90,7 @@ impl TokenView {
     post, path = "/v1/tokens", tag = "tokens", request_body = Application,
     responses((status = 200, body = Tokens, description = "In the order of `names`, with secrets")),
 )]
-pub async fn issue(State(api): Shared, body: Body) -> Reply {
+pub async fn issue(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
     let Application { role, names, expires_in_seconds } =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     check_names(&names)?;
@@ -103,7 +103,7 @@ pub async fn issue(State(api): Shared, body: Body) -> Reply {
         (TokenView { token: Some(token), ..TokenView::new(&credential, issued) }, credential)
     };
     let (tokens, credentials) = names.into_iter().map(make).unzip();
-    catalog::command(&api, Command::Record(credentials)).await?;
+    catalog::command(&api, &headers, Command::Record(credentials)).await?;
     ok(&Tokens { tokens })
 }
 
@@ -161,7 +161,7 @@ async fn curtail(
             "a token cannot end itself, lest no operator is left; issue another and use that",
         ));
     }
-    catalog::command(api, Command::Record(vec![curtailed.clone()])).await?;
+    catalog::command(api, headers, Command::Record(vec![curtailed.clone()])).await?;
     let catalog = api.replica.catalog();
     let saved = catalog.credential(&curtailed.hash).unwrap_or(&curtailed);
     ok(&TokenView::new(saved, cluster_time(api)?))

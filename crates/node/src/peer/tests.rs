@@ -196,6 +196,20 @@ fn a_replacement_is_answered_before_its_address_is_known() {
 }
 
 #[test]
+fn an_old_catalog_does_not_turn_away_a_node_that_has_moved_again() {
+    on_one_thread(async {
+        let mut config = example();
+        let listener = listen(&mut config, A);
+        let mut a = start(&config, A, listener);
+        a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+        let listener = listen(&mut config, B);
+        let mut latest = start(&config, B, listener);
+        latest.send(A, &"I have moved again".into());
+        assert_eq!(events(&mut latest, &mut a, 1).await, [message(B, "I have moved again")]);
+    });
+}
+
+#[test]
 fn a_replaced_machine_that_comes_back_is_turned_away_and_diverts_no_messages() {
     on_one_thread(async {
         let mut config = example();
@@ -203,6 +217,7 @@ fn a_replaced_machine_that_comes_back_is_turned_away_and_diverts_no_messages() {
         let listener = listen(&mut config, B);
         let mut replacement = start(&config, B, listener);
         a.relocate(|node| (node == B).then_some(&*config.address(B).peer));
+        a.trust_addresses(true);
         a.send(B, &"first".into());
         events(&mut a, &mut replacement, 1).await;
         replaced.send(A, &"I am back".into());

@@ -19,7 +19,7 @@ pub struct Clocks {
 
 impl Clocks {
     pub fn monotonic(&self, now: Duration) -> Moment {
-        let elapsed = (now - self.anchored_at).as_nanos() * self.rate() / MILLION;
+        let elapsed = now.saturating_sub(self.anchored_at).as_nanos() * self.rate() / MILLION;
         Moment(self.anchor.0 + elapsed as u64)
     }
 
@@ -34,7 +34,13 @@ impl Clocks {
     }
 
     pub fn set_drift(&mut self, drift_ppm: i32, now: Duration) {
-        (self.anchor, self.anchored_at, self.drift_ppm) = (self.monotonic(now), now, drift_ppm);
+        self.freeze(now, now);
+        self.drift_ppm = drift_ppm;
+    }
+
+    /// The monotonic clock stands still, and never makes up for it.
+    pub fn freeze(&mut self, now: Duration, until: Duration) {
+        (self.anchor, self.anchored_at) = (self.monotonic(now), until.max(self.anchored_at));
     }
 
     /// A monotonic clock means nothing from one life to the next.

@@ -40,6 +40,14 @@ impl World {
         *paused_until = until.max(*paused_until);
     }
 
+    /// Pauses a machine together with its monotonic clock, as a hypervisor does.
+    pub fn freeze(&mut self, node: NodeId, span: Duration) {
+        self.pause(node, span);
+        self.trace(format_args!("FAULT {node}'s clock stands still meanwhile"));
+        let now = self.now;
+        self.machine_mut(node).clocks.freeze(now, now + span);
+    }
+
     pub fn stall_disk(&mut self, node: NodeId, span: Duration) {
         self.trace(format_args!("FAULT {node}'s disk stalls for {span:?}"));
         let until = self.now + span;

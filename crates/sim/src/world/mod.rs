@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use hopwire_controller::{Answer, Request, Status, Ticket};
 use hopwire_directory::{Catalog, Command};
-use hopwire_model::{ControllerId, NodeId, SavedLog, Topology};
+use hopwire_model::{ControllerId, Digest, NodeId, SavedLog, Topology};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -34,6 +34,8 @@ use crate::coverage::Coverage;
 use crate::disk::{Chronicle, Disk};
 use crate::plan::{Plan, Stream};
 
+/// The hash of a token that the directory has never been told has ended.
+pub const FOUNDER: Digest = Digest([0; 32]);
 const TRACE_LINE_MAX: usize = 1_500;
 
 pub struct World {
@@ -158,7 +160,7 @@ impl World {
 
     pub fn deploy(&mut self, module: &'static [u8]) {
         let command = Command::Deploy { module: module.into() };
-        let answer = self.ask(NodeId::DIRECTORY[0], Request::Command(command));
+        let answer = self.ask(NodeId::DIRECTORY[0], Request::Command(command, FOUNDER));
         assert!(matches!(answer, Answer::Directory(Ok(()))), "could not deploy: {answer:?}");
     }
 

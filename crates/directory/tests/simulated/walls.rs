@@ -1,0 +1,122 @@
+//! Cluster time keeps near the wall clocks when most agree, and is not carried off by a few.
+
+use std::time::Duration;
+
+use hopwire_clock::DRIFT_LIMIT_PPM;
+use hopwire_directory::{Command, WallOffset};
+use hopwire_model::Time;
+
+use crate::commands::ask;
+use crate::machine::EPOCH;
+use crate::world::{HOUR_NANOS, Network, World, millis, seconds};
+
+const DAY_NANOS: i64 = 24 * HOUR_NANOS;
+const WITNESSES: std::ops::Range<usize> = 0..3;
+const EVERYONE: std::ops::Range<usize> = 0..9;
+/// A restart, and too little more for a leap while the cluster runs.
+const COLD_START: Duration = Duration::from_secs(12);
+
+fn settled_world(seed: u64) -> World {
+    let mut world = World::new(seed, Network { delay: millis(30), ..Network::default() });
+    world.run_for(seconds(5));
+    world
+}
+
+fn step_walls(world: &mut World, machines: impl Iterator<Item = usize>, nanos: i64) {
+    machines.for_each(|machine| world.machines[machine].wall_error_nanos = nanos);
+}
+
+fn restart_all(world: &mut World) {
+    EVERYONE.for_each(|machine| world.restart(machine));
+    world.run_for(COLD_START);
+}
+
+#[track_caller]
+fn assert_ahead_by(world: &World, nanos: i64) {
+    let expected = Time((EPOCH.0 + world.real).strict_add_signed(nanos));
+    let error = Duration::from_nanos(world.highest_passed.0.abs_diff(expected.0));
+    assert!(world.tells_time() && error < millis(300), "seed {}: off by {error:?}", world.seed);
+}
+
+fn offset(world: &World) -> WallOffset {
+    let directory = world.machines[0].process.as_ref().unwrap().directory.as_ref();
+    directory.unwrap().wall_offset().unwrap()
+}
+
+#[test]
+fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
+    for seed in 0..6 {
+        let mut world = settled_world(seed);
+        step_walls(&mut world, WITNESSES.filter(|&w| w != seed as usize % 3), DAY_NANOS);
+        restart_all(&mut world);
+        assert!(world.error() < seconds(2), "seed {seed}: off by {:?}", world.error());
+        world.run_for(seconds(60));
+        assert!(world.error() < seconds(2), "seed {seed}: off by {:?}", world.error());
+        step_walls(&mut world, WITNESSES, 29 * DAY_NANOS);
+        restart_all(&mut world);
+        assert_ahead_by(&world, 29 * DAY_NANOS);
+    }
+}
+
+#[test]
+fn a_leap_of_over_thirty_days_waits_for_an_operator() {
+    for days in [31, 200 * 365] {
+        let mut world = settled_world(0);
+        step_walls(&mut world, EVERYONE, days * DAY_NANOS);
+        restart_all(&mut world);
+        for allowed_days in [days - 1, days + 1] {
+            world.run_for(seconds(60));
+            assert!(world.error() < seconds(2) && offset(&world).needs_operator);
+            let to = Time(EPOCH.0.strict_add_signed(allowed_days * DAY_NANOS));
+            assert_eq!(ask(&mut world, 4, Some(Command::AllowLeap(to))), Ok(()));
+        }
+        world.run_for(seconds(10));
+        assert_ahead_by(&world, days * DAY_NANOS);
+        assert!(!offset(&world).needs_operator);
+    }
+}
+
+#[test]
+fn a_cluster_that_started_behind_catches_up_once_and_hardly_stops_for_it() {
+    for seed in 0..24 {
+        let mut world = settled_world(seed);
+        let behind = [5_000_000_000, HOUR_NANOS][seed as usize % 2];
+        // As after an outage of that length, from which one witness came back with a wrong date.
+        step_walls(&mut world, EVERYONE, behind);
+        world.machines[seed as usize % 3].wall_error_nanos = -DAY_NANOS;
+        if behind == HOUR_NANOS {
+            restart_all(&mut world);
+        }
+        assert!(world.error() < seconds(2));
+        let stopped = (0..6_000).filter(|_| world.run_for(millis(10)) > millis(100)).count();
+        assert!(stopped < 100, "seed {seed}: no time was told for {stopped}0 ms");
+        assert_ahead_by(&world, behind);
+        assert!(world.run_for(seconds(5)) < millis(61));
+    }
+}
+
+#[test]
+fn wall_clocks_that_are_few_or_soon_put_right_move_nothing() {
+    let mut world = settled_world(0);
+    step_walls(&mut world, 0..4, DAY_NANOS);
+    world.run_for(seconds(60));
+    step_walls(&mut world, EVERYONE, DAY_NANOS);
+    world.run_for(seconds(10));
+    step_walls(&mut world, EVERYONE, 0);
+    world.run_for(seconds(30));
+    assert_ahead_by(&world, 0);
+}
+
+/// Left to themselves, these crystals would be 0.9 s off.
+#[test]
+fn steering_makes_up_for_crystals_that_are_all_fast_or_all_slow() {
+    for sign in [-1, 1] {
+        let mut world = World::new(0, Network::default());
+        for machine in EVERYONE {
+            world.machines[machine].set_drift(sign * i64::from(DRIFT_LIMIT_PPM) * 3 / 4, 0);
+        }
+        world.run_for(seconds(5));
+        assert!(world.run_for(seconds(6_000)) < millis(1));
+        assert_ahead_by(&world, 0);
+    }
+}
