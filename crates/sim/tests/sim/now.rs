@@ -111,7 +111,9 @@ fn it_holds_and_they_settle_on_objects_that_are_hot() {
             let others = |number: usize, key: &str| {
                 vec![call(&purses[number % 2], "give", json!({"to": purses[2 + number % 3]}), key)]
             };
-            let answers = play(&mut world, (60, ms(gap_ms)), timed, others);
+            // Two runs differ only across the end of a millisecond, so the requests sweep one.
+            let gap = ms(gap_ms) + ms(1) / 60;
+            let answers = play(&mut world, (60, gap), timed, others);
             let is_settled = |a: &&Answer| !matches!(a, Answer::Failed(Failure::Contended(_)));
             let settled = answers.iter().filter(is_settled).map(check).count();
             assert!(settled >= least, "{placement:?}: {settled} of 60 {message} settled");
