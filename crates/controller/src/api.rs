@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use hopwire_directory::{DirectoryError, WallOffset};
 use hopwire_model::{
-    AttemptId, Call, ControllerId, Digest, Entry, HistoryId, NodeId, ObjectId, ReceiptKey, Record,
-    Seq, Stretch, Topology,
+    AttemptId, ControllerId, Digest, Entry, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Seq,
+    Stretch, Topology,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::admission::Rank;
+use crate::gateway::{Misfit, NamedCall};
 
 /// Chosen by whoever makes a request, to recognise its answer. The upper half of the numbers are
 /// for requests that a node makes of itself.
@@ -18,8 +19,8 @@ pub struct Ticket(pub u64);
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Runs a transaction. The call has been checked against the program's schema.
-    Send { call: Call, rank: Rank, timeout: Duration },
+    /// Runs a transaction, unless its key is settled already.
+    Send { call: NamedCall, rank: Rank, timeout: Duration },
     /// Reads at a cut; without one, at a cut that covers everything acknowledged so far.
     Read { query: Query, at: Option<HistoryId>, rank: Rank, timeout: Duration },
     /// Asks for a cut that covers everything acknowledged so far.
@@ -135,8 +136,9 @@ pub enum Failure {
     Unknown,
     #[error("this key was already used with another message or other arguments")]
     KeyReused,
-    #[error("no deployed program has this kind of object")]
-    NoProgram,
+    /// Nothing is settled under its key, and no earlier send can be unless a program is deployed.
+    #[error(transparent)]
+    Misfit(Box<Misfit>),
     #[error("that history identifier is in the future")]
     FutureCut,
 }

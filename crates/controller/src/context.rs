@@ -22,9 +22,10 @@ use crate::timing::{FUTURE_SLACK, Timing};
 use crate::trace::Tracer;
 use crate::traffic::{Company, Funnel, Reminders, Thrift};
 
-const OWN_TICKET: u64 = 1 << 63;
-/// The rest of a serial is the node's id, of up to 14 bits. A count starts in its lower half.
-const COUNT_BITS: u32 = 50;
+pub const OWN_TICKET: u64 = 1 << 63;
+/// A serial is a node's id, of up to 14 bits, and a count, which starts in the lower half of its
+/// range. That leaves the top bit free.
+const COUNT_BITS: u32 = 49;
 
 pub struct Context {
     pub me: NodeId,

@@ -35,6 +35,7 @@ pub use api::{
     Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Scan, Status,
     Ticket,
 };
+pub use gateway::{Misfit, NamedCall};
 pub use limits::{Footprint, Limits};
 pub use message::{Errand, Message, Standing};
 pub use owner::{Holdup, replay};

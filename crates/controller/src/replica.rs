@@ -12,7 +12,7 @@ use rand::Rng;
 
 use crate::admission::{Bars, Lag, Tolerance};
 use crate::api::{Answer, Counter, Request, Status, Ticket};
-use crate::context::Context;
+use crate::context::{Context, OWN_TICKET};
 use crate::duty::Duty;
 use crate::gateway::Gateway;
 use crate::limits::{Footprint, Limits};
@@ -415,6 +415,9 @@ impl<S: Store> Replica<S> {
             match event {
                 SubscriberEvent::Send { to, message } => cx.send(to, Message::Directory(message)),
                 SubscriberEvent::CatalogChanged => cx.outputs.push_back(Output::CatalogChanged),
+                SubscriberEvent::Done { ticket, result } if ticket & OWN_TICKET != 0 => {
+                    self.gateway.handle_refreshed(ticket ^ OWN_TICKET, result.is_ok(), cx);
+                }
                 SubscriberEvent::Done { ticket, result } => {
                     cx.answer(Ticket(ticket), Answer::Directory(result));
                 }

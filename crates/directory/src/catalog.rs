@@ -90,6 +90,16 @@ impl Catalog {
         self.listing.current.values().filter_map(|current| self.program(current.value))
     }
 
+    /// The version of the catalog in which a program last changed.
+    pub fn last_deployment(&self) -> CatalogVersion {
+        self.listing.current.values().map(|current| current.since).max().unwrap_or_default()
+    }
+
+    /// Whether `kind` has been in more than one version of its program.
+    pub fn was_redeployed(&self, kind: &str) -> bool {
+        self.programs.values().filter(|program| program.schema.kind(kind).is_some()).count() > 1
+    }
+
     /// `None` for a node that is still where the cluster's configuration says.
     pub fn address(&self, node: NodeId) -> Option<&Address> {
         self.listing.addresses.get(&node).map(|address| &address.value)

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_controller::{Message, Query, Rank, Request};
+use hopwire_controller::{Message, NamedCall, Query, Rank, Request};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{Call, NodeId, Seq, State};
 use hopwire_sim::world::{Cut, World};
 use hopwire_sim::{Plan, await_service};
+use serde_json::json;
 
 use crate::Target;
 use crate::programs::probe_call;
@@ -24,6 +25,16 @@ const TURN: Duration = Duration::from_millis(1);
 /// Long enough for every timeout of a transaction.
 const AFTERMATH: Duration = Duration::from_secs(2);
 
+pub fn named_call(cell: &str, message: &str, steps: &[&str], key: &str) -> NamedCall {
+    let Call { object, caller, .. } = probe_call(cell, message, steps);
+    let json = json!({"tag": 1, "steps": steps}).to_string();
+    NamedCall::new(object, message, json, caller, key.into())
+}
+
+pub fn send(call: NamedCall) -> Request {
+    Request::Send { call, rank: Rank::FIRST, timeout: AFTERMATH }
+}
+
 /// A simulated cluster in the thick of its work.
 pub fn busy_world() -> World {
     let mut world = World::new(Plan::ordinary(1, CONTROLLERS));
@@ -31,8 +42,7 @@ pub fn busy_world() -> World {
     world.deploy(probe::MODULE);
     world.run_for(400 * TURN);
     for (node, cell) in GATEWAYS.into_iter().zip(CELLS) {
-        let call = probe_call(cell, "open", &[]);
-        world.ask(node, Request::Send { call, rank: Rank::FIRST, timeout: AFTERMATH });
+        world.ask(node, send(named_call(cell, "open", &[], "key")));
     }
     make_requests(&mut world, "first");
     world.run_for(20 * TURN);
@@ -43,9 +53,9 @@ pub fn make_requests(world: &mut World, key: &str) {
     let steps =
         ["append cell:a", "offer cell:b cell:c 5", "balance cell:d", "fill cell:b cell:a 1"];
     for ((node, cell), step) in GATEWAYS.into_iter().zip(CELLS).zip(steps) {
-        let call = Call { key: key.into(), ..probe_call(cell, "run", &[step]) };
+        let call = named_call(cell, "run", &[step], key);
         let (object, key) = (call.object.clone(), call.receipt_key());
-        world.request(node, Request::Send { call, rank: Rank::FIRST, timeout: AFTERMATH });
+        world.request(node, send(call));
         let receipt = Query::Receipt { object: object.clone(), key };
         for query in [receipt, Query::History { object, after: Seq(0), limit: 9 }] {
             world.request(

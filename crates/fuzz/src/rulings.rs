@@ -5,13 +5,12 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use hopwire_controller::{Rank, Request, replay};
+use hopwire_controller::replay;
 use hopwire_model::NodeId;
 use hopwire_sim::MemoryStore;
 
 use crate::Target;
-use crate::peers::{busy_world, make_requests};
-use crate::programs::probe_call;
+use crate::peers::{busy_world, make_requests, named_call, send};
 
 const SETTLING: Duration = Duration::from_secs(1);
 
@@ -39,8 +38,8 @@ pub struct Rulings {
 impl Rulings {
     pub fn new() -> Self {
         let mut world = busy_world();
-        let call = probe_call("cell:a", "run", &["post cell:b 0 append cell:b"]);
-        world.request(NodeId(3), Request::Send { call, rank: Rank::FIRST, timeout: SETTLING });
+        let call = named_call("cell:a", "run", &["post cell:b 0 append cell:b"], "post");
+        world.request(NodeId(3), send(call));
         for key in ["second", "third"] {
             make_requests(&mut world, key);
             world.run_for(SETTLING);

@@ -29,7 +29,8 @@ pub struct Caller {
 pub struct Call {
     pub object: ObjectId,
     pub message: CompactString,
-    /// In the program's encoding, in which equal arguments are equal bytes.
+    /// As one version of the program encodes them, and of no meaning to any other. Equal
+    /// arguments are equal bytes.
     pub arguments: Bytes,
     pub caller: Caller,
     pub key: RequestKey,
@@ -38,6 +39,11 @@ pub struct Call {
 impl Call {
     pub fn receipt_key(&self) -> ReceiptKey {
         ReceiptKey::new(&self.object, &self.caller, &self.key)
+    }
+
+    /// A [`ReceiptKey`] is only a hash of these, so whoever finds a receipt by one checks them.
+    pub fn is_under_key(&self, object: &ObjectId, caller: &Caller, key: &str) -> bool {
+        (&self.object, &self.caller, self.key.as_str()) == (object, caller, key)
     }
 }
 

@@ -92,7 +92,7 @@ fn element<'de, D: Deserializer<'de>>(input: D) -> Result<Box<Type>, D::Error> {
     element
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ArgumentError {
     #[error("the arguments must be a JSON object, such as {{\"amount\": 5}}")]
     NotAnObject,
@@ -184,19 +184,6 @@ impl Message {
             return Err(ArgumentError::TooLarge);
         }
         Ok(bytes.into())
-    }
-
-    /// Adds the defaults of parameters that were added after `arguments` were encoded. `None` if
-    /// they do not fit even so.
-    pub fn complete_arguments(&self, arguments: &[u8]) -> Option<Bytes> {
-        let (mut given, mut complete) = (Reader::new(arguments), arguments.to_vec());
-        for parameter in &self.parameters {
-            match given.is_empty() {
-                true => parameter.encode(None, &mut complete).ok()?,
-                false => parameter.r#type.admits(&mut given).then_some(())?,
-            }
-        }
-        given.is_empty().then(|| complete.into())
     }
 
     /// As JSON text, in the order declared, so that it is the same text in every build.

@@ -1,7 +1,8 @@
 //! Whether one version of a program may follow another.
 //!
-//! Objects are not rewritten when a version is deployed, letters wait for as long as they like, and
-//! requests are in flight. So a new version is held against every earlier one.
+//! Objects are not rewritten when a version is deployed, and letters wait for as long as they like.
+//! So a new version is held against every earlier one. Requests need no rule, since they are encoded
+//! anew, by name, for each version.
 
 use compact_str::CompactString;
 
@@ -25,11 +26,6 @@ pub enum IncompatibleSchema {
          and give any new parameter a default"
     )]
     LettersStranded { kind: CompactString, message: CompactString },
-    #[error(
-        "a parameter of {kind}.{message} was moved, so requests in flight would be misread; add \
-         parameters at the end, or give the message another name"
-    )]
-    ParameterMoved { kind: CompactString, message: CompactString },
 }
 
 type Checked = Result<(), IncompatibleSchema>;
@@ -44,7 +40,6 @@ impl Schema {
             let past = || past.iter().filter_map(|schema| schema.kind(&old.name));
             let fewest_fields = past().map(|kind| kind.fields.len()).min();
             check_fields(new, old, fewest_fields.unwrap_or(old.fields.len()))?;
-            check_requests(new, old)?;
             past().try_for_each(|earlier| check_letters(new, earlier))?;
         }
         Ok(())
@@ -63,24 +58,6 @@ fn check_fields(new: &Kind, old: &Kind, always_stored: usize) -> Checked {
         }
     }
     Ok(())
-}
-
-/// A request carries its arguments by position. Any other change to them gets it refused.
-fn check_requests(new: &Kind, old: &Kind) -> Checked {
-    let is_misread = |was: &&Message| {
-        let place =
-            |message: &Message, name| message.parameters.iter().position(|p| p.name == name);
-        new.message(&was.name).is_some_and(|now| {
-            let places = was.parameters.iter().map(|parameter| place(now, &parameter.name));
-            places.enumerate().any(|(before, after)| after.is_some_and(|after| after != before))
-        })
-    };
-    old.messages.iter().find(is_misread).map_or(Ok(()), |was| {
-        Err(IncompatibleSchema::ParameterMoved {
-            kind: old.name.clone(),
-            message: was.name.clone(),
-        })
-    })
 }
 
 fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
@@ -161,12 +138,5 @@ mod tests {
         for stranding in [None, Some(""), Some("b"), Some("a b")] {
             assert!(matches!(after(stranding), Err(LettersStranded { .. })), "{stranding:?}");
         }
-    }
-
-    #[test]
-    fn parameters_cannot_change_places() {
-        let after = |new| last_after_the_rest(&[Some("a b"), new].map(|m| version("", m)));
-        assert_eq!([after(None), after(Some("a")), after(Some("a c d"))], [Ok(()), Ok(()), Ok(())]);
-        assert!(matches!(after(Some("b a")), Err(ParameterMoved { .. })));
     }
 }

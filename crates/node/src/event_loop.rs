@@ -193,12 +193,12 @@ impl<'a> EventLoop<'a> {
                 let ticket = Ticket(self.tickets_issued);
                 self.waiting.insert(ticket, reply);
                 let now = clock::now();
-                if let Request::Send { call, .. } = &request
+                if let Request::Send { call, .. } = &*request
                     && self.surroundings.observer.samples(ticket, call, parent, now)
                 {
                     self.replica.trace(ticket, now);
                 }
-                self.replica.handle_request(ticket, request, now)?;
+                self.replica.handle_request(ticket, *request, now)?;
             }
             Input::Status(reply) => drop(reply.send(self.replica.status(clock::now()))),
             Input::Gather(wanted, gatherer) => self.gather(wanted, gatherer),

@@ -12,7 +12,7 @@ use crate::clock;
 use crate::observe::{Glance, Parent, Wanted};
 
 pub enum Input {
-    Request(Request, Option<Origin>, oneshot::Sender<Answer>),
+    Request(Box<Request>, Option<Origin>, oneshot::Sender<Answer>),
     Status(oneshot::Sender<Status>),
     /// Asks every node for a glance.
     Gather(Wanted, mpsc::Sender<Glance>),
@@ -73,7 +73,7 @@ impl ReplicaHandle {
 
     pub async fn ask_for(&self, origin: Option<Origin>, request: Request) -> Answer {
         let (reply, answer) = oneshot::channel();
-        let _ = self.inputs.send(Input::Request(request, origin, reply));
+        let _ = self.inputs.send(Input::Request(Box::new(request), origin, reply));
         answer.await.unwrap_or(Answer::Failed(Failure::Unknown))
     }
 

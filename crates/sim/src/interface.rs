@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use hopwire_check::{Call, Reply, probe};
-use hopwire_controller::{Answer, Failure, Found, Query, Rank, Receipt, Request};
+use hopwire_controller::{Answer, Failure, Found, NamedCall, Query, Rank, Receipt, Request};
 use hopwire_model::schema::Kind;
 use hopwire_model::{Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Seq, Verdict};
 use serde_json::{Value, json};
@@ -29,10 +29,8 @@ pub fn request(call: &Call, rank: Rank, timeout: Duration) -> Request {
     let cut = |at: &Option<String>| at.as_ref().map(|at| at.parse().expect("one that we gave"));
     match call {
         Call::Send { object, message, arguments, key } => {
-            let signature = kind_of(object).message(message).expect("a message of the probe");
-            let arguments = signature.encode_arguments(arguments).expect("its arguments");
-            let (object, message, key) = (id(object), message.into(), key.into());
-            let call = hopwire_model::Call { object, message, arguments, caller, key };
+            let call =
+                NamedCall::new(id(object), message, arguments.to_string(), caller, key.into());
             Request::Send { call, rank, timeout }
         }
         Call::Get { object, at } => {

@@ -36,14 +36,13 @@ pub(crate) struct Transaction {
     pub revision: Revision,
     pub footprint: Footprint,
     pub result: Bytes,
-    /// The call that the program is given, if that is not the invocation's: the one in a letter,
-    /// or one made for an earlier version, with the defaults of parameters added since.
-    pub restated: Option<Call>,
+    /// In a delivery, the call in the letter, which the program is given in place of the courier's.
+    pub enclosed: Option<Call>,
 }
 
 impl Transaction {
     pub fn call(&self) -> &Call {
-        self.restated.as_ref().unwrap_or(&self.invocation.call)
+        self.enclosed.as_ref().unwrap_or(&self.invocation.call)
     }
 }
 

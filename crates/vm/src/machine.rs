@@ -167,10 +167,9 @@ impl Loaded {
         };
         let schema = &self.program.schema;
         if transaction.is_delivery() {
-            transaction.restated = Some(post::enclosed_call(&mut transaction, schema).ok()?);
+            transaction.enclosed = Some(post::enclosed_call(&mut transaction, schema).ok()?);
         }
         let entry = find_entry(transaction.call(), schema)?;
-        transaction.complete_arguments(message_at(entry, schema)).ok()?;
         let paused = match self.guest.thaw(entry, &frozen)? {
             Ok(paused) => paused,
             Err(refusal) => return Some(finished(transaction, Err(refusal))),
@@ -228,23 +227,13 @@ impl Transaction {
             revision,
             footprint: Footprint::default(),
             result: Bytes::new(),
-            restated: None,
+            enclosed: None,
         }
     }
 
     /// Whether it is addressed to a letter, and has got as far as the letter's target.
     fn is_delivery(&self) -> bool {
         self.invocation.call.object.is_letter() && self.footprint.len() > 1
-    }
-
-    fn complete_arguments(&mut self, message: &Message) -> Result<(), Refusal> {
-        let call = self.call();
-        if !are_values_of(message.parameters.iter().map(|p| &p.r#type), &call.arguments) {
-            let arguments = message.complete_arguments(&call.arguments);
-            let arguments = arguments.ok_or(Refusal::BadArguments)?;
-            self.restated = Some(Call { arguments, ..call.clone() });
-        }
-        Ok(())
     }
 }
 
@@ -267,7 +256,9 @@ fn admit(transaction: &mut Transaction, schema: &Schema) -> Result<Entry, Refusa
         message: call.message.clone(),
     })?;
     let message = message_at(entry, schema);
-    transaction.complete_arguments(message)?;
+    if !are_values_of(message.parameters.iter().map(|p| &p.r#type), &call.arguments) {
+        return Err(Refusal::BadArguments);
+    }
     let is_delivery = transaction.is_delivery();
     let addressed = transaction.footprint.get(ADDRESSED)?;
     // The program itself sent a letter, as it might have called a method.

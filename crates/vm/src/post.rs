@@ -93,7 +93,7 @@ pub(crate) fn hand_over(
 ) -> Result<(), Refusal> {
     let inserted = transaction.footprint.insert(target, version);
     transaction.footprint.swap(ADDRESSED, DELIVERED);
-    transaction.restated = Some(enclosed_call(transaction, schema)?);
+    transaction.enclosed = Some(enclosed_call(transaction, schema)?);
     inserted.map(drop)
 }
 

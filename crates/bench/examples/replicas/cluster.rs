@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hopwire_controller::{Answer, Output, Replica, Request, Saved, Settings, Ticket};
+use hopwire_directory::Catalog;
 use hopwire_model::encoding::{decode_prefix, encode_into};
 use hopwire_model::{Moment, NodeId, SavedLog, Time, Topology};
 use hopwire_store::{FileStore, Options};
@@ -55,6 +56,10 @@ impl Cluster {
     pub fn is_ready(&self) -> bool {
         let mut statuses = self.nodes.iter().map(|node| node.replica.status(self.now));
         statuses.all(|status| status.ready && status.leader.is_some())
+    }
+
+    pub fn catalog(&self, node: NodeId) -> &Catalog {
+        self.nodes[usize::from(node.0)].replica.catalog()
     }
 
     pub fn request(&mut self, node: NodeId, ticket: Ticket, request: Request) {

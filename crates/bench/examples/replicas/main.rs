@@ -10,14 +10,14 @@ mod cluster;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use hopwire_bench::job::{
     Opening, Population, RequestNo, RunName, Share, Trade, Traffic, Workload, openings,
 };
-use hopwire_controller::{Answer, Rank, Request, Ticket};
+use hopwire_controller::{Answer, NamedCall, Rank, Request, Ticket};
 use hopwire_directory::Command;
 use hopwire_local::TALLYHALL;
-use hopwire_model::{Call, Caller, Moment, NodeId, Placement, Role, Schema, Topology, Verdict};
+use hopwire_model::{Caller, Moment, NodeId, Placement, Role, Topology, Verdict};
 use serde_json::Value;
 
 use crate::cluster::{Cluster, Spent, TURN};
@@ -35,7 +35,6 @@ const OPENINGS_IN_FLIGHT: usize = 64;
 
 struct Bench {
     cluster: Cluster,
-    schema: Schema,
     population: Arc<Population>,
     traffic: Traffic,
     trades: Vec<Trade>,
@@ -46,7 +45,6 @@ fn main() -> Result<()> {
     let population = Arc::new(Population::new("bench", SCALE, TOPOLOGY.controllers));
     let mut bench = Bench {
         cluster: Cluster::found(TOPOLOGY, dir.path())?,
-        schema: hopwire_vm::inspect(TALLYHALL)?,
         traffic: Traffic::new(population.clone(), Workload::Skewed.mix_at_scale(SCALE), 1),
         population,
         trades: Vec::new(),
@@ -127,15 +125,10 @@ impl Bench {
     /// To the object's replicas in turn.
     fn send(&mut self, number: usize, to: &str, name: &str, with: &Value, key: &str) -> Result<()> {
         let object: hopwire_model::ObjectId = to.parse()?;
-        let message = self.schema.kind(object.kind()).and_then(|kind| kind.message(name));
         let gateway = TOPOLOGY.owner(&object).replicas()[number % 3];
-        let call = Call {
-            arguments: message.context("Tallyhall has no such message")?.encode_arguments(with)?,
-            object,
-            message: name.into(),
-            caller: Caller { role: Role::Operator, name: "operator".into() },
-            key: key.into(),
-        };
+        let caller = Caller { role: Role::Operator, name: "operator".into() };
+        let mut call = NamedCall::new(object, name, with.to_string(), caller, key.into());
+        call.encode_ahead(with, self.cluster.catalog(gateway));
         let request = Request::Send { call, rank: Rank::FIRST, timeout: Duration::from_secs(10) };
         self.cluster.request(gateway, Ticket(number as u64), request);
         Ok(())

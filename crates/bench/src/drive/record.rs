@@ -75,7 +75,7 @@ impl Record {
 
 /// Stands in for a history identifier, at a quarter of its size.
 pub fn fingerprint(id: HistoryId) -> u32 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(&id.time.0.to_le_bytes(), id.serial) as u32
+    xxhash_rust::xxh3::xxh3_64([id.time.0, id.serial].map(u64::to_le_bytes).as_flattened()) as u32
 }
 
 /// What one generator thread did.

@@ -8,8 +8,8 @@ mod answers;
 mod commit;
 mod dating;
 mod leftovers;
+mod named_call;
 mod read;
-mod resend;
 mod survey;
 mod tactic;
 mod transaction;
@@ -20,6 +20,7 @@ use hopwire_model::{AttemptId, ControllerId, HistoryId, Moment};
 
 use self::answers::Answers;
 pub use self::commit::send_ahead;
+pub use self::named_call::{Misfit, NamedCall};
 use self::read::Reads;
 use self::survey::Surveys;
 use self::transactions::Transactions;
@@ -80,6 +81,11 @@ impl Gateway {
     ) {
         self.answers.handle_report(from, attempt, &standing);
         self.transactions.handle_report(from, attempt, standing, &mut self.answers, cx);
+    }
+
+    /// The directory has answered the transaction with this serial, or failed to.
+    pub fn handle_refreshed(&mut self, serial: u64, is_fresh: bool, cx: &mut Context) {
+        self.transactions.handle_refreshed(serial, is_fresh, cx);
     }
 
     pub fn handle_found(&mut self, read: u64, found: Found) {

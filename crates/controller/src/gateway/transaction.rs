@@ -5,18 +5,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_model::{AttemptId, Call, Claim, ControllerId, Moment, NodeId, Time};
+use hopwire_model::{
+    AttemptId, Call, Claim, ControllerId, Digest, HistoryId, Moment, NodeId, Time,
+};
 use hopwire_vm::{Finished, Invocation};
 use rand::Rng;
 
 use super::answers::Answers;
 use super::commit::{Commit, Decision, Plan};
 use super::dating::{Dating, Timeliness};
-use super::resend;
+use super::named_call::NamedCall;
 use super::tactic::Tactic;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
-use crate::context::Context;
+use crate::context::{Context, OWN_TICKET};
 use crate::message::{
     Age, Contest, Ending, Errand, Homecoming, Journey, Loan, Message, Run, Standing,
 };
@@ -32,7 +34,7 @@ const LOSSES_BEFORE_RESERVING_ALL: usize = 3;
 
 pub struct Transaction {
     ticket: Ticket,
-    call: Call,
+    call: NamedCall,
     rank: Rank,
     _place: Arc<()>,
     serial: u64,
@@ -63,6 +65,8 @@ pub struct Transaction {
     obstacle: Failure,
     /// Whether an attempt was left with its outcome unknown.
     may_have_committed: bool,
+    /// Whether the catalog is known to have all that was deployed before the request came.
+    is_catalog_fresh: bool,
     give_up_at: Moment,
     deadline: Moment,
 }
@@ -82,6 +86,8 @@ enum Phase {
         home: Box<Homecoming>,
         until: Moment,
     },
+    /// The directory is being asked for programs that this node may not have heard of.
+    Refreshing,
     Voting(Box<Commit>),
     Answered,
 }
@@ -89,7 +95,7 @@ enum Phase {
 impl Transaction {
     pub fn new(
         ticket: Ticket,
-        call: Call,
+        call: NamedCall,
         rank: Rank,
         place: Arc<()>,
         timeout: Duration,
@@ -120,6 +126,7 @@ impl Transaction {
             // Until something has stood in its way, it has merely run out of time.
             obstacle: Failure::Unknown,
             may_have_committed: false,
+            is_catalog_fresh: false,
             give_up_at: cx.now + cx.timing.give_up_after,
             deadline: cx.now + timeout,
         }
@@ -137,6 +144,8 @@ impl Transaction {
         cx: &mut Context,
     ) -> Option<AttemptId> {
         match &mut self.phase {
+            // An earlier life of this node may have used the same serial.
+            _ if self.began != Some(journey.age.began) => return None,
             Phase::Running { first_launch, .. } if journey.launch >= *first_launch => {}
             Phase::Voting(commit) => {
                 commit.close_bookmark(Homecoming { journey, ending }, cx);
@@ -158,10 +167,7 @@ impl Transaction {
             Ending::Finished { invocation, finished, ahead: None } => {
                 return self.prepare(journey, invocation, finished, cx);
             }
-            Ending::Receipt(receipt) => {
-                cx.count(Counter::AnsweredFromReceipt);
-                self.settle(receipt, Vec::new(), answers, cx);
-            }
+            Ending::Receipt(receipt) => self.answer_from(receipt, answers, cx),
             // A later launch may yet find a way.
             Ending::Stopped(_) if journey.launch < self.launches => {}
             Ending::Stopped(failure @ Failure::Unreachable(_)) => self.rest_long(failure, cx),
@@ -242,13 +248,21 @@ impl Transaction {
         {
             return self.rest(Failure::Unreachable(needed), cx);
         }
-        let Some(program) = cx.directory.catalog().program_for(self.call.object.program_kind())
-        else {
-            return self.fail(Failure::NoProgram, cx);
+        let catalog = cx.directory.catalog();
+        let deployment = catalog.last_deployment();
+        let (program, misfit) = match self.call.encode(catalog) {
+            Ok(program) => (program, None),
+            // It may be meant for a version that was just deployed through another node.
+            Err(_) if !self.is_catalog_fresh => return self.refresh(cx),
+            // An earlier send may have fitted an earlier version, so its key must be looked up.
+            Err(misfit) if catalog.was_redeployed(self.call.object.kind()) => {
+                (Digest::default(), Some(Box::new(misfit)))
+            }
+            Err(misfit) => return self.fail(Failure::Misfit(Box::new(misfit)), cx),
         };
         let time = self.time.unwrap_or(now);
-        let (call, now) = (self.call.clone(), now.max(time.next()));
-        let invocation = Invocation { call, program: program.hash, time, now };
+        let (call, now) = (Call::clone(&self.call), now.max(time.next()));
+        let invocation = Invocation { call, program, time, now };
         self.launches += 1;
         let first_launch = match self.phase {
             Phase::Running { first_launch, .. } => first_launch,
@@ -264,7 +278,7 @@ impl Transaction {
         cx.trace(self.ticket, || Event::Launched(self.launches));
         let marks = cx.tracer.follows(self.ticket).then(Vec::new);
         let lead = self.dating.lead(&self.call, cx);
-        let journey = Journey { marks, lead, ..Journey::new(age, self.launches) };
+        let journey = Journey { marks, lead, deployment, ..Journey::new(age, self.launches) };
         let rank = if self.attempts == 0 { self.rank } else { Rank::FIRST };
         let keeps_reads = !self.first_loss.is_empty();
         // Nobody can take a loan's turn away, so it must not be kept while waiting for another.
@@ -274,6 +288,7 @@ impl Transaction {
             borrower,
             keeps_reads,
             undated: self.time.is_none().then(|| self.arrival.catalog(cx)),
+            misfit,
             ..Run::new(cx.me, invocation, journey, rank)
         };
         if let Some(failure) = cx.foresee_refusal(&run) {
@@ -283,6 +298,16 @@ impl Transaction {
             Some(first_stop) => cx.send_watched(first_stop, Message::Run(Box::new(run))),
             None => self.rest(Failure::Unreachable(cx.topology.owner(&self.call.object)), cx),
         }
+    }
+
+    fn refresh(&mut self, cx: &mut Context) {
+        (self.phase, self.obstacle) = (Phase::Refreshing, Failure::NoClock);
+        cx.directory.refresh(OWN_TICKET | self.serial, cx.now);
+    }
+
+    pub fn handle_refreshed(&mut self, is_fresh: bool, cx: &mut Context) {
+        self.is_catalog_fresh = is_fresh;
+        if is_fresh { self.launch(cx) } else { self.give_up(cx) }
     }
 
     /// A fresh time, and the time to give the run. They are the same unless the clock is
@@ -379,7 +404,8 @@ impl Transaction {
                 cx.count(Counter::Committed);
                 self.dating.note_commit(&self.call, cx);
                 let route = std::mem::take(&mut self.route);
-                self.settle(*receipt, route, answers, cx);
+                let id = receipt.history_id;
+                self.settle(Answer::Settled { receipt, route }, id, answers, cx);
             }
             Decision::Aborted { failure, contested } => {
                 cx.count(Counter::Retried);
@@ -454,19 +480,19 @@ impl Transaction {
         }
     }
 
-    fn settle(
-        &mut self,
-        receipt: Receipt,
-        route: Vec<NodeId>,
-        answers: &mut Answers,
-        cx: &mut Context,
-    ) {
-        cx.trace(self.ticket, || Event::Settled);
+    fn answer_from(&mut self, receipt: Receipt, answers: &mut Answers, cx: &mut Context) {
         let id = receipt.history_id;
-        let answer = match resend::check(&self.call, &receipt.record, cx.directory.catalog()) {
-            Ok(()) => Answer::Settled { receipt: Box::new(receipt), route },
-            Err(failure) => Answer::Failed(failure),
+        let answer = match self.call.is_resend_of(&receipt.record, cx.directory.catalog()) {
+            Some(true) => Answer::Settled { receipt: Box::new(receipt), route: Vec::new() },
+            Some(false) => Answer::Failed(Failure::KeyReused),
+            None => return self.refresh(cx),
         };
+        cx.count(Counter::AnsweredFromReceipt);
+        self.settle(answer, id, answers, cx);
+    }
+
+    fn settle(&mut self, answer: Answer, id: HistoryId, answers: &mut Answers, cx: &mut Context) {
+        cx.trace(self.ticket, || Event::Settled);
         answers.hold(self.ticket, answer, id, self.deadline);
         self.finish(cx);
     }

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use foldhash::HashMap;
-use hopwire_model::{AttemptId, Call, ControllerId};
+use hopwire_model::{AttemptId, ControllerId};
 
 use super::answers::Answers;
 use super::leftovers::Leftovers;
+use super::named_call::NamedCall;
 use super::transaction::Transaction;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Ticket};
@@ -35,7 +36,7 @@ impl Transactions {
     pub fn begin(
         &mut self,
         ticket: Ticket,
-        call: Call,
+        call: NamedCall,
         rank: Rank,
         timeout: Duration,
         cx: &mut Context,
@@ -64,6 +65,14 @@ impl Transactions {
                 self.count_early_reports(attempt, answers, cx);
             }
         } else if transaction.is_answered() {
+            self.open.remove(&serial);
+        }
+    }
+
+    pub fn handle_refreshed(&mut self, serial: u64, is_fresh: bool, cx: &mut Context) {
+        let Some(transaction) = self.open.get_mut(&serial) else { return };
+        transaction.handle_refreshed(is_fresh, cx);
+        if transaction.is_answered() {
             self.open.remove(&serial);
         }
     }

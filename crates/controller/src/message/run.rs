@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_directory::Freshness;
+use hopwire_directory::{CatalogVersion, Freshness};
 use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId, ObjectId};
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Age, Contest};
 use crate::admission::Rank;
 use crate::api::{Failure, Receipt};
+use crate::gateway::Misfit;
 use crate::owner::Warmth;
 use crate::trace::Mark;
 
@@ -28,6 +29,9 @@ pub struct Run {
     pub borrower: Option<ControllerId>,
     /// It may finish at an owner even if it meets nothing hot, and so must bring its reads home.
     pub keeps_reads: bool,
+    /// If the call no longer fits its program, it only looks for a receipt, and this is its answer
+    /// if there is none.
+    pub misfit: Option<Box<Misfit>>,
     /// What the program is waiting to read, and the program itself. `None` before it starts.
     pub suspended: Option<(Need, Continuation)>,
     /// How often it was passed between replicas in search of one that could run it.
@@ -50,6 +54,7 @@ impl Run {
             contested: Vec::new(),
             borrower: None,
             keeps_reads: false,
+            misfit: None,
             suspended: None,
             detours: 0,
             was_passed_on: false,
@@ -74,6 +79,8 @@ pub struct Journey {
     pub age: Age,
     /// Counts the transaction's launches.
     pub launch: u16,
+    /// The last that its gateway had heard of.
+    pub deployment: CatalogVersion,
     pub stops: Vec<Stop>,
     /// The often rewritten objects that it read without a reservation, and how hot each was.
     pub hot: Vec<(ObjectId, Warmth)>,
@@ -87,8 +94,8 @@ pub struct Journey {
 
 impl Journey {
     pub fn new(age: Age, launch: u16) -> Self {
-        let (stops, hot, cut, lead, marks) = Default::default();
-        Self { age, launch, stops, hot, cut, lead, marks }
+        let (deployment, stops, hot, cut, lead, marks) = Default::default();
+        Self { age, launch, deployment, stops, hot, cut, lead, marks }
     }
 
     pub fn hops(&self) -> u16 {
@@ -132,6 +139,6 @@ pub enum Ending {
     Receipt(Receipt),
     Stopped(Failure),
     /// Trying again would only make matters worse: a node is overloaded, or an object's queue will
-    /// not drain in time.
+    /// not drain in time. Or it would be of no use: the call does not fit its program.
     TurnedAway(Failure),
 }

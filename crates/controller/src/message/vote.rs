@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{
     AttemptId, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, RequestKey,
     Time, Version,
@@ -26,6 +27,8 @@ pub enum Errand {
     Release(Age),
     /// A reader is waiting for the floor to reach this time.
     RaiseFloor(Time),
+    /// Settle no more requests that were launched before their gateways heard of this deployment.
+    RequireDeployment(CatalogVersion),
     /// Keep these for a transaction that is about to try again.
     Reserve(Age, Vec<Contest>),
 }
@@ -58,6 +61,8 @@ pub struct Prepare {
     pub claims: Vec<Claim>,
     /// Only for the owner of the addressed object.
     pub receipt: Option<(ReceiptKey, Box<Record>)>,
+    /// The last that the gateway had heard of when it launched the program.
+    pub deployment: CatalogVersion,
     /// If the vote is No, reserve the objects that were in the way.
     pub insist: bool,
     /// Only for the decider, and only once every other participant has voted Yes.

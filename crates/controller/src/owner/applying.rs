@@ -82,6 +82,9 @@ impl<S: Store> Owner<S> {
             let writes = contested.iter().filter(|contest| contest.mode.exclusive);
             writes.for_each(|contest| self.heat.note_rewrite(&contest.object));
         }
+        if let Ruling::RequireDeployment(_) = ruling {
+            self.lobby.rouse_all();
+        }
         let letters = self.ledger.take_letter_news();
         if let Some(leading) = &mut self.leading {
             leading.desk.handle_applied(&ruling, resolved.as_deref());

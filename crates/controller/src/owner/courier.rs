@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_model::letter::{self, Line};
+use hopwire_model::letter::Line;
 use hopwire_model::{ControllerId, HistoryId, Moment, ObjectId, Time};
 
 use super::agenda::Agenda;
@@ -19,6 +19,7 @@ use super::mailbag::{self, Mailbag, Poster, Waiting};
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Request, Ticket};
 use crate::context::Context;
+use crate::gateway::NamedCall;
 use crate::limits::Footprint;
 use crate::timing::TICK;
 
@@ -119,7 +120,7 @@ impl Courier {
                     round.agenda.insert(now + TICK, letter, waiting.poster);
                     continue;
                 }
-                let (ticket, call) = (cx.own_ticket(), letter::delivery(&letter));
+                let (ticket, call) = (cx.own_ticket(), NamedCall::delivery(&letter));
                 let rank = Rank::behind(round.out.len(), &mut cx.random);
                 deliveries.push((
                     ticket,

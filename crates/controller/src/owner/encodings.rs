@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::encoding::{FORMAT, encode};
 use hopwire_model::{
     AttemptId, Call, Caller, Claim, ControllerId, Digest, HistoryId, Moment, NodeId, Record,
@@ -61,6 +62,7 @@ fn vote() -> Arc<Vote> {
             .map(claim)
             .into(),
         receipt: Some((record.call.receipt_key(), Box::new(record))),
+        deployment: CatalogVersion(34),
         insist: true,
         referral: None,
         now_ms: Some(30),
@@ -88,6 +90,7 @@ fn every_ruling() -> Vec<Ruling> {
         Ruling::Floor(Time(20)),
         Ruling::Close(Time(21)),
         Ruling::Mistimed { attempt, asker: ASKER, reached: Time(31) },
+        Ruling::RequireDeployment(CatalogVersion(35)),
     ]
 }
 
@@ -103,7 +106,15 @@ fn checkpoint() -> Vec<u8> {
     let backlogs = vec![("account:a", vec![(ID, claim(None), "key")], latest)];
     let (program, poster) = (Digest::of(b"program"), Poster::default());
     let waiting = Waiting { sent: ID, due: Some(Time(27)), target_slot: 28, program, poster };
-    encode(&(floor, closed, pending, decided, backlogs, vec![("letter:a", waiting)]))
+    encode(&(
+        floor,
+        closed,
+        CatalogVersion(36),
+        pending,
+        decided,
+        backlogs,
+        vec![("letter:a", waiting)],
+    ))
 }
 
 #[test]
@@ -114,7 +125,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (6, "56dbbf8803665c700da06937b4abc234778a76959cde47be629641c62af757ff"),
+        (6, "474c7a83e4ad6bd37621df06575c2dbb2424d4bd0eee47c1772fd2c230ecb4c4"),
         "{advice}"
     );
 }

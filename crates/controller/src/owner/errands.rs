@@ -54,7 +54,10 @@ impl<S: Store> Owner<S> {
             Errand::Outcome { attempt, .. }
             | Errand::Withdraw(attempt)
             | Errand::Inquire(attempt) => *attempt,
-            Errand::Reserve(..) | Errand::Release(..) | Errand::RaiseFloor(_) => return false,
+            Errand::Reserve(..)
+            | Errand::Release(..)
+            | Errand::RaiseFloor(_)
+            | Errand::RequireDeployment(_) => return false,
         };
         match (errand, self.ledger.standing(attempt)) {
             (_, None)
@@ -84,6 +87,7 @@ impl<S: Store> Owner<S> {
             Errand::Reserve(age, wanted) => desk.reserve_ahead(age, wanted, books, cx)?,
             Errand::Release(age) => desk.table.end(age, cx.now + 2 * cx.timing.run_patience),
             Errand::RaiseFloor(time) => desk.want_floor(time),
+            Errand::RequireDeployment(deployment) => desk.require_deployment(deployment),
         }
         Ok(())
     }
@@ -95,11 +99,11 @@ impl<S: Store> Owner<S> {
         for (_, sender, errand) in self.stranded.drain(..) {
             cx.send(leader, Message::ForLeader { sender, errand });
         }
-        if cx.now >= self.ask_floor_at
-            && let Some(time) = self.lobby.highest_floor()
-        {
-            self.ask_floor_at = cx.now + cx.timing.resend_after;
-            cx.send(leader, Message::ForLeader { sender: cx.me, errand: Errand::RaiseFloor(time) });
+        if cx.now >= self.ask_leader_at {
+            for errand in self.lobby.errands() {
+                self.ask_leader_at = cx.now + cx.timing.resend_after;
+                cx.send(leader, Message::ForLeader { sender: cx.me, errand });
+            }
         }
     }
 }

@@ -132,6 +132,10 @@ impl<S: Store> Owner<S> {
             go_home(*run, Ending::Stopped(Failure::NoClock), cx);
             return Ok(());
         }
+        if let Some(misfit) = run.misfit.clone() {
+            self.reject(run, Failure::Misfit(misfit), stay, cx);
+            return Ok(());
+        }
         if load_program(&mut self.machine, run.invocation.program, cx) {
             self.note_stop(&mut run, leader, cx);
             self.execute(run, stay, cx)
@@ -153,6 +157,16 @@ impl<S: Store> Owner<S> {
         }
         let for_seconds = self.spending.excess(caller, cx.directory.catalog(), cx.now)?;
         Some(Failure::OverFuelQuota { on: here?, for_seconds })
+    }
+
+    /// For a call that no longer fits its program, and has no receipt, settled or pending. That is
+    /// final once the log shuts out the older versions, since every Yes that they got is before it.
+    fn reject(&mut self, run: Box<Run>, failure: Failure, stay: Stay, cx: &mut Context) {
+        let deployment = run.journey.deployment;
+        if self.ledger.deployment() < deployment {
+            return self.delay(run, Obstacle::Deployment(deployment), stay, cx);
+        }
+        go_home(*run, Ending::TurnedAway(failure), cx);
     }
 
     fn note_stop(&self, run: &mut Run, leader: NodeId, cx: &mut Context) {

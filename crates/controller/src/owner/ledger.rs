@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use hopwire_directory::CatalogVersion;
 use hopwire_model::encoding::encode;
 use hopwire_model::{
     Archive, AttemptId, Claim, ControllerId, Moment, ObjectId, ReceiptKey, StoreResult, Time,
@@ -53,6 +54,8 @@ pub enum Ruling {
         asker: Asker,
         reached: Time,
     },
+    /// No request that was launched before this deployment will get a Yes for its receipt.
+    RequireDeployment(CatalogVersion),
 }
 
 impl Ruling {
@@ -75,7 +78,7 @@ impl Ruling {
             Self::Abort { attempt, asker, .. } | Self::Commit { attempt, asker, .. } => {
                 asker.zip(Some(*attempt))
             }
-            Self::Floor(_) | Self::Close(_) => None,
+            Self::Floor(_) | Self::Close(_) | Self::RequireDeployment(_) => None,
         }
     }
 }
@@ -138,6 +141,7 @@ enum Decided {
 pub struct Ledger {
     floor: Time,
     closed: Time,
+    deployment: CatalogVersion,
     pending: BTreeMap<AttemptId, Pending>,
     decided: BTreeMap<AttemptId, Decided>,
     appends: Appends,
@@ -206,6 +210,7 @@ impl Ledger {
             }
             Ruling::Floor(time) => self.floor = self.floor.max(*time),
             Ruling::Close(time) => self.closed = self.closed.max(*time),
+            Ruling::RequireDeployment(deployment) => self.deployment = *deployment,
         }
         Ok(None)
     }
@@ -274,6 +279,11 @@ impl Ledger {
 
     pub fn closed(&self) -> Time {
         self.closed
+    }
+
+    /// The deployment that a request's gateway must have heard of.
+    pub fn deployment(&self) -> CatalogVersion {
+        self.deployment
     }
 
     pub fn pending(&self) -> &BTreeMap<AttemptId, Pending> {

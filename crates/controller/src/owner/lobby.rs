@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{Moment, ObjectId, RequestKey, Time};
 
 use super::ledger::Subject;
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Read, Run};
+use crate::message::{Errand, Read, Run};
 
 pub enum Visit {
     Run(Box<Run>),
@@ -39,6 +40,8 @@ pub enum Obstacle {
     Subject(Subject),
     /// This replica has no leader, or lacks the program. Looked at again on every tick.
     NotReady,
+    /// The log does not yet shut out requests from before this deployment.
+    Deployment(CatalogVersion),
 }
 
 #[derive(Default)]
@@ -97,8 +100,29 @@ impl Lobby {
         })
     }
 
-    /// The highest time that a visitor wants the floor to reach.
-    pub fn highest_floor(&self) -> Option<Time> {
+    /// What the leader must put in the log for the visitors to go on.
+    pub fn errands(&self) -> impl Iterator<Item = Errand> + use<> {
+        let deployment = self.latest_deployment().map(Errand::RequireDeployment);
+        self.highest_floor().map(Errand::RaiseFloor).into_iter().chain(deployment)
+    }
+
+    /// Whether the present [`errands`](Self::errands) would leave `obstacle` in the way.
+    pub fn needs_new_errand(&self, obstacle: &Obstacle) -> bool {
+        match *obstacle {
+            Obstacle::Floor(time) => Some(time) > self.highest_floor(),
+            Obstacle::Deployment(deployment) => Some(deployment) > self.latest_deployment(),
+            Obstacle::Subject(_) | Obstacle::NotReady => false,
+        }
+    }
+
+    fn latest_deployment(&self) -> Option<CatalogVersion> {
+        match self.waiting.last_key_value() {
+            Some((Obstacle::Deployment(deployment), _)) => Some(*deployment),
+            _ => None,
+        }
+    }
+
+    fn highest_floor(&self) -> Option<Time> {
         match self.waiting.range(..=Obstacle::Floor(Time::MAX)).next_back() {
             Some((Obstacle::Floor(time), _)) => Some(*time),
             _ => None,

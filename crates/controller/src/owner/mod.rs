@@ -77,7 +77,7 @@ pub struct Owner<S> {
     stranded: VecDeque<(Moment, NodeId, Errand)>,
     /// When this replica last knew of a leader.
     last_led: Moment,
-    ask_floor_at: Moment,
+    ask_leader_at: Moment,
     forget_at: Moment,
 }
 
@@ -124,7 +124,7 @@ impl<S: Store> Owner<S> {
             stretches: Stretches::default(),
             stranded: VecDeque::new(),
             last_led: now,
-            ask_floor_at: now,
+            ask_leader_at: now,
             forget_at: now,
         })
     }
@@ -188,10 +188,8 @@ impl<S: Store> Owner<S> {
     }
 
     fn wait(&mut self, obstacle: Obstacle, visitor: Visitor, cx: &mut Context) {
-        if let Obstacle::Floor(time) = obstacle
-            && Some(time) > self.lobby.highest_floor()
-        {
-            self.ask_floor_at = cx.now;
+        if self.lobby.needs_new_errand(&obstacle) {
+            self.ask_leader_at = cx.now;
         }
         self.lobby.wait(obstacle, visitor, cx);
     }

@@ -30,6 +30,7 @@ mod objects;
 mod payments;
 mod quotas;
 mod races;
+mod resends;
 mod seats;
 mod secrets;
 mod security_log;

@@ -68,11 +68,20 @@ pub fn cut(text: Option<&str>) -> Result<Option<HistoryId>, Problem> {
 }
 
 pub fn idempotency_key(headers: &HeaderMap) -> Result<RequestKey, Problem> {
-    let text = headers.get("idempotency-key").and_then(|value| value.to_str().ok());
-    key(text.unwrap_or_default())
+    let mut values = headers.get_all("idempotency-key").iter();
+    match (values.next(), values.next()) {
+        // One proxy would pass on the first, and another join them into a third key.
+        (_, Some(_)) => {
+            Err(Code::InvalidKey.because("send the `Idempotency-Key` header only once"))
+        }
+        (value, None) => key(value.and_then(|value| value.to_str().ok()).unwrap_or_default()),
+    }
 }
 
+/// Blanks at either end are no part of a key. HTTP/1.1 drops them before we can see them, so to
+/// keep or refuse them in HTTP/2 or in a path would give a resend another answer than its first.
 pub fn key(text: &str) -> Result<RequestKey, Problem> {
+    let text = text.trim_matches([' ', '\t']);
     let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
     if is_printable && (1..=KEY_BYTES_MAX).contains(&text.len()) {
         return Ok(text.into());
@@ -124,7 +133,7 @@ fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
         }
     }
     let fits = encoded_bytes_min <= ARGUMENT_BYTES_MAX;
-    fits.then_some(()).ok_or_else(|| ArgumentError::TooLarge.into())
+    fits.then_some(()).ok_or_else(|| Code::TooLarge.because(ArgumentError::TooLarge))
 }
 
 pub async fn body(

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use axum::response::{IntoResponse, Response};
-use hopwire_controller::{Answer, Failure};
+use hopwire_controller::{Answer, Failure, Misfit};
 use hopwire_directory::{DirectoryError, Rejection};
 use hopwire_model::ControllerId;
 use hopwire_model::schema::ArgumentError;
@@ -111,6 +111,16 @@ impl Code {
         }
     }
 
+    fn of_misfit(misfit: &Misfit) -> Self {
+        match misfit {
+            Misfit::UnknownKind(_) => Self::UnknownKind,
+            Misfit::UnknownMessage { .. } => Self::UnknownMessage,
+            Misfit::Forbidden => Self::Forbidden,
+            Misfit::Arguments(ArgumentError::TooLarge) => Self::TooLarge,
+            Misfit::Arguments(_) => Self::InvalidArguments,
+        }
+    }
+
     fn status(self) -> StatusCode {
         use Code::*;
         match self {
@@ -203,7 +213,7 @@ impl From<Failure> for Problem {
             Failure::DiskFull(group) => Limit::DiskSpace.met(&failure).at(*group),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),
-            Failure::NoProgram => Code::UnknownKind.because(failure),
+            Failure::Misfit(misfit) => Code::of_misfit(misfit).because(misfit),
             Failure::FutureCut => Code::FutureIdentifier.because(failure),
         }
     }
@@ -227,15 +237,6 @@ impl From<DirectoryError> for Problem {
             },
         };
         code.because(error)
-    }
-}
-
-impl From<ArgumentError> for Problem {
-    fn from(error: ArgumentError) -> Self {
-        match error {
-            ArgumentError::TooLarge => Code::TooLarge.because(error),
-            _ => Code::InvalidArguments.because(error),
-        }
     }
 }
 

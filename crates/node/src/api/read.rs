@@ -182,10 +182,13 @@ pub async fn receipt(
     InPath((id, key)): InPath<(String, String)>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let key = ReceiptKey::new(&object, &caller, &input::key(&key)?);
+    let key = input::key(&key)?;
     let _place = api.place_for(&caller)?;
-    let (_, found) = read(&api, Query::Receipt { object, key }, None, pass).await?;
+    let query =
+        Query::Receipt { key: ReceiptKey::new(&object, &caller, &key), object: object.clone() };
+    let (_, found) = read(&api, query, None, pass).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
+    let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &key));
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
     let found = receipt.ok_or_else(|| Code::NotFound.because(unsettled))?;
     Ok(send::settled(&found, &[], caller.role))

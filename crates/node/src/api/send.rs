@@ -5,10 +5,8 @@ use std::time::Duration;
 use axum::extract::{Request as HttpRequest, State};
 use axum::response::Response;
 use bytes::Bytes;
-use hopwire_controller::{Answer, Failure, Receipt, Request};
-use hopwire_directory::Catalog;
-use hopwire_model::schema::{Kind, Senders};
-use hopwire_model::{Call, Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Verdict, value};
+use hopwire_controller::{Answer, Failure, NamedCall, Receipt, Request};
+use hopwire_model::{Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Verdict, value};
 use http::StatusCode;
 use serde::{Serialize, Serializer};
 use serde_json::Value;
@@ -17,8 +15,8 @@ use utoipa::ToSchema;
 use super::access::{Authorized, token_hash};
 use super::door::Pass;
 use super::input::{self, InPath};
-use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, catalog, json, privacy};
+use super::problem::Problem;
+use super::{Api, Reply, Shared, json, privacy};
 use crate::clock;
 use crate::config::as_text;
 use crate::inbox::Origin;
@@ -129,9 +127,9 @@ impl Sending {
         let owner = api.config.topology().owner(&object);
         let mut knock = api.door.knock(caller, Some(owner), timeout).with_key(&key);
         let mut pass = knock.enter().await?;
-        let arguments = input::parse_json(&body)?;
-        let arguments = encode_arguments(api, caller.role, &object, &message, arguments).await?;
-        let call = Call { object, message: message.into(), arguments, caller: caller.clone(), key };
+        let body = Bytes::from(body);
+        let mut call = NamedCall::new(object, &message, body.clone(), caller.clone(), key);
+        call.encode_ahead(&input::parse_json(&body)?, &api.replica.catalog());
         loop {
             let Pass { rank, timeout } = pass;
             let request = Request::Send { call: call.clone(), rank, timeout };
@@ -162,36 +160,6 @@ pub fn settled(Receipt { history_id, record }: &Receipt, route: &[NodeId], role:
             json(StatusCode::UNPROCESSABLE_ENTITY, &refused)
         }
     }
-}
-
-/// A request that does not fit may be meant for a program that was just deployed through another
-/// node, so it is rejected only by a fresh catalog.
-async fn encode_arguments(
-    api: &Api,
-    role: Role,
-    object: &ObjectId,
-    message: &str,
-    arguments: Value,
-) -> Result<Bytes, Problem> {
-    let encode = |catalog: &Catalog| {
-        let kind = catalog::kind_of(catalog, object)?;
-        let message = kind.message(message).ok_or_else(|| unknown_message(kind))?;
-        // The VM would refuse it too, but only at the price of a transaction.
-        if role != Role::Operator && message.senders == Senders::Operators {
-            return Err(Code::Forbidden.because("only an operator may send this message"));
-        }
-        Ok(message.encode_arguments(&arguments)?)
-    };
-    match encode(&api.replica.catalog()) {
-        Ok(bytes) => Ok(bytes),
-        Err(_) => encode(&*catalog::refreshed(api).await?),
-    }
-}
-
-fn unknown_message(kind: &Kind) -> Problem {
-    let known: Vec<&str> = kind.messages.iter().map(|message| message.name.as_str()).collect();
-    let (kind, known) = (&kind.name, known.join(", "));
-    Code::UnknownMessage.because(format_args!("\"{kind}\" has no such message; it has: {known}"))
 }
 
 fn as_names<S: Serializer>(route: &[NodeId], out: S) -> Result<S::Ok, S::Error> {

@@ -4,7 +4,7 @@ mod access;
 mod connections;
 
 use axum::body::Body;
-use hopwire_controller::{Answer, Failure, Request as Asked};
+use hopwire_controller::{Answer, Failure, Misfit, Request as Asked};
 use hopwire_directory::{Catalog, Credential, DirectoryError};
 use hopwire_model::{Caller, ControllerId, Digest, Moment, Role, Time};
 use http::{HeaderMap, Request};
@@ -57,7 +57,7 @@ impl TestNode {
         tokio::spawn(async move {
             while let Some(input) = inputs.recv().await {
                 let Input::Request(request, _, reply) = input else { continue };
-                let _ = reply.send(match (request, &answer) {
+                let _ = reply.send(match (*request, &answer) {
                     (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
                     (Asked::Confirm { .. }, _) => Answer::Now(Default::default()),
                     _ => answer.clone(),
@@ -121,9 +121,12 @@ async fn bad_sends_are_rejected_with_a_stable_code() {
     assert_rejected(pay, &[TOKEN, KEY], "{\"amount\":", (400, "malformed_json")).await;
     assert_rejected(pay, &[TOKEN, KEY], &"[".repeat(100_000), (400, "malformed_json")).await;
     assert_rejected(pay, &[TOKEN, KEY], &" ".repeat(1 << 20), (413, "too_large")).await;
-    assert_rejected(pay, &[TOKEN, KEY], "{}", (404, "unknown_kind")).await;
-    let named_like_a_read = "POST /v1/objects/account:a/history";
-    assert_rejected(named_like_a_read, &[TOKEN, KEY], "{}", (404, "unknown_kind")).await;
+    assert_rejected(pay, &[TOKEN, KEY, KEY], "{}", (400, "invalid_key")).await;
+    for line in [pay, "POST /v1/objects/account:a/history"] {
+        let unknown = Failure::Misfit(Box::new(Misfit::UnknownKind("account".into())));
+        let told = ask(line, &[TOKEN, KEY], "{}", Answer::Failed(unknown)).await;
+        assert_eq!((told.status, &told.body["code"]), (404, &json!("unknown_kind")), "{line}");
+    }
 }
 
 #[tokio::test]
@@ -169,8 +172,8 @@ async fn each_failure_has_its_status_and_names_what_is_at_fault() {
 #[tokio::test]
 async fn without_the_directory_nothing_is_claimed_that_it_could_contradict() {
     let silence = || Answer::Directory(Err(DirectoryError::Unavailable));
-    let send = ask("POST /v1/objects/account:a/pay", &[TOKEN, KEY], "{}", silence()).await;
-    assert_eq!(send.body["outcome"], "aborted");
+    let programs = ask("GET /v1/programs", &[TOKEN], "", silence()).await;
+    assert_eq!(programs.body["outcome"], "aborted");
     let deploy = ask("POST /v1/programs", &[TOKEN], "module", silence()).await;
     assert_eq!(deploy.body["outcome"], "unknown");
 }

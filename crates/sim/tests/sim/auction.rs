@@ -1,9 +1,7 @@
 //! The program in `programs/auction`, for scenarios that the probe cannot play.
 
-use std::sync::LazyLock;
-
-use hopwire_controller::{Rank, Request};
-use hopwire_model::{Call, Caller, ObjectId, Role, Schema};
+use hopwire_controller::{NamedCall, Rank, Request};
+use hopwire_model::{Caller, Role};
 use hopwire_sim::Plan;
 use hopwire_sim::world::{Notice, World};
 use serde_json::{Value, json};
@@ -20,16 +18,9 @@ pub fn stage_auction(plan: Plan) -> World {
 }
 
 pub fn call(object: &str, message: &str, arguments: Value, key: &str) -> Request {
-    static SCHEMA: LazyLock<Schema> = LazyLock::new(|| hopwire_vm::inspect(MODULE).unwrap());
-    let object: ObjectId = object.parse().unwrap();
-    let signature = SCHEMA.kind(object.kind()).unwrap().message(message).unwrap();
-    let call = Call {
-        object,
-        message: message.into(),
-        arguments: signature.encode_arguments(&arguments).unwrap(),
-        caller: Caller { role: Role::Operator, name: "operator".into() },
-        key: key.into(),
-    };
+    let (object, json) = (object.parse().unwrap(), arguments.to_string());
+    let caller = Caller { role: Role::Operator, name: "operator".into() };
+    let call = NamedCall::new(object, message, json, caller, key.into());
     Request::Send { call, rank: Rank::FIRST, timeout: ms(30_000) }
 }
 

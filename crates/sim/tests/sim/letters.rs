@@ -29,11 +29,7 @@ fn letters_for_an_unreachable_controller_delay_no_others_and_arrive_when_it_retu
 /// Sets `count` timers as `firm`, all for `delay_ms` from now.
 fn timers(firm: &str, cell: &str, count: usize, delay_ms: u64, key: &str) -> Request {
     let steps = vec![format!("post {cell} {delay_ms} append {cell}"); count];
-    let mut request = send(cell, probe::RUN, &steps, key);
-    if let Request::Send { call, .. } = &mut request {
-        call.caller = Caller { role: Role::Operator, name: firm.into() };
-    }
-    request
+    send_as(Caller { role: Role::Operator, name: firm.into() }, cell, probe::RUN, &steps, key)
 }
 
 #[test]

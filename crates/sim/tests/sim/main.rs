@@ -6,6 +6,7 @@ mod backlog;
 mod catching_up;
 mod clock;
 mod deciding;
+mod deployments;
 mod frozen;
 mod generated;
 mod large;

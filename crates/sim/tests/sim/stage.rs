@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use hopwire_check::{Call, probe};
 use hopwire_consensus::Tuning;
-use hopwire_controller::{Answer, Found, Rank, Receipt, Request};
-use hopwire_model::{ControllerId, NodeId, Verdict};
+use hopwire_controller::{Answer, Found, NamedCall, Rank, Receipt, Request};
+use hopwire_model::{Caller, ControllerId, NodeId, Role, Verdict};
 use hopwire_sim::world::{Cut, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained, interface};
 use serde_json::json;
@@ -53,9 +53,13 @@ pub fn open_cells(world: &mut World) -> [String; 3] {
 }
 
 pub fn send(object: &str, message: &str, steps: &[String], key: &str) -> Request {
-    let (object, message, key) = (object.into(), message.into(), key.into());
-    let arguments = json!({ "tag": 1, "steps": steps });
-    interface::request(&Call::Send { object, message, arguments, key }, Rank::FIRST, ms(5_000))
+    send_as(Caller { role: Role::Operator, name: "operator".into() }, object, message, steps, key)
+}
+
+pub fn send_as(from: Caller, object: &str, message: &str, steps: &[String], key: &str) -> Request {
+    let json = json!({ "tag": 1, "steps": steps }).to_string();
+    let call = NamedCall::new(object.parse().unwrap(), message, json, from, key.into());
+    Request::Send { call, rank: Rank::FIRST, timeout: ms(5_000) }
 }
 
 /// One transaction that appends to each of `cells`.

@@ -93,12 +93,3 @@ fn a_refused_delivery_changes_only_its_letter_which_says_why() {
         assert_eq!(outcome(&commit(&mut ledger, &delivery(&letter, NOW))), Err("not_found"));
     }
 }
-
-#[test]
-fn a_request_made_before_a_parameter_was_added_gets_its_default() {
-    let mut hear = invocation(A, "hear", json!({"number": 1}));
-    hear.call.arguments.truncate(2);
-    assert_eq!(outcome(&commit(&mut mailers(), &hear)), Ok(Value::Null));
-    hear.call.arguments.clear();
-    assert_eq!(outcome(&commit(&mut mailers(), &hear)), Err("bad_arguments"));
-}

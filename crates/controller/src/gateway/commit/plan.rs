@@ -1,5 +1,6 @@
 //! What a finished program asks for, and each participant's share of it.
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{AttemptId, Claim, ControllerId, NodeId, Record, Time, Version};
 use hopwire_vm::{Finished, Invocation, Need};
 
@@ -10,6 +11,7 @@ use crate::message::{Age, Asker, Journey, Loan, Participants, Prepare, Referral,
 pub struct Plan {
     pub gateway: NodeId,
     pub age: Age,
+    pub deployment: CatalogVersion,
     pub record: Record,
     pub claims: Vec<Claim>,
     pub reads: Vec<(Need, Version)>,
@@ -44,12 +46,13 @@ impl Plan {
             attempts: 1,
             hops: journey.hops(),
         };
-        let Journey { age, stops, .. } = journey;
+        let Journey { age, deployment, stops, .. } = journey;
         let (earlier_route, insist, decider, loan) = Default::default();
         let now_ms = called_now.then(|| invocation.now.millisecond());
         Self {
             gateway,
             age,
+            deployment,
             record,
             claims,
             reads,
@@ -90,11 +93,17 @@ impl Plan {
     }
 
     pub(super) fn divide(self, cx: &Context) -> (Record, Vec<Share>) {
-        let participants = self.participants();
+        let owners: Participants =
+            self.claims.iter().map(|c| cx.topology.owner(&c.object)).collect();
+        // The program stopped at all of these, unless what came home is malformed.
+        let mut participants = self.participants();
+        for owner in owners.iter().chain(&self.decider) {
+            participants.extend(Some(*owner).filter(|owner| !participants.contains(owner)));
+        }
         let share = |&controller| self.share(controller, &participants, cx);
         let mut shares: Vec<Share> = participants.iter().map(share).collect();
         let place = |controller| participants.iter().position(|&other| other == controller);
-        let place = |controller| place(controller).expect("the program stopped at every owner");
+        let place = |controller| place(controller).expect("every owner takes part");
         let Self { record, claims, reads, decider, .. } = self;
         if let Some(decider) = decider {
             let voted = claims.iter().filter(|claim| cx.topology.owner(&claim.object) != decider);
@@ -102,8 +111,8 @@ impl Plan {
             let referral = Referral { record, reads, voted, highest_proposal: Time::default() };
             shares[place(decider)].prepare.referral = Some(Box::new(referral));
         }
-        for claim in claims {
-            shares[place(cx.topology.owner(&claim.object))].prepare.claims.push(claim);
+        for (claim, owner) in claims.into_iter().zip(owners) {
+            shares[place(owner)].prepare.claims.push(claim);
         }
         (record, shares)
     }
@@ -130,6 +139,7 @@ impl Plan {
             request: record.call.key.clone(),
             claims: Vec::new(),
             receipt: is_home.then(|| (record.call.receipt_key(), Box::new(record.clone()))),
+            deployment: self.deployment,
             insist: self.insist,
             referral: None,
             now_ms: self.now_ms,

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, StoreResult, Time};
 use hopwire_vm::Machine;
 use smallvec::SmallVec;
@@ -38,6 +39,7 @@ pub struct Desk {
     burnt_this_turn: u64,
     floor: Time,
     closed: Time,
+    deployment: CatalogVersion,
     pending: HashMap<AttemptId, Pending>,
     /// Attempts decided in the log, but not yet in the ledger.
     deciding: HashSet<AttemptId>,
@@ -60,6 +62,7 @@ impl Desk {
     pub fn new(ledger: &Ledger) -> Self {
         let (floor, closed) = (ledger.floor(), ledger.closed());
         let mut desk = Self { floor, closed, borrowed: Borrowed::new(floor), ..Self::default() };
+        desk.deployment = ledger.deployment();
         ledger.pending().values().for_each(|pending| desk.hold(pending.clone()));
         desk
     }
@@ -188,7 +191,12 @@ impl Desk {
             Some((key, _)) => self.receipts.contains(&key) || books.archive.receipt(key)?.is_some(),
             None => false,
         };
-        Ok(if is_from_future || is_repeat { Access::Denied } else { Access::Granted })
+        let is_superseded = prepare.receipt.is_some() && prepare.deployment < self.deployment;
+        Ok(if is_from_future || is_repeat || is_superseded {
+            Access::Denied
+        } else {
+            Access::Granted
+        })
     }
 
     fn proposal(&self, prepare: &Prepare) -> Time {
@@ -335,6 +343,15 @@ impl Desk {
     /// In no particular order.
     pub fn holders(&self) -> impl Iterator<Item = &Prepare> {
         self.pending.values().map(|pending| &pending.vote.prepare)
+    }
+
+    /// A resend that no longer fits its program is about to be rejected. Its first send may still
+    /// be on its way with the older version, and must not commit afterwards.
+    pub fn require_deployment(&mut self, deployment: CatalogVersion) {
+        if deployment > self.deployment {
+            self.deployment = deployment;
+            self.rulings.push(Ruling::RequireDeployment(deployment));
+        }
     }
 
     pub fn is_creating_receipt(&self, key: ReceiptKey) -> bool {

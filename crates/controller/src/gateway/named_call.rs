@@ -1,0 +1,127 @@
+//! A call as its client wrote it, with its arguments by name.
+//!
+//! A program takes its arguments by position, and another version may give those positions other
+//! meanings. So encoded arguments never pass from one version to another. The client's JSON is
+//! kept, and encoded for each version that is to run it, or whose record it is compared with.
+
+use std::ops::Deref;
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use hopwire_directory::{Catalog, Program};
+use hopwire_model::schema::{ArgumentError, Message, Senders};
+use hopwire_model::{Call, Caller, Digest, ObjectId, Record, RequestKey, Role, letter};
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+#[derive(Clone, Debug)]
+pub struct NamedCall {
+    call: Call,
+    /// `None` for a delivery, whose arguments are in its letter.
+    json: Option<Bytes>,
+    /// The version that `call` was last encoded for, and how that went.
+    encoded: Option<(Digest, Result<(), Misfit>)>,
+}
+
+/// Why the program in force cannot take a call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Misfit {
+    #[error("no deployed program has the kind \"{0}\"")]
+    UnknownKind(CompactString),
+    #[error("\"{kind}\" has no such message; it has: {known}")]
+    UnknownMessage { kind: CompactString, known: String },
+    #[error("only an operator may send this message")]
+    Forbidden,
+    #[error(transparent)]
+    Arguments(#[from] ArgumentError),
+}
+
+/// Everything but its arguments is the same under any version.
+impl Deref for NamedCall {
+    type Target = Call;
+
+    fn deref(&self) -> &Call {
+        &self.call
+    }
+}
+
+impl NamedCall {
+    /// An empty `json` stands for no arguments.
+    pub fn new(
+        object: ObjectId,
+        message: &str,
+        json: impl Into<Bytes>,
+        caller: Caller,
+        key: RequestKey,
+    ) -> Self {
+        let call = Call { object, message: message.into(), arguments: Bytes::new(), caller, key };
+        Self { call, json: Some(json.into()), encoded: None }
+    }
+
+    pub fn delivery(letter: &ObjectId) -> Self {
+        Self { call: letter::delivery(letter), json: None, encoded: None }
+    }
+
+    /// For whoever has parsed the JSON already, on another thread than the replica's. The replica
+    /// then parses it again only if a deployment comes between.
+    pub fn encode_ahead(&mut self, parsed: &Json, catalog: &Catalog) {
+        if let Some(program) = catalog.program_for(self.object.program_kind()) {
+            drop(self.encode_for(program, parsed));
+        }
+    }
+
+    /// Encodes the arguments for the version in force, and returns its hash.
+    pub(super) fn encode(&mut self, catalog: &Catalog) -> Result<Digest, Misfit> {
+        let unknown = || Misfit::UnknownKind(self.object.kind().into());
+        let program = catalog.program_for(self.object.program_kind()).ok_or_else(unknown)?;
+        let Some(json) = &self.json else { return Ok(program.hash) };
+        match &self.encoded {
+            Some((hash, result)) if *hash == program.hash => result.clone(),
+            _ => self.encode_for(program, &parse(json)?),
+        }
+        .map(|()| program.hash)
+    }
+
+    fn encode_for(&mut self, program: &Program, parsed: &Json) -> Result<(), Misfit> {
+        let arguments = self.declared_by(program).and_then(|message| {
+            // The VM would refuse it too, but only at the price of a transaction.
+            if self.caller.role != Role::Operator && message.senders == Senders::Operators {
+                return Err(Misfit::Forbidden);
+            }
+            Ok(message.encode_arguments(parsed)?)
+        });
+        self.call.arguments = arguments.clone().unwrap_or_default();
+        self.encoded.insert((program.hash, arguments.map(drop))).1.clone()
+    }
+
+    fn declared_by<'a>(&self, program: &'a Program) -> Result<&'a Message, Misfit> {
+        let name = self.object.kind();
+        let kind = program.schema.kind(name).ok_or_else(|| Misfit::UnknownKind(name.into()))?;
+        kind.message(&self.message).ok_or_else(|| {
+            let known: Vec<_> = kind.messages.iter().map(|message| message.name.as_str()).collect();
+            Misfit::UnknownMessage { kind: name.into(), known: known.join(", ") }
+        })
+    }
+
+    /// Whether it says the same as a request that is settled, to the version that ran that one.
+    /// So nothing deployed since can change the answer. `None` if the catalog lacks that version.
+    pub(super) fn is_resend_of(&self, settled: &Record, catalog: &Catalog) -> Option<bool> {
+        let first = &settled.call;
+        if !first.is_under_key(&self.object, &self.caller, &self.key) {
+            return Some(false);
+        }
+        let arguments = match &self.json {
+            Some(json) if self.encoded != Some((settled.program, Ok(()))) => {
+                let message = self.declared_by(catalog.program(settled.program)?).ok();
+                message.and_then(|message| message.encode_arguments(&parse(json).ok()?).ok())
+            }
+            _ => Some(self.arguments.clone()),
+        };
+        Some(self.message == first.message && arguments.as_ref() == Some(&first.arguments))
+    }
+}
+
+fn parse(json: &[u8]) -> Result<Json, ArgumentError> {
+    let json = if json.is_empty() { b"null" } else { json };
+    serde_json::from_slice(json).map_err(|_| ArgumentError::NotAnObject)
+}
