@@ -27,11 +27,18 @@ pub struct Assumptions {
     outcomes: HashMap<AttemptId, Option<HistoryId>>,
     /// A hash of the entry at each term and index of each group's log.
     entries: HashMap<(Option<ControllerId>, u64, u64), u128>,
+    is_forged: bool,
 }
 
 impl Assumptions {
+    /// The models also assume that nodes do not lie. What follows a lie says nothing about them.
+    pub fn note_forgery(&mut self) {
+        self.is_forged = true;
+    }
+
     pub fn observe(&mut self, node: NodeId, output: &Output) {
         match output {
+            _ if self.is_forged => {}
             Output::Send { to, message } => self.hear(node, *to, message),
             Output::Write(write) => {
                 for entry in &write.entries {

@@ -174,6 +174,7 @@ impl World {
 
     /// Hands `to` an encoded message that `from` never sent.
     pub fn forge(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) {
+        self.assumptions.note_forgery();
         self.schedule(self.now, to, Event::Arrival { from, bytes: bytes.into() });
     }
 
