@@ -69,7 +69,9 @@ impl Gateway {
     }
 
     pub fn handle_homecoming(&mut self, homecoming: Homecoming, cx: &mut Context) {
-        self.transactions.handle_homecoming(homecoming, &mut self.answers, cx);
+        if homecoming.is_well_formed(cx.topology) {
+            self.transactions.handle_homecoming(homecoming, &mut self.answers, cx);
+        }
     }
 
     pub fn handle_report(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_directory::{CatalogVersion, Freshness};
-use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId, ObjectId};
+use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId, ObjectId, Topology};
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +124,21 @@ pub struct Stop {
 pub struct Homecoming {
     pub journey: Journey,
     pub ending: Ending,
+}
+
+impl Homecoming {
+    /// Whether its gateway could act on it. One that is malformed is as good as lost.
+    pub fn is_well_formed(&self, topology: Topology) -> bool {
+        let exists = |controller: ControllerId| controller.0 < topology.controllers;
+        let is_replica = |node: NodeId| node.controller().is_some_and(exists);
+        let stops = &self.journey.stops;
+        stops.iter().all(|stop| is_replica(stop.node) && is_replica(stop.leader))
+            && match self.ending {
+                Ending::Finished { .. } => !stops.is_empty(),
+                Ending::Stopped(Failure::Unreachable(controller)) => exists(controller),
+                _ => true,
+            }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
