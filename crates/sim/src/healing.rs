@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_controller::Status;
+use hopwire_controller::{Counter, Status};
 use hopwire_model::NodeId;
 
 use crate::chance::ms;
@@ -12,7 +12,28 @@ use crate::world::{Notice, World};
 const SERVICE_WITHIN: Duration = ms(25_000);
 /// Covers the closing of the last attempt, and the word of it going round.
 const DRAINED_WITHIN: Duration = ms(10_000);
+/// Covers the longest wait before a delivery that lost is tried again.
+const DELIVERY_WITHIN: Duration = ms(5_000);
 const LOOK_EVERY: Duration = ms(250);
+
+/// Runs for as long as letters keep arriving. They are load that outlasts the clients, and those of
+/// a generated program may all want the same objects. Only a delivery puts off the deadline.
+pub fn await_end_of_deliveries(world: &mut World, mut on_notice: impl FnMut(Notice, &mut World)) {
+    let delivered = |world: &World| world.coverage().times(Counter::DeliverySettled);
+    loop {
+        let before = delivered(world);
+        await_no_complaint(world, SERVICE_WITHIN, &mut on_notice, |world| {
+            complain(world, out_of_service).filter(|_| delivered(world) == before)
+        });
+        let look_at = world.now() + DELIVERY_WITHIN;
+        while let Some(notice) = world.run_until(look_at) {
+            on_notice(notice, world);
+        }
+        if delivered(world) == before {
+            return;
+        }
+    }
+}
 
 /// Runs until every node is ready, has a leader, owes no answer and holds nothing.
 pub fn await_service(world: &mut World, on_notice: impl FnMut(Notice, &mut World)) {

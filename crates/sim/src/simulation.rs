@@ -16,7 +16,7 @@ use crate::chance::{Chance, ms, us};
 use crate::clients::Clients;
 use crate::coverage::Coverage;
 use crate::faults::Storm;
-use crate::healing::{await_drained, await_service};
+use crate::healing::{await_drained, await_end_of_deliveries, await_service};
 use crate::plan::{Plan, Stream};
 use crate::world::{FOUNDER, Notice, World};
 
@@ -154,6 +154,9 @@ impl Simulation {
         let calm_at = world.heal();
         while let Some(notice) = world.run_until(calm_at) {
             hand_to(clients, notice, world);
+        }
+        if self.plan.cells.programs.is_some() {
+            await_end_of_deliveries(world, |notice, world| hand_to(clients, notice, world));
         }
         await_service(world, |notice, world| hand_to(clients, notice, world));
         clients.become_patient();
