@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hopwire_check::{Call, Record, Reply, Shape, Ticket, Workload};
 use hopwire_client::{Client, Error, Method, Trust};
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tokio::task::{JoinError, JoinSet};
@@ -110,7 +110,7 @@ impl<'a> Load<'a> {
 
     /// Makes the next call, if there is one.
     fn start(&mut self, pause_after_failure: Duration) -> bool {
-        let target = &self.targets[self.random.random_range(0..self.targets.len())];
+        let target = &self.targets[self.workload.choose_node(self.targets.len(), &mut self.random)];
         let (client, clock) = (target.client.clone(), self.diary.clock);
         let Some((ticket, call)) = self.workload.next_call(&target.name, clock.now_us()) else {
             return false;

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use hopwire_check::{Call, Record, Reply, Workload};
 use hopwire_controller::{Answer, Found, Rank, Request, Ticket};
 use hopwire_model::{ControllerId, NodeId, Stretch};
-use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::chance::{Chance, ms};
@@ -57,7 +56,8 @@ impl Clients {
 
     /// Makes the workload's next call to any node. Returns whether it had one.
     pub fn call(&mut self, world: &mut World) -> bool {
-        let node = NodeId(self.random.random_range(0..world.topology().nodes().len() as u16));
+        let nodes = world.topology().nodes().len();
+        let node = NodeId(self.workload.choose_node(nodes, &mut self.random) as u16);
         let next = self.workload.next_call(&node.to_string(), microseconds(world));
         next.map(|(ticket, call)| {
             self.put(OpenCall { ticket, call, node, stretches: Vec::new() }, world)

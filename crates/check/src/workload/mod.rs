@@ -88,6 +88,8 @@ pub struct Workload {
     programs: Option<Repertoire>,
     /// The keys of the programs' setup.
     setup_keys: BTreeSet<String>,
+    /// A number that picks a node, and the share of the calls that go there.
+    favourite: Option<(usize, f64)>,
     since: Option<String>,
 }
 
@@ -96,6 +98,7 @@ impl Workload {
         let mut workload = Workload {
             random: ChaCha8Rng::seed_from_u64(seed),
             cells: Cells::new(&shape),
+            favourite: shape.programs.as_ref().map(|all| ((seed / 2) as usize, all.affinity)),
             programs: shape.programs.map(|programs| Repertoire::new(programs, &shape.label)),
             setup_keys: BTreeSet::new(),
             since: shape.since,
@@ -137,6 +140,14 @@ impl Workload {
         let call = self.send(plan, key);
         self.urgent.push_front(call);
         program
+    }
+
+    /// Which of so many nodes the next call is for.
+    pub fn choose_node(&self, nodes: usize, random: &mut impl Rng) -> usize {
+        match self.favourite {
+            Some((node, affinity)) if random.random_bool(affinity) => node % nodes,
+            _ => random.random_range(0..nodes as u32) as usize,
+        }
     }
 
     /// The call that a free client should now make to `node`. None only during the audit, while

@@ -18,7 +18,7 @@ fn record(mut programs: Programs, seed: u64, flaw: Flaw) -> Record {
 #[track_caller]
 fn assert_caught(pattern: Pattern, flaw: Flaw, promise: Promise) {
     let report = |seed, flaw| check(&record(Programs::of(seed, &[pattern]), seed, flaw));
-    let seed = (0..SEEDS).find(|&seed| report(seed, flaw).breaks(promise));
+    let seed = (0..10 * SEEDS).find(|&seed| report(seed, flaw).breaks(promise));
     let flawless = report(seed.expect("no seed shows the flaw"), Flaw::None);
     assert!(flawless.is_clean(), "{flawless}");
 }

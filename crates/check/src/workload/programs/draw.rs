@@ -12,15 +12,20 @@ use crate::workload::letters::DISTANT_MS;
 
 /// Apart from the workload's own stream, which has the same seed.
 const STREAM: u64 = 100;
-/// How much text one program may write in a run.
+/// Bounds a program's uses, since a record keeps several copies of each huge object.
 const TEXT_BYTES_MAX: usize = 2 << 20;
+/// So does this. No client waits for a letter, so they could pile up for as long as a run lasts.
+const LETTERS_MAX: usize = 50;
 
 impl Programs {
     pub fn draw(seed: u64) -> Programs {
         let mut random = stream(seed, STREAM + 1);
         let count = pick(&mut random, &[1, 2, 3, 5, 8]);
         let patterns: Vec<_> = Pattern::ALL.choose_multiple(&mut random, count).copied().collect();
-        Programs { share: pick(&mut random, &[0.5, 0.9, 1.0]), ..Programs::of(seed, &patterns) }
+        let share = pick(&mut random, &[0.5, 0.9, 1.0]);
+        let affinity = pick(&mut random, &[0.0, 0.7, 0.98]);
+        let repeats = pick(&mut random, &[0.0, 0.6, 0.9]);
+        Programs { share, affinity, repeats, ..Programs::of(seed, &patterns) }
     }
 
     /// Programs made of these patterns alone. The seed draws their data and their details.
@@ -32,9 +37,9 @@ impl Programs {
                 programs.push(author.program(pattern, patterns));
             }
         }
-        let Author { mut random, families, .. } = author;
-        let setup = families.iter().map(|family| family.setup(&mut random)).collect();
-        Programs { share: 1.0, setup, programs }
+        let Author { mut random, families, bits, .. } = author;
+        let setup = families.iter().map(|family| family.setup(&mut random, bits)).collect();
+        Programs { share: 1.0, affinity: 0.0, repeats: 0.0, setup, programs }
     }
 }
 
@@ -47,6 +52,7 @@ fn stream(seed: u64, stream: u64) -> ChaCha8Rng {
 impl Author {
     fn new(mut random: ChaCha8Rng) -> Author {
         let sizes: &[u64] = pick(&mut random, &[&[1, 2][..], &[1, 3, 8], &[2, 8, 30]]);
+        let bits = pick(&mut random, &[3, 5, 12, 63, 63]);
         let bystanders = Family { is_shared: false, ..Family::draw(&mut random, "by", &[], 12) };
         let mut families = vec![bystanders];
         for (fields, most) in [(&["on", "a"], 4), (&["s", "t"], 2)] {
@@ -55,7 +61,7 @@ impl Author {
                 families.push(Family::draw(&mut random, &name, fields, size));
             }
         }
-        Author { random, families, names: 0, touched: Vec::new(), text_bytes: 0 }
+        Author { random, bits, families, names: 0, touched: Vec::new(), text_bytes: 0 }
     }
 
     fn program(&mut self, pattern: Pattern, others: &[Pattern]) -> Program {
@@ -82,10 +88,13 @@ impl Author {
             }
             _ => format!("run {}", self.addressee()),
         };
+        let letters = if steps.contains("post ") { LETTERS_MAX } else { usize::MAX };
         Program {
             text: format!("{head} | {steps}"),
             weight: pick(&mut self.random, &[1, 3, 10]),
-            uses: TEXT_BYTES_MAX.checked_div(self.text_bytes).unwrap_or(usize::MAX),
+            uses: TEXT_BYTES_MAX
+                .checked_div(self.text_bytes)
+                .map_or(letters, |uses| uses.min(letters)),
         }
     }
 

@@ -24,14 +24,13 @@ pub fn pick<T: Clone>(random: &mut ChaCha8Rng, choices: &[T]) -> T {
     choices.choose(random).expect("there is a choice").clone()
 }
 
-/// Of any encoded length and either sign, and often close to where the length changes.
-pub fn number(random: &mut ChaCha8Rng) -> i64 {
-    let edge = i64::MAX >> (7 * random.random_range(0..9) + 1);
+/// Of up to so many bits and either sign, and often close to where its encoded length changes.
+pub fn number(random: &mut ChaCha8Rng, bits: u32) -> i64 {
+    let edge = (i64::MAX >> (7 * random.random_range(0..9) + 1)).min(i64::MAX >> (63 - bits));
     match random.random_range(0..8) {
-        0..2 => 0,
-        2..4 => random.random_range(0..100),
-        4 => pick(random, &[edge, -edge, i64::MAX]) - random.random_range(0..8),
-        _ => random.random::<i64>() >> random.random_range(0..64),
+        0..3 => 0,
+        3 => pick(random, &[edge, -edge, i64::MAX >> (63 - bits)]) - random.random_range(0..8),
+        _ => random.random::<i64>() >> random.random_range(63 - bits..64),
     }
 }
 
@@ -59,8 +58,9 @@ impl Family {
     }
 
     /// The one request that creates them all.
-    pub fn setup(&self, random: &mut ChaCha8Rng) -> String {
-        let starts: Vec<_> = self.numbers.iter().map(|field| (field, number(random))).collect();
+    pub fn setup(&self, random: &mut ChaCha8Rng, bits: u32) -> String {
+        let starts: Vec<_> =
+            self.numbers.iter().map(|field| (field, number(random, bits))).collect();
         let mut script = Vec::new();
         for index in 0..self.size {
             let member = self.member(&index.to_string());

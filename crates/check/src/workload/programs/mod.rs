@@ -11,6 +11,7 @@
 //! | Hole | Becomes |
 //! |---|---|
 //! | `{i<8}` | A number below 8. The same hole is the same number throughout a request |
+//! | `{m<8}` | The same, but a request that repeats the last keeps the holes that begin with `m` |
 //! | `{tag}` | A number that no other request has |
 //! | `{era}` | A number that a few requests in a row share, for names to fight over |
 //! | `{cut}` | A history identifier that some client was given |
@@ -33,6 +34,8 @@ pub use self::patterns::Pattern;
 use super::mix::{Plan, mostly_recent};
 use crate::probe::{OPEN, RUN, Step};
 
+/// After so many, every program has all its uses again.
+const TURNS_PER_ROUND: usize = 5_000;
 const REQUESTS_PER_ERA: usize = 4;
 /// Below every transaction, for a request that is made before any identifier is known.
 const FIRST_CUT: &str = "00000000000000000000000000000000";
@@ -43,6 +46,11 @@ const NO_LETTER: &str = "letter:gen_mark.0.0.0.0";
 pub struct Programs {
     /// Of all new requests and reads. The rest are the probe's.
     pub share: f64,
+    /// The share of all calls that go to one node, as most of a real client's do.
+    pub affinity: f64,
+    /// The share of requests that take the last one's program and objects, so that cold objects
+    /// turn hot for a moment.
+    pub repeats: f64,
     /// Each is sent until it is answered, when the run begins.
     pub setup: Vec<String>,
     pub programs: Vec<Program>,
@@ -53,7 +61,7 @@ pub struct Program {
     pub text: String,
     /// How often it is sent, against the others.
     pub weight: u32,
-    /// The most times it is sent. A record keeps several copies of each huge object.
+    /// The most times it is sent in each few thousand requests.
     pub uses: usize,
 }
 
@@ -67,6 +75,8 @@ impl Programs {
         };
         Programs {
             share: 1.0,
+            affinity: 0.0,
+            repeats: 0.0,
             setup: setup.iter().map(|&text| text.to_owned()).collect(),
             programs: programs.iter().map(program).collect(),
         }
@@ -75,7 +85,12 @@ impl Programs {
 
 impl fmt::Debug for Programs {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} programs for a share of {}", self.programs.len(), self.share)
+        let Programs { share, affinity, repeats, programs, .. } = self;
+        write!(
+            f,
+            "{} programs, share {share}, affinity {affinity}, repeats {repeats}",
+            programs.len()
+        )
     }
 }
 
@@ -94,6 +109,13 @@ pub struct Repertoire {
     programs: Programs,
     label: String,
     requests: usize,
+    /// Counts the probe's requests too.
+    turns: usize,
+    /// What each program has left in this round.
+    uses: Vec<usize>,
+    /// The last request's program, and the numbers that chose its objects.
+    last: Option<usize>,
+    members: BTreeMap<String, String>,
     /// What requests have named, as often as they did, so that reads go where the writes go.
     named: Vec<String>,
 }
@@ -107,7 +129,16 @@ pub struct Heard<'a> {
 
 impl Repertoire {
     pub fn new(programs: Programs, label: &str) -> Repertoire {
-        Repertoire { programs, label: label.to_owned(), requests: 0, named: Vec::new() }
+        Repertoire {
+            programs,
+            label: label.to_owned(),
+            requests: 0,
+            turns: 0,
+            uses: Vec::new(),
+            last: None,
+            members: BTreeMap::new(),
+            named: Vec::new(),
+        }
     }
 
     pub fn setup(&mut self, random: &mut ChaCha8Rng) -> Vec<Plan> {
@@ -117,13 +148,23 @@ impl Repertoire {
 
     /// With its program's place. `None` if it is the probe's turn.
     pub fn request(&mut self, heard: Heard, random: &mut ChaCha8Rng) -> Option<(usize, Plan)> {
-        let Programs { share, programs, .. } = &mut self.programs;
+        let Programs { share, repeats, programs, .. } = &self.programs;
+        if self.turns.is_multiple_of(TURNS_PER_ROUND) {
+            self.uses = programs.iter().map(|program| program.uses).collect();
+        }
+        self.turns += 1;
         if !random.random_bool(*share) {
             return None;
         }
-        let weight = |program: &Program| if program.uses == 0 { 0 } else { program.weight };
-        let place = random.sample(WeightedIndex::new(programs.iter().map(weight)).ok()?);
-        programs[place].uses -= 1;
+        let again = self.last.filter(|&last| self.uses[last] > 0 && random.random_bool(*repeats));
+        let place = again.or_else(|| {
+            self.members.clear();
+            let weights = programs.iter().zip(&self.uses);
+            let weights = weights.map(|(program, &uses)| if uses > 0 { program.weight } else { 0 });
+            Some(random.sample(WeightedIndex::new(weights).ok()?))
+        })?;
+        self.last = Some(place);
+        self.uses[place] -= 1;
         let text = programs[place].text.clone();
         Some((place, self.plan(&text, heard, random)))
     }
@@ -154,14 +195,17 @@ impl Repertoire {
         Plan { object, message, steps }
     }
 
-    fn fill(&self, text: &str, heard: Heard, random: &mut ChaCha8Rng) -> String {
-        let mut values = BTreeMap::new();
+    fn fill(&mut self, text: &str, heard: Heard, random: &mut ChaCha8Rng) -> String {
+        let mut values = std::mem::take(&mut self.members);
         let mut pieces = text.split(['{', '}']);
         let mut filled = pieces.next().unwrap_or_default().to_owned();
         while let (Some(hole), Some(after)) = (pieces.next(), pieces.next()) {
-            filled += values.entry(hole).or_insert_with(|| self.value(hole, heard, random));
+            filled +=
+                values.entry(hole.to_owned()).or_insert_with(|| self.value(hole, heard, random));
             filled += after;
         }
+        values.retain(|hole, _| hole.starts_with('m'));
+        self.members = values;
         filled
     }
 

@@ -35,12 +35,14 @@ pub enum Pattern {
     Text,
     /// Reads a whole family and writes nothing, while others change one member each.
     Sum,
+    /// Keeps the time of the last visit, by `now()`.
+    Clock,
     /// Any instructions, in any order.
     Scramble,
 }
 
 impl Pattern {
-    pub const ALL: [Pattern; 15] = [
+    pub const ALL: [Pattern; 16] = [
         Pattern::Count,
         Pattern::WriteBack,
         Pattern::Exchange,
@@ -55,6 +57,7 @@ impl Pattern {
         Pattern::Recall,
         Pattern::Text,
         Pattern::Sum,
+        Pattern::Clock,
         Pattern::Scramble,
     ];
 }
@@ -65,6 +68,8 @@ type Fields = fn(&Family) -> &Vec<&'static str>;
 /// Writes one seed's scripts.
 pub struct Author {
     pub random: ChaCha8Rng,
+    /// The size of its largest constants. In some seeds every number is small.
+    pub bits: u32,
     /// The first are bystanders, which requests are sent to and no script writes.
     pub families: Vec<Family>,
     /// How many holes and private families have been named.
@@ -92,6 +97,7 @@ impl Author {
             Pattern::Recall => self.recall(),
             Pattern::Text => self.text(),
             Pattern::Sum => self.sum(),
+            Pattern::Clock => self.clock(),
             Pattern::Scramble => self.several(12, Author::any_instruction),
         }
     }
@@ -108,7 +114,8 @@ impl Author {
     }
 
     fn write_back(&mut self) -> String {
-        let (kept, copy, constant) = (self.number(), self.number(), number(&mut self.random));
+        let (kept, copy, constant) =
+            (self.number(), self.number(), number(&mut self.random, self.bits));
         match self.random.random_range(0..3) {
             0 => format!("load {kept} x; store {kept} x; let x x + {{up<2}}; store {copy} x"),
             1 => format!("load {kept} x; store {kept} {{tag}}; store {kept} x; store {copy} x"),
@@ -128,7 +135,7 @@ impl Author {
 
     fn invoice(&mut self) -> String {
         let size = self.pick(&[1, 1, 3]);
-        let (counters, which) = (self.private(&["a"], size), self.hole(size));
+        let (counters, which) = (self.private(&["a"], size), self.member_hole(size));
         let counter = counters.member(&which);
         let invoice = self.unfounded(&[]).member(&format!("{which}-$x"));
         self.touched.push(counter.clone());
@@ -240,11 +247,21 @@ impl Author {
         format!("{change}; {}", guarded(&format!("unless {changes}"), &sum))
     }
 
+    /// Some look at the time before their first hop and some after, and some write nothing.
+    fn clock(&mut self) -> String {
+        let size = self.pick(&[1, 3, 12]);
+        let stamps = self.private(&["a"], size);
+        let (stamp, other) = (self.member_of(&stamps), self.number());
+        let reads = format!("load {other} z; load {stamp} a y");
+        let reads = self.pick(&[format!("now x; {reads}"), format!("{reads}; now x")]);
+        format!("{reads}; if {{visits<4}} store {stamp} a x")
+    }
+
     fn any_instruction(&mut self) -> String {
         let [to, one, other] = [(); 3].map(|()| self.pick(&["x", "x", "y", "z"]));
-        let constant = number(&mut self.random).to_string();
+        let constant = number(&mut self.random, self.bits).to_string();
         let value = self.pick(&[other, other, &constant, "1", "{small<9}"]);
-        let instruction = match self.random.random_range(0..20) {
+        let instruction = match self.random.random_range(0..21) {
             0..5 => format!("load {} {to}", self.number()),
             5..9 => format!("store {} {value}", self.number()),
             9..12 => format!("let {to} {one} {} {value}", self.pick(&["+", "+", "-", "*", "<"])),
@@ -254,6 +271,7 @@ impl Author {
             15 => format!("past {} {to} {{cut}}", self.number()),
             16 => format!("has {} {to}", self.fleeting()),
             17 => format!("{} {}", self.pick(&["make", "drop"]), self.fleeting()),
+            18 => format!("now {to}"),
             _ => {
                 let family = self.family(|family| &family.numbers);
                 let (member, field) = (family.member("$w"), self.pick(&family.numbers));
@@ -305,7 +323,7 @@ impl Author {
     }
 
     fn member_of(&mut self, family: &Family) -> String {
-        let member = family.member(&self.hole(family.size));
+        let member = family.member(&self.member_hole(family.size));
         self.touched.push(member.clone());
         member
     }
@@ -313,6 +331,10 @@ impl Author {
     fn hole(&mut self, below: u64) -> String {
         self.names += 1;
         format!("{{i{}<{below}}}", self.names)
+    }
+
+    fn member_hole(&mut self, size: u64) -> String {
+        self.hole(size).replace('i', "m")
     }
 
     fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
