@@ -2,8 +2,9 @@
 
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use hopwire_model::{HistoryId, Transaction};
+use hopwire_model::{HistoryId, Record, Transaction};
 use rayon::prelude::*;
 
 use crate::digest::Fingerprint;
@@ -12,7 +13,7 @@ use crate::replay::Case;
 use crate::source::Pass;
 use crate::workspace::{Progress, Workspace};
 use crate::{
-    Check, ClusterDigest, Error, Finding, KeptDigest, Programs, Result, Source, Sum, Total,
+    Check, ClusterDigest, Error, Finding, KeptDigest, Programs, Result, Reuses, Source, Sum, Total,
     Watcher, Window, chain,
 };
 
@@ -27,6 +28,8 @@ pub struct Audit {
     pub from: HistoryId,
     pub sums: Vec<Sum>,
     pub against: Option<KeptDigest>,
+    /// A key that is used again sooner than this is a finding.
+    pub receipt_retention: Duration,
     /// Where it keeps its place, and goes on from if it has been there before.
     pub workspace: PathBuf,
     /// The workspace will be deleted afterwards, so nothing in it needs to be durable.
@@ -42,6 +45,9 @@ pub struct Report {
     pub entries: u64,
     pub replayed: u64,
     pub totals: Vec<Total>,
+    pub reuses: Reuses,
+    /// The transactions after the kept digest's cut, for which it cannot vouch.
+    pub beyond_kept_digest: Option<u64>,
     /// The first is the earliest. Later ones may only follow from it.
     pub findings: Vec<Finding>,
 }
@@ -65,25 +71,38 @@ impl Audit {
             Workspace::open(&self.workspace, self.memory_bytes, self.is_temporary)?;
         let resumed_at = saved.as_ref().map(|saved| saved.digest.at);
         let mut progress = match saved {
-            Some(saved) => self.resume(saved, source)?,
+            Some(saved) => self.resume(saved, source, watcher)?,
             None => Progress { from: self.from, totals: self.zeros(), ..Progress::default() },
         };
+        progress.receipt_retention = self.receipt_retention;
         let mut pass = Pass::new(end, watcher);
         if let Some(kept) = self.unchecked_digest(&progress) {
             self.advance(kept.at, source, &mut pass, &mut workspace, &mut progress)?;
             if progress.digest.at == kept.at {
                 progress.findings.extend(kept.check(&progress.digest, source)?);
-                progress.held_against.push(kept.root());
+                progress.held_against.push((kept.root(), progress.digest.transactions));
             }
         }
         self.advance(end, source, &mut pass, &mut workspace, &mut progress)?;
         workspace.leave(&progress)?;
 
-        let Progress { digest, entries, replayed, totals, mut findings, .. } = progress;
+        let covered = self.covered_by_kept_digest(&progress);
+        let Progress { digest, entries, replayed, totals, reuses, mut findings, .. } = progress;
+        source.check_the_rest()?.into_iter().for_each(|finding| note(&mut findings, finding));
         if digest.at == end {
             findings.extend(self.sums.iter().zip(&totals).filter_map(|(sum, at)| sum.check(at)));
         }
-        Ok(Report { digest, resumed_at, entries, replayed, totals, findings })
+        let beyond_kept_digest = covered.map(|covered| digest.transactions - covered);
+        Ok(Report {
+            digest,
+            resumed_at,
+            entries,
+            replayed,
+            totals,
+            reuses,
+            beyond_kept_digest,
+            findings,
+        })
     }
 
     fn zeros(&self) -> Vec<Total> {
@@ -91,18 +110,31 @@ impl Audit {
     }
 
     fn unchecked_digest(&self, progress: &Progress) -> Option<&KeptDigest> {
-        self.against.as_ref().filter(|kept| !progress.held_against.contains(&kept.root()))
+        self.against.as_ref().filter(|_| self.covered_by_kept_digest(progress).is_none())
     }
 
-    fn resume(&self, saved: Progress, source: &mut dyn Source) -> Result<Progress> {
+    /// How many transactions it is a digest of, once the record has been held against it.
+    fn covered_by_kept_digest(&self, progress: &Progress) -> Option<u64> {
+        let kept = self.against.as_ref()?.root();
+        progress.held_against.iter().find(|(root, _)| *root == kept).map(|(_, count)| *count)
+    }
+
+    fn resume(
+        &self,
+        saved: Progress,
+        source: &mut dyn Source,
+        watcher: Watcher,
+    ) -> Result<Progress> {
         let names = |totals: &[Total]| totals.iter().map(|t| t.sum.clone()).collect::<Vec<_>>();
         let reason = if saved.from != self.from || names(&saved.totals) != names(&self.zeros()) {
             "it was begun with another start or other sums"
+        } else if saved.reuses.count > 0 && saved.receipt_retention != self.receipt_retention {
+            "it has judged reused keys by another retention"
         } else if saved.digest.at > source.end() {
             "it is already beyond the cut"
         } else if self.unchecked_digest(&saved).is_some_and(|kept| kept.at < saved.digest.at) {
             "it is already beyond the kept digest"
-        } else if !ends_alike(&saved, source)? {
+        } else if !is_same_record(&saved, source, watcher)? {
             "it was made from another record, or this record has changed since"
         } else {
             return Ok(saved);
@@ -142,6 +174,8 @@ impl Audit {
     ) -> Result<()> {
         let before = past.add(&window.transactions)?;
         progress.entries += before.iter().map(|entries| entries.len() as u64).sum::<u64>();
+        let reused = progress.reuses.take(&window.transactions, past, self.receipt_retention)?;
+        let mut reused = reused.into_iter().peekable();
         let cases = window.transactions.into_par_iter().zip(before);
         // One transaction can be a hundred times the work of the next, so shares are kept small.
         let examined: Vec<_> = cases
@@ -154,7 +188,11 @@ impl Audit {
             progress.digest.add(&fingerprint);
             progress.last = Some((fingerprint.id, fingerprint.hash));
             progress.replayed += u64::from(fingerprint.id > self.from);
-            findings.into_iter().for_each(|finding| note(&mut progress.findings, finding));
+            let reused = reused.next_if(|(id, _)| *id == fingerprint.id).map(|(_, found)| found);
+            findings
+                .into_iter()
+                .chain(reused)
+                .for_each(|found| note(&mut progress.findings, found));
             for (place, message, amount) in changes {
                 progress.totals[place].add(message, amount);
             }
@@ -170,8 +208,13 @@ impl Audit {
         past: &Past,
         programs: &Programs,
     ) -> Result<Examined> {
-        let Transaction { id, entries, .. } = transaction;
+        let Transaction { id, records, entries } = transaction;
         let mut findings = Vec::new();
+        for record in records {
+            let misnamed = self.sums.iter().filter_map(|sum| sum.check_names(record, programs));
+            let found = check_times(*id, record).into_iter().chain(misnamed);
+            findings.extend(found.map(|finding| finding.on(&record.call.object, *id)));
+        }
         for ((object, entry), before) in entries.iter().zip(before) {
             findings.extend(chain::check(object, before.get(), entry));
         }
@@ -189,10 +232,21 @@ impl Audit {
     }
 }
 
-fn ends_alike(saved: &Progress, source: &mut dyn Source) -> Result<bool> {
+/// A cluster is known again by its last transaction. An export has to be read again.
+fn is_same_record(saved: &Progress, source: &mut dyn Source, watcher: Watcher) -> Result<bool> {
+    if source.is_export() {
+        return Ok(ClusterDigest::of(source, saved.digest.at, watcher)? == saved.digest);
+    }
     let Some((id, hash)) = saved.last else { return Ok(true) };
     let window = source.read(id.previous(), id)?;
     Ok(window.transactions.first().is_some_and(|last| Fingerprint::of(last).hash == hash))
+}
+
+/// A request's time names its letters and limits what it may read at a cut, so a replay takes it
+/// from the record. A request comes before the attempt that settles it, and that before its commit.
+fn check_times(id: HistoryId, Record { time, attempt, .. }: &Record) -> Option<Finding> {
+    let detail = "its request or its attempt is dated later than what came of it";
+    (!(*time <= attempt.time && attempt.time <= id.time)).then(|| Check::Time.failed(detail))
 }
 
 /// After a gap every later entry of that history is misnumbered, which is worth saying only once.
@@ -200,7 +254,9 @@ fn note(findings: &mut Vec<Finding>, new: Finding) {
     let is_same_gap = |old: &Finding| {
         (old.check, new.check) == (Check::Sequence, Check::Sequence) && old.object == new.object
     };
-    if findings.len() < FINDINGS_MAX && !findings.iter().any(is_same_gap) {
+    // One part of an export may be read for two windows.
+    let is_known = |old: &Finding| *old == new || is_same_gap(old);
+    if findings.len() < FINDINGS_MAX && !findings.iter().any(is_known) {
         findings.push(new);
     }
 }

@@ -1,6 +1,8 @@
 //! The record of a running cluster, merged from a stream of each controller's.
 
-use hopwire_client::Client;
+use std::time::Duration;
+
+use hopwire_client::{Client, Controllers};
 use hopwire_model::{ControllerId, HistoryId, Placement, Topology, Transaction};
 use rayon::prelude::*;
 use tokio::runtime::{Builder, Runtime};
@@ -19,6 +21,7 @@ pub struct Cluster {
     topology: Topology,
     end: HistoryId,
     programs: Programs,
+    receipt_retention: Duration,
     origins: Vec<Origin>,
     /// Where the last window ended, and each controller's stream from there.
     streams: Option<(HistoryId, Vec<Stream>)>,
@@ -39,7 +42,9 @@ impl Cluster {
             None => runtime.block_on(client.now())?.parse().map_err(malformed)?,
         };
         let programs = runtime.block_on(fetch_programs(client))?;
-        let replicas = runtime.block_on(client.controllers())?;
+        let Controllers { controllers: replicas, receipt_retention_ms } =
+            runtime.block_on(client.controllers())?;
+        let receipt_retention = Duration::from_millis(receipt_retention_ms);
         let controllers = u16::try_from(replicas.len()).ok().filter(|&count| count > 0);
         let controllers = controllers.ok_or_else(|| malformed("no cluster has that size"))?;
         // Which controller owns what does not depend on the placement.
@@ -47,7 +52,7 @@ impl Cluster {
         let origins = (topology.controller_ids().zip(replicas))
             .map(|(controller, replicas)| Origin::new(controller, client, replicas, replica))
             .collect::<Result<_>>()?;
-        Ok(Self { runtime, topology, end, programs, origins, streams: None })
+        Ok(Self { runtime, topology, end, programs, receipt_retention, origins, streams: None })
     }
 
     /// Each fetches its share of a window ahead, so the next window is there when it is wanted.
@@ -73,6 +78,10 @@ impl Source for Cluster {
 
     fn programs(&self) -> &Programs {
         &self.programs
+    }
+
+    fn receipt_retention(&self) -> Option<Duration> {
+        Some(self.receipt_retention)
     }
 
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window> {

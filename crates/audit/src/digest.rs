@@ -6,7 +6,6 @@
 //! say *whose* histories differ. A forgery is where the two cross.
 
 use std::fs;
-use std::ops::ControlFlow;
 use std::path::Path;
 
 use hopwire_model::{Digest, HistoryId, ObjectId, Transaction, encoding};
@@ -81,15 +80,15 @@ impl Default for ClusterDigest {
 }
 
 impl ClusterDigest {
-    /// Reads everything up to the source's end, and checks nothing.
-    pub fn of(source: &mut dyn Source, watcher: Watcher) -> Result<Self> {
-        let (mut digest, end) = (Self::default(), source.end());
-        Pass::new(end, watcher).stream(source, (digest.at, end), |window| {
+    /// Reads everything up to `end`, and checks only its form.
+    pub fn of(source: &mut dyn Source, end: HistoryId, watcher: Watcher) -> Result<Self> {
+        let mut digest = Self::default();
+        Pass::new(end, watcher).read_well_formed(source, end, |window| {
             let prints: Vec<_> =
                 window.transactions.into_par_iter().map(|found| Fingerprint::of(&found)).collect();
             prints.iter().for_each(|print| digest.add(print));
             digest.at = window.through;
-            Ok(ControlFlow::Continue(()))
+            Ok(())
         })?;
         Ok(digest)
     }

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use hopwire_model::{Digest, HistoryId, StoreError};
 
+use crate::Finding;
+
 pub type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +25,8 @@ pub enum Error {
     NotATally(String),
     #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]
     BeyondTheCut { what: &'static str, end: HistoryId },
+    #[error("{0}; run `hopwire audit` on it")]
+    Malformed(Box<Finding>),
     #[error("interrupted")]
     Interrupted,
 }

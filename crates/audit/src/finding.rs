@@ -19,6 +19,10 @@ pub enum Check {
     Whole,
     /// Run again, the program does something else.
     Replay,
+    /// A record's times do not fit its identifier.
+    Time,
+    /// A key was used again while its receipt should have answered.
+    Key,
     /// A sum is not what was expected.
     Sum,
     /// The record is not the one that the kept digest was made from.

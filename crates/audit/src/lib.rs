@@ -7,6 +7,7 @@
 //!
 //! - `chain`: each of its entries follows the one before it in that object's history.
 //! - `replay`: it is whole, and its program, run again, does exactly what was recorded.
+//! - `keys`: its idempotency key has not been used before, or not lately.
 //!
 //! By induction on identifiers, that is the same as running everything again in order. What no
 //! replay can notice is a forgery that is consistent throughout. That takes a [`ClusterDigest`]
@@ -19,6 +20,7 @@ mod digest;
 mod error;
 mod export;
 mod finding;
+mod keys;
 mod past;
 mod programs;
 mod replay;
@@ -33,6 +35,7 @@ pub use digest::{ClusterDigest, KeptDigest};
 pub use error::{Error, Result};
 pub use export::{Export, Exported, Exporter};
 pub use finding::{Check, Finding};
+pub use keys::{Reuse, Reuses};
 pub use programs::Programs;
 pub use source::{Headway, Source, Watcher, Window};
 pub use sums::{Sum, Total};

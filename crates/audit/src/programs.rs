@@ -24,29 +24,41 @@ impl Programs {
         Ok(())
     }
 
-    pub(crate) fn modules(&self) -> impl Iterator<Item = (Digest, &Bytes)> {
-        self.0.iter().map(|(hash, (module, _))| (*hash, module))
-    }
-
     pub(crate) fn module(&self, hash: Digest) -> Option<&Bytes> {
         self.0.get(&hash).map(|(module, _)| module)
     }
 
-    /// Versions only ever add fields at the end, so the one with the most names them all.
-    pub(crate) fn kind(&self, name: &str) -> Option<&Kind> {
-        let versions = self.0.values().filter_map(|(_, schema)| schema.kind(name));
-        versions.max_by_key(|kind| kind.fields.len())
+    /// As one version declares it.
+    pub(crate) fn kind_in(&self, hash: Digest, name: &str) -> Option<&Kind> {
+        self.0.get(&hash)?.1.kind(name)
     }
 
-    /// Null for an object that does not exist.
+    /// Versions only ever add fields at the end, so the first with the most names them all.
+    pub(crate) fn kind_among(
+        &self,
+        versions: impl DoubleEndedIterator<Item = Digest>,
+        name: &str,
+    ) -> Option<&Kind> {
+        let kinds = versions.rev().filter_map(|hash| self.kind_in(hash, name));
+        kinds.max_by_key(|kind| kind.fields.len())
+    }
+
+    pub(crate) fn kind(&self, name: &str) -> Option<&Kind> {
+        self.kind_among(self.0.keys().copied(), name)
+    }
+
     pub(crate) fn fields(&self, object: &ObjectId, version: &Version) -> Value {
-        let known = self.kind(object.kind()).zip(version.state.as_ref());
-        known.map_or(Value::Null, |(kind, state)| kind.render_fields(state))
+        render(self.kind(object.kind()), version)
     }
 
     pub(crate) fn arguments(&self, Record { call, program, .. }: &Record) -> Value {
-        let kind = self.0.get(program).and_then(|(_, schema)| schema.kind(call.object.kind()));
+        let kind = self.kind_in(*program, call.object.kind());
         let message = kind.and_then(|kind| kind.message(&call.message));
         message.map_or(Value::Null, |message| message.render_arguments(&call.arguments))
     }
+}
+
+/// Null for an object that does not exist.
+pub(crate) fn render(kind: Option<&Kind>, version: &Version) -> Value {
+    kind.zip(version.state.as_ref()).map_or(Value::Null, |(kind, state)| kind.render_fields(state))
 }

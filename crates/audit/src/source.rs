@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use hopwire_model::{HistoryId, Item, ObjectId, Time, Transaction, encoding};
 use rayon::prelude::*;
@@ -21,6 +22,21 @@ pub trait Source: Send {
 
     /// The transactions that follow `after`, as far towards `through` as fits in memory with ease.
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window>;
+
+    /// People query an export's files, so all of them must be right, whatever was audited before.
+    fn is_export(&self) -> bool {
+        false
+    }
+
+    /// What is wrong with it that no window up to its end shows.
+    fn check_the_rest(&self) -> Result<Vec<Finding>> {
+        Ok(Vec::new())
+    }
+
+    /// How long it says that receipts are kept. That is not in the record, so an export cannot.
+    fn receipt_retention(&self) -> Option<Duration> {
+        None
+    }
 }
 
 pub struct Window {
@@ -107,6 +123,25 @@ impl<'a> Pass<'a> {
             }
             Ok(())
         })
+    }
+
+    /// Reads from the start, for a digest or a copy. Those would pass for the original, so they
+    /// are not made of a source that shows anything but its transactions.
+    pub fn read_well_formed(
+        &mut self,
+        source: &mut dyn Source,
+        through: HistoryId,
+        mut take: impl FnMut(Window) -> Result<()>,
+    ) -> Result<()> {
+        let refuse = |findings: &[Finding]| match findings.first() {
+            Some(finding) => Err(Error::Malformed(Box::new(finding.clone()))),
+            None => Ok(()),
+        };
+        self.stream(source, (HistoryId::default(), through), |window| {
+            refuse(&window.findings)?;
+            take(window).map(ControlFlow::Continue)
+        })?;
+        refuse(&source.check_the_rest()?)
     }
 
     fn count(&mut self, window: &Window) -> Headway {

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_model::schema::Type;
-use hopwire_model::{Transaction, Version};
+use hopwire_model::schema::{Kind, Type};
+use hopwire_model::{Record, Transaction, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::past::Before;
@@ -14,9 +14,16 @@ use crate::{Check, Error, Finding, Programs, Result};
 #[derive(Clone, Debug)]
 pub struct Sum {
     name: String,
-    /// A kind, and the index of one of its tallies.
-    terms: Vec<(String, u8)>,
+    terms: Vec<Term>,
     expected: Option<i128>,
+}
+
+/// One tally of a kind.
+#[derive(Clone, Debug)]
+struct Term {
+    kind: String,
+    name: String,
+    index: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,12 +60,25 @@ impl Sum {
     pub(crate) fn change(&self, transaction: &Transaction, before: &[Before]) -> i128 {
         let changes = transaction.entries.iter().zip(before).map(|((object, entry), before)| {
             let share = |version: &Version| -> i128 {
-                let terms = self.terms.iter().filter(|(kind, _)| kind == object.kind());
-                terms.map(|(_, index)| i128::from(version.tally(*index))).sum()
+                let terms = self.terms.iter().filter(|term| term.kind == object.kind());
+                terms.map(|term| i128::from(version.tally(term.index))).sum()
             };
             share(&entry.version) - before.get().map_or(0, |before| share(&before.version))
         });
         changes.sum()
+    }
+
+    /// The tallies were found by name in whatever modules the source gave. Only those that ran are
+    /// part of the record, so each of them must agree.
+    pub(crate) fn check_names(&self, record: &Record, programs: &Programs) -> Option<Finding> {
+        let Term { kind, name, .. } = self.terms.iter().find(|term| {
+            let declared = programs.kind_in(record.program, &term.kind).into_iter();
+            let mut names = declared.flat_map(tally_names).enumerate();
+            names.any(|(index, name)| (index == usize::from(term.index)) != (name == term.name))
+        })?;
+        let detail =
+            format!("the version that it ran and another disagree on which is {kind}.{name}");
+        Some(Check::Sum.failed(detail))
     }
 
     pub(crate) fn check(&self, Total { sum, total, .. }: &Total) -> Option<Finding> {
@@ -67,10 +87,15 @@ impl Sum {
     }
 }
 
-fn tally(term: &str, programs: &Programs) -> Option<(String, u8)> {
+fn tally(term: &str, programs: &Programs) -> Option<Term> {
     let (kind, name) = term.split_once('.')?;
-    let mut tallies = programs.kind(kind)?.fields.iter().filter(|f| f.r#type == Type::Tally);
-    Some((kind.into(), tallies.position(|field| field.name == name)? as u8))
+    let index = tally_names(programs.kind(kind)?).position(|found| found == name)? as u8;
+    Some(Term { kind: kind.into(), name: name.into(), index })
+}
+
+fn tally_names(kind: &Kind) -> impl Iterator<Item = &str> {
+    let tallies = kind.fields.iter().filter(|field| field.r#type == Type::Tally);
+    tallies.map(|field| field.name.as_str())
 }
 
 impl Total {

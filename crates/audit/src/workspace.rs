@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::At;
 use crate::past::{Past, SHARDS, SYNCING_AT_ONCE};
-use crate::{ClusterDigest, Error, Finding, Result, Total};
+use crate::{ClusterDigest, Error, Finding, Result, Reuses, Total};
 
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 const SAVE_POLL: Duration = Duration::from_millis(2);
@@ -31,9 +31,20 @@ pub(crate) struct Progress {
     pub entries: u64,
     pub replayed: u64,
     pub totals: Vec<Total>,
-    /// The roots of the kept digests that the record has been held against.
-    pub held_against: Vec<Digest>,
+    pub reuses: Reuses,
+    /// By which those were judged.
+    pub receipt_retention: Duration,
+    /// The root of each kept digest that the record has been held against, and how many
+    /// transactions there were by its cut.
+    pub held_against: Vec<(Digest, u64)>,
     pub findings: Vec<Finding>,
+}
+
+impl Progress {
+    /// The entries in the past, which has one for each use of a key too.
+    fn stored(&self) -> u64 {
+        self.entries + self.digest.transactions
+    }
 }
 
 pub(crate) struct Workspace {
@@ -73,7 +84,7 @@ impl Workspace {
             past,
             is_temporary,
             unsaved_entries_max: (memory_bytes / UNSAVED_ENTRY_BYTES) as u64,
-            saved_entries: progress.as_ref().map_or(0, |saved| saved.entries),
+            saved_entries: progress.as_ref().map_or(0, Progress::stored),
             saved_at: Instant::now(),
             round: None,
         };
@@ -83,7 +94,7 @@ impl Workspace {
     /// For between windows. It waits only if the disk has fallen so far behind that memory would
     /// pass its bound.
     pub fn keep_saving(&mut self, progress: &Progress) -> Result<()> {
-        let unsaved = progress.entries - self.saved_entries;
+        let unsaved = progress.stored() - self.saved_entries;
         let is_old = !self.is_temporary && self.saved_at.elapsed() >= SAVE_EVERY;
         if self.round.is_none() && (is_old || unsaved >= self.unsaved_entries_max / 2) {
             self.round = Some(Round::begin(progress));
@@ -137,7 +148,7 @@ impl Workspace {
 
 impl Round {
     fn begin(progress: &Progress) -> Self {
-        let (entries, progress) = (progress.entries, encoding::encode(progress));
+        let (entries, progress) = (progress.stored(), encoding::encode(progress));
         Self { progress, entries, began: Instant::now(), shards_begun: 0 }
     }
 }

@@ -27,7 +27,7 @@ pub use http::Method;
 pub use outcome::{Committed, Outcome, Problem, Refused};
 pub use quotas::{QuotaList, Quotas};
 pub use read::Page;
-pub use scan::{Append, Cursor, FeedPage, ListPage, Listed, Replica, Transaction};
+pub use scan::{Append, Controllers, Cursor, FeedPage, ListPage, Listed, Replica, Transaction};
 pub use send::fresh_key;
 pub use tokens::{Issued, Token};
 pub use trust::Trust;

@@ -109,6 +109,15 @@ impl Cursor<'_> {
     }
 }
 
+/// Where the record can be read, and how long a key is remembered.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Controllers {
+    /// Each controller's replicas, in order.
+    pub controllers: Vec<Vec<Replica>>,
+    /// How long the node that answered keeps receipts.
+    pub receipt_retention_ms: u64,
+}
+
 impl Client {
     /// The transactions that follow `cursor`. Following `next` from page to page gives every
     /// transaction once, whichever nodes answer.
@@ -122,13 +131,9 @@ impl Client {
         self.fetch(&path).await?.success()?.json()
     }
 
-    /// Each controller's replicas, in order.
-    pub async fn controllers(&self) -> Result<Vec<Vec<Replica>>, Error> {
-        #[derive(Deserialize)]
-        struct Body {
-            controllers: Vec<Vec<Replica>>,
-        }
-        Ok(self.fetch("/v1/controllers").await?.success()?.json::<Body>()?.controllers)
+    /// What an audit needs to know before it reads the record.
+    pub async fn controllers(&self) -> Result<Controllers, Error> {
+        self.fetch("/v1/controllers").await?.success()?.json()
     }
 
     /// A stretch of one controller's record, still encoded. With `here`, only from the disk of

@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hopwire_audit::{Audit, Error, Finding, KeptDigest, Report, Sum, Total};
+use hopwire_audit::{Audit, Error, Finding, KeptDigest, Report, Reuse, Reuses, Sum, Total};
 use hopwire_model::HistoryId;
+use hopwire_node::config::RECEIPT_RETENTION_DEFAULT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
@@ -28,6 +29,10 @@ pub struct Args {
     /// Hold the record against a digest that you kept: its file, or its one line
     #[arg(long, value_name = "DIGEST")]
     against: Option<String>,
+    /// How long receipts were kept. A key that was used again sooner is a finding [default: what
+    /// the cluster says; 24h for an export]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
     /// If the record is sound, write its digest at the cut to this new file
     #[arg(long, value_name = "FILE")]
     save_digest: Option<PathBuf>,
@@ -54,7 +59,10 @@ struct View<'a> {
     transactions: u64,
     entries: u64,
     replayed: u64,
+    /// The transactions after the kept digest's cut.
+    beyond_kept_digest: Option<u64>,
     sums: &'a [Total],
+    reused_keys: &'a Reuses,
     findings: &'a [Finding],
     seconds: f64,
     cpu_seconds: f64,
@@ -71,6 +79,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         from: args.from.unwrap_or_default(),
         sums: sums.collect::<Result<_, _>>()?,
         against,
+        receipt_retention: (args.retention.or(source.receipt_retention()))
+            .unwrap_or(RECEIPT_RETENTION_DEFAULT),
         workspace: args.work.clone().unwrap_or_else(|| temporary.path().into()),
         is_temporary: args.work.is_none(),
         memory_bytes: (args.cache as usize) << 20,
@@ -88,7 +98,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if args.json {
         say_json(&view)?;
     } else {
-        view.print(audit.against.as_ref());
+        view.print(&audit);
     }
     if !view.sound {
         return Ok(exit::UNSOUND.into());
@@ -108,17 +118,19 @@ impl<'a> View<'a> {
             transactions: report.digest.transactions,
             entries: report.entries,
             replayed: report.replayed,
+            beyond_kept_digest: report.beyond_kept_digest,
             sums: &report.totals,
+            reused_keys: &report.reuses,
             findings: &report.findings,
             seconds: started.elapsed().as_secs_f64(),
             cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
         }
     }
 
-    fn print(&self, against: Option<&KeptDigest>) {
+    fn print(&self, audit: &Audit) {
         let Self { at, transactions, entries, replayed, seconds, .. } = self;
         if let Some(resumed_at) = &self.resumed_at {
-            say!("Went on from {resumed_at}; what is before that was not read again.");
+            say!("Went on from {resumed_at}; what is before that was not audited again.");
         }
         say!("Checked {transactions} transactions and {entries} entries up to {at},");
         say!("and ran {replayed} of the transactions again, in {seconds:.1} s.");
@@ -129,14 +141,33 @@ impl<'a> View<'a> {
             }
             say!("  Every other transaction left it as it was.");
         }
+        print_reuses(self.reused_keys, audit.receipt_retention);
         if !self.sound {
             say!("\nThe record is NOT sound. Later findings may only follow from the first.");
             return self.findings.iter().for_each(|finding| say!("  {finding}"));
         }
-        if let Some(kept) = against {
+        if let Some(kept) = &audit.against {
             say!("\nUp to {}, it is the record that the kept digest was made from.", kept.at);
+            if let Some(later @ 1..) = self.beyond_kept_digest {
+                say!("That digest does NOT vouch for the {later} transactions after its cut.");
+            }
         }
         say!("\nThe record is sound. Its digest is\n  {}", self.digest);
+    }
+}
+
+fn print_reuses(Reuses { count, listed }: &Reuses, retention: Duration) {
+    if *count == 0 {
+        return;
+    }
+    let retention = humantime::format_duration(retention);
+    say!("\nKeys that were used twice: {count}. That is legal after {retention}, when a receipt");
+    say!("may have expired. If the caller meant one request, it was carried out twice.");
+    for reuse in listed {
+        let Reuse { object, caller, key, earlier, transaction, seconds_apart, .. } = reuse;
+        let when = if reuse.within_retention { "WITHIN" } else { "after" };
+        say!("  {object}, {key:?} from {}: {earlier} and {transaction},", caller.name);
+        say!("    {seconds_apart} s apart, {when} the retention");
     }
 }
 

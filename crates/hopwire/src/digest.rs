@@ -22,7 +22,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let digest = ClusterDigest::of(&mut *args.reading.open()?, &mut watcher("reading")?)?;
+    let mut source = args.reading.open()?;
+    let end = source.end();
+    let digest = ClusterDigest::of(&mut *source, end, &mut watcher("reading")?)?;
     let (line, at) = (digest.line(), digest.at.to_string());
     if args.json {
         say_json(&json!({"digest": line, "at": at, "transactions": digest.transactions}))?;

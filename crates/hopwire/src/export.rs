@@ -27,7 +27,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     } else {
         let (Exported { at, transactions, entries }, dir) = (exported, args.dir.display());
         say!("Wrote {transactions} transactions and {entries} entries, up to {at}.");
-        say!("  Audit it:  hopwire audit --export {dir}");
+        let retention = source.receipt_retention().map(humantime::format_duration);
+        let retention = retention.map(|span| format!(" --retention '{span}'")).unwrap_or_default();
+        say!("  Audit it:  hopwire audit --export {dir}{retention}");
         say!("  Query it:  duckdb -c \"from '{dir}/entries/*.parquet'\"");
     }
     Ok(ExitCode::SUCCESS)

@@ -1,14 +1,20 @@
 //! The record as a folder of Parquet files, for SQL and for audits without a cluster.
 //!
 //! ```text
-//! manifest.json                  the cut, and each part's end and checksums; written last
-//! programs/HASH.wasm             every version
+//! manifest.json                  the versions, and each part's end and checksums; written last
+//! programs/HASH.wasm             every version that ran
 //! transactions/part-N.parquet    one row for each record
 //! entries/part-N.parquet         one row for each entry
 //! ```
 //!
 //! Part N of both tables covers the same span of identifiers, and is small enough to read whole.
+//!
+//! **Every byte of an export follows from its transactions and its cut**, which are what a digest
+//! covers. So the reader need not know what SQL believes of a file. It takes the transactions out,
+//! writes them again, and demands the same bytes.
 
+mod manifest;
+mod part;
 mod read;
 mod rows;
 mod table;
@@ -16,35 +22,24 @@ mod write;
 
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
+use hopwire_model::Digest;
 
 pub use self::read::Export;
+use self::rows::{ENTRIES, TRANSACTIONS};
 use self::table::Table;
 pub use self::write::{Exported, Exporter};
 
-const FORMAT: u32 = 1;
 const MANIFEST: &str = "manifest.json";
+const PROGRAMS: &str = "programs";
+const TABLES: [Table; 2] = [TRANSACTIONS, ENTRIES];
+const FOLDERS: [&str; 3] = [PROGRAMS, TRANSACTIONS.name, ENTRIES.name];
 
-#[derive(Serialize, Deserialize)]
-struct Manifest {
-    format: u32,
-    programs: Vec<String>,
-    /// In order. The last ends at the export's cut.
-    parts: Vec<Part>,
+/// Within the export's folder.
+fn part_path(table: &Table, number: usize) -> PathBuf {
+    Path::new(table.name).join(format!("part-{number:06}.parquet"))
 }
 
-#[derive(Serialize, Deserialize)]
-struct Part {
-    through: String,
-    /// The BLAKE3 hashes of its two files. They catch accidents; a forger can make them good.
-    transactions: String,
-    entries: String,
-}
-
-fn part_path(dir: &Path, table: &Table, number: usize) -> PathBuf {
-    dir.join(table.name).join(format!("part-{number:06}.parquet"))
-}
-
-fn module_path(dir: &Path, hash: &str) -> PathBuf {
-    dir.join("programs").join(format!("{hash}.wasm"))
+/// Within the export's folder.
+fn module_path(hash: Digest) -> PathBuf {
+    Path::new(PROGRAMS).join(format!("{hash}.wasm"))
 }

@@ -3,23 +3,25 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use hopwire_model::{Digest, HistoryId, Item};
+use bytes::Bytes;
+use hopwire_model::{Digest, HistoryId, Item, Transaction};
 use rayon::prelude::*;
 
-use super::rows::{ENTRIES, TRANSACTIONS, row};
-use super::table::{Cell, Columns, Table};
-use super::{FORMAT, MANIFEST, Manifest, Part, module_path, part_path};
+use super::manifest::Manifest;
+use super::part::Rows;
+use super::table::{Cell, Row, Table};
+use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
 use crate::source::{Reading, decode_item};
-use crate::{Check, Error, Programs, Result, Source, Window};
+use crate::{Check, Error, Finding, Programs, Result, Source, Window};
 
 pub struct Export {
     dir: PathBuf,
+    manifest: Manifest,
     programs: Programs,
-    parts: Vec<Part>,
-    /// Where each part ends.
-    ends: Vec<HistoryId>,
     end: HistoryId,
+    /// What is wrong with the manifest, and with which files there are.
+    findings: Vec<Finding>,
 }
 
 impl Export {
@@ -27,72 +29,101 @@ impl Export {
     pub fn open(dir: &Path, end: Option<HistoryId>) -> Result<Self> {
         let path = dir.join(MANIFEST);
         let unfinished = |error| format!("{error}; this is not an export, or not a finished one");
-        let manifest = fs::read(&path).map_err(unfinished).at(&path)?;
-        let Manifest { format, programs: hashes, parts } =
-            serde_json::from_slice(&manifest).at(&path)?;
-        if format != FORMAT {
-            return Err(format!("it is in format {format}, and this reads {FORMAT}")).at(&path);
-        }
-        let ends = parts.iter().map(|part| part.through.parse().at(&path));
-        let ends: Vec<HistoryId> = ends.collect::<Result<_>>()?;
-        let last = ends.last().filter(|_| ends.is_sorted_by(|a, b| a < b));
-        let last = *last.ok_or("its parts are not in order").at(&path)?;
-        if end.is_some_and(|end| end > last) {
-            return Err(Error::BeyondTheCut { what: "that identifier", end: last });
+        let text = fs::read(&path).map_err(unfinished).at(&path)?;
+        let manifest = Manifest::decode(&text).at(&path)?;
+        let cut = manifest.cut();
+        if end.is_some_and(|end| end > cut) {
+            return Err(Error::BeyondTheCut { what: "that identifier", end: cut });
         }
         let mut programs = Programs::default();
-        for hash in hashes {
-            let (hash, path) = (hash.parse().at(&path)?, module_path(dir, &hash));
+        for hash in manifest.modules() {
+            let path = dir.join(module_path(hash));
             programs.add(hash, fs::read(&path).at(&path)?.into())?;
         }
-        let export = Self { dir: dir.into(), programs, parts, ends, end: end.unwrap_or(last) };
-        [TRANSACTIONS, ENTRIES].iter().try_for_each(|table| export.check_no_strays(table))?;
-        Ok(export)
-    }
-
-    /// A query over `entries/*.parquet` would show the rows of a file that no audit had read.
-    fn check_no_strays(&self, table: &Table) -> Result<()> {
-        let folder = self.dir.join(table.name);
-        let files = fs::read_dir(&folder).at(&folder)?.count();
-        if files > self.parts.len() {
-            return Err("it holds files that the manifest does not list; remove them").at(&folder);
+        let mut findings = Vec::from_iter(find_stray(dir, &manifest)?);
+        // No identifier comes before zero, so such a part would never be read.
+        let has_void =
+            manifest.parts.first().is_some_and(|part| part.through == HistoryId::default());
+        if has_void || manifest.encode() != text {
+            findings.push(altered(MANIFEST.as_ref(), "is not as an export writes it"));
         }
-        Ok(())
+        Ok(Self { dir: dir.into(), manifest, programs, end: end.unwrap_or(cut), findings })
     }
 
-    fn read_table(&self, table: &Table, number: usize, hash: &str) -> Result<Vec<Reading>> {
-        let path = part_path(&self.dir, table, number);
+    fn read_part(&self, number: usize) -> Result<Window> {
+        let part = &self.manifest.parts[number];
+        let read = |(table, hash)| self.read_file(table, number, hash);
+        let files: Vec<_> = TABLES.par_iter().zip(part.hashes).map(read).collect::<Result<_>>()?;
+        let items = |(table, file): (_, &Bytes)| self.read_items(table, number, file.clone());
+        let readings: Vec<_> = TABLES.par_iter().zip(&files).map(items).collect::<Result<_>>()?;
+        let mut window = Window::of(part.through, readings.into_par_iter().flatten().collect());
+        window.findings.extend(self.write_again(number, &window.transactions, &files)?);
+        Ok(window)
+    }
+
+    fn read_file(&self, table: &Table, number: usize, hash: Digest) -> Result<Bytes> {
+        let path = self.dir.join(part_path(table, number));
         let bytes = fs::read(&path).at(&path)?;
-        if Digest::of(&bytes).to_string() != hash {
+        if Digest::of(&bytes) != hash {
             return Err("its hash is not the one in the manifest; copy it again").at(&path);
         }
-        let columns = table.decode(bytes.into()).at(&path)?;
-        let read = |index| self.read_row(table, number, &columns, index);
-        Ok((0..columns.rows()).into_par_iter().map(read).collect())
+        Ok(bytes.into())
     }
 
-    fn read_row(&self, table: &Table, number: usize, columns: &Columns, index: usize) -> Reading {
-        let failed = |what: &str| {
-            let path = part_path("".as_ref(), table, number);
-            Check::Form.failed(format_args!("row {} of {} {what}", index + 1, path.display()))
+    fn read_items(&self, table: &Table, number: usize, file: Bytes) -> Result<Vec<Reading>> {
+        let path = part_path(table, number);
+        let (after, through) =
+            (self.manifest.start_of(number), self.manifest.parts[number].through);
+        let read = |(index, cell): (usize, Cell)| {
+            let failed = |what| altered(&path, &format!("has in row {} {what}", index + 1));
+            match item_in(&cell) {
+                None => (None, Some(failed("something that cannot be decoded"))),
+                Some(item) if item.history_id() <= after || item.history_id() > through => {
+                    (None, Some(failed("what belongs in another part").at_item(&item)))
+                }
+                item => (item, None),
+            }
         };
-        let encoded = columns.row(index).next_back().and_then(Cell::bytes);
-        let Some(item) = encoded.and_then(|bytes| decode_item(bytes)) else {
-            return (None, Some(failed("cannot be decoded")));
-        };
-        let start = number.checked_sub(1).map_or(HistoryId::default(), |last| self.ends[last]);
-        let is_in_its_table = matches!(item, Item::Entry(..)) == (table.name == ENTRIES.name);
-        if !is_in_its_table || item.history_id() <= start || item.history_id() > self.ends[number] {
-            return (None, Some(failed("does not belong in that file").at_item(&item)));
+        let encoded =
+            table.decode_column(file, table.columns.len() - 1).at(&self.dir.join(&path))?;
+        Ok(encoded.into_par_iter().enumerate().map(read).collect())
+    }
+
+    /// Says how a part differs from what the writer makes of the transactions that are in it.
+    fn write_again(
+        &self,
+        number: usize,
+        transactions: &[Transaction],
+        files: &[Bytes],
+    ) -> Result<Vec<Finding>> {
+        let (manifest, through) = (&self.manifest, self.manifest.parts[number].through);
+        let mut versions = manifest.versions.as_of(manifest.start_of(number));
+        let (mut rows, mut filled_by) = (Rows::default(), None);
+        for later in Rows::of_each(transactions, &self.programs, &mut versions) {
+            rows.append(later);
+            filled_by = filled_by.or(rows.filled_by());
         }
-        let derived = row(&item, &self.programs);
-        let altered =
-            columns.row(index).zip(&derived).position(|(found, derived)| found != derived);
-        let finding = altered.map(|column| {
-            let (name, _) = table.columns[column];
-            failed(&format!("shows in `{name}` what was not recorded")).at_item(&item)
-        });
-        (Some(item), finding)
+        let mut findings = Vec::new();
+        let written = rows.encode().at(&self.dir)?;
+        for (index, rows) in [&rows.records, &rows.entries].into_iter().enumerate() {
+            if files[index] != written[index] {
+                findings.extend(differences(&TABLES[index], number, &files[index], rows));
+            }
+        }
+        let misstated = |what| altered(MANIFEST.as_ref(), &format!("misstates {what} {number}"));
+        if filled_by.unwrap_or(manifest.cut()) != through {
+            findings.push(misstated("the end of part"));
+        }
+        if versions != manifest.versions.as_of(through) {
+            findings.push(misstated("which versions first ran in part"));
+        }
+        rows.free();
+        Ok(findings)
+    }
+
+    /// The part in which the transaction after `cut` would be.
+    fn part_after(&self, cut: HistoryId) -> usize {
+        self.manifest.parts.partition_point(|part| part.through <= cut)
     }
 }
 
@@ -106,17 +137,66 @@ impl Source for Export {
     }
 
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window> {
-        let number = self.ends.partition_point(|end| *end <= after);
-        let beyond = Error::BeyondTheCut { what: "that identifier", end: self.end };
-        let part = self.parts.get(number).ok_or(beyond)?;
-        let through = through.min(self.ends[number]);
-        let (records, entries) = rayon::join(
-            || self.read_table(&TRANSACTIONS, number, &part.transactions),
-            || self.read_table(&ENTRIES, number, &part.entries),
-        );
-        let is_wanted = |item: &Item| after < item.history_id() && item.history_id() <= through;
-        let mut readings: Vec<_> = records?.into_par_iter().chain(entries?).collect();
-        readings.retain(|(item, _)| item.as_ref().is_none_or(is_wanted));
-        Ok(Window::of(through, readings))
+        if after >= self.manifest.cut() {
+            return Err(Error::BeyondTheCut { what: "that identifier", end: self.end });
+        }
+        let mut window = self.read_part(self.part_after(after))?;
+        window.through = window.through.min(through);
+        window.transactions.retain(|found| after < found.id && found.id <= through);
+        Ok(window)
     }
+
+    fn is_export(&self) -> bool {
+        true
+    }
+
+    /// A part beyond the end could hold rows that are dated before it.
+    fn check_the_rest(&self) -> Result<Vec<Finding>> {
+        let is_unread = |number: &usize| self.manifest.start_of(*number) >= self.end;
+        let mut findings = self.findings.clone();
+        for number in (0..self.manifest.parts.len()).filter(is_unread) {
+            findings.extend(self.read_part(number)?.findings.into_iter().take(1));
+        }
+        Ok(findings)
+    }
+}
+
+fn item_in(cell: &Cell) -> Option<Item> {
+    decode_item(cell.bytes()?)
+}
+
+fn altered(path: &Path, how: &str) -> Finding {
+    Check::Form.failed(format_args!("{} {how}", path.display()))
+}
+
+/// For a file that is not the one that `rows` make. It names the first wrong cell of each column.
+fn differences(table: &Table, number: usize, file: &Bytes, rows: &[Row]) -> Vec<Finding> {
+    let path = part_path(table, number);
+    let first_altered = |(column, (name, _))| {
+        let found = table.decode_column(file.clone(), column).ok()?;
+        let index = found.iter().zip(rows).position(|(found, row)| *found != row[column])?;
+        let how = format!("shows in `{name}` of row {} what was not recorded", index + 1);
+        Some(altered(&path, &how).at_item(&rows[index].last().and_then(item_in)?))
+    };
+    let cells = table.columns.iter().copied().enumerate().filter_map(first_altered);
+    cells.chain([altered(&path, "is not as an export writes it")]).collect()
+}
+
+/// A query over `**/*.parquet` would show a file that no audit had read. And a link or a pipe
+/// might not give the next reader what it gave this one.
+fn find_stray(dir: &Path, manifest: &Manifest) -> Result<Option<Finding>> {
+    let files = manifest.files();
+    for folder in [""].into_iter().chain(FOLDERS) {
+        let listed = dir.join(folder);
+        for entry in fs::read_dir(&listed).at(&listed)? {
+            let entry = entry.at(&listed)?;
+            let path = Path::new(folder).join(entry.file_name());
+            let sort = entry.file_type().at(&entry.path())?;
+            let is_folder = sort.is_dir() && FOLDERS.iter().any(|folder| path == Path::new(folder));
+            if !(is_folder || sort.is_file() && files.contains(&path)) {
+                return Ok(Some(altered(&path, "is not one of the export's own files")));
+            }
+        }
+    }
+    Ok(None)
 }

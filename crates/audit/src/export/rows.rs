@@ -1,15 +1,17 @@
 //! The columns of the two tables.
 //!
 //! The last column holds the item exactly as it was stored, and every other is derived from it
-//! for people. An audit derives them again, so what SQL shows is what was proven.
+//! for people, with the help of no version of the program that had not run by then.
 
 use hopwire_model::{Entry, HistoryId, Item, ObjectId, Record, Verdict, encoding, value};
 use serde::Serialize;
 use serde_json::Value;
 
+use super::manifest::FirstRuns;
 use super::table::Sort::{Binary, Integer, Text, Timestamp};
 use super::table::{Cell, Row, Table};
 use crate::Programs;
+use crate::programs::render;
 
 pub const TRANSACTIONS: Table = Table {
     name: "transactions",
@@ -49,9 +51,9 @@ pub const ENTRIES: Table = Table {
     ],
 };
 
-pub fn row(item: &Item, programs: &Programs) -> Row {
+pub fn row(item: &Item, programs: &Programs, versions: &FirstRuns) -> Row {
     let mut row = match item {
-        Item::Entry(object, entry) => entry_cells(object, entry, programs),
+        Item::Entry(object, entry) => entry_cells(object, entry, programs, versions),
         Item::Record(id, record) => record_cells(*id, record, programs),
     };
     row.push(Cell::Bytes(encoding::encode(item).into()));
@@ -84,7 +86,8 @@ fn record_cells(id: HistoryId, record: &Record, programs: &Programs) -> Row {
     ]
 }
 
-fn entry_cells(object: &ObjectId, entry: &Entry, programs: &Programs) -> Row {
+fn entry_cells(object: &ObjectId, entry: &Entry, programs: &Programs, versions: &FirstRuns) -> Row {
+    let kind = programs.kind_among(versions.up_to(entry.history_id), object.kind());
     vec![
         Cell::text(entry.history_id),
         Cell::text(object),
@@ -92,7 +95,7 @@ fn entry_cells(object: &ObjectId, entry: &Entry, programs: &Programs) -> Row {
         Cell::Integer(entry.seq.0.cast_signed()),
         variant(entry.change),
         Cell::text(&entry.request),
-        json(programs.fields(object, &entry.version)),
+        json(render(kind, &entry.version)),
         Cell::text(entry.hash),
     ]
 }

@@ -11,7 +11,6 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use rayon::prelude::*;
 
 pub struct Table {
     pub name: &'static str,
@@ -35,25 +34,6 @@ pub enum Cell {
 }
 
 pub type Row = Vec<Cell>;
-
-/// A table as it was read. Turning it into rows would be most of the work, and on one core.
-pub struct Columns(Vec<Vec<Cell>>);
-
-impl Columns {
-    pub fn rows(&self) -> usize {
-        self.0.iter().map(Vec::len).max().unwrap_or(0)
-    }
-
-    pub fn row(&self, index: usize) -> impl DoubleEndedIterator<Item = &Cell> {
-        self.0.iter().map(move |cells| cells.get(index).unwrap_or(&Cell::Null))
-    }
-}
-
-impl Drop for Columns {
-    fn drop(&mut self) {
-        self.0.par_drain(..).for_each(drop);
-    }
-}
 
 impl Cell {
     pub fn text(text: impl ToString) -> Self {
@@ -89,6 +69,8 @@ impl Table {
         let columns: String = self.columns.iter().map(|(n, sort)| sort.declaration(n)).collect();
         let schema = parse_message_type(&format!("message {} {{ {columns} }}", self.name))?;
         let properties = WriterProperties::builder()
+            // Not the library's version, or each upgrade of it would change every file.
+            .set_created_by("hopwire".into())
             .set_compression(Compression::SNAPPY)
             .set_statistics_enabled(EnabledStatistics::Chunk);
         let mut file =
@@ -112,32 +94,28 @@ impl Table {
         file.into_inner()
     }
 
-    pub fn decode(&self, bytes: Bytes) -> Result<Columns> {
+    pub fn decode_column(&self, bytes: Bytes, index: usize) -> Result<Vec<Cell>> {
         let file = SerializedFileReader::new(bytes)?;
-        let found = file.metadata().file_metadata().schema_descr().columns();
-        let is_ours = found.len() == self.columns.len()
-            && found.iter().zip(self.columns).all(|(found, (name, sort))| {
-                let physical = match sort.is_integer() {
-                    true => Int64Type::get_physical_type(),
-                    false => ByteArrayType::get_physical_type(),
-                };
-                (found.name(), found.physical_type()) == (name, physical)
-                    && found.max_def_level() <= 1
-                    && found.max_rep_level() == 0
-            });
-        if !is_ours {
-            return Err(ParquetError::General(format!(
-                "these are not the columns of {}",
-                self.name
-            )));
-        }
-        let read = |(index, (_, sort)): (usize, &(&str, Sort))| match sort.is_integer() {
-            true => column::<Int64Type>(&file, index, Cell::Integer),
-            false => column::<ByteArrayType>(&file, index, |value| {
+        let (name, sort) = self.columns[index];
+        let physical = match sort.is_integer() {
+            true => Int64Type::get_physical_type(),
+            false => ByteArrayType::get_physical_type(),
+        };
+        let mut found = file.metadata().file_metadata().schema_descr().columns().iter();
+        let place = found.position(|found| {
+            (found.name(), found.physical_type()) == (name, physical)
+                && found.max_def_level() <= 1
+                && found.max_rep_level() == 0
+        });
+        let missing =
+            || ParquetError::General(format!("it lacks the column `{name}` of an export"));
+        let place = place.ok_or_else(missing)?;
+        match sort.is_integer() {
+            true => column::<Int64Type>(&file, place, Cell::Integer),
+            false => column::<ByteArrayType>(&file, place, |value| {
                 Cell::Bytes(value.data().to_vec().into())
             }),
-        };
-        self.columns.par_iter().enumerate().map(read).collect::<Result<_>>().map(Columns)
+        }
     }
 }
 
@@ -160,4 +138,35 @@ fn column<T: DataType>(
     }
     let cells = present.iter().map(|&level| if level == 1 { values.next() } else { None });
     Ok(cells.map(|cell| cell.unwrap_or(Cell::Null)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::Digest;
+
+    use super::*;
+
+    /// An export is audited by writing it again. So if a new version of the Parquet library or of
+    /// Snappy fails this, taking it makes every existing export look forged: raise the format.
+    #[test]
+    fn the_same_rows_make_the_same_file_as_they_always_have() {
+        let columns = &[
+            ("word", Sort::Text),
+            ("count", Sort::Integer),
+            ("time", Sort::Timestamp),
+            ("noise", Sort::Binary),
+        ];
+        // Enough to fill several pages, and to outgrow a dictionary.
+        let row = |number: i64| {
+            let noise = Digest::of(&number.to_le_bytes()).0.repeat(3);
+            let count = if number % 7 == 0 { Cell::Null } else { Cell::Integer(number % 1000) };
+            vec![Cell::text(number % 50), count, Cell::Integer(number), Cell::Bytes(noise.into())]
+        };
+        let rows: Vec<_> = (0..50_000).map(row).collect();
+        let file = Table { name: "sample", columns }.encode(&rows).unwrap();
+        assert_eq!(
+            format!("{:.32}", Digest::of(&file).to_string()),
+            "69412ef747bfee61456af434241576ae"
+        );
+    }
 }

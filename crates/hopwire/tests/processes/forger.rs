@@ -20,8 +20,8 @@ const TOPOLOGY: Topology = Topology { controllers: 3, placement: Placement::Spre
 #[derive(Clone)]
 pub struct Books {
     pub transactions: Vec<Transaction>,
-    programs: Programs,
-    cut: HistoryId,
+    pub programs: Programs,
+    pub cut: HistoryId,
 }
 
 impl Books {
@@ -59,7 +59,7 @@ impl Books {
 
     pub fn export(&self, dir: &Path) {
         let mut exporter = Exporter::create(dir, self.programs.clone()).unwrap();
-        exporter.add(self.transactions.clone()).unwrap();
+        exporter.add(&self.transactions).unwrap();
         exporter.finish(self.cut).unwrap();
     }
 

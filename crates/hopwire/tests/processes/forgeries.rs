@@ -2,7 +2,9 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
+use hopwire_model::HistoryId;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -17,6 +19,7 @@ const ERIN_OPENS: usize = 4;
 const ALICE_PAYS_BOB: usize = 5;
 const BOB_PAYS_CAROL: usize = 6;
 const REFUSED: usize = 7;
+const ALICE_PAYS_BOB_AGAIN: usize = 8;
 const CAROL_PAYS_ALICE: usize = 9;
 
 struct Scene {
@@ -120,6 +123,15 @@ impl Scene {
                 self.swap(books);
                 books.rechain();
             }),
+            self.forgery("a request from the future", ("time", bob, None, REFUSED), |books| {
+                let refused = &mut books.transactions[REFUSED];
+                refused.records[0].time = refused.id.time.next();
+            }),
+            self.forgery(
+                "one key pays twice",
+                ("key", alice, None, ALICE_PAYS_BOB_AGAIN),
+                pay_twice,
+            ),
             self.forgery("a changed answer", ("replay", bob, None, REFUSED), |books| {
                 let answer = books.transactions[ALICE_PAYS_BOB].records[0].verdict.clone();
                 books.transactions[REFUSED].records[0].verdict = answer;
@@ -183,6 +195,15 @@ impl Scene {
     }
 }
 
+/// Alice's second payment has the key of her first. Nothing else is wrong with it.
+fn pay_twice(books: &mut Books) {
+    let key = books.transactions[ALICE_PAYS_BOB].records[0].call.key.clone();
+    let again = &mut books.transactions[ALICE_PAYS_BOB_AGAIN];
+    again.entries.iter_mut().for_each(|(_, entry)| entry.request = key.clone());
+    again.records[0].call.key = key;
+    books.rechain();
+}
+
 fn findings(audit: &mut Command) -> Value {
     run(audit.arg("--json")).expect_code(UNSOUND).json()["findings"].take()
 }
@@ -235,6 +256,36 @@ async fn each_forgery_of_an_export_is_caught_and_located() {
     let findings =
         findings(offline(&scene.path("hushed")).arg("--against").arg(scene.path("kept")));
     assert!(findings[0]["detail"].as_str().unwrap().ends_with(&scene.id(REFUSED)), "{findings:#}");
+}
+
+#[tokio::test]
+async fn a_key_that_is_used_again_after_the_retention_is_shown_and_is_no_finding() {
+    const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+    let scene = Scene::play().await;
+    let mut books = scene.books.clone();
+    let a_day_later = |id: &mut HistoryId| id.time = id.time + DAY;
+    a_day_later(&mut books.cut);
+    for transaction in &mut books.transactions[ALICE_PAYS_BOB_AGAIN..] {
+        a_day_later(&mut transaction.id);
+        transaction.entries.iter_mut().for_each(|(_, entry)| a_day_later(&mut entry.history_id));
+    }
+    pay_twice(&mut books);
+    books.export(&scene.path("late"));
+    let audit = || offline(&scene.path("late"));
+    run(&mut audit()).expect_code(0).expect_text("Keys that were used twice: 1");
+    assert_eq!(findings(audit().args(["--retention", "25h"]))[0]["check"], "key");
+
+    // An audit that goes on from its place still knows the keys from before.
+    let nightly = |to: &str| {
+        run(audit().args(["--json", "--to", to, "--work"]).arg(scene.path("work"))).expect_code(0)
+    };
+    assert_eq!(nightly(&scene.id(REFUSED)).json()["reused_keys"]["count"], 0);
+    let reused = nightly(&books.cut.to_string()).json()["reused_keys"].take();
+    let first = &reused["listed"][0];
+    assert_eq!(
+        json!([reused["count"], first["object"], first["earlier"], first["within_retention"]]),
+        json!([1, scene.alice, scene.id(ALICE_PAYS_BOB), false])
+    );
 }
 
 #[tokio::test]

@@ -64,6 +64,8 @@ struct NodeView<'a> {
 struct Controllers {
     /// Each controller's replicas, in order.
     controllers: Vec<Vec<ReplicaView>>,
+    /// How long a key is remembered, at least.
+    receipt_retention_ms: u64,
 }
 
 /// As much of a node as an auditor needs, to choose one to read from.
@@ -171,7 +173,10 @@ pub async fn controllers(State(api): Shared, pass: Pass) -> Reply {
         ReplicaView { url, ready, leader }
     };
     let ids = api.config.topology().controller_ids();
-    ok(&Controllers { controllers: ids.map(|id| id.replicas().map(view).into()).collect() })
+    ok(&Controllers {
+        controllers: ids.map(|id| id.replicas().map(view).into()).collect(),
+        receipt_retention_ms: api.config.receipt_retention.as_millis() as u64,
+    })
 }
 
 async fn survey(api: &Api) -> Result<Vec<Status>, Problem> {

@@ -1,0 +1,69 @@
+//! The rows of one part, and where it ends. The writer and the reader both go by this.
+
+use hopwire_model::{HistoryId, Item, Transaction};
+use parquet::errors::Result;
+use rayon::prelude::*;
+
+use super::manifest::FirstRuns;
+use super::rows::{ENTRIES, TRANSACTIONS, row};
+use super::table::{Cell, Row};
+use crate::Programs;
+
+/// Of cells, before compression.
+const PART_BYTES: usize = 64 << 20;
+
+/// The rows of some transactions that follow each other.
+#[derive(Default)]
+pub struct Rows {
+    pub records: Vec<Row>,
+    pub entries: Vec<Row>,
+    /// The last of those transactions.
+    last: HistoryId,
+    bytes: usize,
+}
+
+impl Rows {
+    /// Each transaction's own. They follow those that `versions` has been told of.
+    pub fn of_each(
+        transactions: &[Transaction],
+        programs: &Programs,
+        versions: &mut FirstRuns,
+    ) -> Vec<Self> {
+        transactions.iter().for_each(|transaction| versions.note(transaction));
+        let rows_of = |transaction: &Transaction| {
+            let Transaction { id, records, entries } = transaction.clone();
+            let row = |item| row(&item, programs, versions);
+            let records = records.into_iter().map(|record| row(Item::Record(id, record)));
+            let entries =
+                entries.into_iter().map(|(object, entry)| row(Item::Entry(object, entry)));
+            let (records, entries): (Vec<_>, Vec<_>) = (records.collect(), entries.collect());
+            let cells = records.iter().chain(&entries).flatten();
+            let bytes = cells.filter_map(Cell::bytes).map(|bytes| bytes.len()).sum();
+            Self { records, entries, last: id, bytes }
+        };
+        transactions.par_iter().map(rows_of).collect()
+    }
+
+    pub fn append(&mut self, mut later: Self) {
+        self.records.append(&mut later.records);
+        self.entries.append(&mut later.entries);
+        (self.last, self.bytes) = (later.last, self.bytes + later.bytes);
+    }
+
+    /// A part ends with the transaction that fills it, or else at the export's cut.
+    pub fn filled_by(&self) -> Option<HistoryId> {
+        (self.bytes >= PART_BYTES).then_some(self.last)
+    }
+
+    /// Its file in each table.
+    pub fn encode(&self) -> Result<[Vec<u8>; 2]> {
+        let (records, entries) =
+            rayon::join(|| TRANSACTIONS.encode(&self.records), || ENTRIES.encode(&self.entries));
+        Ok([records?, entries?])
+    }
+
+    /// Freeing a part's cells would hold up one thread for long.
+    pub fn free(self) {
+        self.records.into_par_iter().chain(self.entries).for_each(drop);
+    }
+}
