@@ -79,4 +79,8 @@ with the default three hot cells and 30 ms links, seed 24 made 1,243 commits in 
 ## Not done
 
 The Elle export follows Elle's documented format, but has not been run through Elle, which could not
-be installed where this was written.
+be installed where this was written. When someone else did run it, Elle crashed: letters' appends were
+read and never written, since no client sees a delivery (245 of 3,594 elements in a 15 s run). A delivery is
+now an operation that begins with its sender and lasts until the record ends, and the check for cycles
+has it too. That check had passed over an element with no writer in silence, and the export's only test
+counted lines. The test now demands one writer for every element. Elle has still not been run on it.

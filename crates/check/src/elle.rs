@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 use std::io::{self, Write};
 
+use crate::checker::audit::Audit;
 use crate::checker::lists::{self, Access, Outcome};
-use crate::checker::{events, transactions};
+use crate::checker::{events, letters, transactions};
 use crate::record::Record;
 use crate::report::Report;
 
@@ -12,8 +13,11 @@ use crate::report::Report;
 /// was first learned. Each operation has a process of its own, since clients keep no session.
 pub fn write(record: &Record, mut output: impl Write) -> io::Result<()> {
     let events = events(record);
-    let transactions = transactions::gather(&events, &mut Report::default());
-    let operations = lists::operations(&events, &transactions);
+    let unheeded = &mut Report::default();
+    let transactions = transactions::gather(&events, unheeded);
+    let audit = Audit::gather(&events, &transactions, unheeded);
+    let letters = audit.as_ref().map(|audit| letters::gather(&transactions, audit, unheeded));
+    let operations = lists::operations(&events, &transactions, &letters.unwrap_or_default());
     let mut timeline = Vec::new();
     for (process, operation) in operations.iter().enumerate() {
         timeline.push((operation.invoked_us, false, process));

@@ -1,5 +1,6 @@
 //! `hopwire chaos`, briefly: real processes, every kind of fault, and the checker.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -12,6 +13,25 @@ fn chaos(arguments: &[&str]) -> (Value, bool) {
     let output = command.args(["chaos", "--json"]).args(arguments).output().unwrap();
     eprint!("{}", String::from_utf8_lossy(&output.stderr));
     (serde_json::from_slice(&output.stdout).unwrap(), output.status.success())
+}
+
+/// Elle cannot place an element that nobody appended, or that two did.
+fn assert_all_that_was_read_was_written(history: &str) {
+    /// Only a letter appends a value as high as this.
+    const FROM_LETTERS: i64 = 100_000_000_000_000_000;
+    let (mut written, mut read) = (BTreeSet::new(), BTreeSet::new());
+    for line in history.lines().filter(|line| line.contains(":type :ok")) {
+        for access in line.split("[:").skip(1) {
+            let mut numbers = access.split([' ', '[', ']']).filter_map(|word| word.parse().ok());
+            let key: i64 = numbers.next().unwrap();
+            match access.starts_with("append") {
+                true => assert!(written.insert((key, numbers.next().unwrap())), "{line}"),
+                false => read.extend(numbers.map(|element| (key, element))),
+            }
+        }
+    }
+    assert_eq!(read.difference(&written).next(), None);
+    assert!(read.iter().any(|(_, element)| *element >= FROM_LETTERS));
 }
 
 #[test]
@@ -39,7 +59,7 @@ fn every_promise_holds_under_faults_and_a_doctored_record_does_not_pass() {
     let (again, passed) = chaos(&["--check", record, "--elle", &elle]);
     assert!(passed, "{again:#}");
     assert_eq!(again["counts"], verdict["counts"]);
-    assert!(fs::read_to_string(&elle).unwrap().contains(":type :ok"));
+    assert_all_that_was_read_was_written(&fs::read_to_string(&elle).unwrap());
 
     let text = fs::read_to_string(record).unwrap();
     fs::write(record, text.replace(r#""balance":0"#, r#""balance":1"#)).unwrap();

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::audit::Audit;
+use super::lists::Outcome;
 use super::transactions::Transactions;
 use crate::answer::Stamp;
 use crate::probe::{Model, RUN, Request, Step, Verdict, millisecond_of};
@@ -71,6 +72,19 @@ impl Letter<'_> {
     /// When it reached its target, whether or not the target refused it.
     pub fn delivered(&self) -> Option<&str> {
         self.end.filter(|end| end.request == self.id).map(|end| end.history_id.as_str())
+    }
+
+    pub fn tag(&self) -> i64 {
+        self.request.tag
+    }
+
+    /// Whether its step was performed. Only a letter that was refused has fields at its end.
+    pub fn outcome(&self) -> Outcome {
+        match self.end {
+            None => Outcome::Unknown,
+            Some(end) if self.delivered().is_some() && end.fields.is_none() => Outcome::Happened,
+            Some(_) => Outcome::Failed,
+        }
     }
 
     pub fn replay(&self, at: &str, model: &mut Model, report: &mut Report) {

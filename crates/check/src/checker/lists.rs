@@ -1,6 +1,9 @@
 //! The record as Elle sees one: reads of and appends to lists, with no identifiers.
 
+use std::collections::{BTreeMap, HashMap};
+
 use super::Event;
+use super::letters::Letter;
 use super::transactions::{Transaction, Transactions};
 use crate::answer::Answer;
 use crate::probe::{Request, Step, Verdict, is_scripted};
@@ -27,11 +30,18 @@ pub enum Access<'a> {
     Append { cell: &'a str, value: i64 },
 }
 
-pub fn operations<'a>(events: &'a [Event], transactions: &'a Transactions) -> Vec<Operation<'a>> {
+pub fn operations<'a>(
+    events: &'a [Event],
+    transactions: &'a Transactions,
+    letters: &[Letter],
+) -> Vec<Operation<'a>> {
     let audit = events.iter().find(|event| event.exchange.audit);
     let audit_began_us = audit.map(|event| event.exchange.invoked_us);
     let reads = events.iter().filter_map(|event| read(event, audit_began_us));
-    let operations = transactions.values().filter_map(transaction).chain(reads);
+    let fates: HashMap<_, _> = letters.iter().map(|l| (l.tag(), l.outcome())).collect();
+    let end_us = events.iter().map(|event| event.exchange.completed_us).max().unwrap_or(0);
+    let deliveries = transactions.values().flat_map(|sender| deliveries(sender, &fates, end_us));
+    let operations = transactions.values().filter_map(transaction).chain(deliveries).chain(reads);
     operations.filter(|operation| !operation.accesses.is_empty()).collect()
 }
 
@@ -78,6 +88,30 @@ fn transaction<'a>(transaction: &'a Transaction) -> Option<Operation<'a>> {
         accesses: intended(&send.request),
         exchange: send.exchange,
     })
+}
+
+/// What a transaction's letters append. No client sees a delivery, so it is an operation that begins
+/// with its sender and lasts until the record ends. `fates` has those that the audit found, by tag.
+fn deliveries<'a>(
+    sender: &'a Transaction,
+    fates: &HashMap<i64, Outcome>,
+    end_us: u64,
+) -> Vec<Operation<'a>> {
+    let mut deliveries = BTreeMap::new();
+    for send in sender.suspects() {
+        for (post, letter) in send.request.posts() {
+            let Step::Post { step, .. } = post else { continue };
+            let Step::Append(cell) = &**step else { continue };
+            deliveries.entry(letter.tag).or_insert(Operation {
+                invoked_us: send.exchange.invoked_us,
+                completed_us: end_us,
+                outcome: fates.get(&letter.tag).copied().unwrap_or(Outcome::Unknown),
+                accesses: vec![Access::Append { cell, value: letter.value(0, 0) }],
+                exchange: send.exchange,
+            });
+        }
+    }
+    deliveries.into_values().collect()
 }
 
 fn observed<'a>((step, observation): (&'a Step, &String)) -> Option<Access<'a>> {

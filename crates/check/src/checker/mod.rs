@@ -6,11 +6,11 @@
 //! matches, and demand that the order agrees with real time. That takes O(n log n). A second
 //! check, for dependency cycles, reaches its verdict without looking at identifiers at all.
 
-mod audit;
+pub(crate) mod audit;
 mod cycles;
 mod feed;
 mod histories;
-mod letters;
+pub(crate) mod letters;
 pub(crate) mod lists;
 mod reads;
 mod real_time;
@@ -55,6 +55,6 @@ pub fn check(record: &Record) -> Report {
     histories::check(&audit, &transactions, &model, &mut report);
     feed::check(&transactions, &audit, &mut report);
     reads::check(&events, &transactions, &letters, &audit, &mut report);
-    cycles::check(&lists::operations(&events, &transactions), &mut report);
+    cycles::check(&lists::operations(&events, &transactions, &letters), &mut report);
     report
 }
