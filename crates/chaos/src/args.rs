@@ -52,7 +52,7 @@ pub struct Args {
     pub(crate) json: bool,
 
     /// The kinds of fault, with commas between
-    #[arg(long, value_delimiter = ',', default_value = "kill,pause,partition,disk")]
+    #[arg(long, value_delimiter = ',', default_value = "kill,pause,partition,disk,rot")]
     #[arg(help_heading = "A cluster of its own")]
     pub(crate) faults: Vec<FaultKind>,
     /// Each is three processes
@@ -94,6 +94,8 @@ pub enum FaultKind {
     Partition,
     /// Restart a replica with an empty, old, truncated or bit-flipped disk
     Disk,
+    /// Flip bits in the files of a whole group while it runs; then perhaps restart it, or empty a disk
+    Rot,
     /// Load alone
     None,
 }

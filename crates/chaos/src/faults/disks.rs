@@ -1,4 +1,4 @@
-//! Disks that lie. The promise covers one bad disk in a group at a time, so every node must be
+//! Disks that lie. The promise covers one lost disk in a group at a time, so every node must be
 //! ready before a disk is spoiled, and again after.
 
 use std::fs::{self, File};
@@ -45,6 +45,12 @@ impl Nemesis<'_> {
             }
         }
         self.await_ready().await
+    }
+
+    pub(super) fn empty_disk(&mut self, victim: &String) -> Result<()> {
+        self.kill_together(slice::from_ref(victim))?;
+        self.damage(victim, Damage::Empty)?;
+        self.restart(slice::from_ref(victim))
     }
 
     async fn spoil_in_a_blackout(&mut self, victim: &str, damage: Damage) -> Result<()> {
@@ -117,25 +123,41 @@ fn truncate(disk: &Path, random: &mut impl Rng) -> io::Result<String> {
 }
 
 fn flip_bit(disk: &Path, random: &mut impl Rng) -> io::Result<String> {
-    let (path, length) = choose_file(disk, random)?;
-    let (offset, bit) = (random.random_range(0..length), random.random_range(0..8));
-    let file = File::options().read(true).write(true).open(&path)?;
+    flip_bit_in(disk, &choose_file(disk, random)?, random)
+}
+
+pub(super) fn flip_bit_in(
+    disk: &Path,
+    (path, length): &(PathBuf, u64),
+    random: &mut impl Rng,
+) -> io::Result<String> {
+    let (offset, bit) = (random.random_range(0..*length), random.random_range(0..8));
+    let file = File::options().read(true).write(true).open(path)?;
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset)?;
     file.write_all_at(&[byte[0] ^ (1 << bit)], offset)?;
-    Ok(format!("has bit {bit} of byte {offset} flipped in {}", relative(&path, disk)))
+    Ok(format!("has bit {bit} of byte {offset} flipped in {}", relative(path, disk)))
 }
 
-/// A file and its length, less any zeros at its end: damage to unused space would test nothing.
 fn choose_file(disk: &Path, random: &mut impl Rng) -> io::Result<(PathBuf, u64)> {
-    let mut candidates = Vec::new();
-    for path in files_under(disk)? {
-        let last_used = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
-        candidates.extend(last_used.map(|last| (path, last as u64 + 1)));
-    }
+    let candidates = used_files(disk)?;
     // Large files hold the data, but small ones get their turn too.
     let chosen = candidates.choose_weighted(random, |(_, length)| length.isqrt());
     chosen.cloned().map_err(|_| io::Error::other("it holds no data"))
+}
+
+/// Each file and its length, less any zeros at its end: damage to unused space would test nothing.
+pub(super) fn used_files(disk: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
+    let mut used = Vec::new();
+    for path in files_under(disk)? {
+        let bytes = match fs::read(&path) {
+            // A running node deletes files.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            read => read?,
+        };
+        used.extend(bytes.iter().rposition(|&byte| byte != 0).map(|last| (path, last as u64 + 1)));
+    }
+    Ok(used)
 }
 
 fn files_under(folder: &Path) -> io::Result<Vec<PathBuf>> {

@@ -4,6 +4,7 @@
 mod disks;
 mod network;
 mod processes;
+mod rot;
 mod victims;
 
 use std::time::Duration;
@@ -73,6 +74,7 @@ impl Nemesis<'_> {
                 Some(FaultKind::Kill) => self.kill().await?,
                 Some(FaultKind::Pause) => self.pause().await?,
                 Some(FaultKind::Disk) => self.spoil_disk().await?,
+                Some(FaultKind::Rot) => self.rot().await?,
                 Some(FaultKind::Partition) => self.partition().await?,
                 Some(FaultKind::None) | None => {}
             }
