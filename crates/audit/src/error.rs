@@ -33,9 +33,10 @@ pub enum Error {
 
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
-        let (StoreError::Failed(what) | StoreError::Damaged(what) | StoreError::OtherVersion(what)) =
-            error;
-        Self::Workspace(what)
+        Self::Workspace(match error {
+            StoreError::Failed(what) | StoreError::OtherVersion(what) => what,
+            StoreError::Damaged(damage) => damage.what,
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod checkpointing;
+mod filling;
 mod handing_over;
 mod leading;
 mod receiving;
@@ -20,10 +21,12 @@ use rand_chacha::ChaCha8Rng;
 
 use self::catching_up::Snapshots;
 use self::checkpointing::CheckpointSchedule;
+use self::filling::{Gap, Upload};
 use self::leading::Leadership;
 use crate::disk::{Disk, TermAndVote};
 use crate::election::ElectionTimer;
 use crate::fence::Fences;
+use crate::gap::Fragments;
 use crate::library::{self, Raft};
 use crate::log::{Log, weight};
 use crate::message::{Body, DiskReport, Rpc};
@@ -52,6 +55,11 @@ pub struct Group {
     rejoin: Rejoin,
     started_at: Moment,
     ask_at: Moment,
+    began_empty: bool,
+    /// While there is one, the library has an empty log.
+    gap: Option<Gap>,
+    uploads: [Upload; SEATS],
+    is_suspended: bool,
 
     election: ElectionTimer,
     leadership: Option<Leadership>,
@@ -76,8 +84,14 @@ impl Group {
 
         let term_and_vote = TermAndVote::decode(saved.term_and_vote.as_deref());
         let mut disk = Disk::new(term_and_vote);
-        let log = Log::reconcile(&saved.entries, checkpoint);
-        let is_repaired = !log.is_all_of(&saved.entries);
+        let mut fragments = Fragments::of(&saved);
+        let began_empty = fragments.last().index == 0 && checkpoint.index == 0;
+        let (log, gap) = match fragments.close_up(checkpoint) {
+            None => (fragments.take_log(checkpoint), None),
+            Some(before) => (Log::after(checkpoint), Some(Gap::new(fragments, before))),
+        };
+        let is_as_saved = saved.before_damage.is_empty() && log.is_all_of(&saved.entries);
+        let is_repaired = gap.is_none() && !is_as_saved;
         if is_repaired {
             disk.replace_log(log.entries_after(0).cloned().collect());
         }
@@ -91,6 +105,10 @@ impl Group {
             rejoin: Rejoin::new(settings.replica),
             started_at: now,
             ask_at: now,
+            began_empty,
+            gap,
+            uploads: Default::default(),
+            is_suspended: false,
             election: ElectionTimer::new(settings.clone()),
             leadership: None,
             applied: checkpoint,
@@ -125,6 +143,22 @@ impl Group {
         self.needs_advance = true;
     }
 
+    /// While suspended it applies nothing and is not ready. It still keeps the log and votes, and
+    /// may even lead until a peer can: the peers may need that, to get as far as what it waits for.
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.needs_advance |= self.is_suspended != is_suspended;
+        self.is_suspended = is_suspended;
+    }
+
+    /// Replaces the log on the disk, which is damaged, with the one in memory.
+    pub fn rewrite_log(&mut self) {
+        // With a gap, that is done once it has been filled.
+        if self.gap.is_none() {
+            self.disk.replace_log(self.log().entries_after(0).cloned().collect());
+            self.needs_advance = true;
+        }
+    }
+
     /// A hint that `peer` may be gone. A wrong or missing one costs only time.
     pub fn handle_link_down(&mut self, peer: u8, now: Moment) {
         if self.is_peer(peer) {
@@ -143,10 +177,12 @@ impl Group {
             return Ok(());
         }
         self.wake(now);
+        self.snapshots.archived = store.archived();
         self.advance_rejoin();
         self.advance_election();
         self.apply();
         self.advance_leadership();
+        self.end_idle_uploads(store);
         self.advance_snapshots(store)?;
         self.advance_checkpoints(store)?;
         self.write();
@@ -179,7 +215,7 @@ impl Group {
 
     /// Whether it has rejoined, and applied all that was committed before it started.
     pub fn is_ready(&self) -> bool {
-        self.rejoin.is_caught_up(self.applied)
+        !self.is_suspended && self.rejoin.is_caught_up(self.applied)
     }
 
     /// Whether it is ready, and has not fallen behind since, as one does that was cut off.
@@ -203,6 +239,7 @@ impl Group {
             ready: self.is_ready(),
             waiting_for: self.rejoin.unheard().filter(|_| role == Role::Rejoining).collect(),
             must_reach: self.rejoin.bar(),
+            gap: self.gap.as_ref().map(Gap::status),
             disk_stalled: self.is_disk_stalled(now),
             last: self.last(),
             committed: self.raft.raft_log.committed,
@@ -288,6 +325,7 @@ impl Group {
             let disk = || DiskReport {
                 syncs: self.syncs.reported(self.now),
                 archived: self.snapshots.archived,
+                is_suspended: self.is_suspended,
             };
             let Some(rpc) = library::from_library(message, disk) else { continue };
             self.send(to, Body::Raft { term, rpc });
@@ -313,7 +351,22 @@ impl Group {
     }
 
     fn applicable(&self) -> u64 {
-        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
+        let log = &self.raft.raft_log;
+        if self.is_suspended { self.applied.index } else { log.committed.min(log.persisted) }
+    }
+
+    /// Nothing is trimmed while it is suspended, so it takes only so much.
+    fn is_log_full(&self) -> bool {
+        self.is_suspended
+            && self.log().bytes_after(self.applied.index) > self.settings.tuning.retain_bytes
+    }
+
+    /// Starts the library afresh on `log`, which continues from what has been applied.
+    fn continue_with(&mut self, log: Log) {
+        let (term_and_vote, leader) = (self.term_and_vote(), self.raft.leader_id);
+        self.raft = library::start(&self.settings, log, term_and_vote, self.applied.index);
+        self.raft.become_follower(self.raft.term, leader);
+        self.rewrite_log();
     }
 
     fn term_and_vote(&self) -> TermAndVote {

@@ -8,12 +8,13 @@
 //! `handle_*` and [`Group::propose`], calls [`Group::advance`], and obeys the [`Event`]s.
 //!
 //! To read it, start at `group`. Then `fence` and `rejoin` tell what happens at every start, and
-//! `outbox` why nothing is said before it is durable.
+//! `outbox` why nothing is said before it is durable. `gap` is about a log that is damaged.
 
 mod disk;
 mod election;
 mod event;
 mod fence;
+mod gap;
 mod group;
 mod library;
 mod log;
@@ -31,7 +32,7 @@ pub use event::Event;
 pub use group::Group;
 pub use message::Message;
 pub use settings::{Settings, Tuning};
-pub use status::{Counters, Role, SnapshotProgress, Status};
+pub use status::{Counters, GapStatus, Role, SnapshotProgress, Status};
 
 /// The rejoin rules are sound for exactly this many.
 const SEATS: usize = 3;

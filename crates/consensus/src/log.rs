@@ -10,6 +10,10 @@ pub(crate) fn weight(data: &Bytes) -> u64 {
     data.len() as u64 + 64
 }
 
+pub(crate) fn follows(earlier: LogPosition, later: LogPosition) -> bool {
+    earlier.index.checked_add(1) == Some(later.index) && later.term >= earlier.term
+}
+
 pub(crate) struct Log {
     /// The position just before the first entry. A durable checkpoint covers it.
     base: LogPosition,
@@ -29,12 +33,9 @@ impl Log {
     }
 
     /// Keeps as much of a saved log as continues from `checkpoint`. The log may end below it, or
-    /// contradict it (a crash between importing a snapshot and clearing the log), or begin above
-    /// it or have a hole (a damaged disk). Dropping entries is safe: it only makes an older disk.
+    /// contradict it (a crash between importing a snapshot and clearing the log). One that
+    /// begins above it or has a hole is first made whole by `gap`.
     pub fn reconcile(saved: &[LogEntry], checkpoint: LogPosition) -> Self {
-        let follows = |earlier: LogPosition, later: LogPosition| {
-            later.index == earlier.index + 1 && later.term >= earlier.term
-        };
         let mut log = match saved.first() {
             Some(first) if first.position.index == 1 => Self::after(LogPosition::default()),
             Some(first) if first.position.index <= checkpoint.index => Self::after(first.position),

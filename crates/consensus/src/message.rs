@@ -1,7 +1,7 @@
 //! What replicas say to each other. The library's own protobuf types never reach the wire.
 
 use bytes::Bytes;
-use hopwire_model::{Chunk, LogPosition};
+use hopwire_model::{Chunk, LogEntry, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use crate::fence::{Hello, Life};
@@ -28,6 +28,39 @@ pub(crate) enum Body {
     Raft {
         term: u64,
         rpc: Rpc,
+    },
+    Filling(Filling),
+}
+
+/// Between a replica with a gap in its log and a peer. It belongs to no term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Filling {
+    /// For what lies between the asker's checkpoint and this entry.
+    AskEntries {
+        before: LogPosition,
+        checkpoint: u64,
+    },
+    Offer {
+        before: LogPosition,
+        offer: Offer,
+    },
+    /// The asker numbers these transfers.
+    AskPiece {
+        transfer: u64,
+        archived: u64,
+        number: u64,
+    },
+    Piece(Piece),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Offer {
+    /// The last of them, if they are many.
+    Entries(Vec<LogEntry>),
+    Checkpoint,
+    /// `is_sure` that it never had the entry after the gap.
+    Nothing {
+        is_sure: bool,
     },
 }
 
@@ -74,6 +107,8 @@ pub(crate) struct DiskReport {
     pub syncs: SyncTimes,
     /// How much of the archive a snapshot can leave out.
     pub archived: u64,
+    /// It applies nothing for now, and so could not serve as a leader.
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +147,23 @@ impl Body {
                 *term < LARGEST_NUMBER && can_exist(*last, *term)
             }
             Self::Raft { term, rpc } => (1..LARGEST_NUMBER).contains(term) && rpc.fits(*term),
+            Self::Filling(filling) => filling.is_well_formed(),
+        }
+    }
+}
+
+impl Filling {
+    fn is_well_formed(&self) -> bool {
+        let is_entry = |at: LogPosition| at.index > 0 && can_exist(at, LARGEST_NUMBER - 1);
+        match self {
+            Self::AskEntries { before, checkpoint } => {
+                is_entry(*before) && *checkpoint < before.index
+            }
+            Self::Offer { offer: Offer::Entries(entries), .. } => {
+                entries.iter().all(|entry| is_entry(entry.position))
+            }
+            Self::Piece(piece) => is_entry(piece.position),
+            Self::Offer { .. } | Self::AskPiece { .. } => true,
         }
     }
 }

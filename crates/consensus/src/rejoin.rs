@@ -79,6 +79,10 @@ impl Rejoin {
         self.stage != Stage::Asking
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.stage == Stage::Whole
+    }
+
     pub fn note_own_log(&mut self, last: LogPosition) {
         if self.bar().is_some_and(|bar| last >= bar) {
             self.stage = Stage::Whole;

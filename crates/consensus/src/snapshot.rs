@@ -9,7 +9,7 @@ use crate::SnapshotProgress;
 use crate::message::Piece;
 
 /// The most pieces in flight, and so the most that a receiver keeps out of order.
-const WINDOW: u64 = 8;
+pub(crate) const WINDOW: u64 = 8;
 
 pub(crate) struct Export {
     peer: u8,

@@ -25,6 +25,8 @@ pub struct Status {
     pub waiting_for: Vec<u8>,
     /// Set while it may have forgotten entries up to here, and so elects only who has them.
     pub must_reach: Option<LogPosition>,
+    /// Set while damage has left a gap in its log.
+    pub gap: Option<GapStatus>,
     pub disk_stalled: bool,
     pub last: LogPosition,
     pub committed: u64,
@@ -37,6 +39,21 @@ pub struct Status {
     pub sending: Vec<SnapshotProgress>,
     pub receiving: Option<SnapshotProgress>,
     pub counters: Counters,
+}
+
+impl Status {
+    /// Whether its log has all that it ever acknowledged, in this life or an earlier one.
+    pub fn has_forgotten_nothing(&self) -> bool {
+        self.role != Role::Rejoining && self.must_reach.is_none()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GapStatus {
+    /// The first entry after the gap.
+    pub before: LogPosition,
+    /// Neither peer has what is missing, and one of them may have lost it too.
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,10 +81,16 @@ pub struct Counters {
     pub messages_malformed: u64,
     /// Candidates ignored for lacking entries that this replica may have forgotten.
     pub votes_withheld: u64,
-    /// 1 if it rejoined on the operator's word, without hearing from both peers.
+    /// 1 if it rejoined on its owner's word, without hearing from both peers.
     pub disks_trusted: u64,
     /// 1 if the saved log did not fit the checkpoint, and some or all of it was dropped.
     pub logs_repaired: u64,
+    /// Times that a peer's entries filled some of a gap in the log,
+    pub gaps_narrowed: u64,
+    /// that a peer's checkpoint did,
+    pub gaps_bridged: u64,
+    /// and that the entries after one were dropped, as neither peer ever had them.
+    pub gaps_given_up: u64,
     pub snapshots_begun: u64,
     /// Those that left out a part of the archive, which the follower had.
     pub snapshots_shortened: u64,
@@ -77,7 +100,7 @@ pub struct Counters {
 }
 
 impl Counters {
-    pub fn named(&self) -> [(&'static str, u64); 17] {
+    pub fn named(&self) -> [(&'static str, u64); 20] {
         [
             ("elections_won", self.elections_won),
             ("quorums_lost", self.quorums_lost),
@@ -91,6 +114,9 @@ impl Counters {
             ("votes_withheld", self.votes_withheld),
             ("disks_trusted", self.disks_trusted),
             ("logs_repaired", self.logs_repaired),
+            ("gaps_narrowed", self.gaps_narrowed),
+            ("gaps_bridged", self.gaps_bridged),
+            ("gaps_given_up", self.gaps_given_up),
             ("snapshots_begun", self.snapshots_begun),
             ("snapshots_shortened", self.snapshots_shortened),
             ("snapshots_abandoned", self.snapshots_abandoned),

@@ -154,6 +154,7 @@ pub struct Status {
     /// Its group takes no new work meanwhile.
     pub is_disk_nearly_full: bool,
     pub consensus: hopwire_consensus::Status,
+    pub disk: hopwire_model::Health,
     /// Yes votes whose outcome is not yet known here.
     pub pending: u32,
     /// The oldest of those that are overdue, on a leader.
@@ -219,6 +220,8 @@ pub enum Counter {
     HeardForgotten,
     ReadWaited,
     Restored,
+    ReadMetDamage,
+    CopyAskedFor,
     LetterWaited,
     DeliverySettled,
     DeliveryFailed,

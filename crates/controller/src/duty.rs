@@ -43,6 +43,20 @@ impl<S: Store> Duty<S> {
         }
     }
 
+    pub fn store(&self) -> &S {
+        match self {
+            Self::Owner(owner) => owner.store(),
+            Self::Directory(_, store) => store,
+        }
+    }
+
+    pub fn store_and_group(&mut self) -> (&mut S, &mut Group) {
+        match self {
+            Self::Owner(owner) => owner.store_and_group(),
+            Self::Directory(directory, store) => (store, directory.group_mut()),
+        }
+    }
+
     pub fn handle_link_down(&mut self, sibling: NodeId, now: Moment) {
         match self {
             Self::Owner(owner) => owner.group_mut().handle_link_down(sibling.replica(), now),

@@ -24,6 +24,7 @@ mod limits;
 mod links;
 mod message;
 mod owner;
+mod repair;
 mod replica;
 mod second_clock;
 mod timing;

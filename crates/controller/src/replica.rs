@@ -18,6 +18,7 @@ use crate::gateway::Gateway;
 use crate::limits::{Footprint, Limits};
 use crate::message::Message;
 use crate::owner::{Holdup, Owner};
+use crate::repair::{self, Repairer};
 use crate::second_clock;
 use crate::timing::{BEAT_MAX, BEATS_PER_ROUND_TRIP, TICK, Timing};
 use crate::trace::Trace;
@@ -78,6 +79,7 @@ pub struct Replica<S> {
     cx: Context,
     gateway: Gateway,
     duty: Duty<S>,
+    repairer: Repairer,
     lag: Lag,
     /// Tells this process's probes from an earlier one's.
     life: u64,
@@ -98,17 +100,20 @@ impl<S: Store> Replica<S> {
             trust_disk,
             tuning,
         };
-        let duty = if me.controller().is_some() {
+        let mut duty = if me.controller().is_some() {
             Duty::Owner(Box::new(Owner::start(group, cx.thrift, log, checkpoint, store, now)?))
         } else {
             let directory = Directory::new(me, topology, group, log, checkpoint, now)?;
             Duty::Directory(Box::new(directory), store)
         };
+        let (store, group) = duty.store_and_group();
+        let repairer = Repairer::new(store, group);
         let life = cx.serial();
         Ok(Self {
             cx,
             gateway: Gateway::default(),
             duty,
+            repairer,
             lag: Lag::default(),
             life,
             next_tick: now,
@@ -203,6 +208,8 @@ impl<S: Store> Replica<S> {
         loop {
             self.drain_loopback()?;
             self.advance_subscriber(wall);
+            let (store, group) = self.duty.store_and_group();
+            self.repairer.advance(store, group, &mut self.cx)?;
             self.duty.advance(&mut self.cx)?;
             self.gateway.advance(&mut self.cx);
             self.deliver_letters();
@@ -228,6 +235,7 @@ impl<S: Store> Replica<S> {
             .min(self.gateway.next_wakeup(&self.cx))
             .min(self.cx.directory.next_wakeup())
             .min(self.cx.company.next_due())
+            .min(self.repairer.next_wakeup())
     }
 
     /// Whether nothing is waiting for a tick.
@@ -257,6 +265,7 @@ impl<S: Store> Replica<S> {
             leader: group.leader(now).map(|replica| self.cx.me.sibling(replica)),
             is_disk_nearly_full: self.cx.full_disks.has(self.cx.me, now),
             consensus: group.status(now),
+            disk: self.duty.store().health(),
             pending: owner.map_or(0, Owner::pending),
             in_doubt: owner.map_or(Vec::new(), |owner| owner.in_doubt(now)),
             remembered: owner.map_or(0, Owner::remembered),
@@ -347,6 +356,10 @@ impl<S: Store> Replica<S> {
                 if from.controller() == cx.me.controller() {
                     owner.handle_consensus(from.replica(), message, cx)?;
                 }
+            }
+            (Message::AskCopy(range), duty) => repair::give_copy(from, range, duty.store(), cx),
+            (Message::Copy { range, bytes }, duty) => {
+                repair::take_copy(from, range, bytes, duty.store_and_group().0, cx)?;
             }
             (Message::Directory(message), _) if message.is_for_subscriber() => {
                 cx.directory.handle_message(from, message, cx.now);

@@ -115,6 +115,10 @@ impl Directory {
         &self.group
     }
 
+    pub fn group_mut(&mut self) -> &mut Group {
+        &mut self.group
+    }
+
     /// Whether it shows a time. A restarted replica does not, for [`hopwire_clock::LEASE`].
     pub fn is_witnessing(&self, now: Moment) -> bool {
         self.witness.reading(now).is_some()

@@ -22,6 +22,7 @@ use crate::Target;
 use crate::programs::probe_call;
 
 const HEADER_BYTES: usize = 8;
+const SEAL_BYTES: usize = 8;
 const SALT_BYTES: usize = 8;
 const SUMMARY_BYTES: usize = 80;
 const TRANSACTIONS: u8 = 16;
@@ -146,7 +147,9 @@ fn frames_of(file: usize, path: &Path, bytes: &[u8]) -> Vec<Frame> {
         let is_row = name == "blocks";
         let place = if is_row { frames.len() } else { offset };
         frames.push(Frame { file, start, end, place: Some(place) });
-        offset = if is_row { offset + SUMMARY_BYTES } else { end };
+        let is_sealed = salt > 0 || name.starts_with("manifest");
+        offset =
+            if is_row { offset + SUMMARY_BYTES } else { end + usize::from(is_sealed) * SEAL_BYTES };
     }
     frames
 }

@@ -61,6 +61,7 @@ impl Cluster {
             let (config, data_dir) = (config.clone(), folder.path().join(node.to_string()));
             hopwire_node::found(&data_dir, &config, node).unwrap();
             let options = NodeOptions {
+                scrub_bytes_per_second: None,
                 config,
                 node,
                 data_dir,

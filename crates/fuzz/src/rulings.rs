@@ -58,7 +58,9 @@ impl Target for Rulings {
         let [place, forged @ ..] = input else { return };
         let mut log: Vec<&[u8]> = self.log.iter().map(Vec::as_slice).collect();
         let honest = std::mem::replace(&mut log[usize::from(*place) % self.log.len()], forged);
-        let has_replayed = unless_contradicted(|| replay(log, &mut MemoryStore::open(None, 1)));
+        let has_replayed = unless_contradicted(|| {
+            replay(log, &mut MemoryStore::open(None, &Default::default(), 1))
+        });
         assert!(forged != honest || has_replayed.is_some_and(|result| result.is_ok()));
     }
 }

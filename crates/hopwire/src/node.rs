@@ -1,6 +1,7 @@
 //! `hopwire node`: one replica, in the foreground.
 
 use std::io::IsTerminal;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -29,7 +30,7 @@ pub struct Seat {
     /// The cluster's configuration, written by `hopwire init`
     #[arg(long, default_value = "cluster.toml")]
     pub config: PathBuf,
-    /// This node's disk. If it is empty or damaged, the node catches up from its peers
+    /// This node's disk. If it is empty or damaged, its peers supply what it lacks
     #[arg(long)]
     pub data_dir: PathBuf,
     /// The folder with ca.pem, NAME.pem and NAME.key [default: tls, beside the configuration]
@@ -44,6 +45,9 @@ pub struct Seat {
     /// `json` writes one object a line. HOPWIRE_LOG sets the level, such as `debug`
     #[arg(long, env = "HOPWIRE_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
+    /// How fast to read the whole disk in the background, in search of damage. 0 turns that off
+    #[arg(long, env = "HOPWIRE_SCRUB_MIB_PER_SECOND", default_value_t = 8, value_name = "MIB")]
+    scrub_mib_per_second: u32,
     /// How many transactions a second to trace, besides those whose `traceparent` asks for it
     #[arg(long, env = "HOPWIRE_TRACES_PER_SECOND", default_value_t = TraceOptions::default().per_second)]
     traces_per_second: f64,
@@ -79,6 +83,7 @@ pub fn serve(seat: Seat, config: ClusterConfig, trust_disk: bool) -> Result<Exit
     let traces =
         TraceOptions { per_second: seat.traces_per_second, endpoint: seat.otlp_endpoint.clone() };
     let disk_reserve = seat.disk_reserve.map(|size| size.0);
+    let scrub_bytes_per_second = NonZeroU64::new(u64::from(seat.scrub_mib_per_second) << 20);
     let (keys, Seat { data_dir, listen, .. }) = (seat.keys(), seat);
     hopwire_node::run(NodeOptions {
         config,
@@ -88,6 +93,7 @@ pub fn serve(seat: Seat, config: ClusterConfig, trust_disk: bool) -> Result<Exit
         listen,
         trust_disk,
         disk_reserve,
+        scrub_bytes_per_second,
         traces,
     })?;
     Ok(ExitCode::SUCCESS)

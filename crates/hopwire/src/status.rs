@@ -39,6 +39,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     explain_full_disks(&cluster);
     explain_rejoins(&cluster);
     explain_wall_offset(&cluster);
+    list_damage(&cluster);
     list_holds_in_doubt(&cluster);
     Ok(ExitCode::SUCCESS)
 }
@@ -141,6 +142,29 @@ fn explain_wall_offset(cluster: &Cluster) {
     let mut offsets = offsets.filter_map(|offset| serde_json::from_value(offset).ok());
     if let Some(offset) = offsets.find(WallOffset::is_large) {
         say!("\n{offset}");
+    }
+}
+
+fn list_damage(cluster: &Cluster) {
+    let mut lines = Vec::new();
+    for node in &cluster.nodes {
+        let Some(disk) = node.rest.get("disk") else { continue };
+        if let Some(repaired @ 1..) = disk["repaired"].as_u64() {
+            lines.push(format!("  {} has repaired {repaired} damaged places", node.name));
+        }
+        for damage in disk["damage"].as_array().into_iter().flatten() {
+            let state =
+                if damage["unrepairable"] == true { "CANNOT REPAIR" } else { "is repairing" };
+            lines.push(format!(
+                "  {} {state} {}",
+                node.name,
+                damage["what"].as_str().unwrap_or("")
+            ));
+        }
+    }
+    if !lines.is_empty() {
+        say!("\nDisks have been damaged. Empty none of a group's while it has damage to repair:");
+        say!("{}", lines.join("\n"));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Hopwire's vocabulary. Every other crate speaks in these types, and none of them does I/O.
 
 mod claim;
+mod damage;
 mod digest;
 pub mod encoding;
 mod history;
@@ -18,6 +19,7 @@ mod topology;
 pub mod value;
 
 pub use claim::{Claim, TallyClaim, Write};
+pub use damage::{Damage, Health, Part, Repair, Repairs};
 pub use digest::Digest;
 pub use history::{Change, Entry, Seq};
 pub use log::{LogEntry, LogPosition, LogWrite, SavedLog, WriteNumber};

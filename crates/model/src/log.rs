@@ -38,18 +38,29 @@ pub struct LogWrite {
 /// What a replica finds in its log when it starts. The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SavedLog {
+    /// The entries as they stood at each place where writes were lost to damage, oldest first.
+    /// Those writes may have replaced some, so they cannot simply be joined to what follows.
+    pub before_damage: Vec<Vec<LogEntry>>,
     pub entries: Vec<LogEntry>,
     pub term_and_vote: Option<Bytes>,
 }
 
 impl SavedLog {
+    /// In place of one or more writes that cannot be read.
+    pub fn note_lost_writes(&mut self) {
+        self.before_damage.push(std::mem::take(&mut self.entries));
+    }
+
     /// The meaning of a write, which every real log must match.
     pub fn apply(&mut self, write: &LogWrite) {
         if write.clear {
+            self.before_damage.clear();
             self.entries.clear();
         }
         if let Some(index) = write.trim_below {
-            self.entries.retain(|entry| entry.position.index >= index);
+            for entries in self.before_damage.iter_mut().chain([&mut self.entries]) {
+                entries.retain(|entry| entry.position.index >= index);
+            }
         }
         if let Some(first) = write.entries.first() {
             let kept = self.entries.partition_point(|e| e.position.index < first.position.index);

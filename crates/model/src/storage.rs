@@ -10,17 +10,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_prefix;
 use crate::{
-    Entry, Gathering, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Seq, Stretch, Version,
+    Damage, Entry, Gathering, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Repairs, Seq,
+    Stretch, Version,
 };
 
-/// A store that has returned an error is not used again: the replica stops.
+/// A store that has returned an error is not used again, unless a mere read met damage.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
     Failed(String),
-    #[error("stored data is damaged ({0}); the replica must be repaired from its peers")]
-    Damaged(String),
-    /// Unlike damage, this befalls every replica at once, so none may set its data aside.
+    #[error("stored data is damaged ({0})")]
+    Damaged(Damage),
+    /// Unlike damage, this befalls every replica at once, so none may try to repair it.
     #[error(
         "this data was written by another version of Hopwire ({0}); it has been left as it is, \
          so start the node with the version that wrote it"
@@ -112,7 +113,7 @@ pub trait Checkpoints {
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition>;
 
     /// Chunk `number`, from zero, of the checkpoint kept for `peer`. Any may be asked for again.
-    /// `None` if no checkpoint is kept, or it has no such chunk.
+    /// `None` if no checkpoint is kept, or it has no such chunk, or the chunk awaits a repair.
     fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>>;
 
     fn end_export(&mut self, peer: u8);
@@ -125,6 +126,6 @@ pub trait Checkpoints {
     fn finish_import(&mut self) -> StoreResult<Checkpoint>;
 }
 
-pub trait Store: Archive + Checkpoints {}
+pub trait Store: Archive + Checkpoints + Repairs {}
 
-impl<T: Archive + Checkpoints> Store for T {}
+impl<T: Archive + Checkpoints + Repairs> Store for T {}

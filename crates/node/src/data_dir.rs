@@ -1,13 +1,15 @@
-//! A node's data directory: whose it is, and what to do when it is damaged.
+//! A node's data directory: whose it is, and what is in it.
 //!
 //! ```text
 //! stamp      the cluster and seat that it belongs to
+//! stamp-HEX  the same again, in the name of an empty file, where no bit can flip unseen
 //! catalog    a cache of the directory's catalog; losing it is harmless
 //! replica/   the log, the histories and their checkpoints
 //! ```
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::num::NonZeroU64;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -21,6 +23,7 @@ use crate::config::{ClusterConfig, ClusterId};
 use crate::{NodeError, frame};
 
 const STAMP: &str = "stamp";
+const SPARE_STAMP: &str = "stamp-";
 const CATALOG: &str = "catalog";
 const REPLICA: &str = "replica";
 
@@ -48,7 +51,7 @@ pub fn found(data_dir: &Path, config: &ClusterConfig, node: NodeId) -> Result<()
     if data_dir.join(STAMP).exists() || data_dir.join(REPLICA).exists() {
         return Err(NodeError::AlreadyFounded(data_dir.into()));
     }
-    Ok(directory.open()?.log.write(&[hopwire_consensus::founding_log()])?)
+    Ok(directory.open(None)?.log.write(&[hopwire_consensus::founding_log()])?)
 }
 
 impl DataDir {
@@ -67,20 +70,30 @@ impl DataDir {
             ..Default::default()
         };
         let directory = Self { path: path.into(), lock, stamp, options };
-        directory.is_stamped()?;
+        directory.count_stamps()?;
         Ok(directory)
     }
 
-    /// Opens the log and the store. Damage is reported as [`StoreError::Damaged`].
-    pub fn open(&self) -> Result<Opened, NodeError> {
-        if !self.is_stamped()? {
-            if self.path.join(REPLICA).exists() {
+    /// Opens the log and the store, which lists whatever damage it finds.
+    pub fn open(&self, scrub_bytes_per_second: Option<NonZeroU64>) -> Result<Opened, NodeError> {
+        let (replica, unusable) = (self.path.join(REPLICA), |cause| self.unusable(cause));
+        let stamps = self.count_stamps()?;
+        if stamps == 0 {
+            if replica.exists() {
                 error!("no readable stamp says whose data this is; setting it aside");
-                self.quarantine()?;
+                hopwire_store::quarantine(&replica).map_err(unusable)?;
             }
-            self.write_stamp().map_err(|cause| self.unusable(cause))?;
+            // What is left of another cluster's catalog must not be taken for this one's.
+            let _ = fs::remove_file(self.path.join(CATALOG));
         }
-        let opened = hopwire_store::open(&self.path.join(REPLICA), self.options.clone());
+        if stamps == 1 {
+            warn!("found damage: one of the two stamps is unreadable; writing it again");
+        }
+        if stamps < 2 {
+            self.write_stamps().map_err(unusable)?;
+        }
+        let options = hopwire_store::Options { scrub_bytes_per_second, ..self.options.clone() };
+        let opened = hopwire_store::open(&replica, options);
         let opened = opened.map_err(|error| match error {
             OpenError::InUse(_) => NodeError::DirectoryInUse(self.path.clone()),
             OpenError::Damaged(reason) => StoreError::Damaged(reason).into(),
@@ -91,22 +104,26 @@ impl DataDir {
         Ok(opened)
     }
 
-    /// Sets damaged data aside and leaves an empty disk. The store must be closed.
-    pub fn quarantine(&self) -> Result<(), NodeError> {
-        hopwire_store::quarantine(&self.path.join(REPLICA)).map_err(|cause| self.unusable(cause))
-    }
-
     pub fn catalog_cache(&self) -> CatalogCache {
         CatalogCache(self.path.join(CATALOG))
     }
 
-    /// False if the stamp is missing or damaged, and an error if it is another's.
-    fn is_stamped(&self) -> Result<bool, NodeError> {
-        let bytes = match fs::read(self.path.join(STAMP)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-            read => read.map_err(|cause| self.unusable(cause))?,
+    /// How many of the two stamps can be read. It is an error if one is another's.
+    fn count_stamps(&self) -> Result<usize, NodeError> {
+        let mut stamps = match fs::read(self.path.join(STAMP)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => vec![read.map_err(|cause| self.unusable(cause))?],
         };
-        let Ok(found) = frame::decode::<Stamp>(&bytes) else { return Ok(false) };
+        for entry in fs::read_dir(&self.path).map_err(|cause| self.unusable(cause))?.flatten() {
+            let name = entry.file_name();
+            let spare = name.to_str().and_then(|name| name.strip_prefix(SPARE_STAMP));
+            stamps.extend(spare.and_then(|spare| hex::decode(spare).ok()));
+        }
+        let readable = stamps.iter().filter_map(|bytes| frame::decode(bytes).ok());
+        readable.map(|found| self.check_stamp(&found).map(|()| 1)).sum()
+    }
+
+    fn check_stamp(&self, found: &Stamp) -> Result<(), NodeError> {
         let path = self.path.clone();
         if found.cluster != self.stamp.cluster {
             Err(NodeError::OtherCluster { path, owner: found.cluster })
@@ -115,16 +132,17 @@ impl DataDir {
         } else if found.topology != self.stamp.topology {
             Err(NodeError::OtherTopology(path))
         } else {
-            Ok(true)
+            Ok(())
         }
     }
 
-    fn write_stamp(&self) -> io::Result<()> {
+    fn write_stamps(&self) -> io::Result<()> {
+        let stamp = frame::encode(&self.stamp)?;
+        File::create(self.path.join(format!("{SPARE_STAMP}{}", hex::encode(&stamp))))?;
+        self.lock.sync_all()?;
         let mut file = File::create(self.path.join(STAMP))?;
-        file.write_all(&frame::encode(&self.stamp)?)?;
+        file.write_all(&stamp)?;
         file.sync_all()?;
-        // What is left of another cluster's catalog must not be taken for this one's.
-        let _ = fs::remove_file(self.path.join(CATALOG));
         self.lock.sync_all()
     }
 
@@ -168,7 +186,7 @@ mod tests {
     #[test]
     fn only_founding_makes_a_founding_disk_and_only_once() {
         let (folder, config) = founded();
-        let log = |path: &Path| DataDir::lock(path, &config, SEAT)?.open().map(|o| o.saved_log);
+        let log = |path: &Path| DataDir::lock(path, &config, SEAT)?.open(None).map(|o| o.saved_log);
         assert_ne!(log(folder.path()).unwrap(), SavedLog::default());
         assert_eq!(log(&folder.path().join("missing")).unwrap(), SavedLog::default());
         assert!(matches!(found(folder.path(), &config, SEAT), Err(NodeError::AlreadyFounded(_))));
@@ -192,16 +210,22 @@ mod tests {
         let manifest = folder.path().join("replica/data/manifest");
         let first_format = frame::encode(&(1_u32, "whatever it held")).unwrap();
         fs::write(&manifest, &first_format).unwrap();
-        let opened = DataDir::lock(folder.path(), &config, SEAT).unwrap().open();
+        let opened = DataDir::lock(folder.path(), &config, SEAT).unwrap().open(None);
         assert!(matches!(opened, Err(NodeError::Store(StoreError::OtherVersion(_)))));
         assert_eq!(fs::read(manifest).unwrap(), first_format);
     }
 
     #[test]
-    fn data_under_a_damaged_stamp_is_set_aside() {
+    fn a_damaged_stamp_costs_nothing_but_data_with_no_stamp_at_all_is_set_aside() {
         let (folder, config) = founded();
+        let log = || DataDir::lock(folder.path(), &config, SEAT)?.open(None).map(|o| o.saved_log);
         fs::write(folder.path().join(STAMP), "garbage").unwrap();
-        let directory = DataDir::lock(folder.path(), &config, SEAT).unwrap();
-        assert_eq!(directory.open().unwrap().saved_log, SavedLog::default());
+        let taken = DataDir::lock(folder.path(), &config, NodeId(5));
+        assert!(matches!(taken, Err(NodeError::OtherSeat { .. })));
+        assert_ne!(log().unwrap(), SavedLog::default());
+
+        let paths = fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.is_file()).for_each(|path| fs::remove_file(path).unwrap());
+        assert_eq!(log().unwrap(), SavedLog::default());
     }
 }

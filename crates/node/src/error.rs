@@ -34,7 +34,10 @@ pub enum NodeError {
     Directory { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the disk keeps damaging what is written to it ({0}); replace it")]
+    #[error(
+        "the same damage comes back after each repair ({0}); keep this disk, and start the node \
+         with an empty one while both its peers are ready"
+    )]
     KeepsDamaging(String),
     #[error("the operating system refused a thread, timer or signal ({0}); check its limits")]
     System(io::Error),

@@ -24,12 +24,18 @@ use crate::peer::{PeerEvent, Peers};
 use crate::progress::Progress;
 use crate::wire::Wire;
 
-/// What outlives a replica that is started again from an empty disk.
+/// What outlives a replica that is started again after damage.
 pub struct Surroundings {
     pub peers: Peers<Wire>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
     pub observer: Observer,
+}
+
+pub struct Ended {
+    pub error: StoreError,
+    /// How many batches the log has, if they hold all that the replica ever acknowledged.
+    pub whole_log: Option<u64>,
 }
 
 pub struct EventLoop<'a> {
@@ -74,15 +80,16 @@ impl<'a> EventLoop<'a> {
         })
     }
 
-    /// Runs until the disk fails or turns out to be damaged.
-    pub async fn run(mut self) -> StoreError {
+    /// Runs until the disk fails, or the replica needs data that is damaged.
+    pub async fn run(mut self) -> Ended {
         // A replica that starts again may have an older catalog than the last one had.
         self.surroundings.inbox.touch.send_replace(None);
         self.surroundings.observer.forget_open_traces();
         self.publish_catalog();
         loop {
             if let Err(error) = self.turn() {
-                return error;
+                let is_whole = self.replica.status(clock::now()).consensus.has_forgotten_nothing();
+                return Ended { error, whole_log: self.log.close().filter(|_| is_whole) };
             }
             // The runtime's budget would cut a batch short; `let_others_run` keeps things fair.
             tokio::task::unconstrained(self.wait_for_work()).await;
@@ -131,7 +138,7 @@ impl<'a> EventLoop<'a> {
             // The client may have gone. Its receipt is there when it comes back.
             let _ = reply.send(answer);
         }
-        self.progress.report(now, || self.replica.status(now));
+        self.progress.report(now, &self.surroundings.metrics, || self.replica.status(now));
         Ok(())
     }
 

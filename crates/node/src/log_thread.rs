@@ -35,7 +35,7 @@ pub struct Synced {
 pub struct LogThread {
     jobs: mpsc::Sender<Job>,
     synced: UnboundedReceiver<StoreResult<Synced>>,
-    thread: Option<JoinHandle<()>>,
+    thread: Option<JoinHandle<u64>>,
 }
 
 impl LogThread {
@@ -61,6 +61,12 @@ impl LogThread {
         self.synced.poll_recv(context).map(|report| report.unwrap_or_else(stopped))
     }
 
+    /// Finishes the queued writes, and returns [`Log::batches_written`].
+    pub fn close(&mut self) -> Option<u64> {
+        self.queue(Job::Stop);
+        self.thread.take()?.join().ok()
+    }
+
     fn queue(&self, job: Job) {
         // If the thread has stopped, `poll_synced` says why.
         let _ = self.jobs.send(job);
@@ -69,8 +75,7 @@ impl LogThread {
 
 impl Drop for LogThread {
     fn drop(&mut self) {
-        self.queue(Job::Stop);
-        let _ = self.thread.take().map(JoinHandle::join);
+        self.close();
     }
 }
 
@@ -80,7 +85,7 @@ fn work(
     queue: &mpsc::Receiver<Job>,
     report: &UnboundedSender<StoreResult<Synced>>,
     metrics: &Metrics,
-) {
+) -> u64 {
     let mut stopping = false;
     while !stopping && let Ok(first) = queue.recv() {
         let mut group = Vec::new();
@@ -99,4 +104,5 @@ fn work(
         stopping |= result.is_err();
         let _ = report.send(result);
     }
+    log.batches_written()
 }

@@ -21,6 +21,7 @@ type LabelledHistogram = Family<[(&'static str, &'static str); 1], Histogram, fn
 
 pub struct Metrics {
     pub turns: Counter,
+    pub damage_found: Counter,
     pub repairs: Counter,
     pub messages_sent: Counter,
     pub messages_dropped: Counter,
@@ -43,6 +44,7 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             turns: Counter::default(),
+            damage_found: Counter::default(),
             repairs: Counter::default(),
             messages_sent: Counter::default(),
             messages_dropped: Counter::default(),
@@ -79,7 +81,8 @@ impl Metrics {
     fn register(&self, registry: &mut Registry) {
         for (name, help, counter) in [
             ("turns", "Turns of the event loop", &self.turns),
-            ("repairs", "Times damaged data was set aside", &self.repairs),
+            ("damage_found", "Damaged places that were found on the disk", &self.damage_found),
+            ("repairs", "Damaged places that were repaired", &self.repairs),
             ("failed_logins", "Requests without a token in force", &self.failed_logins),
             ("peer_messages_sent", "Messages for other nodes", &self.messages_sent),
             (
@@ -140,6 +143,10 @@ fn register_process(registry: &mut Registry) {
 
 fn register_replica(registry: &mut Registry, status: &Status) {
     let log = &status.consensus;
+    let stuck = status.disk.repairs.iter().filter(|repair| repair.is_stuck).count()
+        + usize::from(log.gap.is_some_and(|gap| gap.is_stuck));
+    let scrubs = ConstCounter::new(status.disk.scrubs);
+    registry.register("scrubs", "Times the whole disk was read in search of damage", scrubs);
     let longest_doubt = status.in_doubt.iter().map(|doubt| doubt.waited).max().unwrap_or_default();
     registry.register(
         "in_doubt_longest_seconds",
@@ -162,6 +169,8 @@ fn register_replica(registry: &mut Registry, status: &Status) {
             "Whether it refuses new work for want of space",
             status.is_disk_nearly_full.into(),
         ),
+        ("damaged", "Damaged places that await repair", status.disk.repairs.len() as i64),
+        ("unrepairable", "Damaged places of which neither peer has a sound copy", stuck as i64),
         ("term", "Its group's term, which rises with each election", log.term as i64),
         ("log_committed_index", "The last entry known to be committed", log.committed as i64),
         ("log_applied_index", "The last entry applied here", log.applied as i64),

@@ -1,22 +1,23 @@
 //! A node's life, from its first checks to the signal or the fault that ends it.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hopwire_controller::{Replica, Saved, Settings};
-use hopwire_model::{NodeId, StoreError};
+use hopwire_model::{Damage, NodeId, Part, Repairs, StoreError};
 use hopwire_store::Opened;
 use rustix::process::Signal;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::{error, info, warn};
+use tracing::{info, warn};
 
 use crate::config::ClusterConfig;
 use crate::data_dir::DataDir;
 use crate::descriptors::{self, Shares};
-use crate::event_loop::{EventLoop, Surroundings};
+use crate::event_loop::{Ended, EventLoop, Surroundings};
 use crate::listener::Listener;
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
@@ -25,7 +26,7 @@ use crate::peer::Peers;
 use crate::tls::{KeyFolder, Tls};
 use crate::{NodeError, api, clock, disk_space, http_thread, inbox, pace};
 
-/// A disk that needs more repairs than this within the window is not worth another.
+/// Damage that comes back in one place this often within the window is not being repaired.
 const REPAIRS_MAX: usize = 5;
 const REPAIR_WINDOW: Duration = Duration::from_secs(600);
 
@@ -43,6 +44,7 @@ pub struct NodeOptions {
     pub trust_disk: bool,
     /// New work is refused while the disk has fewer bytes free. `None` leaves it to the node.
     pub disk_reserve: Option<u64>,
+    pub scrub_bytes_per_second: Option<NonZeroU64>,
     pub traces: TraceOptions,
 }
 
@@ -113,42 +115,48 @@ fn claim_directory_and_ports(
     Ok((existing.map_or_else(lock, Ok)?, peers, http))
 }
 
-/// Damaged data is set aside, and the replica starts again as an empty one that its peers fill.
+/// A replica that meets damage in the middle of a vote or of applying an entry cannot go on from
+/// there. It starts again from its checkpoint, on the same disk, once that part has been repaired.
 async fn run_and_repair(
     options: &NodeOptions,
     directory: &DataDir,
     surroundings: &mut Surroundings,
 ) -> NodeError {
-    let mut trust_disk = options.trust_disk;
-    let mut repairs: Vec<Instant> = Vec::new();
+    let mut last_life = None;
+    let mut repairs: Vec<(Part, Instant)> = Vec::new();
     loop {
-        let ended = match start_replica(options, trust_disk, directory, surroundings) {
-            Ok(event_loop) => event_loop.run().await.into(),
-            Err(error) => error,
+        let (ended, whole_log) = match start_replica(options, last_life, directory, surroundings) {
+            Ok(event_loop) => {
+                let Ended { error, whole_log } = event_loop.run().await;
+                (error.into(), whole_log)
+            }
+            Err(error) => (error, None),
         };
         let NodeError::Store(StoreError::Damaged(damage)) = ended else { return ended };
-        repairs.retain(|repair| repair.elapsed() < REPAIR_WINDOW);
-        if repairs.len() >= REPAIRS_MAX {
-            return NodeError::KeepsDamaging(damage);
+        repairs.retain(|(_, began)| began.elapsed() < REPAIR_WINDOW);
+        if repairs.iter().filter(|(part, _)| *part == damage.part).count() >= REPAIRS_MAX {
+            return NodeError::KeepsDamaging(damage.what);
         }
-        error!(damage, "setting damaged data aside; the other replicas will repair this one");
-        if let Err(error) = directory.quarantine() {
-            return error;
-        }
-        repairs.push(Instant::now());
-        surroundings.metrics.repairs.inc();
-        // The operator vouched for the data that is now gone.
-        trust_disk = false;
+        warn!(%damage, "the replica needs damaged data; it starts again, and repairs that first");
+        repairs.push((damage.part, Instant::now()));
+        last_life = Some((damage, whole_log));
     }
 }
 
 fn start_replica<'a>(
     options: &NodeOptions,
-    trust_disk: bool,
+    last_life: Option<(Damage, Option<u64>)>,
     directory: &DataDir,
     surroundings: &'a mut Surroundings,
 ) -> Result<EventLoop<'a>, NodeError> {
-    let Opened { log, saved_log, store, checkpoint } = directory.open()?;
+    let Opened { log, saved_log, mut store, checkpoint } =
+        directory.open(options.scrub_bytes_per_second)?;
+    let mut trust_disk = options.trust_disk;
+    if let Some((damage, whole_log)) = last_life {
+        // This process has had the disk all along, so it need not wait for a peer that is down.
+        trust_disk = whole_log == Some(log.batches_written());
+        store.repair(damage)?;
+    }
     let is_empty = saved_log.term_and_vote.is_none();
     info!(
         entries = saved_log.entries.len(),

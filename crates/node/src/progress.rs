@@ -1,11 +1,14 @@
-//! Tells the operator's log when a replica's role or readiness changes.
+//! Tells the operator's log when a replica's role or readiness changes, and counts its repairs.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use hopwire_controller::{Counter, Status};
 use hopwire_directory::WallOffset;
 use hopwire_model::{Moment, NodeId};
-use tracing::{info, warn};
+use tracing::{error, info, warn};
+
+use crate::metrics::Metrics;
 
 /// A status is too dear to take on every turn.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -20,14 +23,19 @@ pub struct Progress {
     ready: bool,
     restored: u64,
     next_clock_warning: Moment,
+    /// `None` if there is no gap in the log.
+    is_gap_stuck: Option<bool>,
+    damage_found: u64,
+    repairs: u64,
 }
 
 impl Progress {
-    pub fn report(&mut self, now: Moment, status: impl FnOnce() -> Status) {
+    pub fn report(&mut self, now: Moment, metrics: &Metrics, status: impl FnOnce() -> Status) {
         if now >= self.next_look {
             self.next_look = now + LOOK_EVERY;
             let status = status();
             self.report_changes(&status);
+            self.report_damage(&status, metrics);
             self.remind_of_trouble(now, &status);
             self.warn_of_wall_clocks(now, &status);
         }
@@ -60,6 +68,24 @@ impl Progress {
         }
         self.next_clock_warning = now + WARN_OF_CLOCKS_EVERY;
         warn!("{offset}");
+    }
+
+    /// The store logs its own damage. The metrics outlive a replica that starts again.
+    fn report_damage(&mut self, Status { disk, consensus, .. }: &Status, metrics: &Metrics) {
+        metrics.damage_found.inc_by(disk.found - replace(&mut self.damage_found, disk.found));
+        metrics.repairs.inc_by(disk.repaired - replace(&mut self.repairs, disk.repaired));
+        let is_stuck = consensus.gap.map(|gap| gap.is_stuck);
+        let before = consensus.gap.map(|gap| gap.before.index);
+        match is_stuck {
+            _ if is_stuck == replace(&mut self.is_gap_stuck, is_stuck) => {}
+            Some(false) => warn!(before, "entries are missing from the log; asking both peers"),
+            Some(true) => error!(
+                before,
+                "cannot repair the log: neither peer has the missing entries, and one has lost \
+                 data of its own; they may have been committed, so this group waits"
+            ),
+            None => info!("the log is whole again"),
+        }
     }
 
     fn remind_of_trouble(&mut self, now: Moment, status: &Status) {

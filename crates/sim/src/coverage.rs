@@ -6,7 +6,7 @@ use std::fmt;
 use hopwire_controller::{Counter, Status};
 use hopwire_model::encoding::decode;
 
-/// The simulator sends no malformed message, and gives no operator's word. Only a plan made by hand
+/// The simulator sends no malformed message, and seldom has cause to trust a disk. Only a plan made by hand
 /// has so little room for letters that a storm fills it.
 const OUT_OF_REACH: [&str; 3] = ["LettersTurnedAway", "messages_malformed", "disks_trusted"];
 

@@ -3,6 +3,7 @@
 //! It keeps to the limits under which the promises hold: in each group, at most one replica at
 //! a time has a disk that lost what it had synced, until that replica is ready again. And no two
 //! clocks stand still within 15 seconds of each other.
+//! History rots on any replica at any time, though only where both others have a sound copy.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -49,6 +50,10 @@ pub enum Fault {
     Freeze,
     /// The same for a witness. The other two must agree meanwhile, so few faults go with this.
     FreezeWitness,
+    /// Damage under running nodes, on a whole group at once.
+    Rot,
+    /// Entries are lost from the middle of a log.
+    LogGap,
 }
 
 impl Fault {
@@ -142,6 +147,8 @@ impl Storm {
                 self.crash(&crowd, span, world);
             }
             Fault::BadDisk => self.spoil_disk(victim, span, world),
+            Fault::Rot => self.rot(victim, world),
+            Fault::LogGap => self.make_gap(victim, span, world),
             Fault::Pause => world.pause(victim, span),
             Fault::Freeze if victim.controller().is_none() => world.pause(victim, span),
             Fault::Freeze => self.freeze(victim, span, world),
@@ -227,11 +234,41 @@ impl Storm {
         }
     }
 
-    fn spoil_disk(&mut self, victim: NodeId, span: Duration, world: &mut World) {
+    fn rot(&mut self, member: NodeId, world: &mut World) {
+        let group = (0..REPLICAS).map(|replica| member.sibling(replica));
+        let shared = group.clone().map(|node| world.archived(node)).min().unwrap_or(0);
+        for node in group {
+            // Each place rots on one seat only, so that no old disk brings the same damage back.
+            let places: Vec<_> = (usize::from(node.replica())..shared).step_by(3).collect();
+            // Votes and appends need the newest.
+            let newest = &places[places.len().saturating_sub(self.random.pick(&[3, 20, 1_000]))..];
+            for _ in 0..self.random.pick(&[0, 1, 4]).min(newest.len()) {
+                world.rot_history(node, self.random.pick(newest), self.random.random_bool(0.3));
+            }
+            if self.random.random_bool(0.3) {
+                world.rot_log(node);
+            }
+        }
+    }
+
+    fn make_gap(&mut self, victim: NodeId, span: Duration, world: &mut World) {
+        let liar = self.stop_liar(victim, span, world);
+        let last = world.log(liar).entries.last().map_or(0, |entry| entry.position.index);
+        let end = last.saturating_sub(self.random.pick(&[0, 0, 1, 5, 50]));
+        world.lose_entries(liar, end.saturating_sub(self.random.pick(&[1, 3, 100]))..end);
+    }
+
+    /// Stops the one replica in the group of `victim` whose disk may lose what it had synced.
+    fn stop_liar(&mut self, victim: NodeId, span: Duration, world: &mut World) -> NodeId {
         self.liars.retain(|_, liar| !world.status(*liar).is_some_and(|s| s.consensus.ready));
         let liar = *self.liars.entry(victim.controller()).or_insert(victim);
         let span = self.random.pick(&[span, ms(1)]);
         self.crash(&[liar], span, world);
+        liar
+    }
+
+    fn spoil_disk(&mut self, victim: NodeId, span: Duration, world: &mut World) {
+        let liar = self.stop_liar(victim, span, world);
         let backup = self.random.pick(&self.backups[&liar]);
         let disk = &mut world.machine_mut(liar).disk;
         let length = disk.log.entries.len();

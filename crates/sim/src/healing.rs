@@ -55,6 +55,7 @@ fn out_of_service(world: &World, status: &Status) -> Option<&'static str> {
         (!status.ready, "is not ready"),
         (status.leader.is_none(), "has no leader"),
         (world.unanswered(status.node) > 0, "has not answered every request"),
+        (!status.disk.repairs.is_empty(), "has not repaired its disk"),
         (status.pending > 0, "still has holds"),
         (world.knows_of_a_bar(status.node), "still turns work away"),
     ])

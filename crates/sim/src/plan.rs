@@ -52,6 +52,9 @@ pub struct Plan {
 impl Plan {
     pub fn draw(seed: u64) -> Self {
         let mut plan = Self::draw_any(seed);
+        if matches!(seed % 7, 3 | 6) {
+            plan.faults.extend([Fault::Rot, Fault::LogGap]);
+        }
         if seed % 40 == 9 {
             // Witnesses agree to within a far trip only if that takes some time.
             plan.link_delay = plan.link_delay.max(ms(1));

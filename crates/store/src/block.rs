@@ -3,17 +3,17 @@
 //! A block is a stretch of whole frames. It is the unit of writing and of copying to a peer, and
 //! its summary lets a scan for a range of identifiers pass over it unread.
 
-use std::cmp::Ordering;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use hopwire_model::{HistoryId, StoreError, StoreResult};
+use hopwire_model::{Damage, HistoryId, Part, StoreError, StoreResult};
 use serde::{Deserialize, Serialize};
 
-use crate::fault::{At, damaged};
+use crate::fault::{At, Within, damaged};
 use crate::frame;
 
 /// Room for the longest encoding of a summary, so that the n-th is found by multiplying.
@@ -28,7 +28,7 @@ pub(crate) struct Prefix {
 }
 
 impl Prefix {
-    fn followed_by(self, data: &[u8]) -> Self {
+    pub fn followed_by(self, data: &[u8]) -> Self {
         let mut checksum = crc32fast::Hasher::new_with_initial(self.checksum);
         checksum.update(data);
         Self { bytes: self.bytes.saturating_add(data.len() as u64), checksum: checksum.finalize() }
@@ -48,6 +48,11 @@ pub(crate) struct Summary {
 }
 
 impl Summary {
+    pub fn spanning(start: Prefix, end: Prefix, (lowest, highest): (HistoryId, HistoryId)) -> Self {
+        let length = (end.bytes - start.bytes) as u32;
+        Self { start, length, checksum: end.checksum, lowest, highest }
+    }
+
     pub fn end(&self) -> Prefix {
         let bytes = self.start.bytes.saturating_add(self.length.into());
         Prefix { bytes, checksum: self.checksum }
@@ -66,9 +71,8 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    pub fn new(start: Prefix, data: Bytes, (lowest, highest): (HistoryId, HistoryId)) -> Self {
-        let (length, checksum) = (data.len() as u32, start.followed_by(&data).checksum);
-        Self { summary: Summary { start, length, checksum, lowest, highest }, data }
+    pub fn new(start: Prefix, data: Bytes, ids: (HistoryId, HistoryId)) -> Self {
+        Self { summary: Summary::spanning(start, start.followed_by(&data), ids), data }
     }
 
     pub fn start(&self) -> u64 {
@@ -102,60 +106,88 @@ pub(crate) struct BlockFiles {
     pub history_path: PathBuf,
     summaries: File,
     summaries_path: PathBuf,
+    summaries_rewritten: AtomicU64,
 }
 
 impl BlockFiles {
-    pub fn create(dir: &Path) -> StoreResult<Self> {
-        Self::with(dir, true)
-    }
-
-    /// Opens the files, and cuts off what was written after `extent`.
-    pub fn open(dir: &Path, extent: Extent) -> StoreResult<Self> {
-        let files = Self::with(dir, false)?;
-        cut(&files.history, &files.history_path, extent.end.bytes)?;
-        cut(&files.summaries, &files.summaries_path, extent.blocks.saturating_mul(SUMMARY_BYTES))?;
-        Ok(files)
-    }
-
-    fn with(dir: &Path, create: bool) -> StoreResult<Self> {
-        let open = |path| File::options().read(true).write(true).create_new(create).open(path);
+    /// Opens the files, or makes them, and cuts off what was written after `extent`.
+    pub fn open(dir: &Path, extent: Extent, found: &mut Vec<Damage>) -> StoreResult<Self> {
         let (history_path, summaries_path) = (dir.join("history"), dir.join("blocks"));
-        let history = open(&history_path).at(&history_path)?;
-        let summaries = open(&summaries_path).at(&summaries_path)?;
-        Ok(Self { history, history_path, summaries, summaries_path })
+        // Each block holds a byte at least.
+        if extent.blocks > extent.end.bytes.min(u64::MAX / SUMMARY_BYTES) {
+            return Err(damaged(&summaries_path, "the manifest counts impossibly many"));
+        }
+        let mut open = |path: &Path, length: u64, part: fn(u64) -> Part| {
+            let mut options = File::options();
+            let file = options.read(true).write(true).create(true).open(path).at(path)?;
+            let present = file.metadata().at(path)?.len();
+            if present < length {
+                let what = format!("{}: it ends at byte {present} of {length}", path.display());
+                found.push(Damage { part: part(present), what });
+            }
+            // ext4 writes out the whole of a file that was once cut to nothing, when it is closed.
+            if present > length {
+                file.set_len(length).at(path)?;
+            }
+            StoreResult::Ok(file)
+        };
+        let row = |offset| Part::Summary(offset / SUMMARY_BYTES);
+        Ok(Self {
+            history: open(&history_path, extent.end.bytes, Part::History)?,
+            summaries: open(&summaries_path, extent.blocks * SUMMARY_BYTES, row)?,
+            history_path,
+            summaries_path,
+            summaries_rewritten: AtomicU64::new(0),
+        })
     }
 
     /// Writes the block that follows `extent`, and moves `extent` past it.
     pub fn append(&self, extent: &mut Extent, block: &Block) -> StoreResult<()> {
-        self.write(block)?;
+        self.write(block.start(), &block.data)?;
         self.summarise(extent, block.summary)
     }
 
     /// Each byte is written once. An import and the replica itself may both come to the same
     /// place, and the second must then agree with the first.
-    pub fn write(&self, block: &Block) -> StoreResult<()> {
-        let path = &self.history_path;
-        let present = self.history.metadata().at(path)?.len().clamp(block.start(), block.end());
-        let (repeated, fresh) = block.data.split_at((present - block.start()) as usize);
-        let mut found = vec![0; repeated.len()];
-        self.read_at(&mut found, block.start())?;
-        if found != repeated {
-            return Err(damaged(path, format!("it differs from a peer's after {}", block.start())));
+    pub fn write(&self, start: u64, data: &[u8]) -> StoreResult<()> {
+        let (path, end) = (&self.history_path, start + data.len() as u64);
+        let present = self.history.metadata().at(path)?.len().clamp(start, end);
+        let (repeated, fresh) = data.split_at((present - start) as usize);
+        if self.read_what_is_there(start..present) != repeated {
+            return Err(damaged(path, format!("it differs from a peer's after {start}")));
         }
-        self.history.write_all_at(fresh, present).at(path)
+        self.overwrite(fresh, present)
+    }
+
+    pub fn overwrite(&self, data: &[u8], offset: u64) -> StoreResult<()> {
+        self.history.write_all_at(data, offset).at(&self.history_path)
     }
 
     /// Lists the block that follows `extent`, which has been written, and moves `extent` past it.
     pub fn summarise(&self, extent: &mut Extent, summary: Summary) -> StoreResult<()> {
         assert_eq!(summary.start, extent.end, "blocks are listed in order");
-        let mut row = Vec::new();
-        frame::put(&summary, extent.blocks, &mut row);
-        assert!(row.len() <= SUMMARY_BYTES as usize);
-        row.resize(SUMMARY_BYTES as usize, 0);
-        let row_start = extent.blocks * SUMMARY_BYTES;
-        self.summaries.write_all_at(&row, row_start).at(&self.summaries_path)?;
+        self.write_summary(extent.blocks, summary)?;
         *extent = Extent { blocks: extent.blocks + 1, end: summary.end() };
         Ok(())
+    }
+
+    /// In place of one that was lost, whose block may have ended elsewhere.
+    pub fn rewrite_summary(&self, number: u64, summary: Summary) -> StoreResult<()> {
+        self.summaries_rewritten.fetch_add(1, Ordering::SeqCst);
+        self.write_summary(number, summary)
+    }
+
+    /// Whatever was worked out from summaries is void once this has changed.
+    pub fn summaries_rewritten(&self) -> u64 {
+        self.summaries_rewritten.load(Ordering::SeqCst)
+    }
+
+    fn write_summary(&self, number: u64, summary: Summary) -> StoreResult<()> {
+        let mut row = Vec::new();
+        frame::put(&summary, number, &mut row);
+        assert!(row.len() <= SUMMARY_BYTES as usize);
+        row.resize(SUMMARY_BYTES as usize, 0);
+        self.summaries.write_all_at(&row, number * SUMMARY_BYTES).at(&self.summaries_path)
     }
 
     pub fn sync(&self) -> StoreResult<()> {
@@ -169,25 +201,29 @@ impl BlockFiles {
 
     pub fn summaries(&self, numbers: Range<u64>) -> StoreResult<Vec<Summary>> {
         let path = &self.summaries_path;
-        let mut rows = vec![0; ((numbers.end - numbers.start) * SUMMARY_BYTES) as usize];
-        self.summaries.read_exact_at(&mut rows, numbers.start * SUMMARY_BYTES).at(path)?;
-        let decode = |(number, row)| {
-            frame::get(row, number).ok_or_else(|| damaged(path, format!("bad summary {number}")))
+        let range = numbers.start * SUMMARY_BYTES..numbers.end * SUMMARY_BYTES;
+        let bytes = read_what_is_there(&self.summaries, range);
+        let mut rows = bytes.chunks(SUMMARY_BYTES as usize);
+        let decode = |number| {
+            let summary = rows.next().and_then(|row| frame::get(row, number));
+            let bad = || damaged(path, format!("bad summary {number}"));
+            summary.ok_or_else(bad).within(Part::Summary(number))
         };
-        numbers.zip(rows.chunks(SUMMARY_BYTES as usize)).map(decode).collect()
+        numbers.map(decode).collect()
     }
 
-    /// The number of the block that holds byte `offset`, or of the last if none does.
-    pub fn block_holding(&self, offset: u64, extent: Extent) -> StoreResult<u64> {
+    /// The number of the block that holds byte `offset`, or of the last if none does. If that
+    /// block's summary is damaged, it is the nearest before it whose summary is not, or the first.
+    pub fn block_holding(&self, offset: u64, extent: Extent) -> u64 {
         let (mut low, mut high) = (0, extent.blocks);
         while high - low > 1 {
             let middle = low.midpoint(high);
-            match self.summary(middle)?.start.bytes <= offset {
-                true => low = middle,
-                false => high = middle,
+            match (middle..high).find_map(|number| Some((number, self.summary(number).ok()?))) {
+                Some((number, summary)) if summary.start.bytes <= offset => low = number,
+                _ => high = middle,
             }
         }
-        Ok(low)
+        low
     }
 
     pub fn block(&self, summary: Summary) -> StoreResult<Block> {
@@ -195,28 +231,40 @@ impl BlockFiles {
         self.read_at(&mut data, summary.start.bytes)?;
         let block = Block { summary, data: data.into() };
         if !block.is_intact() {
-            return Err(damaged(&self.history_path, format!("bad block at {}", block.start())));
+            let bad = damaged(&self.history_path, format!("bad block at byte {}", block.start()));
+            return Err(bad).within(Part::History(block.start()));
         }
         Ok(block)
     }
 
     pub fn bad_frame(&self, offset: u64) -> StoreError {
-        damaged(&self.history_path, format_args!("bad frame at byte {offset}"))
+        let what = format!("{}: bad frame at byte {offset}", self.history_path.display());
+        StoreError::damaged(Part::History(offset), what)
     }
 
     /// Unchecked bytes of the history file.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> StoreResult<()> {
-        self.history.read_exact_at(bytes, offset).at(&self.history_path)
+        self.history
+            .read_exact_at(bytes, offset)
+            .at(&self.history_path)
+            .within(Part::History(offset))
+    }
+
+    /// The same, as far as they can be read.
+    pub fn read_what_is_there(&self, range: Range<u64>) -> Vec<u8> {
+        read_what_is_there(&self.history, range)
     }
 }
 
-fn cut(file: &File, path: &Path, length: u64) -> StoreResult<()> {
-    match file.metadata().at(path)?.len().cmp(&length) {
-        Ordering::Less => Err(damaged(path, "it is shorter than the last checkpoint left it")),
-        // ext4 writes out the whole of a file that was once cut to nothing, when it is closed.
-        Ordering::Equal => Ok(()),
-        Ordering::Greater => file.set_len(length).at(path),
+fn read_what_is_there(file: &File, range: Range<u64>) -> Vec<u8> {
+    let (mut bytes, mut filled) = (vec![0; range.end.saturating_sub(range.start) as usize], 0);
+    while filled < bytes.len()
+        && let Ok(read @ 1..) = file.read_at(&mut bytes[filled..], range.start + filled as u64)
+    {
+        filled += read;
     }
+    bytes.truncate(filled);
+    bytes
 }
 
 #[cfg(test)]
@@ -226,8 +274,8 @@ mod tests {
     #[test]
     fn an_impossible_number_of_blocks_is_damage() {
         let dir = tempfile::tempdir().unwrap();
-        BlockFiles::create(dir.path()).unwrap();
-        let opened = BlockFiles::open(dir.path(), Extent { blocks: 1 << 58, ..Extent::default() });
+        let extent = Extent { blocks: 1 << 58, ..Extent::default() };
+        let opened = BlockFiles::open(dir.path(), extent, &mut Vec::new());
         assert!(matches!(opened, Err(StoreError::Damaged(_))));
     }
 }

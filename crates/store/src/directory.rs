@@ -1,14 +1,17 @@
-//! Opening a data directory, and setting a damaged one aside.
+//! Opening a data directory, whatever has happened to it.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_model::{Checkpoint, SavedLog, StoreError, StoreResult};
+use hopwire_model::{Checkpoint, Damage, SavedLog, StoreError, StoreResult};
+use tracing::error;
 
 use crate::fault::At;
+use crate::index::Shelf;
 use crate::manifest::Manifest;
 use crate::{FileStore, Log};
 
@@ -24,6 +27,8 @@ pub struct Options {
     pub block_bytes: usize,
     /// It will never be opened again, so checkpoints only free memory, and histories are not synced.
     pub is_scratch: bool,
+    /// How fast to read everything in the background, looking for damage, if at all.
+    pub scrub_bytes_per_second: Option<NonZeroU64>,
 }
 
 impl Default for Options {
@@ -34,6 +39,7 @@ impl Default for Options {
             log_segment_bytes: 8 << 20,
             block_bytes: 512 << 10,
             is_scratch: false,
+            scrub_bytes_per_second: None,
         }
     }
 }
@@ -51,8 +57,8 @@ pub struct Opened {
 pub enum OpenError {
     #[error("another node is using {0}; stop it, or give this one a data directory of its own")]
     InUse(PathBuf),
-    #[error("stored data is damaged ({0}); the replica must be repaired from its peers")]
-    Damaged(String),
+    #[error("stored data is damaged ({0})")]
+    Damaged(Damage),
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
     Failed(String),
     #[error("{}", StoreError::OtherVersion(.0.clone()))]
@@ -69,7 +75,8 @@ impl From<StoreError> for OpenError {
     }
 }
 
-/// Locks `dir` and reads it. A missing or empty directory is an empty disk.
+/// Locks `dir` and reads it. A missing or empty directory is an empty disk. Damage is listed
+/// in the store's health, and all that is sound is kept.
 pub fn open(dir: &Path, options: Options) -> Result<Opened, OpenError> {
     fs::create_dir_all(dir).at(dir)?;
     let lock = Arc::new(lock(dir).at(dir)?.ok_or_else(|| OpenError::InUse(dir.into()))?);
@@ -80,11 +87,25 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened, OpenError> {
     // A process that died may have left renames that only the page cache knows of.
     sync_directory(dir)?;
     sync_directory(&data)?;
-    let manifest = Manifest::load(&data)?;
+    let mut found = Vec::new();
+    let manifest = Manifest::load(&data, &mut found)?.map_or_else(|| begin_again(&data), Ok)?;
     let checkpoint = manifest.checkpoint.clone();
-    let (log, saved_log) = Log::open(data.join("log"), options.log_segment_bytes, lock.clone())?;
-    let store = FileStore::open(data, manifest, &options, lock)?;
+    let (log, saved_log) =
+        Log::open(data.join("log"), options.log_segment_bytes, lock.clone(), &mut found)?;
+    let store = FileStore::open(data, manifest, &options, log.segments(), lock, found)?;
     Ok(Opened { log, saved_log, store, checkpoint })
+}
+
+/// Without a manifest nothing says how much of the archive counts. The log is kept, and consensus
+/// fetches the checkpoint that it continues.
+fn begin_again(data: &Path) -> StoreResult<Manifest> {
+    let (archive, aside) = (Shelf::directory(data), data.join("archive.lost"));
+    error!(kept_in = %aside.display(), "both manifests are lost; the archive will be fetched again");
+    if archive.try_exists().at(&archive)? {
+        create_afresh(&aside)?;
+        fs::rename(&archive, &aside).at(&aside)?;
+    }
+    FileStore::create(data).map(|()| Manifest::default())
 }
 
 /// Moves the data in `dir` aside, where an operator can still look at it, leaving an empty disk.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_model::{Checkpoint, Chunk, StoreError, StoreResult};
+use hopwire_model::{Checkpoint, Chunk, Part, StoreError, StoreResult};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, BlockFiles, Prefix};
@@ -31,8 +31,9 @@ pub(crate) struct Ending {
 
 impl Piece {
     pub fn from_chunk(number: u64, chunk: &Chunk) -> StoreResult<Self> {
-        frame::get(&chunk.data, number)
-            .ok_or_else(|| StoreError::Damaged(format!("bad chunk {number} from a peer")))
+        frame::get(&chunk.data, number).ok_or_else(|| {
+            StoreError::damaged(Part::Other, format!("bad chunk {number} from a peer"))
+        })
     }
 }
 
@@ -40,20 +41,22 @@ pub(crate) struct Export {
     files: Arc<BlockFiles>,
     blocks: Range<u64>,
     ending: Vec<Bytes>,
+    /// The damage that a chunk last met. It is not read again while that is being repaired.
+    pub awaits: Option<Part>,
 }
 
 impl Export {
     /// For a peer that has the first `archived` bytes. `None` if there is no checkpoint.
-    pub fn new(of: &Snapshot, archived: u64, piece_bytes: usize) -> StoreResult<Option<Self>> {
-        let Some(checkpoint) = of.manifest.checkpoint.clone() else { return Ok(None) };
+    pub fn new(of: &Snapshot, archived: u64, piece_bytes: usize) -> Option<Self> {
+        let checkpoint = of.manifest.checkpoint.clone()?;
         let extent = of.manifest.history;
         // The peer gets its own last byte again, so there is always a block to compare it with.
-        let first = of.files.block_holding(archived.saturating_sub(1), extent)?;
+        let first = of.files.block_holding(archived.saturating_sub(1), extent);
         let mut whole = Vec::new();
         frame::put(&Ending { checkpoint, history: extent.end }, 0, &mut whole);
         let whole = Bytes::from(whole);
         let ending = whole.chunks(piece_bytes).map(|piece| whole.slice_ref(piece)).collect();
-        Ok(Some(Self { files: of.files.clone(), blocks: first..extent.blocks, ending }))
+        Some(Self { files: of.files.clone(), blocks: first..extent.blocks, ending, awaits: None })
     }
 
     pub fn chunk(&self, number: u64) -> StoreResult<Option<Chunk>> {

@@ -1,14 +1,36 @@
-//! Tells a disk that fails from data that is damaged. The first stops a replica; the second has
-//! it repaired from its peers.
+//! Tells a disk that fails from data that is damaged. The first stops a replica; the second is
+//! repaired.
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use hopwire_model::{StoreError, StoreResult};
+use hopwire_model::{Part, StoreError, StoreResult};
 
 pub(crate) fn damaged(path: &Path, what: impl Display) -> StoreError {
-    StoreError::Damaged(format!("{}: {what}", path.display()))
+    StoreError::damaged(Part::Other, format!("{}: {what}", path.display()))
+}
+
+/// Says which part to repair, if the error is damage.
+pub(crate) trait Within {
+    fn within(self, part: Part) -> Self;
+}
+
+impl<T> Within for StoreResult<T> {
+    fn within(mut self, part: Part) -> Self {
+        if let Err(StoreError::Damaged(damage)) = &mut self {
+            damage.part = part;
+        }
+        self
+    }
+}
+
+/// Deletes a file, which damage may have deleted already.
+pub(crate) fn delete(path: &Path) -> StoreResult<()> {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.at(path),
+    }
 }
 
 /// Names the file that an error came from, and sorts the error.

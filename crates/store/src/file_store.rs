@@ -1,28 +1,30 @@
 //! The archive as the replica's thread uses it. Calls here only read files and fill memory; the
 //! saver does the writing.
 
+mod repairs;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hopwire_model::{
-    Archive, Change, Checkpoint, Checkpoints, Chunk, Entry, Gathering, HistoryId, LogPosition,
-    ObjectId, ReceiptKey, Record, Seq, StoreError, StoreResult, Stretch, Version,
+    Archive, Change, Checkpoint, Checkpoints, Chunk, Damage, Entry, Gathering, HistoryId,
+    LogPosition, ObjectId, Part, ReceiptKey, Record, Repairs, Seq, StoreError, StoreResult,
+    Stretch, Version,
 };
 
 use crate::Options;
-use crate::block::BlockFiles;
 use crate::chain::{self, Chain, Linked, Stored};
 use crate::changes::Changes;
-use crate::directory::sync_directory;
 use crate::export::{Export, Piece};
-use crate::fault::At;
 use crate::heads::Heads;
 use crate::history::{History, Kind};
 use crate::index::Shelf;
+use crate::log::Segments;
 use crate::manifest::Manifest;
+use crate::repair::Findings;
 use crate::saver::{Job, Report, Saver};
 use crate::saver_link::SaverLink;
 use crate::scan::{Groups, Scan};
@@ -41,6 +43,8 @@ pub struct FileStore {
     saver: SaverLink,
     /// Started by the first scan.
     scanner: Option<Scanner>,
+    findings: Findings,
+    log: Segments,
 }
 
 /// The last durable checkpoint, and all that has happened since.
@@ -106,10 +110,6 @@ impl Live {
 
 impl FileStore {
     pub(crate) fn create(data: &Path) -> StoreResult<()> {
-        let dir = Shelf::directory(data);
-        fs::create_dir(&dir).at(&dir)?;
-        BlockFiles::create(&dir)?.sync()?;
-        sync_directory(&dir)?;
         Manifest::default().save(data)
     }
 
@@ -117,21 +117,27 @@ impl FileStore {
         data: PathBuf,
         manifest: Manifest,
         options: &Options,
+        log: Segments,
         lock: Arc<File>,
+        mut found: Vec<Damage>,
     ) -> StoreResult<Self> {
         let shelf = Shelf::new(&data, options.cache_bytes / INDEX_CACHE_SHARE);
-        let snapshot = Arc::new(Snapshot::open(&shelf, manifest)?);
+        let snapshot = Arc::new(Snapshot::open(&shelf, manifest, &mut found)?);
         snapshot.delete_the_rest(&shelf)?;
-        let (from, its_options) = (snapshot.clone(), options.clone());
-        let saver = move || Saver::new(data, shelf, &from, its_options);
-        Ok(Self {
+        let (from, its_options, its_log) = (snapshot.clone(), options.clone(), log.clone());
+        let saver = move |reports| Saver::new(data, shelf, &from, its_options, its_log, reports);
+        let mut store = Self {
             options: options.clone(),
             live: Live::new(snapshot, options),
             exports: BTreeMap::new(),
             next_chunk: None,
             saver: SaverLink::start(saver, lock)?,
             scanner: None,
-        })
+            findings: Findings::default(),
+            log,
+        };
+        found.into_iter().try_for_each(|damage| store.repair(damage))?;
+        Ok(store)
     }
 
     /// Gathers a stretch on this thread, for a caller with nothing else to do.
@@ -169,6 +175,15 @@ impl FileStore {
             Report::Imported(snapshot) => {
                 self.saver.discard(mem::replace(live, Live::new(snapshot, &self.options)));
             }
+            Report::SavedAgain(snapshot) => {
+                self.saver.discard(mem::replace(&mut live.durable, snapshot));
+            }
+            Report::Found(damage) => self.repair(damage)?,
+            Report::Waiting { part, wanted, is_stuck } => {
+                self.findings.note_waiting(part, wanted, is_stuck);
+            }
+            Report::Repaired(repaired) => self.findings.note_repaired(|part| part == repaired),
+            Report::Scrubbed => self.findings.0.scrubs += 1,
             Report::Stopped(error) => return Err(error),
         }
         Ok(())
@@ -277,13 +292,22 @@ impl Checkpoints for FileStore {
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
         let position = self.checkpointed()?;
         self.end_export(peer);
-        let export = Export::new(&self.live.durable, archived, self.options.block_bytes)?;
+        let export = Export::new(&self.live.durable, archived, self.options.block_bytes);
         self.exports.extend(export.map(|export| (peer, export)));
         Ok(position)
     }
 
     fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
-        self.exports.get(&peer).map_or(Ok(None), |export| export.chunk(number))
+        let Some(export) = self.exports.get_mut(&peer) else { return Ok(None) };
+        if export.awaits.is_some_and(|part| self.findings.0.is_damaged(part)) {
+            return Ok(None);
+        }
+        let chunk = export.chunk(number);
+        export.awaits = match &chunk {
+            Err(StoreError::Damaged(damage)) => Some(damage.part),
+            _ => None,
+        };
+        Ok(self.unless_damaged(chunk)?.flatten())
     }
 
     fn end_export(&mut self, peer: u8) {
@@ -295,7 +319,10 @@ impl Checkpoints for FileStore {
         if number == 0 {
             self.saver.send(Job::StartImport)?;
         } else if self.next_chunk != Some(number) {
-            return Err(StoreError::Damaged(format!("chunk {number} came out of turn")));
+            return Err(StoreError::damaged(
+                Part::Other,
+                format!("chunk {number} came out of turn"),
+            ));
         }
         self.next_chunk = Some(number + 1);
         self.saver.send(Job::Import(piece))

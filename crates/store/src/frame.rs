@@ -31,6 +31,11 @@ pub(crate) fn body(bytes: &[u8], place: u64) -> Option<&[u8]> {
     intact.then_some(body)
 }
 
+/// The same with its header.
+pub(crate) fn whole(bytes: &[u8], place: u64) -> Option<&[u8]> {
+    body(bytes, place).map(|body| &bytes[..HEADER_BYTES + body.len()])
+}
+
 pub(crate) fn get<'a, T: Deserialize<'a>>(bytes: &'a [u8], place: u64) -> Option<T> {
     encoding::decode(body(bytes, place)?).ok()
 }
@@ -51,6 +56,6 @@ pub(crate) fn for_each(
     Ok(())
 }
 
-fn checksum(body: &[u8], place: u64) -> u32 {
+pub(crate) fn checksum(body: &[u8], place: u64) -> u32 {
     crc32fast::hash(body) ^ place as u32 ^ (place >> 32) as u32
 }

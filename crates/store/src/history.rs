@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -122,6 +123,20 @@ impl History {
         frame::body(bytes, offset).map(Vec::from).ok_or_else(|| self.bad_frame(offset))
     }
 
+    /// Unchecked bytes, as many of `range` as there are.
+    pub fn copy(&self, range: Range<u64>) -> Vec<u8> {
+        let written = self.unwritten.front().map_or(self.open_start.bytes, Block::start);
+        let mut bytes = self.files.read_what_is_there(range.start..range.end.min(written));
+        loop {
+            let offset = range.start + bytes.len() as u64;
+            let room = range.end.saturating_sub(offset) as usize;
+            match self.in_memory(offset).filter(|more| room > 0 && !more.is_empty()) {
+                Some(more) => bytes.extend(&more[..room.min(more.len())]),
+                None => return bytes,
+            }
+        }
+    }
+
     /// The value in `body`, or as much of its beginning as `T` describes.
     pub fn decode<'a, T: Deserialize<'a>>(
         &self,
@@ -173,7 +188,7 @@ mod tests {
     #[test]
     fn a_summary_spans_the_identifiers_of_its_own_block_in_whatever_order_they_came() {
         let dir = tempfile::tempdir().unwrap();
-        let files = Arc::new(BlockFiles::create(dir.path()).unwrap());
+        let files = Arc::new(BlockFiles::open(dir.path(), Extent::default(), &mut vec![]).unwrap());
         let mut extent = Extent::default();
         let mut history = History::new(files.clone(), extent, 100);
         for times in [[5, 9, 2, 4], [7, 6, 8, 7]] {

@@ -6,22 +6,20 @@
 
 use std::sync::Arc;
 
-use hopwire_model::encoding::decode_prefix;
-use hopwire_model::{Call, Checkpoint, HistoryId, ObjectId, StoreError, StoreResult};
+use hopwire_model::{Checkpoint, StoreError, StoreResult};
 
 use crate::block::{Block, BlockFiles, Extent, Prefix, Summary};
 use crate::changes::Changes;
 use crate::export::{Ending, Piece};
 use crate::fault::damaged;
 use crate::frame;
-use crate::history::Kind;
-use crate::index::{Indexes, KEY_BYTES, RunNumbers};
+use crate::index::{Indexes, RunNumbers};
 
 /// Bounds the memory for what is not yet indexed, and the last sync, which the replica waits for.
-const BLOCKS_PER_RUN: usize = 32;
+pub(crate) const BLOCKS_PER_RUN: usize = 32;
 /// Runs are merged while the saver is idle, and on a fast link it never is. Each is an open file,
 /// and a filter to be asked at every miss.
-const RUNS_MAX: usize = 64;
+pub(crate) const RUNS_MAX: usize = 64;
 
 pub(crate) struct Import {
     files: Arc<BlockFiles>,
@@ -79,9 +77,11 @@ impl Import {
         if block.prefix_of(self.own.bytes).is_some_and(|theirs| theirs != self.own) {
             return Err(self.refusal("it is not the beginning of a peer's"));
         }
-        frame::for_each(start.bytes, &block.data, |at, body| note(&mut self.unindexed, at, body))
-            .map_err(|offset| self.files.bad_frame(offset))?;
-        self.files.write(block)?;
+        let noted = self.unindexed.note_block(block);
+        noted.map_err(|_| self.refusal("a peer sent a block that cannot be read"))?;
+        // What the checkpoint has was compared by its checksum, and may have been damaged since.
+        let from = self.own.bytes.clamp(block.start(), block.end());
+        self.files.write(from, &block.data[(from - block.start()) as usize..])?;
         self.summaries.push(block.summary);
         if self.summaries.len().is_multiple_of(BLOCKS_PER_RUN) {
             self.files.sync()?;
@@ -97,34 +97,20 @@ impl Import {
     }
 }
 
-/// `None` if `body` is neither an entry nor a record that can be indexed.
-fn note(changes: &mut Changes, offset: u64, body: &[u8]) -> Option<()> {
-    match decode_prefix(body).ok()? {
-        (Kind::Entry, rest) => {
-            let (object, _) = decode_prefix::<ObjectId>(rest).ok()?;
-            KEY_BYTES
-                .contains(&object.as_str().len())
-                .then(|| changes.appended.push(&object, offset))?;
-        }
-        (Kind::Record, rest) => {
-            let ((id, call), _) = decode_prefix::<(HistoryId, Call)>(rest).ok()?;
-            changes.note_record(call.receipt_key(), id, offset);
-        }
-    }
-    Some(())
-}
-
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
+    use hopwire_model::HistoryId;
+
     use super::*;
+    use crate::history::Kind;
     use crate::index::Shelf;
 
     /// Gives an empty replica its first block, and indexes it.
     fn take(block: Block) -> StoreResult<()> {
         let dir = tempfile::tempdir().unwrap();
-        let files = Arc::new(BlockFiles::create(dir.path()).unwrap());
+        let files = Arc::new(BlockFiles::open(dir.path(), Extent::default(), &mut vec![]).unwrap());
         let (shelf, numbers) = (Shelf::new(dir.path(), 0), &mut RunNumbers(0));
         std::fs::create_dir(&shelf.dir).unwrap();
         let indexes = Indexes::new(Default::default(), &shelf, Duration::MAX);

@@ -5,15 +5,19 @@
 //! data/
 //!   log/N-SALT          segments of the Raft log, the only thing synced before an answer
 //!   manifest            the last checkpoint: what counts of the files below
+//!   manifest.copy       the same again
 //!   archive/
 //!     history           every entry and record, append-only, and the same on every replica
 //!     blocks            a summary of each stretch of `history`
 //!     run-N             immutable pieces of the two indexes
-//! damaged-N/            a former `data`, set aside
+//!   archive.lost/       a former `archive`, whose manifests were both lost
+//! damaged-N/            a former `data`, set aside because nothing said whose it was
 //! ```
 //!
 //! Replacing the manifest is the archive's one commit point. Whatever it does not name is cut off
 //! or deleted at the next start, and the log brings the archive forward again.
+//!
+//! Damage costs only what is damaged, and the store stays in use meanwhile: see `repair`.
 
 mod appended;
 mod block;
@@ -30,10 +34,12 @@ mod import;
 mod index;
 mod log;
 mod manifest;
+mod repair;
 mod saver;
 mod saver_link;
 mod scan;
 mod scanner;
+mod sealed;
 mod snapshot;
 
 pub use directory::{OpenError, Opened, Options, open, quarantine};

@@ -1,20 +1,27 @@
-//! The store's one thread. It does every write to the archive, in the order asked, and merges
-//! runs when it has nothing else to do. Its first error is its last act.
+//! The store's one thread. It does every write to the archive, in the order asked, and merges,
+//! scrubs and repairs when it has nothing else to do. A job's error is its last act.
+
+mod repairing;
 
 use std::any::Any;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::time::Instant;
 
-use hopwire_model::{Checkpoint, StoreError, StoreResult, Time};
+use hopwire_model::{Checkpoint, Damage, Part, StoreError, StoreResult, Time};
 
+use self::repairing::UnderWay;
 use crate::Options;
 use crate::block::{Block, BlockFiles, Extent};
 use crate::changes::Changes;
 use crate::export::Piece;
 use crate::import::Import;
 use crate::index::{Indexes, RunNumbers, Shelf};
+use crate::log::Segments;
 use crate::manifest::Manifest;
+use crate::repair::{PeerCopy, Scrubber};
 use crate::snapshot::Snapshot;
 
 pub(crate) enum Job {
@@ -23,6 +30,8 @@ pub(crate) enum Job {
     StartImport,
     Import(Piece),
     FinishImport,
+    Repair(Part),
+    Copy(PeerCopy),
     /// Closing a deleted file, or freeing a large table, takes too long for the replica's thread.
     Drop(Box<dyn Any + Send>),
 }
@@ -32,6 +41,16 @@ pub(crate) enum Report {
     Written(u64),
     Checkpointed(Arc<Snapshot>),
     Imported(Arc<Snapshot>),
+    /// The same checkpoint, perhaps with other runs.
+    SavedAgain(Arc<Snapshot>),
+    Found(Damage),
+    Waiting {
+        part: Part,
+        wanted: Option<Range<u64>>,
+        is_stuck: bool,
+    },
+    Repaired(Part),
+    Scrubbed,
     Stopped(StoreError),
 }
 
@@ -46,12 +65,28 @@ pub(crate) struct Saver {
     newest_record: Time,
     numbers: RunNumbers,
     import: Option<Import>,
+    /// As last saved.
+    manifest: Manifest,
+    repairs: UnderWay,
+    scrubber: Option<Scrubber>,
+    reports: Sender<Report>,
 }
 
 impl Saver {
-    pub fn new(data: PathBuf, shelf: Shelf, from: &Snapshot, options: Options) -> Self {
+    pub fn new(
+        data: PathBuf,
+        shelf: Shelf,
+        from: &Snapshot,
+        options: Options,
+        log: Segments,
+        reports: Sender<Report>,
+    ) -> Self {
         let indexes = [from.heads.clone(), from.receipts.clone()];
         Self {
+            scrubber: options.scrub_bytes_per_second.map(|rate| Scrubber::new(rate, &data, log)),
+            manifest: from.manifest.clone(),
+            repairs: UnderWay::default(),
+            reports,
             data,
             indexes: Indexes::new(indexes, &shelf, options.receipt_retention),
             newest_record: from.manifest.newest_record,
@@ -65,29 +100,38 @@ impl Saver {
         }
     }
 
-    pub fn run(mut self, jobs: &Receiver<Job>, reports: &Sender<Report>) {
-        // A store that is gone has no use for reports.
-        let report = |report| drop(reports.send(report));
-        if let Err(error) = self.serve(jobs, report) {
-            report(Report::Stopped(error));
+    pub fn run(mut self, jobs: &Receiver<Job>) {
+        if let Err(error) = self.serve(jobs) {
+            self.report(Report::Stopped(error));
         }
     }
 
-    fn serve(&mut self, jobs: &Receiver<Job>, report: impl Fn(Report)) -> StoreResult<()> {
-        while let Some(job) = self.merge_until_next(jobs)? {
+    fn report(&self, report: Report) {
+        // A store that is gone has no use for reports.
+        drop(self.reports.send(report));
+    }
+
+    fn serve(&mut self, jobs: &Receiver<Job>) -> StoreResult<()> {
+        while let Some(job) = self.work_until_next(jobs)? {
             match job {
                 Job::Write(block) => {
                     self.files.append(&mut self.written, &block)?;
-                    report(Report::Written(self.written.end.bytes));
+                    self.report(Report::Written(self.written.end.bytes));
                 }
                 Job::Checkpoint(checkpoint, changes) => {
-                    report(Report::Checkpointed(Arc::new(self.checkpoint(checkpoint, &changes)?)));
+                    let snapshot = self.checkpoint(checkpoint, &changes)?;
+                    self.report(Report::Checkpointed(Arc::new(snapshot)));
                 }
                 Job::StartImport => self.start_import()?,
                 Job::Import(piece) => {
                     self.import.as_mut().expect(IMPORTING).take(piece, &mut self.numbers)?;
                 }
-                Job::FinishImport => report(Report::Imported(Arc::new(self.finish_import()?))),
+                Job::FinishImport => {
+                    let snapshot = self.finish_import()?;
+                    self.report(Report::Imported(Arc::new(snapshot)));
+                }
+                Job::Repair(part) => self.begin_repair(part)?,
+                Job::Copy(copy) => self.take_copy(&copy),
                 Job::Drop(garbage) => drop(garbage),
             }
         }
@@ -95,20 +139,31 @@ impl Saver {
     }
 
     /// The next job, or `None` once the store is gone.
-    fn merge_until_next(&mut self, jobs: &Receiver<Job>) -> StoreResult<Option<Job>> {
+    fn work_until_next(&mut self, jobs: &Receiver<Job>) -> StoreResult<Option<Job>> {
         loop {
             match jobs.try_recv() {
                 Err(TryRecvError::Empty) => {}
                 received => return Ok(received.ok()),
             }
-            let mut has_merged = self.indexes.merge_a_little(&mut self.numbers)?;
-            if let Some(import) = &mut self.import {
-                has_merged |= import.indexes.merge_a_little(&mut self.numbers)?;
+            self.scrub_if_due()?;
+            if self.repair_a_little()? | self.merge_a_little()? {
+                continue;
             }
-            if !has_merged {
-                return Ok(jobs.recv().ok());
+            let Some(scrubber) = &self.scrubber else { return Ok(jobs.recv().ok()) };
+            match jobs.recv_timeout(scrubber.due.saturating_duration_since(Instant::now())) {
+                Err(RecvTimeoutError::Timeout) => {}
+                received => return Ok(received.ok()),
             }
         }
+    }
+
+    fn merge_a_little(&mut self) -> StoreResult<bool> {
+        let merged = self.indexes.merge_a_little(&mut self.numbers);
+        let mut has_merged = self.unless_damaged(merged)?.unwrap_or(true);
+        if let Some(import) = &mut self.import {
+            has_merged |= import.indexes.merge_a_little(&mut self.numbers)?;
+        }
+        Ok(has_merged)
     }
 
     fn checkpoint(&mut self, checkpoint: Checkpoint, changes: &Changes) -> StoreResult<Snapshot> {
@@ -118,18 +173,23 @@ impl Saver {
             self.files.sync()?;
         }
         self.synced = self.written;
-        let (heads, receipts) =
-            (self.indexes.heads.index.clone(), self.indexes.receipts.index.clone());
-        let manifest = Manifest {
+        self.save(Manifest {
             checkpoint: Some(checkpoint),
             history: self.synced,
             newest_record: self.newest_record,
-            heads: heads.describe(),
-            receipts: receipts.describe(),
-            next_run: self.numbers.0,
-        };
+            ..Manifest::default()
+        })
+    }
+
+    /// Completes `manifest` with the runs as they are now, and makes it durable.
+    fn save(&mut self, mut manifest: Manifest) -> StoreResult<Snapshot> {
+        let (heads, receipts) =
+            (self.indexes.heads.index.clone(), self.indexes.receipts.index.clone());
+        (manifest.heads, manifest.receipts) = (heads.describe(), receipts.describe());
+        manifest.next_run = self.numbers.0;
         manifest.save(&self.data)?;
         self.indexes.delete_retired()?;
+        self.manifest = manifest.clone();
         Ok(Snapshot { manifest, files: self.files.clone(), heads, receipts })
     }
 

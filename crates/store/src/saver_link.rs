@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 
 use hopwire_model::{StoreError, StoreResult};
@@ -27,14 +27,14 @@ pub(crate) struct SaverLink {
 impl SaverLink {
     /// A saver cannot move between threads, so `saver` makes it on its own.
     pub fn start(
-        saver: impl FnOnce() -> Saver + Send + 'static,
+        saver: impl FnOnce(Sender<Report>) -> Saver + Send + 'static,
         lock: Arc<File>,
     ) -> StoreResult<Self> {
         let (jobs, their_jobs) = mpsc::sync_channel(JOBS_MAX);
         let (their_reports, reports) = mpsc::channel();
         let thread = thread::Builder::new()
             .name("saver".into())
-            .spawn(move || saver().run(&their_jobs, &their_reports))
+            .spawn(move || saver(their_reports).run(&their_jobs))
             .map_err(|error| StoreError::Failed(format!("no thread to write with: {error}")))?;
         Ok(Self {
             jobs,

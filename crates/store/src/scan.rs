@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopwire_model::encoding::decode_prefix;
-use hopwire_model::{Gathering, HistoryId, Seq, StoreResult, Stretch};
+use hopwire_model::{Gathering, HistoryId, Part, Seq, StoreError, StoreResult, Stretch};
 
 use crate::block::BlockFiles;
 use crate::chain::Links;
@@ -34,6 +34,7 @@ pub(crate) struct Scan {
 #[derive(Default)]
 pub(crate) struct Groups {
     spans: Vec<Span>,
+    summaries_rewritten: u64,
 }
 
 impl Scan {
@@ -45,6 +46,10 @@ impl Scan {
     }
 
     pub fn run(mut self, groups: &mut Groups) -> StoreResult<Stretch> {
+        let summaries_rewritten = self.files.summaries_rewritten();
+        if groups.summaries_rewritten != summaries_rewritten {
+            *groups = Groups { spans: Vec::new(), summaries_rewritten };
+        }
         groups.catch_up(&self.files, self.written_blocks)?;
         for group in 0..self.written_blocks.div_ceil(GROUP_BLOCKS) {
             if groups.spans.get(group as usize).is_none_or(|&span| self.wants(span)) {
@@ -55,6 +60,9 @@ impl Scan {
             if self.wants(span) {
                 self.scan_block(start, &data)?;
             }
+        }
+        if self.files.summaries_rewritten() != summaries_rewritten {
+            return Err(StoreError::damaged(Part::Other, "a repair overtook a scan"));
         }
         Ok(self.gathering.finish())
     }
@@ -93,16 +101,23 @@ impl Groups {
     }
 }
 
-/// A frame's body is an item's encoding, but for an entry's links.
 fn offer_frame(body: &[u8], gathering: &mut Gathering) -> Option<()> {
+    item_in(body).map(|(id, parts)| gathering.offer(id, &parts))
+}
+
+pub(crate) fn identifier_of(body: &[u8]) -> Option<HistoryId> {
+    item_in(body).map(|(id, _)| id)
+}
+
+/// A frame's body is an item's encoding, but for an entry's links. These are the parts around them.
+fn item_in(body: &[u8]) -> Option<(HistoryId, [&[u8]; 2])> {
     match decode_prefix(body).ok()? {
-        (Kind::Record, rest) => gathering.offer(decode_prefix(rest).ok()?.0, &[body]),
+        (Kind::Record, rest) => Some((decode_prefix(rest).ok()?.0, [body, &[]])),
         (Kind::Entry, rest) => {
             let (_object, from_links) = decode_prefix::<&[u8]>(rest).ok()?;
             let (_, entry) = decode_prefix::<Links>(from_links).ok()?;
             let ((_, id), _) = decode_prefix::<(Seq, HistoryId)>(entry).ok()?;
-            gathering.offer(id, &[&body[..body.len() - from_links.len()], entry]);
+            Some((id, [&body[..body.len() - from_links.len()], entry]))
         }
     }
-    Some(())
 }

@@ -4,10 +4,10 @@ use std::fs;
 
 use std::sync::Arc;
 
-use hopwire_model::{LogPosition, StoreResult};
+use hopwire_model::{Damage, LogPosition, StoreResult};
 
 use crate::block::BlockFiles;
-use crate::directory::list;
+use crate::directory::{list, sync_directory};
 use crate::fault::At;
 use crate::index::{Index, Shelf};
 use crate::manifest::Manifest;
@@ -22,11 +22,15 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn open(shelf: &Shelf, manifest: Manifest) -> StoreResult<Self> {
+    /// Whatever is missing or unreadable is added to `found`, and is an error only when it is read.
+    pub fn open(shelf: &Shelf, manifest: Manifest, found: &mut Vec<Damage>) -> StoreResult<Self> {
+        fs::create_dir_all(&shelf.dir).at(&shelf.dir)?;
+        let files = Arc::new(BlockFiles::open(&shelf.dir, manifest.history, found)?);
+        sync_directory(&shelf.dir)?;
         Ok(Self {
-            files: Arc::new(BlockFiles::open(&shelf.dir, manifest.history)?),
-            heads: Index::open(shelf, &manifest.heads)?,
-            receipts: Index::open(shelf, &manifest.receipts)?,
+            files,
+            heads: Index::open(shelf, &manifest.heads, found)?,
+            receipts: Index::open(shelf, &manifest.receipts, found)?,
             manifest,
         })
     }

@@ -1,13 +1,13 @@
 //! Brings a follower up to date by snapshot, when the log no longer reaches back to it.
 
-use hopwire_model::{Checkpoints, LogPosition, Moment, StoreError, StoreResult};
+use hopwire_model::{Checkpoints, LogPosition, Moment, Part, StoreError, StoreResult};
 use raft::ProgressState;
 
 use super::Group;
 use crate::log::Log;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
-use crate::{Event, SEATS, SnapshotProgress, library};
+use crate::{Event, SEATS, SnapshotProgress};
 
 #[derive(Default)]
 pub(super) struct Snapshots {
@@ -73,7 +73,6 @@ impl Snapshots {
 
 impl Group {
     pub(super) fn advance_snapshots(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
-        self.snapshots.archived = store.archived();
         for peer in self.peers() {
             self.end_export_if_over(peer, store);
             if self.needs_snapshot(peer) {
@@ -163,17 +162,20 @@ impl Group {
     }
 
     /// A crash before the log is cleared leaves one that `Log::reconcile` drops.
-    fn install(&mut self, position: LogPosition, store: &mut impl Checkpoints) -> StoreResult<()> {
+    pub(super) fn install(
+        &mut self,
+        position: LogPosition,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<()> {
         let checkpoint = store.finish_import()?;
         if checkpoint.position != position {
-            return Err(StoreError::Damaged("a peer's checkpoint is not the one it named".into()));
+            return Err(StoreError::damaged(
+                Part::Other,
+                "a peer's checkpoint is not the one it named",
+            ));
         }
-        let (term_and_vote, leader) = (self.term_and_vote(), self.raft.leader_id);
-        self.raft =
-            library::start(&self.settings, Log::after(position), term_and_vote, position.index);
-        self.raft.become_follower(term_and_vote.term, leader);
-        self.disk.replace_log(Vec::new());
         self.applied = position;
+        self.continue_with(Log::after(position));
         self.snapshots.archived = store.archived();
         self.checkpoints.note_imported(position);
         self.counters.snapshots_installed += 1;

@@ -1,4 +1,5 @@
 //! Returns the lead to the preferred seat, so that leaders end up spread as they were placed.
+//! A leader that is suspended hands it to any follower that is not.
 
 use hopwire_model::Moment;
 use raft::eraftpb::MessageType;
@@ -25,12 +26,17 @@ impl Group {
     /// Called at every heartbeat.
     pub(super) fn advance_handover(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let (heir, now) = (self.settings.preferred_leader, self.now);
+        let is_able = |&peer: &u8| {
+            leadership.heard_at(peer).is_some_and(|moment| self.is_recent(moment))
+                && !leadership.disks.suspended[usize::from(peer)]
+        };
+        let stand_in = self.peers().into_iter().find(is_able).filter(|_| self.is_suspended);
+        let (heir, now) = (stand_in.unwrap_or(self.settings.preferred_leader), self.now);
         if heir == self.settings.replica {
             return;
         }
         let is_recent = |moment| self.is_recent(moment);
-        let is_fit = leadership.heard_at(heir).is_some_and(is_recent)
+        let is_fit = is_able(&heir)
             && leadership.disks.reported[usize::from(heir)].is_some_and(|theirs| {
                 theirs.may_follow_on_from(self.syncs.measured(now), self.settings.tuning.slow_sync)
             });

@@ -4,6 +4,7 @@ use hopwire_model::{Checkpoints, LogPosition, Moment, StoreResult};
 use raft::StateRole;
 
 use super::Group;
+use super::filling::Upload;
 use crate::library;
 use crate::message::{Ballot, Body, DiskReport, Message, Rpc};
 
@@ -23,13 +24,22 @@ impl Group {
         self.wake(now);
         let is_let_in = self.fences.lets_in(from, &message);
         match message.body {
-            Body::Hello(hello) => self.handle_hello(from, message.from, hello),
+            Body::Hello(hello) => {
+                if self.handle_hello(from, message.from, hello) {
+                    self.end_upload(from, Upload::None, store);
+                }
+            }
             _ if !is_let_in => self.counters.messages_fenced += 1,
             Body::Ask => self.handle_ask(from),
             Body::Report(report) => self.handle_report(from, report),
+            Body::Filling(filling) => self.handle_filling(from, filling, store)?,
             // With a stalled disk it could only pile up entries, and keep a leader hoping.
             Body::Raft { .. } if !self.rejoin.is_finished() || self.is_disk_stalled(now) => {}
-            Body::Raft { term, rpc } => self.handle_rpc(from, term, rpc, store)?,
+            Body::Raft { rpc: Rpc::Append(_), .. } if self.is_log_full() => {}
+            Body::Raft { term, rpc } => {
+                self.end_upload(from, Upload::Over, store);
+                self.handle_rpc(from, term, rpc, store)?;
+            }
         }
         Ok(())
     }
@@ -84,6 +94,7 @@ impl Group {
         let is_follower = self.hear_follower(from, term);
         if let Some(leadership) = self.leadership.as_mut().filter(|_| is_follower) {
             leadership.disks.reported[usize::from(from)] = Some(disk.syncs);
+            leadership.disks.suspended[usize::from(from)] = disk.is_suspended;
             self.snapshots.note_archived(from, disk.archived);
         }
         if !(is_follower && self.is_keeping_up(from)) {

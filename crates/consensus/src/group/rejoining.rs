@@ -8,19 +8,21 @@ use crate::message::Body;
 use crate::rejoin::Report;
 
 impl Group {
-    pub(super) fn handle_hello(&mut self, peer: u8, life: Life, hello: Hello) {
+    /// Returns whether it admitted a new life.
+    pub(super) fn handle_hello(&mut self, peer: u8, life: Life, hello: Hello) -> bool {
         let before = self.fences.admitted(peer);
         if let Some(reply) = self.fences.handle_hello(peer, life, hello, &mut self.random) {
             self.send(peer, Body::Hello(reply));
         }
         if self.fences.admitted(peer) == before {
-            return;
+            return false;
         }
         self.counters.lives_fenced += u64::from(before.is_some());
         self.forget_follower(peer);
         if !self.rejoin.has_heard(peer) {
             self.send(peer, Body::Ask);
         }
+        true
     }
 
     pub(super) fn handle_ask(&mut self, peer: u8) {
@@ -45,11 +47,12 @@ impl Group {
                 self.ask(peer);
             }
         }
+        self.ask_for_filling();
     }
 
     pub(super) fn rejoin_wakeup(&self) -> Moment {
         let has_questions = self.rejoin.bar().is_some() || self.rejoin.unheard().next().is_some();
-        if has_questions { self.ask_at } else { Moment::MAX }
+        if has_questions || self.gap.is_some() { self.ask_at } else { Moment::MAX }
     }
 
     /// A report shows that each side has admitted the other. Until one comes, either may not have.
@@ -61,6 +64,9 @@ impl Group {
     }
 
     fn try_rejoin(&mut self) {
+        if self.gap.is_some() {
+            return;
+        }
         // Even a trusted disk gives both peers time to answer: the operator may be wrong.
         let has_waited = self.now.since(self.started_at) >= self.settings.tuning.election_timeout;
         let excused = usize::from(self.settings.trust_disk && has_waited);
@@ -73,6 +79,7 @@ impl Group {
     }
 
     fn own_report(&self) -> Report {
-        Report { term: self.raft.term, last: self.last() }
+        let last = self.gap.as_ref().map_or(self.last(), |gap| gap.fragments.last());
+        Report { term: self.raft.term.max(last.term), last }
     }
 }

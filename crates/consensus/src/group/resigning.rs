@@ -14,6 +14,7 @@ const HEARTBEATS_OUTPACED: u32 = 3;
 #[derive(Default)]
 pub(super) struct Comparison {
     pub reported: [Option<SyncTimes>; SEATS],
+    pub suspended: [bool; SEATS],
     /// What was durable here, and so had been sent, at the heartbeat before last and at the last.
     durable: [u64; 2],
     /// For how many heartbeats in a row both followers have been far quicker.

@@ -7,8 +7,10 @@ mod contest;
 mod run;
 mod vote;
 
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +94,13 @@ pub enum Message {
         question: u64,
     },
     Opinion(Opinion),
+
+    /// Asks a replica of the same group for these bytes of its history, to repair the sender's.
+    AskCopy(Range<u64>),
+    Copy {
+        range: Range<u64>,
+        bytes: Bytes,
+    },
 }
 
 impl Message {

@@ -4,7 +4,7 @@
 //! its client's region. What it reads is then one replication delay old, however far it travels.
 //! It takes no holds, and may see a stale or torn state. The vote finds that out.
 
-use hopwire_model::{Digest, NodeId, REPLICAS, Store, StoreResult, Time};
+use hopwire_model::{Digest, NodeId, REPLICAS, Store, StoreError, StoreResult, Time};
 use hopwire_vm::{Machine, Step};
 use rand::seq::IndexedRandom;
 
@@ -110,7 +110,11 @@ impl<S: Store> Owner<S> {
         // A bookmark is itself the receipt under way.
         if run.suspended.is_none() && run.journey.cut.is_none() {
             let key = run.invocation.call.receipt_key();
-            if let Some((history_id, record)) = self.store.receipt(key)? {
+            let receipt = match self.store.receipt(key) {
+                Ok(receipt) => receipt,
+                Err(error) => return self.await_repair(run, error, stay, cx),
+            };
+            if let Some((history_id, record)) = receipt {
                 self.backlog.charge(&record.call.caller.name, fuel::for_receipt(&record), cx.now);
                 go_home(*run, Ending::Receipt(Receipt { history_id, record }), cx);
                 return Ok(());
@@ -227,7 +231,7 @@ impl<S: Store> Owner<S> {
                         let object = run.next_object().clone();
                         go_home(*run, Ending::TurnedAway(Failure::Contended(object)), cx);
                     }
-                    Halt::Failed(error) => return Err(error),
+                    Halt::Failed(error) => self.await_repair(run, error, stay, cx)?,
                 }
             }
             Ok(Step::Finished(mut finished)) => {
@@ -244,6 +248,20 @@ impl<S: Store> Owner<S> {
             Err(_) => {}
         }
         Ok(())
+    }
+
+    /// A program only reads, so one that met damage can try again. Any other error is returned.
+    fn await_repair(
+        &mut self,
+        run: Box<Run>,
+        error: StoreError,
+        stay: Stay,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        let StoreError::Damaged(damage) = error else { return Err(error) };
+        cx.count(Counter::ReadMetDamage);
+        self.delay(run, Obstacle::NotReady, stay, cx);
+        self.store.repair(damage)
     }
 
     fn delay(&mut self, mut run: Box<Run>, obstacle: Obstacle, stay: Stay, cx: &mut Context) {

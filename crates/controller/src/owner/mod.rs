@@ -137,6 +137,14 @@ impl<S: Store> Owner<S> {
         &mut self.group
     }
 
+    pub fn store(&self) -> &S {
+        &self.store
+    }
+
+    pub fn store_and_group(&mut self) -> (&mut S, &mut Group) {
+        (&mut self.store, &mut self.group)
+    }
+
     pub fn pending(&self) -> u32 {
         self.ledger.pending().len() as u32
     }

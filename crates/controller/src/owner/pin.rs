@@ -59,7 +59,13 @@ impl<S: Store> Owner<S> {
             cx.send(read.gateway, Message::HeldUp { read: read.serial, by });
         }
         match obstacle {
-            None => self.answer(&read, cx)?,
+            None => {
+                let answered = self.answer(&read, cx);
+                // Its gateway will ask another replica, and then this one again.
+                if self.store.unless_damaged(answered)?.is_none() {
+                    cx.count(Counter::ReadMetDamage);
+                }
+            }
             Some(obstacle) if !stay.is_over(cx) => {
                 cx.count(Counter::ReadWaited);
                 self.wait(obstacle, Visitor { visit: Visit::Read(read), stay }, cx);

@@ -4,11 +4,13 @@
 
 use std::collections::VecDeque;
 
-use hopwire_model::{Archive, Entry, Gathering, HistoryId, Moment, NodeId, ObjectId, StoreResult};
+use hopwire_model::{
+    Archive, Entry, Gathering, HistoryId, Moment, NodeId, ObjectId, Store, StoreResult,
+};
 
 use super::ledger::Ledger;
 use super::lobby::Obstacle;
-use crate::api::Found;
+use crate::api::{Counter, Found};
 use crate::context::Context;
 use crate::limits::Footprint;
 use crate::message::{Message, Read};
@@ -42,15 +44,15 @@ impl Stretches {
         archive.begin_stretch(Gathering::new(after, read.at, STRETCH_BYTES_MAX.min(bytes) as usize))
     }
 
-    pub fn answer_ready(
-        &mut self,
-        archive: &mut impl Archive,
-        cx: &mut Context,
-    ) -> StoreResult<()> {
+    pub fn answer_ready(&mut self, store: &mut impl Store, cx: &mut Context) -> StoreResult<()> {
         while let Some(&(gateway, read)) = self.0.front()
-            && let Some(stretch) = archive.poll_stretch()?
+            && let Some(gathered) = store.poll_stretch().transpose()
         {
             self.0.pop_front();
+            let Some(stretch) = store.unless_damaged(gathered)? else {
+                cx.count(Counter::ReadMetDamage);
+                continue;
+            };
             let found = Box::new(Found::Stretch { replica: cx.me.replica(), stretch });
             cx.send(gateway, Message::Found { read, found });
         }

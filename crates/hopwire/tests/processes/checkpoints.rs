@@ -13,10 +13,10 @@ use crate::ledger::Ledger;
 const PAGE_BYTES: usize = 60_000;
 
 /// Pages on controller 1, so many that each of its replicas has taken a checkpoint.
-struct Library(Vec<(String, String)>);
+pub struct Library(Vec<(String, String)>);
 
 impl Library {
-    async fn fill(cluster: &TestCluster) -> Self {
+    pub async fn fill(cluster: &TestCluster) -> Self {
         let mut library = Self(Vec::new());
         library.fill_beyond(cluster, 1).await;
         library
@@ -37,7 +37,11 @@ impl Library {
         }
     }
 
-    async fn check(&self, reader: &Client) {
+    pub fn text(&self, page: usize) -> &str {
+        &self.0[page].1
+    }
+
+    pub async fn check(&self, reader: &Client) {
         for (id, text) in &self.0 {
             let history = reader.history(id, None).await.unwrap();
             assert!(history.len() == 1 && history[0].fields["text"] == *text, "{id} has changed");
@@ -51,13 +55,13 @@ async fn checkpoint(replica: &Client) -> u64 {
     replica.node_status().await.unwrap()["consensus"]["checkpoint"].as_u64().unwrap()
 }
 
-async fn check_recovery_from_a_peers_checkpoint(spoil: fn(&Library, &Path)) {
+async fn check_recovery_from_a_peers_checkpoint(spoil: fn(&Path)) {
     let cluster = TestCluster::start_with_probe().await;
     let ledger = Ledger::open(&cluster, 24).await;
     let traffic = ledger.start_traffic(&cluster.client, 2);
     let library = Library::fill(&cluster).await;
     cluster.kill("c1-b").unwrap();
-    spoil(&library, &cluster.folder().data_dir("c1-b"));
+    spoil(&cluster.folder().data_dir("c1-b"));
     cluster.restart("c1-b").unwrap();
     cluster.wait_ready().await.unwrap();
 
@@ -109,18 +113,19 @@ async fn an_old_disk_keeps_its_history_and_is_sent_the_rest() {
     traffic.stop().await;
     library.check(&victim).await;
     ledger.audit(&victim).await;
-    assert!(!disk.join("damaged-1").exists(), "its history was not the beginning of its peers'");
+    let log = std::fs::read_to_string(cluster.folder().log_path("c1-b")).unwrap();
+    assert!(!log.contains("damage"), "its history was not the beginning of its peers'");
 }
 
 #[tokio::test]
 async fn an_empty_disk_is_filled_from_a_peers_checkpoint() {
-    check_recovery_from_a_peers_checkpoint(|_, disk| damage::erase(disk)).await;
+    check_recovery_from_a_peers_checkpoint(damage::erase).await;
 }
 
 #[tokio::test]
-async fn a_flipped_bit_in_an_old_history_is_repaired_and_never_served() {
-    check_recovery_from_a_peers_checkpoint(|Library(pages), disk| {
-        damage::flip_a_bit_in_archived(&pages[0].1, disk)
+async fn a_replica_that_has_lost_both_manifests_fetches_a_peers_checkpoint() {
+    check_recovery_from_a_peers_checkpoint(|disk| {
+        damage::files_named("manifest", disk).iter().for_each(|it| std::fs::write(it, "").unwrap());
     })
     .await;
 }

@@ -1,7 +1,8 @@
-//! Things that happen to a disk while its node is down.
+//! Things that happen to a disk while its node is down, or under a node that runs.
 
-use std::fs;
-use std::path::Path;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 pub fn erase(disk: &Path) {
     fs::remove_dir_all(disk).unwrap();
@@ -24,26 +25,44 @@ pub fn flip_a_bit_in_large_files(disk: &Path) {
     });
 }
 
-/// Damage that may stay hidden until somebody reads an old entry.
-pub fn flip_a_bit_in_archived(text: &str, disk: &Path) {
-    let folders = fs::read_dir(disk.join("replica/data")).unwrap();
-    let mut files = folders.map(|folder| folder.unwrap().path().join("history"));
-    let path = files.find(|file| file.exists()).unwrap();
-    let mut bytes = fs::read(&path).unwrap();
-    let start = bytes.windows(text.len()).position(|window| window == text.as_bytes()).unwrap();
-    flip_a_bit(&mut bytes[start..][..text.len()]);
-    fs::write(path, bytes).unwrap();
+/// At a place that differs with `number`. The node may be running, and deleting files.
+pub fn flip_a_bit_in_place_in_every_file(disk: &Path, number: usize) {
+    for path in files_named("", disk) {
+        let bytes = fs::read(&path).unwrap_or_default();
+        let place = used(&bytes) * (number + 1) / 8;
+        if let (Some(byte), Ok(file)) = (bytes.get(place), File::options().write(true).open(path)) {
+            file.write_all_at(&[byte ^ 0x10], place as u64).unwrap();
+        }
+    }
+}
+
+/// Damage that only a peer can repair, and that no start comes upon.
+pub fn zero_a_page_of_archived(text: &str, disk: &Path) {
+    let path = files_named("history", disk).remove(0);
+    let (bytes, text) = (fs::read(&path).unwrap(), &text.as_bytes()[..32]);
+    let start = bytes.windows(text.len()).position(|window| window == text).unwrap();
+    File::options().write(true).open(path).unwrap().write_all_at(&[0; 4096], start as u64).unwrap();
+}
+
+/// The files under `dir` whose names start with `prefix`.
+pub fn files_named(prefix: &str, dir: &Path) -> Vec<PathBuf> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            files.extend(files_named(prefix, &entry.path()));
+        } else if entry.file_name().to_string_lossy().starts_with(prefix) {
+            files.push(entry.path());
+        }
+    }
+    files.sort();
+    files
 }
 
 fn rewrite_every_file(dir: &Path, edit: &impl Fn(&mut Vec<u8>)) {
-    for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
-        if path.is_dir() {
-            rewrite_every_file(&path, edit);
-        } else {
-            let mut bytes = fs::read(&path).unwrap();
-            edit(&mut bytes);
-            fs::write(path, bytes).unwrap();
-        }
+    for path in files_named("", dir) {
+        let mut bytes = fs::read(&path).unwrap();
+        edit(&mut bytes);
+        fs::write(path, bytes).unwrap();
     }
 }
 

@@ -31,6 +31,7 @@ mod payments;
 mod quotas;
 mod races;
 mod resends;
+mod rot;
 mod seats;
 mod secrets;
 mod security_log;

@@ -1,10 +1,12 @@
 //! How this node and its cluster are doing.
 
+use std::borrow::Cow;
+
 use axum::body::Body;
 use axum::extract::State;
 use hopwire_controller::{Answer, Counters, InDoubt, Request, Status};
 use hopwire_directory::{Command, WallOffset};
-use hopwire_model::{NodeId, ObjectId, Placement};
+use hopwire_model::{Health, NodeId, ObjectId, Placement};
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -54,10 +56,29 @@ struct NodeView<'a> {
     /// Yes votes whose outcome it does not know yet.
     pending: u32,
     in_doubt: Vec<InDoubtView<'a>>,
+    disk: Option<DiskView<'a>>,
     #[schema(value_type = Option<Object>)]
     consensus: Option<&'a hopwire_consensus::Status>,
     #[schema(value_type = Option<Object>)]
     counters: Option<&'a Counters>,
+}
+
+/// The counts are since the replica last started.
+#[derive(Serialize, ToSchema)]
+struct DiskView<'a> {
+    /// What has been found, and is not yet repaired.
+    damage: Vec<DamageView<'a>>,
+    found: u64,
+    repaired: u64,
+    /// How often the scrubber has read everything.
+    scrubs: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct DamageView<'a> {
+    what: Cow<'a, str>,
+    /// Both peers have answered, and neither had a sound copy.
+    unrepairable: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -132,9 +153,23 @@ impl<'a> NodeView<'a> {
             wall_offset: status.and_then(|status| status.wall_offset),
             pending: status.map_or(0, |status| status.pending),
             in_doubt: status.iter().flat_map(|up| &up.in_doubt).map(InDoubtView::of).collect(),
+            disk: status.map(DiskView::of),
             consensus: status.map(|status| &status.consensus),
             counters: status.map(|status| &status.counters),
         }
+    }
+}
+
+impl<'a> DiskView<'a> {
+    fn of(Status { disk, consensus, .. }: &'a Status) -> Self {
+        let stored = disk.repairs.iter().map(|it| (Cow::from(&it.damage.what), it.is_stuck));
+        let gap = consensus.gap.map(|gap| {
+            (format!("the log lacks entries before {}", gap.before.index).into(), gap.is_stuck)
+        });
+        let damage =
+            stored.chain(gap).map(|(what, unrepairable)| DamageView { what, unrepairable });
+        let Health { found, repaired, scrubs, .. } = *disk;
+        Self { damage: damage.collect(), found, repaired, scrubs }
     }
 }
 

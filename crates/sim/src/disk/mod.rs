@@ -2,8 +2,10 @@
 
 mod archive;
 mod chronicle;
+mod rot;
 mod store;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use hopwire_controller::Saved;
@@ -19,6 +21,8 @@ pub struct Disk {
     pub log: SavedLog,
     pub snapshot: Option<Rc<Snapshot>>,
     pub catalog: Option<Catalog>,
+    /// The places in the snapshot's archive that cannot be read.
+    pub rot: BTreeSet<usize>,
 }
 
 impl Disk {
@@ -34,6 +38,6 @@ impl Disk {
             checkpoint: self.snapshot.as_ref().map(|snapshot| snapshot.checkpoint.clone()),
             catalog: self.catalog.clone(),
         };
-        (saved, MemoryStore::open(self.snapshot.clone(), chunk_bytes))
+        (saved, MemoryStore::open(self.snapshot.clone(), &self.rot, chunk_bytes))
     }
 }

@@ -2,17 +2,19 @@
 //! their caller. The replica holds one handle to it, and the machine another.
 
 use std::cell::{Ref, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, Checkpoint, Checkpoints, Chunk, Entry, Gathering, HistoryId, LogPosition, ObjectId,
-    REPLICAS, ReceiptKey, Record, Seq, StoreResult, Stretch,
+    Archive, Checkpoint, Checkpoints, Chunk, Damage, Entry, Gathering, Health, HistoryId,
+    LogPosition, ObjectId, Part, REPLICAS, ReceiptKey, Record, Repairs, Seq, StoreResult, Stretch,
 };
 
 use super::archive::{Addition, Contents};
+use super::rot::{Rot, damage_at};
 
 /// A checkpoint, with the archive as it then was.
 pub struct Snapshot {
@@ -31,13 +33,18 @@ struct Inner {
     chunk_bytes: usize,
     exports: [Bytes; REPLICAS as usize],
     imported: Vec<Chunk>,
-    stretches: VecDeque<Stretch>,
+    /// What each export leaves out.
+    exports_from: [usize; REPLICAS as usize],
+    stretches: VecDeque<StoreResult<Stretch>>,
+    rot: Rot,
 }
 
 impl MemoryStore {
-    pub fn open(durable: Option<Rc<Snapshot>>, chunk_bytes: usize) -> Self {
+    pub fn open(durable: Option<Rc<Snapshot>>, rot: &BTreeSet<usize>, chunk_bytes: usize) -> Self {
         let contents = Contents::of(durable.as_ref().map_or(&[], |saved| &saved.additions));
-        Self(Rc::new(RefCell::new(Inner { contents, durable, chunk_bytes, ..Inner::default() })))
+        let mut inner = Inner { durable, chunk_bytes, ..Inner::default() };
+        inner.rot.places = rot.range(..contents.additions.len()).copied().collect();
+        Self(Rc::new(RefCell::new(Inner { contents, ..inner })))
     }
 
     pub(super) fn contents(&self) -> Ref<'_, Contents> {
@@ -50,6 +57,47 @@ impl MemoryStore {
 
     pub fn durable(&self) -> Option<Rc<Snapshot>> {
         self.0.borrow().durable.clone()
+    }
+
+    pub fn durable_length(&self) -> usize {
+        self.archived() as usize
+    }
+
+    pub fn rotted(&self) -> BTreeSet<usize> {
+        self.0.borrow().rot.places.clone()
+    }
+
+    pub fn rot_history(&self, place: usize, is_noticed: bool) {
+        assert!(place < self.durable_length());
+        let rot = &mut self.0.borrow_mut().rot;
+        rot.places.insert(place);
+        if is_noticed {
+            rot.note(damage_at(place));
+        }
+    }
+
+    pub fn rot_log(&self) {
+        let rot = &mut self.0.borrow_mut().rot;
+        rot.note(Damage { part: Part::Log(rot.health.found), what: "the log has rotted".into() });
+    }
+
+    fn check(&self, is_read: impl Fn(&Addition) -> bool) -> StoreResult<()> {
+        self.0.borrow().rot.check(&self.contents().additions, is_read)
+    }
+
+    /// Copies of some entries of `object`, unless one of them has rotted.
+    fn read<'a>(
+        &self,
+        object: &ObjectId,
+        entries: impl IntoIterator<Item = &'a Rc<Entry>>,
+    ) -> StoreResult<Vec<Entry>> {
+        let read = |entry: &Rc<Entry>| {
+            self.check(
+                |it| matches!(it, Addition::Entry(o, e) if o == object && e.seq == entry.seq),
+            )?;
+            Ok(Entry::clone(entry))
+        };
+        entries.into_iter().map(read).collect()
     }
 
     pub fn is_saving(&self) -> bool {
@@ -68,27 +116,29 @@ impl MemoryStore {
 
 impl Archive for MemoryStore {
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>> {
-        Ok(self.contents().history(object).last().map(|entry| Entry::clone(entry)))
+        Ok(self.read(object, self.contents().history(object).last())?.pop())
     }
 
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {
         let contents = self.contents();
         let entry = contents.history(object).iter().rfind(|entry| entry.history_id <= cut);
-        Ok(entry.map(|entry| Entry::clone(entry)))
+        Ok(self.read(object, entry)?.pop())
     }
 
     fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>> {
         let contents = self.contents();
         let page = contents.history(object).iter().skip(after.0 as usize).take(limit);
-        Ok(page.map(|entry| Entry::clone(entry)).collect())
+        self.read(object, page)
     }
 
     fn append(&mut self, object: &ObjectId, entry: Entry) -> StoreResult<()> {
+        self.head(object)?;
         self.0.borrow_mut().contents.add(Addition::Entry(object.clone(), Rc::new(entry)));
         Ok(())
     }
 
     fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>> {
+        self.check(|it| matches!(it, Addition::Record(rotted, ..) if *rotted == key))?;
         Ok(self.contents().records.get(&key).map(|(id, record)| (*id, Record::clone(record))))
     }
 
@@ -101,12 +151,13 @@ impl Archive for MemoryStore {
         for item in self.contents().additions.iter().map(Addition::item) {
             gathering.offer(item.history_id(), &[&encode(&item)]);
         }
-        self.0.borrow_mut().stretches.push_back(gathering.finish());
+        let stretch = self.check(|_| true).map(|()| gathering.finish());
+        self.0.borrow_mut().stretches.push_back(stretch);
         Ok(())
     }
 
     fn poll_stretch(&mut self) -> StoreResult<Option<Stretch>> {
-        Ok(self.0.borrow_mut().stretches.pop_front())
+        self.0.borrow_mut().stretches.pop_front().transpose()
     }
 
     fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {
@@ -140,11 +191,17 @@ impl Checkpoints for MemoryStore {
         };
         let encoded = self.durable().map(difference).unwrap_or_default();
         self.0.borrow_mut().exports[usize::from(peer)] = encoded.into();
+        self.0.borrow_mut().exports_from[usize::from(peer)] = left_out;
         self.checkpointed()
     }
 
     fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
-        let inner = self.0.borrow();
+        let inner = &mut *self.0.borrow_mut();
+        if let Some(&place) = inner.rot.places.range(inner.exports_from[usize::from(peer)]..).next()
+        {
+            inner.rot.note(damage_at(place));
+            return Ok(None);
+        }
         let whole = &inner.exports[usize::from(peer)];
         let start = number as usize * inner.chunk_bytes;
         let end = whole.len().min(start + inner.chunk_bytes);
@@ -177,5 +234,31 @@ impl Checkpoints for MemoryStore {
         inner.contents = Contents::of(&snapshot.additions);
         (inner.durable, inner.saving) = (Some(snapshot.clone()), None);
         Ok(snapshot.checkpoint.clone())
+    }
+}
+
+impl Repairs for MemoryStore {
+    fn repair(&mut self, damage: Damage) -> StoreResult<()> {
+        self.0.borrow_mut().rot.note(damage);
+        Ok(())
+    }
+
+    fn poll_repairs(&mut self) -> StoreResult<()> {
+        self.0.borrow_mut().rot.poll();
+        Ok(())
+    }
+
+    fn health(&self) -> Health {
+        self.0.borrow().rot.health.clone()
+    }
+
+    fn copy(&self, range: Range<u64>) -> Bytes {
+        self.0.borrow().rot.copy(&self.contents().additions, range.start as usize)
+    }
+
+    fn take_copy(&mut self, _: u8, range: Range<u64>, bytes: Bytes) -> StoreResult<()> {
+        let inner = &mut *self.0.borrow_mut();
+        inner.rot.take_copy(&inner.contents.additions, range, &bytes);
+        Ok(())
     }
 }

@@ -22,7 +22,7 @@ impl World {
         }
         let machine = &mut self.machines[usize::from(node.0)];
         (machine.down_until, machine.refuses) = (self.now + span, death == Death::Killed);
-        machine.paused_until = self.now;
+        (machine.paused_until, machine.damage_met) = (self.now, None);
         if let Some(process) = machine.stop(&mut self.random) {
             self.chronicles.entry(node.controller()).or_default().absorb(node, &process.store);
             self.notices.extend(process.unanswered.into_iter().map(Notice::Unanswered));
@@ -78,7 +78,7 @@ impl World {
         self.topology().nodes().filter(|node| !side.contains(node)).collect()
     }
 
-    /// Mends the network and starts what is down. Returns when the last harm will have ended.
+    /// Mends the network, starts what is down, and scrubs. Returns when the last harm will have ended.
     pub fn heal(&mut self) -> Duration {
         self.trace(format_args!("FAULT no more"));
         self.network.heal();
@@ -87,6 +87,7 @@ impl World {
         for node in self.topology().nodes() {
             let machine = self.machine_mut(node);
             machine.down_until = Duration::ZERO;
+            machine.is_scrub_due = true;
             machine.disk_slowed = Default::default();
             end = end.max(machine.paused_until).max(machine.disk_stalled_until);
             self.schedule(self.now, node, Event::Start);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopwire_controller::{Replica, Request, Ticket};
 use hopwire_model::encoding::decode;
-use hopwire_model::{LogWrite, Moment, NodeId, StoreResult, Time, WriteNumber};
+use hopwire_model::{Damage, LogWrite, Moment, NodeId, StoreResult, Time, WriteNumber};
 use rand::Rng;
 
 use super::clocks::Clocks;
@@ -24,6 +24,10 @@ pub struct Machine {
     /// The highest log index that has ever reached this disk, whatever became of it.
     pub(super) highest_synced: u64,
     pub(super) process: Option<Process>,
+    /// What ended the last process, for the next to repair first, and whether its log was whole.
+    pub(super) damage_met: Option<(Damage, bool)>,
+    /// At its next turn, the scrubber has found all the rot that there is.
+    pub(super) is_scrub_due: bool,
     pub(super) down_until: Duration,
     /// Whether, while its process is down, the machine is up to refuse connections.
     pub(super) refuses: bool,
@@ -56,8 +60,8 @@ pub enum Input {
 impl Machine {
     /// What a copy of the disk taken now would hold.
     pub(crate) fn backup(&self) -> Disk {
-        let running = self.process.as_ref().map(|process| process.store.durable());
-        Disk { snapshot: running.unwrap_or(self.disk.snapshot.clone()), ..self.disk.clone() }
+        let Some(Process { store, .. }) = &self.process else { return self.disk.clone() };
+        Disk { snapshot: store.durable(), rot: store.rotted(), ..self.disk.clone() }
     }
 
     /// Ends the process. Of what it had not synced, the first few writes survive, or none, and
@@ -67,14 +71,15 @@ impl Machine {
         if random.random_bool(0.5) {
             let survivors = random.random_range(0..=process.unsynced.len());
             process.unsynced.iter().take(survivors).for_each(|write| self.persist(write));
-            if let Some(write) = process.unsynced.get(survivors) {
+            // Half of a log that is written afresh would be a loss of what had been synced.
+            if let Some(write) = process.unsynced.get(survivors).filter(|write| !write.clear) {
                 self.persist(&torn(write, random));
             }
         }
         if random.random_bool(0.5) {
             process.store.finish_saving();
         }
-        self.disk.snapshot = process.store.durable();
+        (self.disk.snapshot, self.disk.rot) = (process.store.durable(), process.store.rotted());
         Some(process)
     }
 

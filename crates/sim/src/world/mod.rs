@@ -9,6 +9,7 @@ mod durability;
 mod harm;
 mod machine;
 mod network;
+mod rot;
 mod sign;
 mod turn;
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use hopwire_controller::{Message, Output, Replica, Settings};
 use hopwire_model::encoding::encode;
-use hopwire_model::{Moment, NodeId};
+use hopwire_model::{Moment, NodeId, Repairs, StoreError};
 use rand::Rng;
 
 use super::machine::{Input, Process};
-use super::{Event, Notice, Sign, World};
+use super::{Death, Event, Notice, Sign, World};
 use crate::chance::{Chance, us};
 
 /// Time passes even for a replica that wants to be woken at once.
@@ -35,11 +35,12 @@ impl World {
         if machine.process.is_some() || self.now < machine.down_until {
             return;
         }
+        let (damage, trust_disk) = machine.damage_met.take().unzip();
         let settings = Settings {
             me: node,
             topology: self.plan.topology,
             seed: self.random.random(),
-            trust_disk: false,
+            trust_disk: trust_disk.unwrap_or(false),
             thrift: self.plan.thrift,
             letters_max: self.plan.letters_max,
             tolerance: self.plan.tolerance,
@@ -49,7 +50,8 @@ impl World {
         };
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));
         machine.clocks.reboot(now, self.now);
-        let (saved, store) = machine.disk.open(self.plan.chunk_bytes);
+        let (saved, mut store) = machine.disk.open(self.plan.chunk_bytes);
+        damage.into_iter().try_for_each(|it| store.repair(it)).expect("a disk");
         let replica = Replica::start(settings, saved, store.clone(), now).expect("a sound disk");
         machine.process = Some(Process::new(replica, store));
         self.trace(format_args!("{node} starts"));
@@ -82,8 +84,17 @@ impl World {
         if now < machine.paused_until {
             return self.wake(node, now);
         }
+        if std::mem::take(&mut machine.is_scrub_due) {
+            process.store.rotted().into_iter().for_each(|it| process.store.rot_history(it, true));
+        }
         let (moment, wall) = (machine.clocks.monotonic(now), machine.clocks.wall(now));
-        process.turn(node, moment, wall).expect("a sound disk");
+        if let Err(error) = process.turn(node, moment, wall) {
+            let StoreError::Damaged(damage) = error else { panic!("{node}: {error}") };
+            let is_whole = process.replica.status(moment).consensus.has_forgotten_nothing();
+            self.crash(node, Death::Killed, Duration::ZERO);
+            self.machine_mut(node).damage_met = Some((damage, is_whole));
+            return;
+        }
         let wakeup = machine.clocks.reaches(process.replica.next_wakeup());
         let was_interrupted = self.obey(node);
         self.begin_disk_work(node);

@@ -5,6 +5,7 @@ mod auction;
 mod backlog;
 mod catching_up;
 mod clock;
+mod damage;
 mod deciding;
 mod deployments;
 mod frozen;

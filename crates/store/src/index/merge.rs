@@ -7,7 +7,7 @@ use lsm_tree::InternalValue;
 use lsm_tree::table::Scanner;
 
 use super::run::{Label, Run, RunWriter, Shelf};
-use crate::fault::{At, damaged};
+use crate::fault::{At, Within, damaged};
 
 const KEYS_PER_STEP: usize = 8192;
 
@@ -36,7 +36,9 @@ impl Merge {
         );
         let keys = inputs.iter().map(|run| run.description.keys).sum();
         let sources = inputs.iter().map(Source::new).collect::<StoreResult<_>>()?;
-        Ok(Self { sources, output: RunWriter::new(shelf, label, keys)? })
+        let mut output = RunWriter::new(shelf, label, keys)?;
+        inputs.iter().for_each(|run| output.cover(&run.description.covers));
+        Ok(Self { sources, output })
     }
 
     /// The highest tier among its inputs, which says how long it will take.
@@ -89,11 +91,14 @@ impl Source {
 
     /// Moves on, and returns the item that was next.
     fn advance(&mut self) -> StoreResult<Option<InternalValue>> {
-        let next = self.scanner.next().transpose().at(&self.run.path)?;
+        let next = self.scanner.next().transpose().at(&self.run.path).within(self.run.part())?;
         match next {
             Some(_) => self.keys_read += 1,
             None if self.keys_read == self.run.description.keys => {}
-            None => return Err(damaged(&self.run.path, "keys are missing from it")),
+            None => {
+                return Err(damaged(&self.run.path, "keys are missing from it"))
+                    .within(self.run.part());
+            }
         }
         Ok(std::mem::replace(&mut self.next, next))
     }

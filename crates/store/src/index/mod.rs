@@ -4,6 +4,7 @@
 //! `lsm-tree` supplies the runs: their format, filters and cache. Which runs count is the
 //! manifest's business and not the library's, so an index is never ahead of its checkpoint.
 
+mod check;
 mod merge;
 mod pair;
 mod run;
@@ -12,10 +13,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_model::{StoreResult, Time};
+use hopwire_model::{Damage, Part, StoreError, StoreResult, Time};
 
+pub(crate) use self::check::RunCheck;
 use self::merge::Merge;
-pub(crate) use self::pair::Indexes;
+pub(crate) use self::pair::{Indexes, Replacement};
 pub(crate) use self::run::{Description, Run, Shelf};
 use self::run::{Label, Probe, RunWriter};
 
@@ -28,8 +30,11 @@ pub(crate) const KEY_BYTES: RangeInclusive<usize> = 1..=u16::MAX as usize;
 pub(crate) struct Index(pub Vec<Arc<Run>>);
 
 impl Index {
-    pub fn open(shelf: &Shelf, runs: &[Description]) -> StoreResult<Self> {
-        runs.iter().map(|run| Run::open(shelf, run.clone())).collect::<StoreResult<_>>().map(Self)
+    pub fn open(shelf: &Shelf, runs: &[Description], found: &mut Vec<Damage>) -> StoreResult<Self> {
+        let runs = runs.iter().map(|run| Run::open(shelf, run.clone()));
+        let runs: Vec<_> = runs.collect::<StoreResult<_>>()?;
+        found.extend(runs.iter().filter_map(|run| run.damage_at_opening().cloned()));
+        Ok(Self(runs))
     }
 
     pub fn get(&self, key: &[u8]) -> StoreResult<Option<u64>> {
@@ -109,8 +114,33 @@ impl IndexWriter {
         self.retired.drain(..).try_for_each(|run| run.delete())
     }
 
-    /// Does a few milliseconds of merging. Returns whether there was any to do.
+    /// Keeps the run that is this part out of all merges, and returns it if it is in this index.
+    fn condemn(&mut self, part: Part) -> StoreResult<Option<Arc<Run>>> {
+        let Some(run) = self.index.0.iter().find(|run| run.part() == part) else { return Ok(None) };
+        run.condemn();
+        self.merges.extract_if(.., |merge| merge.reads(run)).try_for_each(Merge::abandon)?;
+        Ok(Some(run.clone()))
+    }
+
+    /// Puts the runs of `new` in the place of `old`, unless that has expired meanwhile.
+    fn replace(&mut self, old: &Arc<Run>, mut new: Self) -> StoreResult<()> {
+        if let Some(place) = self.index.0.iter().position(|run| Arc::ptr_eq(run, old)) {
+            self.retired.extend(self.index.0.splice(place..=place, new.index.0.drain(..)));
+        }
+        new.discard()
+    }
+
+    /// Does a few milliseconds of merging. Returns whether there was any to do. A run that it
+    /// finds damaged is an error once, and is left alone after that.
     fn merge_a_little(&mut self, numbers: &mut RunNumbers) -> StoreResult<bool> {
+        let merged = self.step_merges(numbers);
+        if let Err(StoreError::Damaged(damage)) = &merged {
+            self.condemn(damage.part)?;
+        }
+        merged
+    }
+
+    fn step_merges(&mut self, numbers: &mut RunNumbers) -> StoreResult<bool> {
         if let Some(inputs) = self.index.0.windows(RUNS_PER_MERGE).find(|w| self.should_merge(w)) {
             self.merges.push(Merge::new(&self.shelf, inputs, numbers.take())?);
             self.merges.sort_by_key(Merge::tier);
@@ -139,6 +169,7 @@ impl IndexWriter {
         // Newer runs have lower tiers, except where an import put large runs on small ones, which
         // would wait for ever for more of their own kind.
         runs.iter().all(|run| run.label().tier >= first.tier && !self.is_being_merged(run))
+            && runs.iter().all(|run| !run.is_condemned())
             && self.merges.iter().all(|merge| merge.tier() != highest)
             && self.retention.is_none_or(|retention| span <= retention / 2)
     }

@@ -1,19 +1,20 @@
 //! One immutable, sorted file of keys and offsets, in `lsm-tree`'s table format.
 
-use std::fs::{self, File};
-use std::ops::Bound;
+use std::fs::File;
+use std::ops::{Bound, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use hopwire_model::{ObjectId, StoreResult, Time, encoding};
+use hopwire_model::{Damage, ObjectId, Part, StoreError, StoreResult, Time, encoding};
 use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::table::{Scanner, Table, Writer};
 use lsm_tree::{Cache, Checksum, InternalValue, SeqNo, UserKey, ValueType};
 use serde::{Deserialize, Serialize};
 
-use crate::fault::{At, damaged};
+use crate::fault::{self, At, Within, damaged};
 
 /// Covers a table's list of sections, which the library parses before it has checked it.
 const TAIL_BYTES: u64 = 1024;
@@ -60,6 +61,10 @@ pub(crate) struct Label {
 pub(crate) struct Description {
     pub label: Label,
     pub keys: u64,
+    /// The offsets in the history from which it can be made again.
+    pub covers: RangeInclusive<u64>,
+    /// Of the whole file.
+    pub hash: u128,
     is_resident: bool,
     tail: Tail,
 }
@@ -98,49 +103,82 @@ impl<'a> Probe<'a> {
 pub(crate) struct Run {
     pub description: Description,
     pub path: PathBuf,
-    table: Table,
+    table: Result<Table, Damage>,
+    /// It is damaged, and so is merged with no other.
+    is_condemned: AtomicBool,
 }
 
 impl Run {
+    /// A run that is damaged opens all the same, and every read of it fails.
     pub fn open(shelf: &Shelf, description: Description) -> StoreResult<Arc<Self>> {
         let path = shelf.run_path(description.label.number);
-        if Tail::of(&path)? != description.tail {
-            return Err(damaged(&path, "its end is not as it was written"));
-        }
-        let (unchecked, cache) = (Checksum::from_raw(0), shelf.cache.clone());
-        let pin = description.is_resident;
-        let table =
-            Table::recover(path.clone(), unchecked, 0, 0, cache, None, pin, pin).at(&path)?;
-        Ok(Arc::new(Self { description, path, table }))
+        let recovered = recover(&path, shelf, &description);
+        let table = match recovered.within(Part::Index(description.label.number)) {
+            Err(StoreError::Damaged(damage)) => Err(damage),
+            other => Ok(other?),
+        };
+        Ok(Arc::new(Self { description, path, is_condemned: table.is_err().into(), table }))
     }
 
     pub fn label(&self) -> Label {
         self.description.label
     }
 
+    pub fn part(&self) -> Part {
+        Part::Index(self.label().number)
+    }
+
+    pub fn damage_at_opening(&self) -> Option<&Damage> {
+        self.table.as_ref().err()
+    }
+
+    pub fn condemn(&self) {
+        self.is_condemned.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_condemned(&self) -> bool {
+        self.is_condemned.load(Ordering::Relaxed)
+    }
+
     pub fn get(&self, probe: &Probe) -> StoreResult<Option<u64>> {
-        let found = self.table.get(probe.key, SeqNo::MAX, probe.hash).at(&self.path)?;
-        let offset = found.map(|item| encoding::decode(&item.value));
-        offset.transpose().map_err(|error| damaged(&self.path, error))
+        self.read(|table| {
+            let found = table.get(probe.key, SeqNo::MAX, probe.hash).at(&self.path)?;
+            let offset = found.map(|item| encoding::decode(&item.value));
+            offset.transpose().map_err(|error| damaged(&self.path, error))
+        })
     }
 
     /// The first `limit` keys above `after`, which are objects' ids.
     pub fn objects(&self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {
-        let items = self.table.range((Bound::Excluded(UserKey::from(after)), Bound::Unbounded));
         let parse = |item: lsm_tree::Result<InternalValue>| {
             let key = item.at(&self.path)?.key.user_key;
             String::from_utf8_lossy(&key).parse().map_err(|error| damaged(&self.path, error))
         };
-        items.take(limit).map(parse).collect()
+        let above = (Bound::Excluded(UserKey::from(after)), Bound::Unbounded);
+        self.read(|table| table.range(above).take(limit).map(parse).collect())
     }
 
     pub(super) fn scan(&self) -> StoreResult<Scanner> {
-        self.table.scan().at(&self.path)
+        self.read(|table| table.scan().at(&self.path))
     }
 
     pub fn delete(&self) -> StoreResult<()> {
-        fs::remove_file(&self.path).at(&self.path)
+        fault::delete(&self.path)
     }
+
+    fn read<T>(&self, read: impl FnOnce(&Table) -> StoreResult<T>) -> StoreResult<T> {
+        let table = self.table.as_ref().map_err(|damage| StoreError::Damaged(damage.clone()))?;
+        read(table).within(self.part())
+    }
+}
+
+fn recover(path: &Path, shelf: &Shelf, description: &Description) -> StoreResult<Table> {
+    if Tail::of(path)? != description.tail {
+        return Err(damaged(path, "its end is not as it was written"));
+    }
+    let (unchecked, cache) = (Checksum::from_raw(0), shelf.cache.clone());
+    let pin = description.is_resident;
+    Table::recover(path.into(), unchecked, 0, 0, cache, None, pin, pin).at(path)
 }
 
 /// Takes at least one key, in rising order.
@@ -149,6 +187,7 @@ pub(super) struct RunWriter {
     path: PathBuf,
     writer: Writer,
     keys: u64,
+    covers: Option<(u64, u64)>,
     is_resident: bool,
     value: Vec<u8>,
 }
@@ -162,10 +201,16 @@ impl RunWriter {
             writer = writer.use_partitioned_filter().use_partitioned_index();
         }
         writer = writer.use_bloom_policy(BloomConstructionPolicy::BitsPerKey(FILTER_BITS_PER_KEY));
-        Ok(Self { label, path, writer, keys: 0, is_resident, value: Vec::new() })
+        Ok(Self { label, path, writer, keys: 0, covers: None, is_resident, value: Vec::new() })
+    }
+
+    pub fn cover(&mut self, offsets: &RangeInclusive<u64>) {
+        let (first, last) = self.covers.unwrap_or((u64::MAX, 0));
+        self.covers = Some((first.min(*offsets.start()), last.max(*offsets.end())));
     }
 
     pub fn put(&mut self, key: &[u8], offset: u64) -> StoreResult<()> {
+        self.cover(&(offset..=offset));
         self.value.clear();
         encoding::encode_into(&offset, &mut self.value);
         self.copy(InternalValue::from_components(key, self.value.as_slice(), 0, ValueType::Value))
@@ -178,19 +223,21 @@ impl RunWriter {
 
     /// Syncs the file and its directory.
     pub fn finish(self, shelf: &Shelf) -> StoreResult<Arc<Run>> {
-        let Self { label, path, writer, keys, is_resident, value: _ } = self;
-        writer.finish().at(&path)?;
-        Run::open(shelf, Description { label, keys, is_resident, tail: Tail::of(&path)? })
+        let Self { label, path, writer, keys, covers, is_resident, value: _ } = self;
+        let written = writer.finish().at(&path)?.zip(covers);
+        let ((_, hash), (first, last)) = written.expect("a run has a key");
+        let (covers, hash, tail) = (first..=last, hash.into_u128(), Tail::of(&path)?);
+        Run::open(shelf, Description { label, keys, covers, hash, is_resident, tail })
     }
 
     pub fn abandon(self) -> StoreResult<()> {
-        fs::remove_file(&self.path).at(&self.path)
+        fault::delete(&self.path)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::StoreError;
+    use std::fs;
 
     use super::*;
 
@@ -221,7 +268,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let run = large_run(&shelf(dir.path()));
         run.delete().unwrap();
-        assert_eq!(run.table.pinned_filter_size(), 0);
+        assert_eq!(run.table.as_ref().unwrap().pinned_filter_size(), 0);
         check(&run, 1).unwrap();
     }
 

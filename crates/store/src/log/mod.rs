@@ -1,8 +1,9 @@
-//! The Raft log: a journal of [`LogWrite`]s, replayed at the start and never read again.
+//! The Raft log: a journal of [`LogWrite`]s, replayed at the start and after that only scrubbed.
 //!
 //! A write costs one `pwrite` and one `fdatasync`, on blocks that the file already has.
 
 mod segment;
+mod segments;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -10,11 +11,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_model::{LogWrite, SavedLog, StoreResult};
+use hopwire_model::{Damage, LogWrite, Part, SavedLog, StoreResult};
 
-use self::segment::{Batch, OpenSegment, Segment, StoredWrite};
+use self::segment::{Batch, Contents, OpenSegment, Segment, StoredWrite};
+pub(crate) use self::segments::Segments;
 use crate::directory::{list, sync_directory};
-use crate::fault::{At, damaged};
+use crate::fault::{self, At};
 
 const SPARES_MAX: usize = 16;
 
@@ -25,6 +27,7 @@ pub struct Log {
     needed: VecDeque<Needed>,
     open: OpenSegment,
     spares: Vec<Segment>,
+    segments: Segments,
     next_batch: u64,
     term_and_vote: Option<Bytes>,
     _lock: Arc<File>,
@@ -46,11 +49,20 @@ impl Log {
         dir: PathBuf,
         segment_bytes: u64,
         lock: Arc<File>,
+        found: &mut Vec<Damage>,
     ) -> StoreResult<(Self, SavedLog)> {
+        fs::create_dir_all(&dir).at(&dir)?;
         let mut spares: Vec<_> =
             list(&dir, "")?.into_iter().filter_map(Segment::from_path).collect();
         spares.sort_by_key(|segment| segment.number);
-        let (open, contents) = take_needed(&dir, &mut spares)?;
+        let mut damage = None;
+        if spares.is_empty() {
+            damage = Some(format!("{}: every segment is lost", dir.display()));
+            spares.push(Segment::create(&dir, 0, None)?);
+        }
+        let contents = take_needed(&mut spares)?;
+        let (newest, Contents { end, .. }) = contents.back().expect("there is a segment");
+        let open = OpenSegment::new(newest.clone(), *end as u64)?;
         // What a dead process wrote and never synced is about to be treated as durable.
         open.sync()?;
         sync_directory(&dir)?;
@@ -61,12 +73,24 @@ impl Log {
             needed,
             open,
             spares,
+            segments: Segments::default(),
             next_batch: 0,
             term_and_vote: None,
             _lock: lock,
         };
-        let saved = log.replay(contents)?;
+        let saved = log.replay(contents, &mut damage);
+        // It is the newest segment that is given up last, when the log is written again.
+        found.extend(damage.map(|what| Damage { part: Part::Log(log.open.segment.number), what }));
         Ok((log, saved))
+    }
+
+    /// If this is the same after it is opened again, it has not lost its end meanwhile.
+    pub fn batches_written(&self) -> u64 {
+        self.next_batch
+    }
+
+    pub(crate) fn segments(&self) -> Segments {
+        self.segments.clone()
     }
 
     /// Blocks until all of `writes` are durable. A crash meanwhile keeps all of them or none.
@@ -74,7 +98,8 @@ impl Log {
         if writes.is_empty() {
             return Ok(());
         }
-        if self.open.end >= self.segment_bytes {
+        // A log that is written afresh leaves every old segment behind, and any damage with them.
+        if self.open.end >= self.segment_bytes || writes.iter().any(|write| write.clear) {
             self.start_segment()?;
         }
         // Each segment repeats the term and vote, so that no old one is kept for their sake.
@@ -92,27 +117,42 @@ impl Log {
             writes: repeated.into_iter().chain(writes.iter().map(StoredWrite::from)).collect(),
         })?;
         self.next_batch += 1;
+        self.segments.note_written(
+            &self.open.segment,
+            self.open.end,
+            self.needed[0].segment.number,
+        );
         self.delete_a_surplus_spare()
     }
 
-    fn replay(&mut self, contents: Contents) -> StoreResult<SavedLog> {
+    fn replay(
+        &mut self,
+        all: VecDeque<(Segment, Contents)>,
+        damage: &mut Option<String>,
+    ) -> SavedLog {
         let mut saved = SavedLog::default();
-        let first = contents.iter().find_map(|(_, batches)| batches.first());
+        let first = all.iter().find_map(|(_, contents)| contents.batches.first());
         self.next_batch = first.map_or(0, |batch| batch.number);
-        for (segment, batches) in contents {
+        for (segment, Contents { batches, end, damaged_at }) in all {
+            let path = segment.path.display().to_string();
+            if let Some(offset) = damaged_at {
+                damage.get_or_insert(format!("{path}: bad batch at byte {offset}"));
+            }
+            self.segments.note_written(&segment, end as u64, 0);
             self.needed.push_back(Needed { segment, highest: None });
             for batch in batches {
                 if batch.number != self.next_batch {
-                    return Err(damaged(&self.dir, format!("batch {} is lost", self.next_batch)));
+                    damage.get_or_insert(format!("{path}: batch {} is lost", self.next_batch));
+                    saved.note_lost_writes();
                 }
-                self.next_batch += 1;
+                self.next_batch = batch.number.wrapping_add(1);
                 for write in batch.writes.into_iter().map(LogWrite::from) {
                     self.note(&write);
                     saved.apply(&write);
                 }
             }
         }
-        Ok(saved)
+        saved
     }
 
     /// Keeps track of which segments still matter, given a write to the last of them.
@@ -140,29 +180,19 @@ impl Log {
     fn delete_a_surplus_spare(&mut self) -> StoreResult<()> {
         if self.spares.len() > SPARES_MAX {
             let spare = self.spares.remove(0);
-            fs::remove_file(&spare.path).at(&spare.path)?;
+            fault::delete(&spare.path)?;
         }
         Ok(())
     }
 }
 
-/// Segments with their batches, oldest first.
-type Contents = VecDeque<(Segment, Vec<Batch<'static>>)>;
-
-/// Reads back from the newest of `segments`, as far as the last batch says is needed.
-fn take_needed(dir: &Path, segments: &mut Vec<Segment>) -> StoreResult<(OpenSegment, Contents)> {
-    let newest = segments.pop().ok_or_else(|| damaged(dir, "every segment is lost"))?;
-    let (batches, end) = newest.read()?;
-    let mut oldest = batches.last().map(|batch| batch.oldest_segment);
-    let mut contents = VecDeque::from([(newest.clone(), batches)]);
-    while contents[0].0.number > oldest.unwrap_or(0) {
-        let number = contents[0].0.number - 1;
-        let segment = segments.pop_if(|segment| segment.number == number);
-        let segment = segment.ok_or_else(|| damaged(dir, format!("segment {number} is lost")))?;
-        let (batches, _) = segment.read()?;
-        let last = batches.last().ok_or_else(|| damaged(&segment.path, "its batches are lost"))?;
-        oldest.get_or_insert(last.oldest_segment);
-        contents.push_front((segment, batches));
+/// Reads back from the newest of `segments`, as far as the last batch says is needed. Oldest first.
+fn take_needed(segments: &mut Vec<Segment>) -> StoreResult<VecDeque<(Segment, Contents)>> {
+    let (mut needed, mut oldest) = (VecDeque::new(), None);
+    while let Some(segment) = segments.pop_if(|segment| Some(segment.number) >= oldest) {
+        let contents = segment.read()?;
+        oldest = oldest.or(contents.batches.last().map(|batch| batch.oldest_segment));
+        needed.push_front((segment, contents));
     }
-    Ok((OpenSegment::new(newest, end)?, contents))
+    Ok(needed)
 }

@@ -11,12 +11,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use hopwire_model::encoding::decode;
 use hopwire_model::{LogEntry, LogWrite, StoreResult, WriteNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::sync_directory;
-use crate::fault::{At, damaged};
-use crate::frame;
+use crate::fault::At;
+use crate::sealed::{self, Unsealed};
 
 const SALT_BYTES: usize = 8;
 const PAGE_BYTES: usize = 4096;
@@ -87,25 +88,55 @@ impl Segment {
         Some(Self { number: number.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()?, path })
     }
 
-    /// Its batches, and the offset at which they end. A bad last batch is taken for one that a
-    /// crash tore, and left out. A bad batch before a good one was once synced: that is damage.
-    pub fn read(&self) -> StoreResult<(Vec<Batch<'static>>, u64)> {
+    /// A bad last batch is taken for one that a crash tore, and left out. A bad batch before a good
+    /// one was once synced: that is damage, and costs that batch alone.
+    pub fn read(&self) -> StoreResult<Contents> {
         let bytes = fs::read(&self.path).at(&self.path)?;
-        let (mut batches, mut end) = (Vec::new(), 0);
-        while let Some((batch, size)) = self.batch_at(&bytes, end) {
-            batches.push(batch);
-            end += size;
+        let mut contents = Contents::default();
+        let decoded = |offset| {
+            let frame = self.frame_at(&bytes, offset)?;
+            Some((offset, decode(&frame.body).ok()?, frame))
+        };
+        while let Some((offset, batch, frame)) = (contents.end..bytes.len()).find_map(decoded) {
+            if offset > contents.end || !frame.is_intact {
+                contents.damaged_at.get_or_insert(contents.end);
+            }
+            contents.batches.push(batch);
+            contents.end = offset + SALT_BYTES + frame.size();
         }
-        if (end..bytes.len()).any(|offset| self.batch_at(&bytes, offset).is_some()) {
-            return Err(damaged(&self.path, format_args!("bad batch at byte {end}")));
-        }
-        Ok((batches, end as u64))
+        Ok(contents)
     }
 
-    fn batch_at(&self, bytes: &[u8], offset: usize) -> Option<(Batch<'static>, usize)> {
-        let framed = bytes[offset..].strip_prefix(&self.salt.to_le_bytes())?;
-        Some((frame::get(framed, offset as u64)?, SALT_BYTES + frame::claimed_size(framed)?))
+    /// Where the batches up to `end` first differ from what was written, if they do.
+    pub fn first_bad_batch(&self, end: u64) -> StoreResult<Option<u64>> {
+        let (bytes, mut offset) = (fs::read(&self.path).at(&self.path)?, 0);
+        while (offset as u64) < end {
+            match self.frame_at(&bytes, offset).filter(|frame| frame.is_intact) {
+                Some(frame) => offset += SALT_BYTES + frame.size(),
+                None => return Ok(Some(offset as u64)),
+            }
+        }
+        Ok(None)
     }
+
+    fn frame_at<'a>(&self, bytes: &'a [u8], offset: usize) -> Option<Unsealed<'a>> {
+        let (salt, framed) = bytes.get(offset..)?.split_first_chunk::<SALT_BYTES>()?;
+        let flipped = u64::from_le_bytes(*salt) ^ self.salt;
+        if flipped & flipped.wrapping_sub(1) != 0 {
+            return None;
+        }
+        let frame = sealed::get(framed, offset as u64)?;
+        Some(Unsealed { is_intact: frame.is_intact && flipped == 0, ..frame })
+    }
+}
+
+/// What could be read of a segment.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub batches: Vec<Batch<'static>>,
+    /// Where the last of them ends.
+    pub end: usize,
+    pub damaged_at: Option<usize>,
 }
 
 /// The segment that is being written.
@@ -127,7 +158,7 @@ impl OpenSegment {
     pub fn append(&mut self, batch: &Batch) -> StoreResult<()> {
         self.buffer.clear();
         self.buffer.extend(self.segment.salt.to_le_bytes());
-        frame::put(batch, self.end, &mut self.buffer);
+        sealed::put(batch, self.end, &mut self.buffer);
         let end = self.end + self.buffer.len() as u64;
         self.grow_to_hold(end)?;
         self.file.write_all_at(&self.buffer, self.end).at(&self.segment.path)?;

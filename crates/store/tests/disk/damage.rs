@@ -1,12 +1,12 @@
 use std::fs;
 use std::path::Path;
 
-use hopwire_model::{Archive, Checkpoints, Chunk, StoreError, StoreResult};
-use hopwire_store::{FileStore, OpenError};
+use hopwire_model::{Archive, Checkpoints, Chunk, Repairs, StoreError, StoreResult};
+use hopwire_store::FileStore;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::files::{Image, files_under, open, scratch, tiny};
+use crate::files::{Image, files_under, open, scratch};
 use crate::reference::*;
 
 /// A store with three checkpoints, one short of a merge.
@@ -38,6 +38,8 @@ fn assert_damage_or_right_answers(injuries: impl Fn(&[u8]) -> Vec<Option<Vec<u8>
     let (mut store, reference) = filled(dir.path(), 0);
     let sound_export = exported(&mut store).unwrap();
     drop(store);
+    // The log is not injured here, and would only make each restoring slow.
+    files_under(&dir.path().join("data/log")).iter().for_each(|path| fs::write(path, "").unwrap());
     let image = Image::of(dir.path());
     let in_archive =
         |path: &Path| !path.ends_with("lock") && !path.parent().unwrap().ends_with("log");
@@ -45,18 +47,23 @@ fn assert_damage_or_right_answers(injuries: impl Fn(&[u8]) -> Vec<Option<Vec<u8>
         let mut found = false;
         for injured in injuries(bytes) {
             injured.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
-            found |= match hopwire_store::open(dir.path(), tiny()) {
-                Ok(mut opened) => {
-                    let read = reference.check(&mut opened.store, rng);
-                    let export = exported(&mut opened.store);
-                    is_damage(read) | is_damage(export.map(|sent| assert_eq!(sent, sound_export)))
-                }
-                Err(OpenError::Damaged(_)) => true,
-                Err(error) => panic!("{error}"),
-            };
+            let mut store = open(dir.path()).store;
+            let read = reference.check(&mut store, rng);
+            let sent = exported(&mut store).unwrap();
+            let is_noticed = store.health().found > 0;
+            assert!(is_noticed || sent == sound_export);
+            // It stops short of damage, or has summaries that were made again.
+            if sent != sound_export && sent.last().is_some_and(|chunk| chunk.is_last) {
+                let peer_dir = scratch();
+                let mut peer = open(peer_dir.path()).store;
+                import(&mut peer, &sent).unwrap();
+                reference.check(&mut peer, rng).unwrap();
+            }
+            found |= is_damage(read) | is_noticed;
+            drop(store);
+            image.restore(dir.path());
         }
         assert!(found, "nothing done to {path:?} was noticed");
-        image.restore(dir.path());
     }
 }
 
@@ -81,18 +88,22 @@ fn a_shortened_or_missing_file_gives_damage_or_right_answers() {
 }
 
 #[test]
-fn a_merge_reports_damage_and_does_not_launder_it() {
+fn a_merge_has_damage_repaired_and_does_not_launder_it() {
     let dir = scratch();
-    let (mut store, _) = filled(dir.path(), 0);
+    let (mut store, reference) = filled(dir.path(), 0);
     let run = dir.path().join("data/archive/run-0");
     let mut bytes = fs::read(&run).unwrap();
     bytes[50] ^= 1;
     fs::write(&run, bytes).unwrap();
     // A new object, so that only the merge reads the damaged run.
-    let fresh = object(1000);
+    let fresh = "zzz:fresh".parse().unwrap();
     store.append(&fresh, entry_after(None, &fresh, Some("x".into()), 1)).unwrap();
-    store.begin_checkpoint(checkpoint(4)).unwrap();
-    assert!(is_damage(wait_for_checkpoint(&mut store, u64::MAX)));
+    save(&mut store, 4).unwrap();
+    while store.health().repaired == 0 {
+        store.poll_repairs().unwrap();
+    }
+    assert!(!run.exists());
+    reference.check_histories(&mut store, &mut ChaCha8Rng::seed_from_u64(0)).unwrap();
 }
 
 #[test]

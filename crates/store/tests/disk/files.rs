@@ -16,6 +16,7 @@ pub fn tiny() -> Options {
         log_segment_bytes: 1500,
         block_bytes: 2000,
         is_scratch: false,
+        scrub_bytes_per_second: None,
     }
 }
 

@@ -1,8 +1,8 @@
 use std::fs;
 use std::path::Path;
 
-use hopwire_model::{LogEntry, LogPosition, LogWrite, SavedLog};
-use hopwire_store::{Log, OpenError};
+use hopwire_model::{LogEntry, LogPosition, LogWrite, Repairs, SavedLog};
+use hopwire_store::Log;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -99,38 +99,35 @@ fn a_torn_batch_is_dropped_whole_and_written_over() {
     }
 }
 
-/// The state that `dir` opens in, or `None` if it is found to be damaged.
-fn reopened(dir: &Path) -> Option<SavedLog> {
-    match hopwire_store::open(dir, tiny()) {
-        Ok(opened) => Some(opened.saved_log),
-        Err(OpenError::Damaged(_)) => None,
-        Err(error) => panic!("{error}"),
-    }
+/// The state that `dir` opens in, and whether damage was found.
+fn reopened(dir: &Path) -> (SavedLog, bool) {
+    let opened = open(dir);
+    (opened.saved_log, opened.store.health().found > 0)
 }
 
 #[test]
-fn a_flipped_bit_is_damage_unless_it_is_in_the_last_batch_or_in_none() {
+fn a_flipped_bit_is_corrected_and_reported_even_in_the_last_batch() {
     let dir = scratch();
-    let states = fill(dir.path(), 3, 30);
+    let last = fill(dir.path(), 3, 30).pop().unwrap();
     let mut found = 0;
     for (path, bytes) in &Image::of(&dir.path().join("data/log")).0 {
         for offset in (0..2000).step_by(7) {
             let mut flipped = bytes[..4096].to_vec();
             flipped[offset] ^= 1 << (offset % 8);
             fs::write(path, flipped).unwrap();
-            match reopened(dir.path()) {
-                Some(state) => assert!(states[states.len() - 2..].contains(&state)),
-                None => found += 1,
-            }
+            let (state, is_found) = reopened(dir.path());
+            assert_eq!(state, last);
+            found += u32::from(is_found);
         }
         fs::write(path, &bytes[..4096]).unwrap();
     }
     assert!(found > 100);
 }
 
-/// The loss of the log's end cannot be told from an old disk, which consensus copes with.
+/// The loss of the log's end cannot be told from an old disk, which consensus copes with. Nor can
+/// the loss of its beginning be told from a trim, but by the checkpoint.
 #[test]
-fn a_shortened_or_missing_segment_is_damage_or_an_earlier_log() {
+fn a_shortened_or_missing_segment_leaves_only_true_pieces_of_the_log() {
     let dir = scratch();
     let (states, log_dir) = (fill(dir.path(), 3, 30), dir.path().join("data/log"));
     let image = Image::of(&log_dir);
@@ -140,8 +137,35 @@ fn a_shortened_or_missing_segment_is_damage_or_an_earlier_log() {
                 Some(length) => fs::write(path, &bytes[..length]).unwrap(),
                 None => fs::remove_file(path).unwrap(),
             }
-            assert!(reopened(dir.path()).is_none_or(|state| states.contains(&state)));
+            let (saved, is_found) = reopened(dir.path());
+            assert!(is_found || saved.before_damage.is_empty());
+            for piece in saved.before_damage.iter().chain([&saved.entries]) {
+                assert!(states.iter().any(|state| state.entries.ends_with(piece)));
+            }
         }
         image.restore(&log_dir);
     }
+}
+
+#[test]
+fn a_batch_that_is_beyond_correction_costs_only_its_own_entries() {
+    let (dir, entry) = (scratch(), |index| LogEntry {
+        position: LogPosition { term: 1, index },
+        data: format!("entry {index}").into(),
+    });
+    let mut log = open(dir.path()).log;
+    for index in 1..=5 {
+        log.write(&[LogWrite { entries: vec![entry(index)], ..LogWrite::default() }]).unwrap();
+    }
+    drop(log);
+    let segment = files_under(&dir.path().join("data/log")).remove(0);
+    let mut bytes = fs::read(&segment).unwrap();
+    let place = bytes.windows(7).position(|window| window == b"entry 3").unwrap();
+    bytes[place..][..7].fill(0);
+    fs::write(segment, bytes).unwrap();
+
+    let (saved, is_found) = reopened(dir.path());
+    assert!(is_found);
+    assert_eq!(saved.before_damage, [[1, 2].map(entry)]);
+    assert_eq!(saved.entries, [4, 5].map(entry));
 }

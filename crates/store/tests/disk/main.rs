@@ -7,3 +7,4 @@ mod directory;
 mod files;
 mod log;
 mod reference;
+mod repair;

@@ -138,6 +138,15 @@ impl Reference {
 
     /// Panics at a wrong answer. An error is no answer, and is returned.
     pub fn check(&self, store: &mut FileStore, rng: &mut impl Rng) -> StoreResult<()> {
+        self.check_histories(store, rng)?;
+        for key in (0..500).map(key) {
+            assert_eq!(store.receipt(key)?, self.receipt(key));
+        }
+        self.check_stretches(store, rng)?;
+        self.check_objects(store, rng)
+    }
+
+    pub fn check_histories(&self, store: &mut FileStore, rng: &mut impl Rng) -> StoreResult<()> {
         for object in (0..OBJECTS).map(object) {
             let history = self.histories.get(&object).map_or(&[][..], Vec::as_slice);
             assert_eq!(store.head(&object)?.as_ref(), history.last());
@@ -155,11 +164,7 @@ impl Reference {
                 assert_eq!(store.entries(&object, Seq(after as u64), limit)?, expected);
             }
         }
-        for key in (0..500).map(key) {
-            assert_eq!(store.receipt(key)?, self.receipt(key));
-        }
-        self.check_stretches(store, rng)?;
-        self.check_objects(store, rng)
+        Ok(())
     }
 
     fn check_stretches(&self, store: &mut FileStore, rng: &mut impl Rng) -> StoreResult<()> {

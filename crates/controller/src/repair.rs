@@ -1,0 +1,98 @@
+//! Gets a store what it needs to repair itself: its peers' copies of the history, and a log that
+//! is written afresh. Any replica gives copies, whether or not it is ready or has a leader.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopwire_consensus::Group;
+use hopwire_model::{Health, Moment, NodeId, Part, REPLICAS, Repairs, StoreResult};
+
+use crate::api::Counter;
+use crate::context::Context;
+use crate::message::Message;
+
+/// How often the store is looked at while it has damage.
+const POLL_EVERY: Duration = Duration::from_millis(10);
+const ASK_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Repairer {
+    /// Damage to the archive that was known at the start. It may be what ended the last life, and
+    /// would end this one too, so nothing is applied until it has been repaired.
+    awaited: Vec<Part>,
+    /// What the peers have been asked for, and when to ask again.
+    asked: Vec<(Range<u64>, Moment)>,
+    /// The log has been written afresh since damage was found in this segment.
+    rewritten_for: Option<u64>,
+    next_poll: Moment,
+}
+
+impl Repairer {
+    pub fn new(store: &impl Repairs, group: &mut Group) -> Self {
+        let parts = store.health().repairs.into_iter().map(|repair| repair.damage.part);
+        let awaited: Vec<_> = parts.filter(|part| !matches!(part, Part::Log(_))).collect();
+        group.set_suspended(!awaited.is_empty());
+        Self { awaited, asked: Vec::new(), rewritten_for: None, next_poll: Moment::MAX }
+    }
+
+    pub fn advance(
+        &mut self,
+        store: &mut impl Repairs,
+        group: &mut Group,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
+        store.poll_repairs()?;
+        let health = store.health();
+        self.next_poll = if health.repairs.is_empty() { Moment::MAX } else { cx.now + POLL_EVERY };
+        self.awaited.retain(|&part| health.is_damaged(part));
+        group.set_suspended(!self.awaited.is_empty());
+        for repair in &health.repairs {
+            if let Part::Log(segment) = repair.damage.part
+                && Some(segment) > self.rewritten_for
+            {
+                self.rewritten_for = Some(segment);
+                group.rewrite_log();
+            }
+        }
+        self.ask_peers(health, cx);
+        Ok(())
+    }
+
+    pub fn next_wakeup(&self) -> Moment {
+        self.next_poll
+    }
+
+    fn ask_peers(&mut self, health: Health, cx: &mut Context) {
+        self.asked.retain(|(_, again_at)| cx.now < *again_at);
+        for range in health.repairs.into_iter().filter_map(|repair| repair.wanted) {
+            if self.asked.iter().all(|(asked, _)| *asked != range) {
+                cx.count(Counter::CopyAskedFor);
+                for step in 1..REPLICAS {
+                    let peer = cx.me.sibling((cx.me.replica() + step) % REPLICAS);
+                    cx.send(peer, Message::AskCopy(range.clone()));
+                }
+                self.asked.push((range, cx.now + ASK_EVERY));
+            }
+        }
+    }
+}
+
+pub fn give_copy(to: NodeId, range: Range<u64>, store: &impl Repairs, cx: &mut Context) {
+    if is_peer(to, cx) {
+        cx.send(to, Message::Copy { bytes: store.copy(range.clone()), range });
+    }
+}
+
+pub fn take_copy(
+    from: NodeId,
+    range: Range<u64>,
+    bytes: Bytes,
+    store: &mut impl Repairs,
+    cx: &Context,
+) -> StoreResult<()> {
+    if is_peer(from, cx) { store.take_copy(from.replica(), range, bytes) } else { Ok(()) }
+}
+
+fn is_peer(node: NodeId, cx: &Context) -> bool {
+    node != cx.me && node.controller() == cx.me.controller()
+}

@@ -1,0 +1,120 @@
+//! Damage costs only what is damaged, even on every replica of a group at once.
+
+use std::fs;
+
+use hopwire_client::Client;
+use serde_json::Value;
+
+use crate::checkpoints::Library;
+use crate::damage;
+use crate::harness::{TestCluster, committed, eventually, replicas, run};
+use crate::ledger::Ledger;
+
+const DIRECTORY: [&str; 3] = ["dir-a", "dir-b", "dir-c"];
+
+async fn disk(node: &Client) -> Value {
+    node.node_status().await.unwrap()["disk"].take()
+}
+
+/// Waits until it has repaired something, and a whole scrub since has found nothing more.
+async fn await_repaired(node: &Client) {
+    let scrubs = disk(node).await["scrubs"].as_u64().unwrap();
+    eventually("repairs", async || {
+        let (disk, metrics) = (disk(node).await, node.metrics().await.unwrap());
+        let is_clean =
+            disk["damage"].as_array()?.is_empty() && disk["scrubs"].as_u64()? > scrubs + 1;
+        (is_clean && !metrics.contains("hopwire_repairs_total 0")).then_some(())
+    })
+    .await
+}
+
+/// Each replica answers rightly from what it kept, and none was filled again from a peer.
+async fn check_nothing_was_thrown_away(cluster: &TestCluster, library: &Library, ledger: &Ledger) {
+    for reader in replicas(1).map(|name| cluster.client_of(&name)) {
+        library.check(&reader).await;
+        ledger.audit(&reader).await;
+    }
+    assert!(cluster.counter("Restored").await.values().all(|&times| times == 0));
+    run(&mut cluster.hopwire(["audit"])).expect_code(0);
+}
+
+#[tokio::test]
+async fn the_scrubber_repairs_every_file_of_running_replicas_before_anyone_reads_it() {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let library = Library::fill(&cluster).await;
+    let victims = [replicas(1), DIRECTORY.map(String::from)].concat();
+    for (number, name) in victims.iter().enumerate() {
+        damage::flip_a_bit_in_place_in_every_file(&cluster.folder().data_dir(name), number);
+    }
+    for name in &victims {
+        await_repaired(&cluster.client_of(name)).await;
+    }
+    run(&mut cluster.hopwire(["status"])).expect_text("c1-a has repaired");
+
+    // With nobody left to ask, a replica that had not been repaired could not answer.
+    cluster.kill("c1-a").unwrap();
+    library.check(&cluster.client_of("c1-b")).await;
+    cluster.kill_all();
+    cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.wait_ready().await.unwrap();
+    check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
+    for name in &victims {
+        assert_eq!(disk(&cluster.client_of(name)).await["found"], 0, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn replicas_that_all_come_back_damaged_repair_each_other_under_load() {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let traffic = ledger.start_traffic(&cluster.client, 2);
+    let library = Library::fill(&cluster).await;
+    ledger.wait_for_commits(50).await;
+    replicas(1).iter().for_each(|name| cluster.kill(name).unwrap());
+    for (number, name) in replicas(1).iter().enumerate() {
+        let disk = cluster.folder().data_dir(name);
+        damage::flip_a_bit_in_place_in_every_file(&disk, number);
+        damage::zero_a_page_of_archived(library.text(number), &disk);
+        for index in damage::files_named("run-", &disk).into_iter().skip(number).step_by(2) {
+            fs::remove_file(index).unwrap();
+        }
+        cluster.restart(name).unwrap();
+    }
+    cluster.wait_ready().await.unwrap();
+    ledger.wait_for_commits(20).await;
+    traffic.stop().await;
+    check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
+}
+
+#[tokio::test]
+async fn the_only_copy_of_a_commit_outlives_damage_beside_it_and_no_damage_is_passed_on() {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let library = Library::fill(&cluster).await;
+    cluster.wait_for_even_leaders().await;
+    let (payer, payee) = (&ledger.accounts[0], &ledger.accounts[1]);
+    cluster.cut("c1-b", &["c1-c"]).await;
+    cluster.cut("c1-c", &["c1-b"]).await;
+    let damaged = cluster.client_of("c1-b");
+    for _ in 0..10 {
+        committed(ledger.pay(&damaged, payer, payee, 1).await);
+    }
+    cluster.kill("c1-a").unwrap();
+    damage::erase(&cluster.folder().data_dir("c1-a"));
+    damage::zero_a_page_of_archived(library.text(0), &cluster.folder().data_dir("c1-b"));
+    cluster.restart("c1-a").unwrap();
+    eventually("the damage to be found", async || {
+        disk(&damaged).await["damage"][0]["what"].as_str()?.contains("history").then_some(())
+    })
+    .await;
+
+    cluster.cut("c1-b", &[]).await;
+    cluster.cut("c1-c", &[]).await;
+    cluster.wait_ready().await.unwrap();
+    await_repaired(&damaged).await;
+    let refilled = cluster.client_of("c1-a");
+    library.check(&refilled).await;
+    ledger.audit(&refilled).await;
+    assert_eq!(disk(&refilled).await["found"], 0);
+}

@@ -1,0 +1,95 @@
+//! Damage on a replica's disk, and what a store offers for repairing it.
+//!
+//! Replicas' histories are the same byte for byte, so a damaged piece is fetched from a peer by its
+//! offset. All else in an archive is made again from the history or from memory.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{StoreError, StoreResult};
+
+/// Where damage lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Part {
+    /// At or soon after this offset.
+    History(u64),
+    /// Of the block of history with this number.
+    Summary(u64),
+    /// The run with this number.
+    Index(u64),
+    Checkpoint,
+    /// The segment with this number.
+    Log(u64),
+    /// In nothing that is kept, such as a transfer from a peer.
+    Other,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{what}")]
+pub struct Damage {
+    pub part: Part,
+    /// For the operator.
+    pub what: String,
+}
+
+/// Damage that has been found, and is not yet repaired.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repair {
+    pub damage: Damage,
+    /// The bytes of history that it needs from a peer.
+    pub wanted: Option<Range<u64>>,
+    /// Both peers have answered, and neither had a sound copy. They are asked again all the same.
+    pub is_stuck: bool,
+}
+
+/// A store's condition. The counts are since it was opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    pub repairs: Vec<Repair>,
+    pub found: u64,
+    pub repaired: u64,
+    /// How often the scrubber has read everything.
+    pub scrubs: u64,
+}
+
+impl Health {
+    pub fn is_damaged(&self, part: Part) -> bool {
+        self.repairs.iter().any(|repair| repair.damage.part == part)
+    }
+}
+
+impl StoreError {
+    pub fn damaged(part: Part, what: impl Into<String>) -> Self {
+        Self::Damaged(Damage { part, what: what.into() })
+    }
+}
+
+/// Repairs a store while it is in use.
+pub trait Repairs {
+    /// Begins to repair damage that a call has met, in this life or the last.
+    fn repair(&mut self, damage: Damage) -> StoreResult<()>;
+
+    /// Brings [`Self::health`] up to date.
+    fn poll_repairs(&mut self) -> StoreResult<()>;
+
+    fn health(&self) -> Health;
+
+    /// As much of this range of the history as is here. It is not checked: a copy that is damaged
+    /// in one place can still repair a peer that is damaged in another.
+    fn copy(&self, range: Range<u64>) -> Bytes;
+
+    /// A peer's [`Self::copy`] of a wanted range. Only what proves sound is used.
+    fn take_copy(&mut self, peer: u8, range: Range<u64>, bytes: Bytes) -> StoreResult<()>;
+
+    /// For the result of a read that can be tried again: `None` if it met damage, which is then
+    /// being repaired.
+    fn unless_damaged<T>(&mut self, result: StoreResult<T>) -> StoreResult<Option<T>> {
+        match result {
+            Err(StoreError::Damaged(damage)) => self.repair(damage).map(|()| None),
+            other => other.map(Some),
+        }
+    }
+}

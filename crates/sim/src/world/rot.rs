@@ -1,0 +1,47 @@
+//! Damage to a part of a disk.
+
+use std::ops::Range;
+
+use hopwire_model::NodeId;
+
+use super::World;
+
+impl World {
+    /// How many entries and records a running `node` has in its checkpoint.
+    pub fn archived(&self, node: NodeId) -> usize {
+        self.process(node).map_or(0, |process| process.store.durable_length())
+    }
+
+    /// Damages one of those. If it `is_noticed` the scrubber finds it at once, and otherwise
+    /// when the world is healed.
+    pub fn rot_history(&mut self, node: NodeId, place: usize, is_noticed: bool) {
+        self.trace(format_args!("FAULT {node}'s addition {place} rots; noticed: {is_noticed}"));
+        self.process(node).expect("it runs").store.rot_history(place, is_noticed);
+        self.wake(node, self.now);
+    }
+
+    /// The scrubber of a running `node` finds its log damaged.
+    pub fn rot_log(&mut self, node: NodeId) {
+        self.trace(format_args!("FAULT {node}'s log rots"));
+        self.process(node).into_iter().for_each(|process| process.store.rot_log());
+        self.wake(node, self.now);
+    }
+
+    /// A node that is down loses the writes of the entries with these indexes.
+    pub fn lose_entries(&mut self, node: NodeId, indexes: Range<u64>) {
+        self.trace(format_args!("FAULT {node}'s log loses {indexes:?}"));
+        let log = &mut self.machine_mut(node).disk.log;
+        let place = |index| log.entries.partition_point(|entry| entry.position.index < index);
+        let (start, end) = (place(indexes.start), place(indexes.end));
+        let later = log.entries.split_off(end);
+        log.entries.truncate(start);
+        log.note_lost_writes();
+        log.entries = later;
+    }
+
+    /// A node that is down loses everything.
+    pub fn empty_disk(&mut self, node: NodeId) {
+        self.trace(format_args!("FAULT {node}'s disk is emptied"));
+        self.machine_mut(node).disk = Default::default();
+    }
+}

@@ -1,0 +1,57 @@
+//! Makes one sound frame out of the replicas' copies of it, all of which may be damaged.
+
+use crate::frame;
+
+/// Each try has one chance in four billion of passing a wrong frame.
+const SPLICES_MAX: usize = 16;
+
+/// Each of `copies` begins where the frame does, at `offset`, and may go on beyond it.
+pub(super) fn sound_frame(copies: &[&[u8]], offset: u64) -> Option<Vec<u8>> {
+    let checked = |bytes: &[u8]| frame::whole(bytes, offset).map(Vec::from);
+    copies.iter().find_map(|copy| checked(copy)).or_else(|| {
+        let claims = copies.iter().filter_map(|c| frame::claimed_size(c).filter(|&n| n <= c.len()));
+        let size = claims.max()?;
+        let copies: Vec<_> = copies.iter().map(|copy| &copy[..size.min(copy.len())]).collect();
+        majority(&copies).into_iter().chain(splices(&copies)).find_map(|bytes| checked(&bytes))
+    })
+}
+
+/// Right wherever two of three are.
+fn majority(copies: &[&[u8]]) -> Option<Vec<u8>> {
+    let [a, b, c] = copies else { return None };
+    Some(a.iter().zip(*b).zip(*c).map(|((a, b), c)| (a & b) | (a & c) | (b & c)).collect())
+}
+
+/// The beginning of one copy with the end of another, for when there is no third.
+fn splices<'a>(copies: &'a [&'a [u8]]) -> impl Iterator<Item = Vec<u8>> {
+    let pairs = copies.iter().flat_map(|head| copies.iter().map(move |tail| (*head, *tail)));
+    pairs.flat_map(|(head, tail)| {
+        let differences = (0..head.len().min(tail.len())).filter(move |&at| head[at] != tail[at]);
+        differences.take(SPLICES_MAX).map(move |at| [&head[..at], &tail[at..]].concat())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_comes_back_from_copies_that_are_each_damaged_in_another_place() {
+        let mut sound = Vec::new();
+        frame::put(&"a payment of 100", 9, &mut sound);
+        let flipped = |bit: usize| {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        };
+        for bit in 0..sound.len() * 8 {
+            let [own, same_byte, far] = [bit, bit ^ 1, (bit + 77) % (sound.len() * 8)].map(flipped);
+            assert_eq!(sound_frame(&[&own, &far], 9).as_ref(), Some(&sound));
+            assert_eq!(sound_frame(&[&own, &own], 9), None);
+            if bit >= 32 {
+                let third = flipped(bit ^ 2);
+                assert_eq!(sound_frame(&[&own, &same_byte, &third], 9).as_ref(), Some(&sound));
+            }
+        }
+    }
+}
