@@ -61,3 +61,10 @@ Read these in order.
 | [Fuzzing](fuzzing.md) | Follow each input past its decoder | The first mutation tests caught none of four planted bugs |
 | [A hostile review](a-hostile-review.md) | Read for what the simulator and the models cannot see | One large batch could have stalled a controller |
 | [Checked from outside](checked-from-outside.md) | A second client and judge, from the documents alone | Shown a cluster that really lost commits, it first reported only that it had not come back |
+
+## Making it right for any program
+
+| Entry | Decided | What failed |
+|---|---|---|
+| [A revision names a run](a-revision-names-a-run.md) | Draw a time and a serial for each run, and give no Yes to a claim that cannot be applied | A seeded 64-bit hash collided in half of all races for a small object. Every check used a list that only grows |
+| [Requests across deployments](requests-across-deployments.md) | Keep a request by name, and compare a resend under the version that ran it | Mending instances left the class: `cents=5` ran as `dollars=5`. Reading the receipt first would miss a send still on its way |

@@ -78,7 +78,8 @@ seemed to refute that: from cold, it settled every one of 4,000 rewrites a secon
 - **Readers need more heat than writers** before they go to the owner. Otherwise a rulebook that
   everyone reads, amended now and then, would draw all the traffic to one leader.
 - **A revision names the run,** and not the attempt. A referral that a new leader decides afresh can
-  write different bytes under the same attempt. At first it hashed the bytes, which lost updates.
+  write different bytes under the same attempt. At first it hashed the bytes, which
+  [lost updates](a-revision-names-a-run.md).
 - **A rerun may drop a shared add.** The starting design said that it must repeat them exactly. But
   every other holder already reckons with that add aborting, and a rerun that ends in a refusal needs this.
 - **Considered and not built:** letting the hot object's owner coordinate, with votes that are

@@ -80,6 +80,9 @@ know. Reading the rest against the promise found five things, now fixed:
 | Two parameters of one type changed places, and a request in flight was misread | Refused |
 | A leader with an old catalog delivered a newer version's letter | It waits for that version |
 
+The middle three were instances of one mistake, and mending them so left others. Requests are now
+[kept by name](requests-across-deployments.md), and parameters may move.
+
 A letter keeps its arguments as JSON by name, so that it can be read, and a message that any version
 ever sent must stay. Whether such letters still wait is not looked at: it would need a cut.
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hopwire_client::{Client, Cursor, Method, Outcome};
+use hopwire_client::{Client, Cursor, Method, Outcome, fresh_key};
 use hopwire_local::Shape;
 use serde_json::{Value, json};
 
@@ -103,11 +103,14 @@ async fn a_request_in_flight_is_given_to_a_new_version_by_name_or_not_at_all() {
     let sender = async |n: usize| {
         let client = cluster.client_of(&names[n % names.len()]);
         let arguments = json!({"other": tills[(n + 1 + n / 6) % 6], "cents": 5, "fee": 1});
+        let mut key = fresh_key();
         loop {
-            match client.send(&tills[n % 6], "move", &arguments).await {
+            match client.send_with_key(&tills[n % 6], "move", &arguments, &key).await {
                 Outcome::Committed(commit) => assert_eq!(commit.result, "5 cents"),
+                Outcome::Aborted(_) | Outcome::Unknown(_) => continue,
                 other => break assert_eq!(other.code(), Some("invalid_arguments"), "{other}"),
             }
+            key = fresh_key();
             moves.fetch_add(1, Ordering::Relaxed);
         }
     };
@@ -126,7 +129,7 @@ async fn a_request_in_flight_is_given_to_a_new_version_by_name_or_not_at_all() {
 }
 
 #[tokio::test]
-async fn blanks_around_a_key_make_no_difference_in_either_http_or_in_a_path() {
+async fn a_key_is_the_same_in_either_http_and_in_a_path() {
     let cluster = TestCluster::start().await;
     let payer = cluster.open_account(0, "payer", 100).await;
     let payment = json!({"to": cluster.open_account(1, "payee", 0).await, "amount": 30});
@@ -152,4 +155,11 @@ async fn blanks_around_a_key_make_no_difference_in_either_http_or_in_a_path() {
         }
     }
     assert_eq!(cluster.field(&payer, "balance").await, 70);
+
+    for key in ["..", "a/b", "a%2Fb", "a+b?c#d"] {
+        let paid = cluster.client.send_with_key(&payer, "pay", &payment, key).await;
+        let stored = cluster.client.receipt(&payer, key).await.unwrap();
+        assert_eq!(stored.expect(key).code(), paid.code());
+    }
+    assert_eq!(cluster.field(&payer, "balance").await, 10);
 }
