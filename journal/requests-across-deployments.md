@@ -40,8 +40,8 @@ and another from `hopwire send`.
 
 `e7601f9` had met this class, and mended the instances that it thought of: an added parameter got its default, and a
 moved one was refused at deployment. It said of any other change that it "gets the request refused". That is false of a parameter
-replaced by another of its type. The probe's second version added a field and left every message alone, so no simulated
-deployment could change what a request meant. The simulator also encoded arguments itself, and never ran the code that
+replaced by another of its type. The probe's second version added a field, and a parameter that only letters use, so no
+simulated deployment could change what a request meant. The simulator also encoded arguments itself, and never ran the code that
 rejected them. All the checks' keys were plain words. The Python and TypeScript clients knew about blanks, and refused them, and
 nobody told the server.
 
