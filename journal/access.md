@@ -56,6 +56,7 @@ Its test said that a member moves only its own money. Reading it as a rival foun
 - **A firm with no money could read an escrow's headroom.** The levy was added before the sender was
   debited, so `escrow_full` or `insufficient_funds` answered one question of a binary search, free.
   The sender's own checks now come first. Each "it fits" costs the amount; a cap cannot hide more.
+  That was not enough: [running out of fuel](free-questions.md) is a refusal too.
 
 ## Crowding
 A cap on connections lets whoever comes first hold them all, and an idle HTTP/2 connection has no

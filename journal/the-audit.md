@@ -59,7 +59,8 @@ The sums are not collision-resistant and need not be: only the root is proof.
 Columns that are pleasant to query (fields as JSON) cannot be turned back into the hashed bytes. With
 both in the file, a forger could change the JSON that the accountants read, and leave alone the bytes
 that the audit reads. So the audit derives every column again and compares; a test makes that very
-edit with DuckDB. `parquet` is used without Arrow.
+edit with DuckDB. That was not enough, since a query believes more of a file than its cells. The audit now
+[writes the whole export again](forged-exports.md). `parquet` is used without Arrow.
 
 ## What it costs
 After `hopwire bench --scale 0.05 --rate 5000 --seconds 50` on three controllers: 264,585
