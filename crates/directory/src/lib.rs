@@ -16,6 +16,7 @@ mod mirror;
 mod petitions;
 mod quotas;
 mod replica;
+mod settled;
 mod state;
 mod subscriber;
 
@@ -28,4 +29,5 @@ pub use message::Message;
 pub use petitions::REQUEST_TIMEOUT;
 pub use quotas::{QuotaSettings, Quotas};
 pub use replica::{Directory, DirectoryEvent};
+pub use settled::SettledMark;
 pub use subscriber::{Subscriber, SubscriberEvent};

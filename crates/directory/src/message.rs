@@ -6,7 +6,7 @@ use hopwire_model::{Digest, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::mirror::{Held, Parcel};
-use crate::{CatalogVersion, Command, Rejection};
+use crate::{CatalogVersion, Command, Rejection, SettledMark};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);
@@ -28,7 +28,7 @@ pub(crate) enum Body {
 /// From a subscriber to any replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
-    Poll { poll: PollId, wall: Time, settled: Time },
+    Poll { poll: PollId, wall: Time, settled: SettledMark },
     Fetch(Held),
     Request { id: RequestId, order: Option<Order> },
 }
@@ -60,7 +60,7 @@ pub(crate) struct Bulletin {
     /// Whether this replica could get a request into the log.
     pub takes_requests: bool,
     /// By controller.
-    pub settled: Vec<Time>,
+    pub settled: Vec<SettledMark>,
 }
 
 /// Random, and the same in every resend. A request with no order only passes through the log, and

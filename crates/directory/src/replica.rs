@@ -8,11 +8,12 @@ use hopwire_clock::{PollId, WallOffset, Witness, WitnessEvent};
 use hopwire_consensus::{Event, Group, Settings};
 use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Checkpoint, Checkpoints, LogWrite, Moment, NodeId, SavedLog, StoreResult, Time, Topology,
+    Checkpoint, Checkpoints, LogWrite, Moment, NodeId, SavedLog, StoreResult, Topology,
     WriteNumber,
 };
 
 use crate::Message;
+use crate::SettledMark;
 use crate::message::{Answer, Body, Bulletin, Order, Query, Reply, RequestId, Sibling};
 use crate::mirror::Parcel;
 use crate::state::{Entry, Origin, State};
@@ -31,7 +32,7 @@ pub struct Directory {
     state: State,
     witness: Witness,
     /// The highest mark that each controller has reported. Not logged: the next polls restore it.
-    settled: Vec<Time>,
+    settled: Vec<SettledMark>,
     events: VecDeque<DirectoryEvent>,
 }
 
@@ -56,7 +57,7 @@ impl Directory {
             group: Group::new(settings, log, position, now),
             is_leading: false,
             state,
-            settled: vec![Time(0); usize::from(topology.controllers)],
+            settled: vec![SettledMark::default(); usize::from(topology.controllers)],
             events: VecDeque::new(),
         })
     }
@@ -141,9 +142,9 @@ impl Directory {
         }
     }
 
-    fn handle_poll(&mut self, from: NodeId, poll: PollId, settled: Time, now: Moment) {
+    fn handle_poll(&mut self, from: NodeId, poll: PollId, settled: SettledMark, now: Moment) {
         if let Some(mark) = from.controller().and_then(|c| self.settled.get_mut(usize::from(c.0))) {
-            *mark = settled.max(*mark);
+            mark.raise(settled);
         }
         let bulletin = Bulletin {
             poll,

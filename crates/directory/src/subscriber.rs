@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::message::{Body, Bulletin, Query, Reply};
 use crate::mirror::Mirror;
 use crate::petitions::Petitions;
-use crate::{Catalog, CatalogVersion, Command, DirectoryError, Freshness, Message};
+use crate::{Catalog, CatalogVersion, Command, DirectoryError, Freshness, Message, SettledMark};
 
 /// A node that cannot tell the time can do nothing else either, so it asks more often.
 const EAGER_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,7 +35,7 @@ pub struct Subscriber {
     mirror: Mirror,
     petitions: Petitions,
     /// By controller.
-    settled: Vec<Time>,
+    settled: Vec<SettledMark>,
     takes_requests_until: [Moment; REPLICAS as usize],
     next_poll: Moment,
     random: ChaCha8Rng,
@@ -58,7 +58,7 @@ impl Subscriber {
             clock: Clock::new(random.random()),
             mirror: Mirror::new(cached.unwrap_or_default(), now),
             petitions: Petitions::new(random.random()),
-            settled: vec![Time(0); usize::from(topology.controllers)],
+            settled: vec![SettledMark::default(); usize::from(topology.controllers)],
             takes_requests_until: [now; REPLICAS as usize],
             next_poll: now,
             random,
@@ -109,16 +109,16 @@ impl Subscriber {
     }
 
     /// Raises the mark of this node's controller. The polls carry it to every other node.
-    pub fn report_settled(&mut self, mark: Time) {
+    pub fn report_settled(&mut self, mark: SettledMark) {
         if let Some(own) = self.me.controller().and_then(|c| self.settled.get_mut(usize::from(c.0)))
         {
-            *own = mark.max(*own);
+            own.raise(mark);
         }
     }
 
-    /// The highest mark that this process has heard of, or zero.
-    pub fn settled(&self, controller: ControllerId) -> Time {
-        self.settled.get(usize::from(controller.0)).copied().unwrap_or_default()
+    /// The latest mark that this process has heard of.
+    pub fn settled(&self, controller: ControllerId) -> Option<&SettledMark> {
+        self.settled.get(usize::from(controller.0))
     }
 
     pub fn handle_message(&mut self, from: NodeId, message: Message, now: Moment) {
@@ -162,9 +162,10 @@ impl Subscriber {
 
     fn poll(&mut self, now: Moment, wall: Time) {
         let poll = self.clock.begin_poll(now);
-        let settled = self.me.controller().map_or(Time(0), |own| self.settled(own));
+        let settled =
+            self.me.controller().and_then(|own| self.settled(own)).cloned().unwrap_or_default();
         for replica in NodeId::DIRECTORY {
-            self.send(replica, Query::Poll { poll, wall, settled });
+            self.send(replica, Query::Poll { poll, wall, settled: settled.clone() });
         }
         // Nodes that started together must not go on polling together, and queue behind each other.
         let interval = if self.clock.tells_time(now) { POLL_INTERVAL } else { EAGER_POLL_INTERVAL };
@@ -180,7 +181,7 @@ impl Subscriber {
         self.takes_requests_until[usize::from(replica)] =
             if bulletin.takes_requests { now + RESPONSIVE_FOR } else { now };
         for (known, heard) in self.settled.iter_mut().zip(bulletin.settled) {
-            *known = heard.max(*known);
+            known.raise(heard);
         }
         bulletin.version
     }

@@ -13,6 +13,7 @@
 pub mod adds;
 pub mod commit;
 pub mod explore;
+pub mod forgetting;
 pub mod loans;
 pub mod receipt;
 pub mod rejoin;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hopwire_directory::CatalogVersion;
+use hopwire_directory::{CatalogVersion, SettledMark};
 use hopwire_model::encoding::encode;
 use hopwire_model::{
     Archive, AttemptId, Claim, ControllerId, Moment, ObjectId, ReceiptKey, StoreResult, Time,
@@ -317,9 +317,8 @@ impl Ledger {
         newest.is_some_and(|attempt| attempt.time >= self.closed)
     }
 
-    /// This controller will never again be in doubt about an attempt from before this time.
-    pub fn settled(&self) -> Time {
-        self.pending.keys().next().map_or(self.closed, |oldest| oldest.time.min(self.closed))
+    pub fn settled(&self) -> SettledMark {
+        SettledMark::new(self.closed, self.pending.keys().map(|attempt| attempt.time))
     }
 
     /// Drops the outcomes that nobody can need. This follows from facts that are durable
@@ -327,12 +326,12 @@ impl Ledger {
     ///
     /// A closed abort can go at once: to a participant in doubt, `Forgotten` means No. A commit
     /// stays until no participant can be in doubt about it, which is what keeps that true.
-    pub fn forget(&mut self, settled: impl Fn(ControllerId) -> Time) {
+    pub fn forget(&mut self, is_settled: impl Fn(ControllerId, Time) -> bool) {
         let closed = ..AttemptId { time: self.closed, serial: 0 };
         let is_unneeded = |attempt: &AttemptId, decided: &mut Decided| match decided {
             Decided::Aborted => true,
             Decided::Committed(_, participants) => {
-                participants.iter().all(|&participant| attempt.time < settled(participant))
+                participants.iter().all(|&participant| is_settled(participant, attempt.time))
             }
         };
         self.decided.extract_if(closed, is_unneeded).for_each(drop);

@@ -298,7 +298,9 @@ impl<S: Store> Owner<S> {
             leading.desk.close_old_attempts(passed - cx.timing.close_after);
         }
         cx.directory.report_settled(self.ledger.settled());
-        self.ledger.forget(|controller| cx.directory.settled(controller));
+        self.ledger.forget(|controller, time| {
+            cx.directory.settled(controller).is_some_and(|mark| mark.covers(time))
+        });
     }
 
     pub fn is_idle(&self) -> bool {

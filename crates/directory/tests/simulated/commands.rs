@@ -1,7 +1,9 @@
 //! Commands, refreshes and settled marks, from one subscriber to another.
 
 use bytes::Bytes;
-use hopwire_directory::{Address, Command, Credential, DirectoryError, REQUEST_TIMEOUT, Rejection};
+use hopwire_directory::{
+    Address, Command, Credential, DirectoryError, REQUEST_TIMEOUT, Rejection, SettledMark,
+};
 use hopwire_model::{Caller, ControllerId, Digest, NodeId, Role, Time};
 use rand::Rng;
 
@@ -168,12 +170,16 @@ fn a_node_that_returns_is_not_current_until_it_has_what_it_missed() {
 #[test]
 fn the_highest_settled_mark_reaches_every_node_and_survives_the_directory() {
     let mut world = running_world();
-    world.subscriber(3).0.report_settled(Time(9));
-    world.subscriber(4).0.report_settled(Time(7));
+    let mark = |closed| SettledMark::new(Time(closed), [Time(2)]);
+    world.subscriber(3).0.report_settled(mark(9));
+    world.subscriber(4).0.report_settled(mark(7));
     world.run_for(seconds(1));
     [0, 1, 2, 3, 8].into_iter().for_each(|machine| world.restart(machine));
     world.run_for(seconds(1));
     for (node, _) in world.running() {
-        assert_eq!([0, 1, 2].map(|c| node.settled(ControllerId(c))), [Time(9), Time(0), Time(0)]);
+        assert_eq!(
+            [0, 1].map(|c| node.settled(ControllerId(c)).cloned()),
+            [9, 0].map(mark).map(Some)
+        );
     }
 }

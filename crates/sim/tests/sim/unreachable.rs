@@ -1,9 +1,10 @@
 //! Controller 2 is cut off just as a transaction asks for its vote.
 
+use hopwire_check::probe;
 use hopwire_controller::{Answer, Failure, Request};
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::await_drained;
-use hopwire_sim::world::{Death, Notice, Sign};
+use hopwire_sim::world::{Cut, Death, Notice, Sign};
 
 use crate::stage::*;
 
@@ -88,4 +89,55 @@ fn an_idle_cluster_does_not_say_overloaded_when_a_short_deadline_passes_on_the_w
     };
     let answer = world.ask(GATEWAY, Request::Send { call, rank, timeout: ms(50) });
     assert!(matches!(answer, Answer::Failed(Failure::Unknown)), "{answer:?}");
+}
+
+/// The gateway is lost together with a controller, so its attempts stay in doubt on the other two.
+#[test]
+fn votes_in_doubt_do_not_stop_the_forgetting_of_other_outcomes() {
+    let mut world = stage();
+    let [first, second, lost] = open_cells(&mut world);
+    let others = [0, 1].map(|controller| cells(&world, controller).nth(1).unwrap());
+    for cell in &others {
+        assert!(is_committed(&world.ask(GATEWAY, send(cell, probe::OPEN, &[], "open"))));
+    }
+    let steps = [format!("force {first} {second} 1"), format!("force {second} {lost} 1")];
+    for key in 0..20 {
+        world.request(GATEWAY, send(&first, probe::RUN, &steps, &key.to_string()));
+    }
+    run_until_shown(&mut world, Sign::Prepare, 60);
+    cut_off(&mut world, LOST.0);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+
+    for round in 0..3 {
+        for key in 0..30 {
+            let request = append(&others.each_ref(), &format!("{round} {key}"));
+            assert!(is_committed(&world.ask(OTHER_GATEWAY, request)));
+        }
+        world.run_for(ms(8_000));
+        for node in [0, 1].into_iter().flat_map(|c| ControllerId(c).replicas()) {
+            let status = world.status(node).unwrap();
+            assert_eq!((status.pending, status.remembered), (20, 0), "{node}");
+        }
+    }
+    world.heal();
+    world.run_for(ms(10_000));
+    await_drained(&mut world);
+    assert_eq!(history(&mut world, &first).len(), history(&mut world, &lost).len());
+}
+
+/// The other participant has its outcome, and has long closed it. It must not say `Forgotten`.
+#[test]
+fn a_commit_is_remembered_for_as_long_as_a_mark_lists_it() {
+    let mut world = stage();
+    let [first, second, _] = open_cells(&mut world);
+    world.request(GATEWAY, append(&[&first, &second], "doubted"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    let cut = Cut { until: world.now() + ms(20_000), holds_messages: false };
+    let [knowing, doubting] = [0, 1].map(|controller| ControllerId(controller).replicas());
+    world.cut(&[GATEWAY], &doubting, cut);
+    world.cut(&knowing, &doubting, cut);
+    world.run_for(ms(19_000));
+    assert_eq!([0, 1].map(|controller| pending(&world, controller)), [0, 1]);
+    world.run_for(ms(3_000));
+    assert_eq!(history(&mut world, &second), ["open", "doubted"]);
 }
