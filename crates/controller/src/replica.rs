@@ -37,6 +37,8 @@ pub struct Settings {
     pub limits: Limits,
     /// A controller's room for waiting letters.
     pub letters_max: usize,
+    /// For at least how long a resend gets its first answer. The leader's counts.
+    pub receipt_retention: Duration,
     pub tolerance: Tolerance,
     pub thrift: Thrift,
 }
@@ -44,6 +46,7 @@ pub struct Settings {
 impl Settings {
     /// Each is about 150 bytes of every checkpoint.
     pub const LETTERS_MAX: usize = 250_000;
+    pub const RECEIPT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 }
 
 /// What a node finds on its disk.

@@ -8,8 +8,7 @@ use hopwire_clock::{PollId, WallOffset, Witness, WitnessEvent};
 use hopwire_consensus::{Event, Group, Settings};
 use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Checkpoint, Checkpoints, LogWrite, Moment, NodeId, SavedLog, StoreResult, Topology,
-    WriteNumber,
+    Checkpoint, Checkpoints, LogWrite, Moment, NodeId, SavedLog, StoreResult, Topology, WriteNumber,
 };
 
 use crate::Message;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::decode_prefix;
 use crate::{
     Damage, Entry, Gathering, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Repairs, Seq,
-    Stretch, Version,
+    Stretch, Time, Version,
 };
 
 /// A store that has returned an error is not used again, unless a mere read met damage.
@@ -63,11 +63,15 @@ pub trait Archive {
     /// Adds the entry that follows the object's head.
     fn append(&mut self, object: &ObjectId, entry: Entry) -> StoreResult<()>;
 
-    /// The newest record with this key, unless it has been kept for its time and forgotten.
+    /// The newest record with this key, unless it has expired.
     fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>>;
 
     /// Adds a transaction's record under its call's key. They come only roughly in identifier order.
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()>;
+
+    /// Expires the receipts whose identifiers are from before `time`, which only rises. Their
+    /// records stay. No checkpoint keeps this, so say it again after a start and after an import.
+    fn expire_receipts(&mut self, time: Time);
 
     /// Starts offering `gathering` the entries and records that are here now. That takes
     /// milliseconds, so it goes on in the background.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub const CONTROLLERS_MAX: u16 = 4096;
 const LINK_DELAY_MAX: Duration = Duration::from_secs(1);
 const RECEIPT_RETENTION_MIN: Duration = Duration::from_secs(60);
-pub const RECEIPT_RETENTION_DEFAULT: Duration = Duration::from_secs(24 * 60 * 60);
+pub const RECEIPT_RETENTION_DEFAULT: Duration = hopwire_controller::Settings::RECEIPT_RETENTION;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

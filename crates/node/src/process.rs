@@ -173,6 +173,7 @@ fn start_replica<'a>(
         seed: rand::random(),
         trust_disk: trust_disk && !is_empty,
         letters_max: Settings::LETTERS_MAX,
+        receipt_retention: options.config.receipt_retention,
         tolerance: Default::default(),
         thrift: Default::default(),
         tuning: Default::default(),

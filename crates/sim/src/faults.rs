@@ -308,8 +308,7 @@ impl Storm {
     fn step_wall_clocks(&mut self, around: NodeId, world: &mut World) {
         let error_ns = self.random.random_range(-9 * HOUR_NS..9 * HOUR_NS);
         for node in self.crowd(around, world) {
-            world.trace(format_args!("FAULT {node}'s wall clock is {error_ns} ns off"));
-            world.machine_mut(node).clocks.wall_error_ns = error_ns;
+            world.set_wall_error(node, error_ns);
         }
     }
 

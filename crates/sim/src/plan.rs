@@ -34,6 +34,7 @@ pub struct Plan {
     pub chunk_bytes: usize,
     pub thrift: Thrift,
     pub letters_max: usize,
+    pub retention: Duration,
     pub tolerance: Tolerance,
     pub cells: Shape,
     /// The most calls that clients make at about the same time.
@@ -98,6 +99,7 @@ impl Plan {
             chunk_bytes: random.pick(&[1 << 9, 1 << 12, 1 << 20]),
             thrift: [miserly(0), miserly(3), Thrift::default()][(seed % 3) as usize],
             letters_max: Settings::LETTERS_MAX,
+            retention: Settings::RECEIPT_RETENTION,
             tolerance: if seed % 5 == 4 { TOUCHY } else { Tolerance::default() },
             cells: Shape {
                 hot: random.pick(&[1, 2, 4, 10]),

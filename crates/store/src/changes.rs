@@ -15,6 +15,7 @@ pub(crate) struct Changes {
     pub appended: Appended,
     pub receipts: HashMap<ReceiptKey, u64>,
     pub newest_record: Time,
+    pub expired_before: Time,
 }
 
 impl Changes {
@@ -40,6 +41,7 @@ impl Changes {
             appended: self.appended.with_room_for_as_many(),
             receipts: HashMap::with_capacity_and_hasher(self.receipts.len(), Default::default()),
             newest_record: self.newest_record,
+            expired_before: self.expired_before,
         };
         std::mem::replace(self, next)
     }

@@ -17,7 +17,7 @@ use crate::{FileStore, Log};
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// A receipt is forgotten once the newest record is this much younger than it.
+    /// About how long receipts are kept, which shapes their index. The replica says when they expire.
     pub receipt_retention: Duration,
     /// Memory for the latest entries of objects, and for pieces of the indexes.
     pub cache_bytes: usize,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use hopwire_model::{
     Archive, Change, Checkpoint, Checkpoints, Chunk, Damage, Entry, Gathering, HistoryId,
     LogPosition, ObjectId, Part, ReceiptKey, Record, Repairs, Seq, StoreError, StoreResult,
-    Stretch, Version,
+    Stretch, Time, Version,
 };
 
 use crate::Options;
@@ -237,7 +237,7 @@ impl Archive for FileStore {
         let (id, record): (HistoryId, Record) =
             history.decode(Kind::Record, offset, &history.read(offset)?)?;
         // Judged here, and not by when runs happen to be deleted, so that all replicas agree.
-        let is_kept = id.time >= self.live.changes.newest_record - self.options.receipt_retention;
+        let is_kept = id.time >= self.live.changes.expired_before;
         Ok(is_kept.then_some((id, record)))
     }
 
@@ -247,6 +247,10 @@ impl Archive for FileStore {
         live.changes.note_record(key, id, live.history.end());
         live.history.append(Kind::Record, id, &(id, record));
         self.write_full_block()
+    }
+
+    fn expire_receipts(&mut self, time: Time) {
+        self.live.changes.expired_before = time;
     }
 
     fn begin_stretch(&mut self, gathering: Gathering) -> StoreResult<()> {

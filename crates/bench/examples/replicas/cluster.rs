@@ -110,6 +110,7 @@ impl Node {
             limits: Default::default(),
             thrift: Default::default(),
             letters_max: Settings::LETTERS_MAX,
+            receipt_retention: Settings::RECEIPT_RETENTION,
             tolerance: Default::default(),
         };
         let replica =

@@ -37,6 +37,7 @@ impl<S: Store> Owner<S> {
                         desk,
                         recovery: Recovery::default(),
                         courier: Courier::new(self.ledger.mailbag(), cx),
+                        stopwatch: Default::default(),
                         proposed: VecDeque::new(),
                         proposed_at: Default::default(),
                     });
@@ -49,6 +50,7 @@ impl<S: Store> Owner<S> {
                 Event::Restore(checkpoint) => {
                     cx.count(Counter::Restored);
                     self.ledger = Ledger::restore(&checkpoint.memory, cx.now)?;
+                    self.store.expire_receipts(self.ledger.expired_before());
                     self.lobby.rouse_all();
                 }
                 Event::Checkpoint(position) => {
@@ -88,6 +90,9 @@ impl<S: Store> Owner<S> {
         let letters = self.ledger.take_letter_news();
         if let Some(leading) = &mut self.leading {
             leading.desk.handle_applied(&ruling, resolved.as_deref());
+            if let Ruling::Age(_) = ruling {
+                leading.stopwatch.restart(cx.now);
+            }
             for (letter, waiting) in &letters {
                 leading.courier.handle_news(letter, waiting, self.ledger.mailbag(), cx);
             }

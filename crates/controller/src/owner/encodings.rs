@@ -1,6 +1,7 @@
 //! Pins what the log and the checkpoint hold, so that it cannot change while `FORMAT` stays.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::encoding::{FORMAT, encode};
@@ -12,6 +13,7 @@ use hopwire_model::{
 use super::entries;
 use super::ledger::{Ledger, Ruling, Vote};
 use super::mailbag::{Poster, Waiting};
+use super::retention::Aging;
 use crate::message::{Age, Amendment, Asker, Commitment, Contest, Loan, Prepare};
 
 const ATTEMPT: AttemptId = AttemptId { time: Time(1), serial: 2 };
@@ -91,6 +93,7 @@ fn every_ruling() -> Vec<Ruling> {
         Ruling::Close(Time(21)),
         Ruling::Mistimed { attempt, asker: ASKER, reached: Time(31) },
         Ruling::RequireDeployment(CatalogVersion(35)),
+        Ruling::Age(Aging { elapsed: Duration::from_secs(32), keep_for: Duration::from_secs(33) }),
     ]
 }
 
@@ -106,6 +109,7 @@ fn checkpoint() -> Vec<u8> {
     let backlogs = vec![("account:a", vec![(ID, claim(None), "key")], latest)];
     let (program, poster) = (Digest::of(b"program"), Poster::default());
     let waiting = Waiting { sent: ID, due: Some(Time(27)), target_slot: 28, program, poster };
+    let retention = (Duration::from_secs(34), vec![(Duration::from_secs(37), Time(38))], Time(39));
     encode(&(
         floor,
         closed,
@@ -114,6 +118,7 @@ fn checkpoint() -> Vec<u8> {
         decided,
         backlogs,
         vec![("letter:a", waiting)],
+        retention,
     ))
 }
 
@@ -125,7 +130,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (6, "474c7a83e4ad6bd37621df06575c2dbb2424d4bd0eee47c1772fd2c230ecb4c4"),
+        (6, "bebd67e53e7114dcf2e01d2f92b01019956382cc6a9c715ce3d487240513a9ef"),
         "{advice}"
     );
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::appends::Appends;
 use super::mailbag::{Mailbag, Waiting};
+use super::retention::{Aging, Retention};
 use crate::limits::Footprint;
 use crate::message::{Asker, Commitment, Contest, Participants, Prepare, Standing};
 
@@ -56,6 +57,8 @@ pub enum Ruling {
     },
     /// No request that was launched before this deployment will get a Yes for its receipt.
     RequireDeployment(CatalogVersion),
+    /// Time has passed, and receipts may expire.
+    Age(Aging),
 }
 
 impl Ruling {
@@ -78,7 +81,7 @@ impl Ruling {
             Self::Abort { attempt, asker, .. } | Self::Commit { attempt, asker, .. } => {
                 asker.zip(Some(*attempt))
             }
-            Self::Floor(_) | Self::Close(_) | Self::RequireDeployment(_) => None,
+            Self::Floor(_) | Self::Close(_) | Self::RequireDeployment(_) | Self::Age(_) => None,
         }
     }
 }
@@ -146,6 +149,7 @@ pub struct Ledger {
     decided: BTreeMap<AttemptId, Decided>,
     appends: Appends,
     mailbag: Mailbag,
+    retention: Retention,
     /// The proposal of the pending vote that would create each receipt.
     #[serde(skip)]
     receipts: HashMap<ReceiptKey, Time>,
@@ -211,6 +215,10 @@ impl Ledger {
             Ruling::Floor(time) => self.floor = self.floor.max(*time),
             Ruling::Close(time) => self.closed = self.closed.max(*time),
             Ruling::RequireDeployment(deployment) => self.deployment = *deployment,
+            Ruling::Age(aging) => {
+                self.retention.age(*aging, self.receipts_complete_before());
+                archive.expire_receipts(self.expired_before());
+            }
         }
         Ok(None)
     }
@@ -315,6 +323,20 @@ impl Ledger {
     pub fn has_open_attempts(&self) -> bool {
         let newest = self.decided.keys().next_back().max(self.pending.keys().next_back());
         newest.is_some_and(|attempt| attempt.time >= self.closed)
+    }
+
+    /// No identifier is below its attempt's time, so every receipt from before this is here.
+    fn receipts_complete_before(&self) -> Time {
+        let oldest = self.pending.iter().find(|(_, pending)| pending.vote.receipt_key().is_some());
+        oldest.map_or(self.closed, |(attempt, _)| attempt.time.min(self.closed))
+    }
+
+    pub fn has_receipts_to_expire(&self) -> bool {
+        self.retention.has_more_to_expire(self.receipts_complete_before())
+    }
+
+    pub fn expired_before(&self) -> Time {
+        self.retention.expired_before()
     }
 
     pub fn settled(&self) -> SettledMark {

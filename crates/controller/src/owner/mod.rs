@@ -31,6 +31,7 @@ mod pin;
 mod queue;
 mod recover;
 mod rerun;
+mod retention;
 mod scan;
 mod table;
 
@@ -54,6 +55,7 @@ pub use self::holdups::Holdup;
 use self::ledger::{Books, Ledger, Ruling, Subject};
 use self::lobby::{Lobby, Obstacle, Stay, Visit, Visitor};
 use self::recover::Recovery;
+use self::retention::Stopwatch;
 use self::scan::Stretches;
 use crate::api::{InDoubt, Request, Ticket};
 use crate::context::Context;
@@ -85,6 +87,7 @@ struct Leading {
     desk: Desk,
     recovery: Recovery,
     courier: Courier,
+    stopwatch: Stopwatch,
     /// Entries on their way through the log, with their rulings, which then need no decoding.
     proposed: VecDeque<(Bytes, Vec<Ruling>)>,
     proposed_at: Moment,
@@ -107,14 +110,16 @@ impl<S: Store> Owner<S> {
         thrift: Thrift,
         log: SavedLog,
         checkpoint: Option<Checkpoint>,
-        store: S,
+        mut store: S,
         now: Moment,
     ) -> StoreResult<Self> {
         let ledger = checkpoint.as_ref().map(|saved| Ledger::restore(&saved.memory, now));
+        let ledger = ledger.transpose()?.unwrap_or_default();
+        store.expire_receipts(ledger.expired_before());
         Ok(Self {
             group: Group::new(settings, log, checkpoint.unwrap_or_default().position, now),
             store,
-            ledger: ledger.transpose()?.unwrap_or_default(),
+            ledger,
             leading: None,
             heat: Heat::default(),
             machine: Machine::new(),
@@ -296,6 +301,12 @@ impl<S: Store> Owner<S> {
             && self.ledger.has_open_attempts()
         {
             leading.desk.close_old_attempts(passed - cx.timing.close_after);
+        }
+        if let Some(Leading { desk, stopwatch, .. }) = &mut self.leading
+            && self.ledger.has_receipts_to_expire()
+            && let Some((aging, passed)) = stopwatch.read(cx).zip(cx.passed_time())
+        {
+            desk.age_receipts(aging, passed);
         }
         cx.directory.report_settled(self.ledger.settled());
         self.ledger.forget(|controller, time| {

@@ -49,8 +49,7 @@ impl Contents {
                 self.histories.entry(object).or_default().push(entry);
             }
             Addition::Record(key, id, record) => {
-                let earlier = self.records.insert(key, (id, record));
-                assert!(earlier.is_none(), "a request was settled twice: {earlier:?} and {id}");
+                self.records.insert(key, (id, record));
             }
         }
         self.additions.push(addition);

@@ -11,6 +11,7 @@ use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
     Archive, Checkpoint, Checkpoints, Chunk, Damage, Entry, Gathering, Health, HistoryId,
     LogPosition, ObjectId, Part, REPLICAS, ReceiptKey, Record, Repairs, Seq, StoreResult, Stretch,
+    Time,
 };
 
 use super::archive::{Addition, Contents};
@@ -30,6 +31,7 @@ struct Inner {
     contents: Contents,
     durable: Option<Rc<Snapshot>>,
     saving: Option<Rc<Snapshot>>,
+    expired_before: Time,
     chunk_bytes: usize,
     exports: [Bytes; REPLICAS as usize],
     imported: Vec<Chunk>,
@@ -53,6 +55,12 @@ impl MemoryStore {
 
     pub fn has_receipt(&self, key: ReceiptKey) -> bool {
         self.contents().records.contains_key(&key)
+    }
+
+    fn unexpired(&self, key: ReceiptKey) -> Option<(HistoryId, Record)> {
+        let inner = self.0.borrow();
+        let (id, record) = inner.contents.records.get(&key)?;
+        (id.time >= inner.expired_before).then(|| (*id, Record::clone(record)))
     }
 
     pub fn durable(&self) -> Option<Rc<Snapshot>> {
@@ -139,12 +147,20 @@ impl Archive for MemoryStore {
 
     fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>> {
         self.check(|it| matches!(it, Addition::Record(rotted, ..) if *rotted == key))?;
-        Ok(self.contents().records.get(&key).map(|(id, record)| (*id, Record::clone(record))))
+        Ok(self.unexpired(key))
     }
 
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
+        let earlier = self.unexpired(key);
+        assert!(earlier.is_none(), "a request was settled twice: {earlier:?} and {id}");
+        assert!(id.time >= self.0.borrow().expired_before, "the receipt of {id} is born expired");
         self.0.borrow_mut().contents.add(Addition::Record(key, id, Rc::new(record.clone())));
         Ok(())
+    }
+
+    fn expire_receipts(&mut self, time: Time) {
+        let before = std::mem::replace(&mut self.0.borrow_mut().expired_before, time);
+        assert!(before <= time, "expired receipts came back");
     }
 
     fn begin_stretch(&mut self, mut gathering: Gathering) -> StoreResult<()> {
@@ -231,7 +247,7 @@ impl Checkpoints for MemoryStore {
         let own = inner.durable.as_ref().map_or(&[][..], |snapshot| &snapshot.additions);
         let kept = own.get(..left_out).expect("a snapshot left out what this replica lacks");
         let snapshot = Rc::new(Snapshot { checkpoint, additions: [kept, &sent].concat() });
-        inner.contents = Contents::of(&snapshot.additions);
+        (inner.contents, inner.expired_before) = (Contents::of(&snapshot.additions), Time(0));
         (inner.durable, inner.saving) = (Some(snapshot.clone()), None);
         Ok(snapshot.checkpoint.clone())
     }

@@ -48,6 +48,11 @@ impl World {
         self.machine_mut(node).clocks.freeze(now, now + span);
     }
 
+    pub fn set_wall_error(&mut self, node: NodeId, error_ns: i64) {
+        self.trace(format_args!("FAULT {node}'s wall clock is {error_ns} ns off"));
+        self.machine_mut(node).clocks.wall_error_ns = error_ns;
+    }
+
     pub fn stall_disk(&mut self, node: NodeId, span: Duration) {
         self.trace(format_args!("FAULT {node}'s disk stalls for {span:?}"));
         let until = self.now + span;

@@ -43,6 +43,7 @@ impl World {
             trust_disk: trust_disk.unwrap_or(false),
             thrift: self.plan.thrift,
             letters_max: self.plan.letters_max,
+            receipt_retention: self.plan.retention,
             tolerance: self.plan.tolerance,
             tuning: self.plan.tuning.clone(),
             timing: self.plan.timing,

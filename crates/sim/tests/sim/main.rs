@@ -18,6 +18,7 @@ mod no_majority;
 mod now;
 mod one_way;
 mod reservations;
+mod retention;
 mod seeds;
 mod stage;
 mod starvation;

@@ -22,6 +22,9 @@ pub(crate) use self::run::{Description, Run, Shelf};
 use self::run::{Label, Probe, RunWriter};
 
 const RUNS_PER_MERGE: usize = 4;
+/// Nothing expires while a whole history is being indexed. Beyond this many runs, the oldest are
+/// merged however long they span.
+const RUNS_KEPT_APART_MAX: usize = 40;
 /// The library panics at a key of any other length.
 pub(crate) const KEY_BYTES: RangeInclusive<usize> = 1..=u16::MAX as usize;
 
@@ -61,7 +64,7 @@ impl RunNumbers {
 pub(crate) struct IndexWriter {
     pub index: Index,
     shelf: Shelf,
-    /// How long keys are kept, if not for ever.
+    /// About how long keys are kept, if not for ever.
     retention: Option<Duration>,
     merges: Vec<Merge>,
     /// Runs that have left the index. The last checkpoint may still need their files.
@@ -89,13 +92,14 @@ impl IndexWriter {
             }
             self.index.0.push(writer.finish(&self.shelf)?);
         }
-        if let Some(retention) = self.retention {
-            let has_expired = |run: &Arc<Run>| run.label().last_saved < now - retention;
-            let can_go = |run: &&Arc<Run>| has_expired(run) && !self.is_being_merged(run);
-            let expired = self.index.0.iter().take_while(can_go).count();
-            self.retired.extend(self.index.0.drain(..expired));
-        }
         Ok(())
+    }
+
+    /// Drops the oldest runs, if all their records are from before `time`.
+    fn expire(&mut self, time: Time) {
+        let can_go = |run: &&Arc<Run>| run.label().last_saved < time && !self.is_being_merged(run);
+        let expired = self.index.0.iter().take_while(can_go).count();
+        self.retired.extend(self.index.0.drain(..expired));
     }
 
     /// Puts the runs of `newer` on top of these. Its merges will be begun again.
@@ -171,7 +175,8 @@ impl IndexWriter {
         runs.iter().all(|run| run.label().tier >= first.tier && !self.is_being_merged(run))
             && runs.iter().all(|run| !run.is_condemned())
             && self.merges.iter().all(|merge| merge.tier() != highest)
-            && self.retention.is_none_or(|retention| span <= retention / 2)
+            && (self.retention.is_none_or(|retention| span <= retention / 2)
+                || self.index.0.len() > RUNS_KEPT_APART_MAX)
     }
 }
 
@@ -252,8 +257,8 @@ mod tests {
         let (mut own, imported) = (fixture.index([100, 400]), fixture.index([200, 300]));
         own.adopt(imported).unwrap();
         assert_eq!(fixture.merge(&mut own), [1]);
-        for (now, expected) in [(1400, Some(400)), (1401, None)] {
-            fixture.add(&mut own, now);
+        for (time, expected) in [(400, Some(400)), (401, None)] {
+            own.expire(Time(time));
             assert_eq!(own.index.get(&400u64.to_be_bytes()).unwrap(), expected);
         }
     }

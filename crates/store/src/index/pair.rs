@@ -45,12 +45,14 @@ impl Indexes {
     }
 
     pub fn add(&mut self, changes: &Changes, numbers: &mut RunNumbers) -> StoreResult<()> {
-        let Changes { appended, newest_record, .. } = changes;
+        let Changes { appended, newest_record, expired_before, .. } = changes;
         self.heads.add(appended.heads().into_iter(), *newest_record, numbers)?;
 
         let receipts = changes.sorted_receipts();
         let receipts = receipts.iter().map(|(key, offset)| (key.as_slice(), *offset));
-        self.receipts.add(receipts, *newest_record, numbers)
+        self.receipts.add(receipts, *newest_record, numbers)?;
+        self.receipts.expire(*expired_before);
+        Ok(())
     }
 
     /// Puts the runs of `newer` on top of these.

@@ -2,7 +2,7 @@ use hopwire_model::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::files::{files_under, open, scratch};
+use crate::files::{RETENTION, files_under, open, scratch};
 use crate::reference::*;
 
 #[test]
@@ -72,6 +72,7 @@ fn forgotten_receipts_leave_the_disk() {
     let mut store = open(dir.path()).store;
     for index in 1..=50 {
         add_record(&mut store, index, index * 3000);
+        store.expire_receipts(Time(index * 3000) - RETENTION);
         save(&mut store, index).unwrap();
     }
     let files = files_under(dir.path());

@@ -233,7 +233,7 @@ fn a_transfer_with_blocks_missing_from_its_middle_is_refused() {
 }
 
 #[test]
-fn a_forgotten_receipt_stays_forgotten_after_an_import_without_records() {
+fn a_receipt_expires_when_the_store_is_told_so_and_not_because_a_later_one_is_far_newer() {
     let [mut leader, mut follower] = [0, 0].map(Replica::new);
     for (replica, objects) in [(&mut leader, 200), (&mut follower, 100)] {
         add_record(&mut replica.store, 1, 0);
@@ -246,8 +246,11 @@ fn a_forgotten_receipt_stays_forgotten_after_an_import_without_records() {
     }
     let chunks = leader.chunks_for(&follower);
     follower.catch_up(&leader, &chunks);
-    let is_kept = |number| follower.store.receipt(key(number)).unwrap().is_some();
-    assert_eq!([1, 2].map(is_kept), [false, true]);
+    for (time, expected) in [(0, [true, true]), (1, [false, true])] {
+        follower.store.expire_receipts(hopwire_model::Time(time));
+        let is_kept = |number| follower.store.receipt(key(number)).unwrap().is_some();
+        assert_eq!([1, 2].map(is_kept), expected);
+    }
 }
 
 #[test]

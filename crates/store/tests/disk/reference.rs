@@ -128,6 +128,7 @@ impl Reference {
             self.records.insert(key(number), (id_at(time), record(number, time)));
             self.items.push(Item::Record(id_at(time), record(number, time)));
             self.newest_record = self.newest_record.max(Time(time));
+            store.expire_receipts(self.newest_record - RETENTION);
         }
     }
 
@@ -139,6 +140,7 @@ impl Reference {
     /// Panics at a wrong answer. An error is no answer, and is returned.
     pub fn check(&self, store: &mut FileStore, rng: &mut impl Rng) -> StoreResult<()> {
         self.check_histories(store, rng)?;
+        store.expire_receipts(self.newest_record - RETENTION);
         for key in (0..500).map(key) {
             assert_eq!(store.receipt(key)?, self.receipt(key));
         }

@@ -28,11 +28,15 @@ impl Desk {
     pub fn raise_floor(&mut self, passed: Time) {
         let is_due = self.next_floor().is_some_and(|lowest| lowest <= passed);
         if let Some((_, highest)) = self.floor_wanted.take_if(|_| is_due) {
-            self.floors_in_flight += 1;
-            self.floor = self.floor.max(passed);
-            self.rulings.push(Ruling::Floor(passed));
+            self.log_floor(passed);
             self.floor_wanted =
                 (highest > passed).then(|| (highest.min(passed + FLOOR_EVERY), highest));
         }
+    }
+
+    pub(super) fn log_floor(&mut self, passed: Time) {
+        self.floors_in_flight += 1;
+        self.floor = self.floor.max(passed);
+        self.rulings.push(Ruling::Floor(passed));
     }
 }

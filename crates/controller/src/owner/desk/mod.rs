@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, StoreResult, Time};
+use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, Record, StoreResult, Time};
 use hopwire_vm::Machine;
 use smallvec::SmallVec;
 
@@ -23,6 +23,7 @@ use self::room::Room;
 use super::holds::{Access, Claimant};
 use super::ledger::{Books, Ledger, Pending, Ruling, Vote};
 use super::loans::Borrowed;
+use super::retention::{self, Aging};
 use super::table::Table;
 use crate::api::Counter;
 use crate::context::Context;
@@ -187,16 +188,32 @@ impl Desk {
     ) -> StoreResult<Access> {
         let is_from_future =
             cx.fresh_time().is_some_and(|fresh| prepare.attempt.time > fresh + FUTURE_SLACK);
-        let is_repeat = match prepare.receipt {
-            Some((key, _)) => self.receipts.contains(&key) || books.archive.receipt(key)?.is_some(),
+        let may_be_repeat = match &prepare.receipt {
+            Some((key, record)) => {
+                self.receipts.contains(key)
+                    || books.archive.receipt(*key)?.is_some()
+                    || self.may_have_outlived_its_receipt(record, books.ledger, cx)
+            }
             None => false,
         };
         let is_superseded = prepare.receipt.is_some() && prepare.deployment < self.deployment;
-        Ok(if is_from_future || is_repeat || is_superseded {
+        Ok(if is_from_future || may_be_repeat || is_superseded {
             Access::Denied
         } else {
             Access::Granted
         })
+    }
+
+    /// A delivery needs none, since it destroys its letter.
+    fn may_have_outlived_its_receipt(
+        &self,
+        record: &Record,
+        ledger: &Ledger,
+        cx: &Context,
+    ) -> bool {
+        ledger.expired_before() > Time(0)
+            && record.time + retention::grace(cx) < self.floor
+            && !record.call.object.is_letter()
     }
 
     fn proposal(&self, prepare: &Prepare) -> Time {
@@ -360,6 +377,12 @@ impl Desk {
 
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty() && !self.table.has_reservations()
+    }
+
+    /// The floor goes first, since the age of a request is judged by it.
+    pub fn age_receipts(&mut self, aging: Aging, passed: Time) {
+        self.log_floor(passed);
+        self.rulings.push(Ruling::Age(aging));
     }
 
     pub fn close_old_attempts(&mut self, before: Time) {

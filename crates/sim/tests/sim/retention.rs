@@ -1,0 +1,110 @@
+//! A key is remembered for its retention, in time that the cluster saw pass after the outcome.
+
+use std::time::Duration;
+
+use hopwire_consensus::Tuning;
+use hopwire_controller::{Answer, Request};
+use hopwire_model::ControllerId;
+use hopwire_sim::Plan;
+use hopwire_sim::world::{Cut, Death, Sign, World};
+
+use crate::stage::*;
+
+const RETENTION: Duration = Duration::from_secs(20);
+/// Covers the grace for requests under way, and the closing of the attempt.
+const SLACK: Duration = Duration::from_secs(14);
+
+fn stage_with_short_retention() -> (World, [String; 3]) {
+    let tuning = Tuning { checkpoint_every: ms(1_000), ..Tuning::default() };
+    let mut world = stage_planned(Plan { retention: RETENTION, tuning, ..Plan::ordinary(1, 3) });
+    let cells = open_cells(&mut world);
+    (world, cells)
+}
+
+/// Sends the payment to the first two cells, and says how often it has then been made.
+fn pay(world: &mut World, [first, second, _]: &[String; 3]) -> usize {
+    assert!(is_committed(&world.ask(OTHER_GATEWAY, append(&[first, second], "pay"))));
+    history(world, first).iter().filter(|key| *key == "pay").count()
+}
+
+/// With other transactions all the while, since time is told by what commits.
+fn pass(world: &mut World, span: Duration) {
+    let (end, cell) = (world.now() + span, cells(world, 0).nth(1).unwrap());
+    while world.now() + ms(1_000) <= end {
+        let key = format!("{:?}", world.now());
+        world.request(OTHER_GATEWAY, send(&cell, hopwire_check::probe::OPEN, &[], &key));
+        world.run_for(ms(1_000));
+    }
+}
+
+fn cut_power(world: &mut World, span: Duration) {
+    world.topology().nodes().for_each(|node| world.crash(node, Death::PowerCut, span));
+    world.run_for(span + ms(9_000));
+}
+
+#[test]
+fn a_key_is_kept_for_its_retention_and_then_is_free_on_every_replica() {
+    let (mut world, cells) = stage_with_short_retention();
+    assert_eq!(pay(&mut world, &cells), 1);
+    world.crash(leader(&world, 0), Death::Killed, ms(2_000));
+    pass(&mut world, RETENTION);
+    assert_eq!(pay(&mut world, &cells), 1);
+    world.run_for(SLACK);
+    cut_power(&mut world, ms(10));
+    assert_eq!(pay(&mut world, &cells), 2);
+}
+
+#[test]
+fn neither_a_leap_nor_an_outage_expires_a_key() {
+    let (mut world, cells) = stage_with_short_retention();
+    assert_eq!(pay(&mut world, &cells), 1);
+    let time = |world: &mut World| match world.ask(GATEWAY, Request::Now { timeout: ms(1_000) }) {
+        Answer::Now(cut) => cut.time,
+        other => panic!("{other:?}"),
+    };
+    let (before, day) = (time(&mut world), Duration::from_secs(24 * 60 * 60));
+    world.topology().nodes().for_each(|node| world.set_wall_error(node, day.as_nanos() as i64));
+    cut_power(&mut world, 3 * RETENTION);
+    assert!(time(&mut world) > before + day);
+    pass(&mut world, RETENTION / 2);
+    assert_eq!(pay(&mut world, &cells), 1);
+}
+
+#[test]
+fn a_payment_that_was_long_in_doubt_is_remembered_from_when_it_was_resolved() {
+    let (mut world, cells) = stage_with_short_retention();
+    world.request(GATEWAY, append(&[&cells[0], &cells[1]], "pay"));
+    run_until_shown(&mut world, Sign::Report, 2);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    let cut = Cut { until: world.now() + 3 * RETENTION, holds_messages: false };
+    world.isolate(&ControllerId(1).replicas(), cut);
+    pass(&mut world, 3 * RETENTION);
+    assert_eq!(pending(&world, 0), 1);
+    pass(&mut world, RETENTION);
+    assert_eq!(history(&mut world, &cells[0]), ["open", "pay"]);
+    assert_eq!(pay(&mut world, &cells), 1);
+}
+
+/// Its program finds no receipt, since the other send has yet to commit. Its vote finds none,
+/// since that has expired. Adds leave no revision to go stale.
+#[test]
+fn a_resend_that_is_held_up_for_longer_than_the_retention_does_not_commit() {
+    let (mut world, [cell, ..]) = stage_with_short_retention();
+    let payee = cells(&world, 0).nth(2).unwrap();
+    world.ask(GATEWAY, send(&payee, hopwire_check::probe::OPEN, &[], "open"));
+    let payment = |timeout| {
+        let mut request =
+            send(&cell, hopwire_check::probe::RUN, &[format!("force {cell} {payee} 1")], "pay");
+        if let Request::Send { timeout: allowed, .. } = &mut request {
+            *allowed = timeout;
+        }
+        request
+    };
+    world.run_for(ms(500));
+    world.request(GATEWAY, payment(4 * RETENTION));
+    run_until_shown(&mut world, Sign::Hop, 2);
+    world.pause(GATEWAY, RETENTION + SLACK);
+    assert!(is_committed(&world.ask(OTHER_GATEWAY, payment(RETENTION))));
+    world.run_for(2 * RETENTION + SLACK);
+    assert_eq!(history(&mut world, &cell), ["open", "pay"]);
+}
