@@ -64,6 +64,7 @@ pub struct Group {
     election: ElectionTimer,
     leadership: Option<Leadership>,
     applied: LogPosition,
+    is_applying_paced: bool,
     /// What the leader had committed at each of the last two heartbeats, the earlier first.
     commits_heard: [u64; 2],
     checkpoints: CheckpointSchedule,
@@ -112,6 +113,7 @@ impl Group {
             election: ElectionTimer::new(settings.clone()),
             leadership: None,
             applied: checkpoint,
+            is_applying_paced: false,
             checkpoints: CheckpointSchedule::new(checkpoint, &settings.tuning, &mut random),
             snapshots: Snapshots::default(),
             counters: Counters { logs_repaired: is_repaired.into(), ..Counters::default() },
@@ -191,6 +193,31 @@ impl Group {
         Ok(())
     }
 
+    /// For an owner whose entries can cost far more to apply than their size tells. From now on only
+    /// [`Self::apply_next`] applies any.
+    pub fn pace_applying(&mut self) {
+        self.is_applying_paced = true;
+    }
+
+    /// Turns the next committed entry, if there is one, into an event. Returns its size.
+    pub fn apply_next(&mut self, now: Moment) -> Option<u64> {
+        if self.applied.index >= self.applicable() {
+            return None;
+        }
+        self.wake(now);
+        let next = self.log().entry(self.applied.index + 1);
+        let entry = next.expect("only applied entries are trimmed").clone();
+        let bytes = weight(&entry.data);
+        self.applied = entry.position;
+        self.raft.raft_log.applied = self.applied.index;
+        self.checkpoints.note_applied(bytes, self.now);
+        // An empty entry marks the founding, or the beginning of a term.
+        if !entry.data.is_empty() {
+            self.events.push_back(Event::Apply(entry.data));
+        }
+        Some(bytes)
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -265,18 +292,12 @@ impl Group {
 
     fn apply(&mut self) {
         let mut bytes = 0;
-        while self.applied.index < self.applicable() && bytes < APPLY_BYTES {
-            let next = self.log().entry(self.applied.index + 1);
-            let entry = next.expect("only applied entries are trimmed").clone();
-            self.applied = entry.position;
-            bytes += weight(&entry.data);
-            // An empty entry marks the founding, or the beginning of a term.
-            if !entry.data.is_empty() {
-                self.events.push_back(Event::Apply(entry.data));
-            }
+        while !self.is_applying_paced
+            && bytes < APPLY_BYTES
+            && let Some(more) = self.apply_next(self.now)
+        {
+            bytes += more;
         }
-        self.raft.raft_log.applied = self.applied.index;
-        self.checkpoints.note_applied(bytes, self.now);
     }
 
     fn write(&mut self) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_directory::{CatalogVersion, Freshness};
-use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId, ObjectId, Topology};
+use hopwire_model::{AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, Topology};
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub struct Run {
     pub misfit: Option<Box<Misfit>>,
     /// What the program is waiting to read, and the program itself. `None` before it starts.
     pub suspended: Option<(Need, Continuation)>,
+    /// For a delivery: the caller whose transaction sent the letter, once that has been read.
+    pub poster: Option<Box<Caller>>,
     /// How often it was passed between replicas in search of one that could run it.
     pub detours: u8,
     /// A full leader gave it to a follower. It goes on beside its gateway, where votes are reported.
@@ -56,10 +58,16 @@ impl Run {
             keeps_reads: false,
             misfit: None,
             suspended: None,
+            poster: None,
             detours: 0,
             was_passed_on: false,
             waited_for: None,
         }
+    }
+
+    /// Whose turn it takes, and whose fuel it burns.
+    pub fn payer(&self) -> &Caller {
+        self.poster.as_deref().unwrap_or(&self.invocation.call.caller)
     }
 
     /// The object whose owner it is bound for.

@@ -22,6 +22,9 @@ pub struct Appends {
     #[serde(skip)]
     pending: HashMap<ObjectId, Proposals>,
     backlogs: BTreeMap<ObjectId, Backlog>,
+    /// Of the objects that were copied into histories, since it was last taken.
+    #[serde(skip)]
+    bytes_stored: u64,
 }
 
 /// The pending votes that would append to one object.
@@ -67,7 +70,8 @@ impl Appends {
     ) -> StoreResult<()> {
         let object = &claim.object;
         if !self.may_change(object, id.time) && !self.backlogs.contains_key(object) {
-            return append(claim, id, request.clone(), archive);
+            self.bytes_stored += append(claim, id, request.clone(), archive)?;
+            return Ok(());
         }
         let latest = after(claim, id, self.latest(object, archive)?, self.last_backlogged(object));
         let mut adds = self.backlogs.remove(object).map(|backlog| backlog.adds).unwrap_or_default();
@@ -85,7 +89,7 @@ impl Appends {
             && first.key().time < lowest_pending
         {
             let (id, (claim, request)) = first.remove_entry();
-            append(&claim, id, request, archive)?;
+            self.bytes_stored += append(&claim, id, request, archive)?;
         }
         if backlog.adds.is_empty() {
             self.backlogs.remove(object);
@@ -105,6 +109,10 @@ impl Appends {
     /// history is complete up to there.
     pub fn may_change(&self, object: &ObjectId, time: Time) -> bool {
         self.pending.get(object).is_some_and(|proposals| proposals.ascending[0] <= time)
+    }
+
+    pub fn take_bytes_stored(&mut self) -> u64 {
+        std::mem::take(&mut self.bytes_stored)
     }
 
     pub fn has_writer(&self, object: &ObjectId) -> bool {
@@ -132,13 +140,16 @@ pub fn after(claim: &Claim, id: HistoryId, latest: Version, highest: Option<Hist
     if is_overwritten { latest } else { claim.applied_to(&latest) }
 }
 
+/// Returns the size of the object, all of which the entry holds.
 fn append(
     claim: &Claim,
     id: HistoryId,
     request: RequestKey,
     archive: &mut impl Archive,
-) -> StoreResult<()> {
+) -> StoreResult<u64> {
     let head = archive.head(&claim.object)?;
     assert!(head.as_ref().is_none_or(|head| head.history_id < id), "identifiers rise in a history");
-    archive.append(&claim.object, Entry::after(head.as_ref(), claim, id, request))
+    let entry = Entry::after(head.as_ref(), claim, id, request);
+    let bytes = entry.version.state.as_ref().map_or(0, |state| state.plain.len() as u64);
+    archive.append(&claim.object, entry).map(|()| bytes)
 }

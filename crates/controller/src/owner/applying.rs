@@ -17,7 +17,23 @@ use crate::context::Context;
 use crate::message::{Message, Standing};
 use crate::replica::Output;
 
+/// What one turn may apply, so that a backlog does not silence the replica. The size of the log
+/// alone would not do: an add of a few bytes copies its whole object into the history.
+const BYTES_STORED_PER_TURN: u64 = 16 << 20;
+/// A byte of the log is also decoded, and its objects are looked up.
+const LOG_BYTE_WEIGHT: u64 = 16;
+
 impl<S: Store> Owner<S> {
+    pub(super) fn apply_committed(&mut self, cx: &mut Context) -> StoreResult<()> {
+        while self.applied_this_turn < BYTES_STORED_PER_TURN
+            && let Some(log_bytes) = self.group.apply_next(cx.now)
+        {
+            self.drain_group(cx)?;
+            self.applied_this_turn += LOG_BYTE_WEIGHT * log_bytes + self.ledger.take_bytes_stored();
+        }
+        Ok(())
+    }
+
     pub(super) fn drain_group(&mut self, cx: &mut Context) -> StoreResult<()> {
         while let Some(event) = self.group.poll_event() {
             match event {

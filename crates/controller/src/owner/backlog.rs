@@ -22,7 +22,8 @@ use hopwire_model::Moment;
 
 /// A caller is heavy if its last run took this much: about a millisecond, or fifteen trades.
 const HEAVY_FUEL: u64 = 500_000;
-const LONG_RUN_FUEL: u64 = 4_000_000;
+/// Of the program's own running. Bytes are left out, since no one step handles them all.
+pub const LONG_RUN_FUEL: u64 = 4_000_000;
 /// The pause after a long run, in multiples of the time that it took.
 const PAUSE_PER_RUN: u32 = 3;
 /// A turn may also have been long because the machine stood still.
@@ -114,10 +115,13 @@ impl<T> Backlog<T> {
         (account.is_heavy, account.ran_at) = (fuel >= HEAVY_FUEL, now);
         if !account.is_heavy {
             self.light_ran_at = Some(now);
-        } else if fuel >= LONG_RUN_FUEL {
-            self.burnt_this_turn = self.burnt_this_turn.max(self.ration);
-            self.pause = Pause::Due { run_began: now };
         }
+    }
+
+    /// Ends the turn for programs, and pauses the heavy callers for a few times its length.
+    pub fn note_long_run(&mut self, began: Moment) {
+        self.burnt_this_turn = self.burnt_this_turn.max(self.ration);
+        self.pause = Pause::Due { run_began: began };
     }
 
     pub fn end_turn(&mut self) {

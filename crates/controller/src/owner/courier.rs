@@ -90,7 +90,9 @@ impl Courier {
             let Some((letter, poster)) = round.out.remove(&ticket) else { continue };
             round.agenda.insert(again_at, letter, poster);
             match answer {
-                Answer::Failed(Failure::Overloaded(_)) => round.resume_at = again_at,
+                Answer::Failed(Failure::Overloaded(_) | Failure::DiskFull(_)) => {
+                    round.resume_at = again_at
+                }
                 Answer::Failed(_) => cx.count(Counter::DeliveryFailed),
                 _ => cx.count(Counter::DeliverySettled),
             }

@@ -4,10 +4,12 @@
 //! its client's region. What it reads is then one replication delay old, however far it travels.
 //! It takes no holds, and may see a stale or torn state. The vote finds that out.
 
-use hopwire_model::{Digest, NodeId, REPLICAS, Store, StoreError, StoreResult, Time};
+use hopwire_model::{Digest, NodeId, REPLICAS, Role, Store, StoreError, StoreResult, Time};
+use hopwire_model::letter::Letter;
 use hopwire_vm::{Machine, Step};
 use rand::seq::IndexedRandom;
 
+use super::backlog::LONG_RUN_FUEL;
 use super::ledger::{Books, Subject};
 use super::lobby::{Obstacle, Stay, Visit, Visitor};
 use super::objects::{Halt, Objects};
@@ -53,11 +55,18 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn host_in_turn(
         &mut self,
-        run: Box<Run>,
+        mut run: Box<Run>,
         stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        let caller = &run.invocation.call.caller.name;
+        let addressed = &run.invocation.call.object;
+        if addressed.is_letter() && run.poster.is_none() && cx.owns(addressed) {
+            // The program is about to read it too, and deals with any failure.
+            let state = self.store.version(addressed).ok().and_then(|version| version.state);
+            let letter = state.and_then(|state| Letter::decode(&state.plain));
+            run.poster = letter.map(|letter| Box::new(letter.caller));
+        }
+        let caller = &run.payer().name;
         if self.backlog.has_room(caller, cx.now) {
             return self.host(run, stay, cx);
         }
@@ -159,6 +168,7 @@ impl<S: Store> Owner<S> {
         if cx.full_disks.has_any_of(here, cx.now) {
             return Some(Failure::DiskFull(here));
         }
+        // So a letter is never turned away for its poster's quota: it would only be tried again.
         let for_seconds = self.spending.excess(caller, cx.directory.catalog(), cx.now)?;
         Some(Failure::OverFuelQuota { on: here?, for_seconds })
     }
@@ -217,9 +227,13 @@ impl<S: Store> Owner<S> {
         };
         let (halt, call) = (objects.halt, &run.invocation.call);
         let for_data = step.as_ref().map_or(0, |step| fuel::for_data(call, step));
-        let cost = self.machine.take_fuel_burnt() + for_data;
-        self.backlog.charge(&call.caller.name, cost, cx.now);
-        self.spending.charge(&call.caller, cost, cx.directory.catalog(), cx.now);
+        let burnt = self.machine.take_fuel_burnt();
+        if burnt >= LONG_RUN_FUEL && run.payer().role == Role::Member {
+            self.backlog.note_long_run(cx.now);
+        }
+        let cost = burnt + for_data;
+        self.backlog.charge(&run.payer().name, cost, cx.now);
+        self.spending.charge(run.payer(), cost, cx.directory.catalog(), cx.now);
         match step {
             Ok(Step::Suspended { need, continuation }) => {
                 run.suspended = Some((need, continuation));

@@ -310,6 +310,10 @@ impl Ledger {
         &self.appends
     }
 
+    pub fn take_bytes_stored(&mut self) -> u64 {
+        self.appends.take_bytes_stored()
+    }
+
     pub fn mailbag(&self) -> &Mailbag {
         &self.mailbag
     }

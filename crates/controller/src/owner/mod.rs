@@ -74,6 +74,7 @@ pub struct Owner<S> {
     lobby: Lobby,
     backlog: Backlog<(Box<Run>, Stay)>,
     spending: Spending,
+    applied_this_turn: u64,
     stretches: Stretches,
     /// Errands that came while there was no leader to take them, with when and from whom.
     stranded: VecDeque<(Moment, NodeId, Errand)>,
@@ -116,8 +117,10 @@ impl<S: Store> Owner<S> {
         let ledger = checkpoint.as_ref().map(|saved| Ledger::restore(&saved.memory, now));
         let ledger = ledger.transpose()?.unwrap_or_default();
         store.expire_receipts(ledger.expired_before());
+        let mut group = Group::new(settings, log, checkpoint.unwrap_or_default().position, now);
+        group.pace_applying();
         Ok(Self {
-            group: Group::new(settings, log, checkpoint.unwrap_or_default().position, now),
+            group,
             store,
             ledger,
             leading: None,
@@ -126,6 +129,7 @@ impl<S: Store> Owner<S> {
             lobby: Lobby::default(),
             backlog: Backlog::new(thrift.fuel_per_turn),
             spending: Spending::default(),
+            applied_this_turn: 0,
             stretches: Stretches::default(),
             stranded: VecDeque::new(),
             last_led: now,
@@ -213,6 +217,7 @@ impl<S: Store> Owner<S> {
 
     pub fn end_turn(&mut self) {
         self.backlog.end_turn();
+        self.applied_this_turn = 0;
         if let Some(leading) = &mut self.leading {
             leading.desk.end_turn();
         }
@@ -222,6 +227,7 @@ impl<S: Store> Owner<S> {
         self.work_off_backlog(cx)?;
         loop {
             self.advance_desk(cx)?;
+            self.apply_committed(cx)?;
             self.group.advance(cx.now, &mut self.store)?;
             self.drain_group(cx)?;
             let roused = self.lobby.take_roused();

@@ -22,7 +22,11 @@ pub const MILL: &str = r#"
 
   @create open(bytes: i32): void { this.load = "x".repeat(bytes); }
   @message("members") use(): void { this.uses.add(1); }
+  @message("members") useAll(mills: Ref<Mill>[]): void {
+    for (let place = 0; place < mills.length; place++) mills[place].get().uses.add(1);
+  }
   @message("members") grind(rounds: i32): i64 { return grind(rounds); }
+  @message("members") order(rounds: i32): void { send(Ref.to<Mill>(this)).grind(rounds); }
   @message("members") turn(rounds: i32): void { this.turns += 1 + (grind(rounds) & 1); }
 }
 
@@ -33,11 +37,11 @@ function grind(rounds: i32): i64 {
 }
 "#;
 
-pub async fn start_with_mills(bytes: usize) -> TestCluster {
+pub async fn start_with_mills() -> TestCluster {
     let module = compile(MILL);
     let cluster = TestCluster::start_small().await;
     cluster.client.deploy(module).await.unwrap();
-    cluster.commit("mill:theirs", "open", json!({"bytes": bytes})).await;
+    cluster.commit("mill:theirs", "open", json!({"bytes": 0})).await;
     cluster.commit("mill:ours", "open", json!({"bytes": 0})).await;
     cluster
 }
@@ -118,8 +122,7 @@ async fn idle_connections_leave_a_node_enough_files() {
 }
 
 /// One member keeps many of these open at every replica, while another sends light ones.
-async fn check_heavy_sends(bytes: usize, message: &'static str, arguments: Value) {
-    let cluster = start_with_mills(bytes).await;
+async fn check_heavy_sends(cluster: TestCluster, message: &'static str, arguments: Value) {
     let (mallory, acme) = (cluster.token_for("mallory").await, cluster.token_for("acme").await);
     let (before, settled) = (term(&cluster).await, Arc::new(AtomicUsize::new(0)));
     let mut flood = JoinSet::new();
@@ -150,15 +153,20 @@ async fn check_heavy_sends(bytes: usize, message: &'static str, arguments: Value
 
 #[tokio::test]
 async fn programs_that_burn_much_fuel_unseat_no_leader_and_starve_no_firm() {
-    check_heavy_sends(0, "grind", json!({"rounds": 1_000_000})).await;
+    check_heavy_sends(start_with_mills().await, "grind", json!({"rounds": 1_000_000})).await;
 }
 
 #[tokio::test]
 async fn heavy_programs_that_run_again_at_the_owner_do_neither() {
-    check_heavy_sends(0, "turn", json!({"rounds": 1_000_000})).await;
+    check_heavy_sends(start_with_mills().await, "turn", json!({"rounds": 1_000_000})).await;
 }
 
 #[tokio::test]
-async fn small_adds_to_a_large_object_do_neither() {
-    check_heavy_sends(250_000, "use", json!({})).await;
+async fn small_adds_to_large_objects_do_neither() {
+    let cluster = start_with_mills().await;
+    let mills: Vec<_> = (0..6).map(|number| format!("mill:large-{number}")).collect();
+    for mill in &mills {
+        cluster.commit(mill, "open", json!({"bytes": 250_000})).await;
+    }
+    check_heavy_sends(cluster, "useAll", json!({"mills": mills})).await;
 }

@@ -31,7 +31,7 @@ fn assert_over(Told { status, retry_after, body }: &Told, limit: &str) {
 
 #[tokio::test]
 async fn a_member_over_its_fuel_quota_is_refused_all_but_its_resends() {
-    let cluster = start_with_mills(0).await;
+    let cluster = start_with_mills().await;
     let (bolt, acme) = (cluster.token_for("bolt").await, cluster.token_for("acme").await);
     quota(&cluster, "set bolt --fuel 1000").await;
     let [bolt_client, acme] =
@@ -52,6 +52,27 @@ async fn a_member_over_its_fuel_quota_is_refused_all_but_its_resends() {
 
     quota(&cluster, "reset bolt").await;
     committed(bolt_client.send("mill:theirs", "use", &json!({})).await);
+}
+
+#[tokio::test]
+async fn a_letter_burns_the_fuel_of_the_member_that_caused_it() {
+    let cluster = start_with_mills().await;
+    let bolt = cluster.token_for("bolt").await;
+    quota(&cluster, "set bolt --fuel 500000").await;
+    let send = |message, body| {
+        raw::request(&format!("POST /v1/objects/mill:theirs/{message}"), &bolt, body)
+    };
+    // Letters run at the leader, and so do the programs of its own clients.
+    let mut client = Raw::connect(&cluster, &cluster.leader_of(Some(0)).await);
+    client.write(send("order", r#"{"rounds": 2000000}"#));
+    assert_eq!(client.read().status, 200);
+    let refused = eventually("a refusal", async || {
+        client.write(send("use", "{}"));
+        Some(client.read()).filter(|told| told.status != 200)
+    });
+    let refused = refused.await;
+    assert_over(&refused, "fuel_quota");
+    assert_eq!(refused.retry_after, Some(4), "only the letter can have cost that much");
 }
 
 #[tokio::test]

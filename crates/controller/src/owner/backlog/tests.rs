@@ -18,6 +18,9 @@ fn turn(backlog: &mut Costed, now: Moment) -> String {
     let mut ran = String::new();
     while let Some((caller, fuel)) = backlog.pop(now) {
         backlog.charge(&caller.into(), fuel, now);
+        if fuel >= LONG_RUN_FUEL {
+            backlog.note_long_run(now);
+        }
         ran += caller;
     }
     backlog.end_turn();
