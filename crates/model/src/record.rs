@@ -6,6 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptId, ControllerId, Digest, ObjectId, Time};
 
+/// No encoded value begins with this byte.
+const ABRIDGED: u8 = 0xff;
+/// Short arguments cost little, and tell an operator what was tried.
+const UNABRIDGED_BYTES_MAX: usize = 256;
+
 /// A request's idempotency key, chosen by its caller.
 pub type RequestKey = CompactString;
 
@@ -41,10 +46,29 @@ impl Call {
         ReceiptKey::new(&self.object, &self.caller, &self.key)
     }
 
+    /// Puts their hash in the place of long arguments, for a record that has no need of them.
+    pub fn abridge(&mut self) {
+        if self.arguments.len() > UNABRIDGED_BYTES_MAX {
+            self.arguments = abridged(&self.arguments).into();
+        }
+    }
+
+    /// Whether or not it has been abridged.
+    pub fn has_arguments(&self, arguments: &[u8]) -> bool {
+        match self.arguments.first() {
+            Some(&ABRIDGED) => self.arguments == abridged(arguments),
+            _ => self.arguments == arguments,
+        }
+    }
+
     /// A [`ReceiptKey`] is only a hash of these, so whoever finds a receipt by one checks them.
     pub fn is_under_key(&self, object: &ObjectId, caller: &Caller, key: &str) -> bool {
         (&self.object, &self.caller, self.key.as_str()) == (object, caller, key)
     }
+}
+
+fn abridged(arguments: &[u8]) -> Vec<u8> {
+    [&[ABRIDGED][..], &Digest::of(arguments).0].concat()
 }
 
 /// Finds a request's receipt. An idempotency key belongs to one caller and one object.

@@ -135,7 +135,13 @@ impl Footprint {
         let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
         claims.extend(unpinned.map(|touched| touched.claim(commits, revision)));
         let reads = self.objects.into_iter().map(|touched| (touched.need, touched.version));
-        Finished { verdict, claims, reads: reads.collect(), called_now: self.called_now }
+        Finished {
+            verdict,
+            claims,
+            reads: reads.collect(),
+            called_now: self.called_now,
+            ignored_arguments: false,
+        }
     }
 }
 

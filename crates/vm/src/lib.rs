@@ -72,4 +72,6 @@ pub struct Finished {
     pub reads: Vec<(Need, Version)>,
     /// If so, all this holds only in the millisecond that it was told.
     pub called_now: bool,
+    /// It was refused before the program began, and would have been with any arguments.
+    pub ignored_arguments: bool,
 }

@@ -14,7 +14,7 @@ use crate::host::Transaction;
 use crate::program::Program;
 use crate::refusal::Refusal;
 use crate::{
-    Continuation, InvalidContinuation, InvalidModule, Invocation, Need, Step, World, post,
+    Continuation, Finished, InvalidContinuation, InvalidModule, Invocation, Need, Step, World, post,
 };
 
 /// The programs that one thread can run. It keeps nothing of any transaction between calls.
@@ -146,7 +146,10 @@ impl Loaded {
                 let stop = self.guest.begin(entry);
                 self.drive(entry, stop, world)
             }
-            Err(refusal) => finished(transaction, Err(refusal)),
+            Err(refusal) => {
+                let ignored_arguments = !matches!(refusal, Refusal::BadArguments);
+                Step::Finished(Finished { ignored_arguments, ..finish(transaction, Err(refusal)) })
+            }
         }
     }
 
@@ -256,9 +259,7 @@ fn admit(transaction: &mut Transaction, schema: &Schema) -> Result<Entry, Refusa
         message: call.message.clone(),
     })?;
     let message = message_at(entry, schema);
-    if !are_values_of(message.parameters.iter().map(|p| &p.r#type), &call.arguments) {
-        return Err(Refusal::BadArguments);
-    }
+    let fits = are_values_of(message.parameters.iter().map(|p| &p.r#type), &call.arguments);
     let is_delivery = transaction.is_delivery();
     let addressed = transaction.footprint.get(ADDRESSED)?;
     // The program itself sent a letter, as it might have called a method.
@@ -273,7 +274,9 @@ fn admit(transaction: &mut Transaction, schema: &Schema) -> Result<Entry, Refusa
     if message.creates {
         addressed.create()?;
     }
-    addressed.check_exists().map(|()| entry)
+    addressed.check_exists()?;
+    // Last, so that the other refusals can be replayed without the arguments.
+    fits.then_some(entry).ok_or(Refusal::BadArguments)
 }
 
 /// A message for the owner tells nobody else whether its object exists.
@@ -316,7 +319,11 @@ fn suspended(transaction: Transaction, need: Need, frozen: Option<Frozen>) -> St
 }
 
 fn finished(transaction: Transaction, ending: Result<(), Refusal>) -> Step {
+    Step::Finished(finish(transaction, ending))
+}
+
+fn finish(transaction: Transaction, ending: Result<(), Refusal>) -> Finished {
     let finish = if transaction.is_delivery() { post::finish } else { Footprint::finish };
     let verdict = ending.map_or_else(Verdict::from, |()| Verdict::Returned(transaction.result));
-    Step::Finished(finish(transaction.footprint, verdict, transaction.revision))
+    finish(transaction.footprint, verdict, transaction.revision)
 }

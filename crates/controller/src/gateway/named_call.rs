@@ -110,14 +110,21 @@ impl NamedCall {
         if !first.is_under_key(&self.object, &self.caller, &self.key) {
             return Some(false);
         }
+        let is_encoded_for_it = match &self.encoded {
+            // It is not worth parsing again, on this thread, to find that it still does not fit.
+            Some((program, Err(_))) if *program == settled.program => return Some(false),
+            encoded => *encoded == Some((settled.program, Ok(()))),
+        };
         let arguments = match &self.json {
-            Some(json) if self.encoded != Some((settled.program, Ok(()))) => {
+            Some(json) if !is_encoded_for_it => {
                 let message = self.declared_by(catalog.program(settled.program)?).ok();
                 message.and_then(|message| message.encode_arguments(&parse(json).ok()?).ok())
             }
             _ => Some(self.arguments.clone()),
         };
-        Some(self.message == first.message && arguments.as_ref() == Some(&first.arguments))
+        Some(
+            self.message == first.message && arguments.is_some_and(|own| first.has_arguments(&own)),
+        )
     }
 }
 

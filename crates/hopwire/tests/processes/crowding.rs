@@ -4,11 +4,11 @@ use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use hopwire_client::{Client, Outcome, fresh_key};
+use hopwire_client::{Client, Method, Outcome, fresh_key};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::harness::{TestCluster, committed, compile, eventually, replicas};
+use crate::harness::{TestCluster, committed, compile, eventually, replicas, run};
 use crate::raw::{self, Raw};
 
 const NODE: &str = "c0-a";
@@ -63,7 +63,8 @@ async fn bodies_of_any_shape_take_little_memory() {
     let cluster = TestCluster::start_small().await;
     let (token, before) = (cluster.token_for("mallory").await, peak_megabytes(&cluster));
     let nested = |depth: usize| "[".repeat(depth) + &"]".repeat(depth);
-    for (element, count) in [(nested(100), 1300), ("0".into(), 130_000)] {
+    // The last is as much as is parsed at all.
+    for (element, count) in [(nested(100), 1300), ("0".into(), 130_000), (nested(7), 8_000)] {
         let body = format!(r#"{{"to": [{}]}}"#, vec![element; count].join(","));
         let request = raw::request("POST /v1/objects/account:x/pay", &token, &body);
         let (most, last) = request.split_at(request.len() - 1);
@@ -76,6 +77,25 @@ async fn bodies_of_any_shape_take_little_memory() {
     }
     let growth = peak_megabytes(&cluster) - before;
     assert!(growth < 200, "it grew by {growth} MB");
+}
+
+#[tokio::test]
+async fn a_refusal_of_the_sender_keeps_no_long_arguments_and_is_still_final() {
+    let cluster = TestCluster::start_small().await;
+    cluster.commit("account:theirs", "open", json!({"balance": 1, "firm": "acme"})).await;
+    let mallory = cluster.client_of(NODE).with_token(&cluster.token_for("mallory").await).unwrap();
+    let sweep = |name: &str| json!({"accounts": vec![format!("account:{name}"); 3_000]});
+    for object in ["account:theirs", "account:nobodys"] {
+        let send = async |name| mallory.send_with_key(object, "sweep", &sweep(name), "key").await;
+        let first = send("a").await;
+        assert_eq!(first.code(), Some("not_found"));
+        assert_eq!(send("a").await.history_id(), first.history_id());
+        assert_eq!(send("b").await.code(), Some("key_reused"));
+    }
+    let stored = cluster.client.request(Method::GET, "/v1/controllers/0/stretch", None, "").await;
+    let stored = stored.unwrap().success().unwrap().body.len();
+    assert!(stored < 3_000, "the record takes {stored} bytes");
+    run(&mut cluster.hopwire(["audit"])).expect_code(0);
 }
 
 #[tokio::test]

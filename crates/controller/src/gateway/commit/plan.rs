@@ -13,6 +13,7 @@ pub struct Plan {
     pub age: Age,
     pub deployment: CatalogVersion,
     pub record: Record,
+    pub ignored_arguments: bool,
     pub claims: Vec<Claim>,
     pub reads: Vec<(Need, Version)>,
     /// The millisecond in which it must commit, if any.
@@ -32,7 +33,7 @@ impl Plan {
         gateway: NodeId,
         attempt: AttemptId,
         invocation: Invocation,
-        Finished { verdict, claims, reads, called_now }: Finished,
+        Finished { verdict, claims, reads, called_now, ignored_arguments }: Finished,
         journey: Journey,
     ) -> Self {
         let record = Record {
@@ -54,6 +55,7 @@ impl Plan {
             age,
             deployment,
             record,
+            ignored_arguments,
             claims,
             reads,
             now_ms,
@@ -138,7 +140,7 @@ impl Plan {
             participants: participants.clone(),
             request: record.call.key.clone(),
             claims: Vec::new(),
-            receipt: is_home.then(|| (record.call.receipt_key(), Box::new(record.clone()))),
+            receipt: is_home.then(|| (record.call.receipt_key(), Box::new(self.record_to_keep()))),
             deployment: self.deployment,
             insist: self.insist,
             referral: None,
@@ -154,6 +156,16 @@ impl Plan {
             resend_at: cx.now + cx.timing.resend_after,
             relay: reporter.filter(is_busy),
         }
+    }
+
+    /// A caller must not be able to store what it likes by sending to objects that it may not use.
+    /// But a decider runs the program again, and may then find that it can begin.
+    fn record_to_keep(&self) -> Record {
+        let mut record = self.record.clone();
+        if self.ignored_arguments && self.decider.is_none() {
+            record.call.abridge();
+        }
+        record
     }
 
     /// A replica in the gateway's region that has just run the program, and so is alive and in
