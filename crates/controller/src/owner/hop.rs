@@ -4,8 +4,8 @@
 //! its client's region. What it reads is then one replication delay old, however far it travels.
 //! It takes no holds, and may see a stale or torn state. The vote finds that out.
 
-use hopwire_model::{Digest, NodeId, REPLICAS, Role, Store, StoreError, StoreResult, Time};
 use hopwire_model::letter::Letter;
+use hopwire_model::{Digest, NodeId, REPLICAS, Role, Store, StoreError, StoreResult, Time};
 use hopwire_vm::{Machine, Step};
 use rand::seq::IndexedRandom;
 

@@ -109,6 +109,17 @@ async fn answers_that_are_never_read_take_little_memory() {
         client.write(&requests);
         client.skip_heads(STREAMS);
     }
+    // And again, from connections that are known already, and all begin at once.
+    let (first, rest) = requests.split_at(200);
+    let mut clients: Vec<_> = (0..100).map(|_| Raw::connect(&cluster, NODE)).collect();
+    for client in &mut clients {
+        client.write(first);
+        client.skip_heads(1);
+    }
+    cluster.pause(NODE).unwrap();
+    clients.iter_mut().for_each(|client| client.write_what_fits(rest));
+    cluster.resume(NODE).unwrap();
+    clients.iter_mut().for_each(|client| client.skip_heads(500));
     let growth = peak_megabytes(&cluster) - before;
     assert!(growth < 300, "it grew by {growth} MB");
     committed(cluster.client_of(NODE).send("account:a", "open", &json!({"balance": 1})).await);

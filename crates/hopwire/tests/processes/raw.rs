@@ -29,6 +29,12 @@ impl Raw {
         drop(self.0.get_mut().write_all(bytes.as_ref()));
     }
 
+    pub fn write_what_fits(&mut self, bytes: &[u8]) {
+        self.0.get_ref().set_nonblocking(true).unwrap();
+        self.write(bytes);
+        self.0.get_ref().set_nonblocking(false).unwrap();
+    }
+
     /// The next HTTP/1.1 answer.
     pub fn read(&mut self) -> Told {
         let lines = (&mut self.0).lines().map(Result::unwrap);

@@ -81,8 +81,14 @@ impl Crowd {
         Visit { crowd: self.clone(), number, address, caller, is_known, requests, connection }
     }
 
-    /// Closes the connections of whoever leaves most unread. Strangers count as one party, or with
-    /// enough addresses each could hold less than a firm does.
+    pub fn has_many_strangers(&self) -> bool {
+        let strangers = &lock(&self.rooms).strangers;
+        strangers.count >= strangers.count_max / 2
+    }
+
+    /// Closes the connections of whoever holds most: all of them, since the rest may have as much
+    /// on its way. Strangers count as one party, or with enough addresses each could hold less than
+    /// a firm does.
     fn free_memory(&self) {
         if self.unsent_bytes.load(Relaxed) <= UNSENT_BYTES_MAX {
             return;
@@ -91,18 +97,12 @@ impl Crowd {
         let strangers = ("strangers", strangers.parties.values().collect());
         let callers = callers.parties.iter().map(|((_, name), own)| (name.as_str(), vec![own]));
         let parties = callers.chain([strangers]).map(|(name, connections): (_, Vec<_>)| {
-            let all = connections.into_iter().flat_map(BTreeMap::values);
-            let holding: Vec<_> = all.filter(|one| one.unsent.bytes() > 0).collect();
-            (holding.iter().map(|one| one.unsent.bytes()).sum::<usize>(), name, holding)
+            let all: Vec<_> = connections.into_iter().flat_map(BTreeMap::values).collect();
+            (all.iter().map(|one| one.unsent.bytes()).sum::<usize>(), name, all)
         });
-        if let Some((bytes, of, holding)) = parties.max_by_key(|&(bytes, ..)| bytes) {
-            warn!(
-                of,
-                bytes,
-                count = holding.len(),
-                "closing connections that leave answers unread"
-            );
-            holding.into_iter().for_each(Connection::dismiss);
+        if let Some((bytes, of, all)) = parties.max_by_key(|&(bytes, ..)| bytes) {
+            warn!(of, bytes, count = all.len(), "closing connections that hold too much memory");
+            all.into_iter().for_each(Connection::dismiss);
         }
     }
 }
@@ -134,6 +134,7 @@ impl Visit {
     }
 
     pub fn begin_exchange(&self) -> Exchange {
+        self.crowd.free_memory();
         self.connection.unsent.begin()
     }
 

@@ -50,14 +50,17 @@ pub async fn serve(listener: Listener, tls: Option<Tls>, api: Arc<Api>) {
         let (router, tls) = (router.clone(), tls.clone());
         tokio::spawn(async move {
             tokio::select! {
+                biased;
                 () = visit.dismissed() => {}
                 // A client that leaves or talks nonsense harms nobody but itself.
                 _ = serve_connection(socket, tls, router, visit.clone()) => {}
             }
             drop(place);
         });
-        // Whoever has just made way must close its socket before the next is opened.
-        tokio::task::yield_now().await;
+        if crowd.has_many_strangers() {
+            // They get to show their tokens, and those that have made way to close their sockets.
+            tokio::task::yield_now().await;
+        }
     }
 }
 

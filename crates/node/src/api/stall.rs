@@ -1,6 +1,8 @@
-//! A client that does not read is not listened to, and in the end loses its connection.
+//! Holds back what is read from a client, since HTTP/2 would take all its requests at once and
+//! queue every answer.
 //!
-//! HTTP/2 would go on taking its requests, and queue every answer.
+//! A client that does not read is not listened to, and in the end loses its connection. One that
+//! writes a great deal is read a little at a time, in turn with the others.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
@@ -13,16 +15,18 @@ use tokio::time::{Sleep, sleep};
 use crate::tls::Stream;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const READ_BYTES_PER_TURN: usize = 16 << 10;
 
 pub struct StallGuard {
     stream: Stream,
     /// While a write is waiting.
     deadline: Option<Pin<Box<Sleep>>>,
+    read_this_turn: usize,
 }
 
 impl StallGuard {
     pub fn new(stream: Stream) -> Self {
-        Self { stream, deadline: None }
+        Self { stream, deadline: None, read_this_turn: 0 }
     }
 
     fn write<T>(
@@ -53,7 +57,15 @@ impl AsyncRead for StallGuard {
         if self.deadline.is_some() {
             return Poll::Pending;
         }
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        let read_before = std::mem::take(&mut self.read_this_turn);
+        if read_before >= READ_BYTES_PER_TURN {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let room = buffer.remaining();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        self.read_this_turn = read_before + room - buffer.remaining();
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -1,5 +1,5 @@
-//! Counts the memory that each connection makes the node hold: answers that the client has not
-//! taken, and HTTP/2's tables of streams, which grow and never shrink.
+//! Counts the memory that each connection makes the node hold: open requests, answers that the
+//! client has not taken, and HTTP/2's tables of streams, which grow and never shrink.
 //!
 //! Refusing requests cannot bound this, since a refusal is an answer too. So when there is too
 //! much of it, the crowd closes connections.
@@ -13,8 +13,10 @@ use axum::body::Body;
 use bytes::Bytes;
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
 
-/// An answer's stream, with the task that serves it.
-const BYTES_PER_ANSWER: usize = 4 << 10;
+/// A stream, with the task that serves it.
+const BYTES_PER_STREAM: usize = 2 << 10;
+/// An answer's head, and its place in the queue.
+const BYTES_PER_ANSWER: usize = 2 << 10;
 const BYTES_PER_STREAM_EVER_OPEN: usize = 512;
 /// Thousands of firms each have a small burst now and then.
 const STREAMS_UNCOUNTED: usize = 64;
@@ -86,8 +88,13 @@ impl Unsent {
 
 impl Counts {
     fn bytes(&self) -> usize {
-        let streams = self.streams_most.saturating_sub(STREAMS_UNCOUNTED);
-        if self.is_closed { 0 } else { self.answer_bytes + BYTES_PER_STREAM_EVER_OPEN * streams }
+        let tables =
+            BYTES_PER_STREAM_EVER_OPEN * self.streams_most.saturating_sub(STREAMS_UNCOUNTED);
+        if self.is_closed {
+            0
+        } else {
+            self.answer_bytes + BYTES_PER_STREAM * self.streams + tables
+        }
     }
 }
 

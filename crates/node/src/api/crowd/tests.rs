@@ -55,7 +55,7 @@ fn in_a_full_room_whoever_holds_most_makes_way() {
 }
 
 #[test]
-fn whoever_leaves_most_unread_loses_the_connections_that_hold_it() {
+fn whoever_leaves_most_unread_loses_its_connections() {
     let crowd = Arc::default();
     let visits = ["acme", "bolt", "bolt"].map(|name| member(&crowd, name));
     let megabyte = bytes::Bytes::from(vec![0; 1 << 20]);
@@ -64,7 +64,7 @@ fn whoever_leaves_most_unread_loses_the_connections_that_hold_it() {
         visit.begin_exchange().answer_with(megabyte.clone().into())
     };
     let unread: Vec<_> = (0..130).map(|number| answer(&visits[usize::from(number > 9)])).collect();
-    assert_eq!(visits.each_ref().map(is_dismissed), [false, true, false]);
+    assert_eq!(visits.each_ref().map(is_dismissed), [false, true, true]);
     drop(unread);
     assert_eq!(crowd.unsent_bytes.load(Relaxed), 0);
 }
