@@ -72,3 +72,5 @@ Read these in order.
 | [A key used twice](a-key-used-twice.md) | The audit shows every reuse, and one within the retention is a finding | Each half of a double payment replays perfectly |
 | [Traps in the SDK](traps-in-the-sdk.md) | The null reference is address zero, and defaults are compiled from the schema | Every test program was written by someone who knew the traps |
 | [Free questions](free-questions.md) | Bound a handler's work, so that fuel cannot run out just after a secret | Asking the question last |
+| [Fair turns](fair-turns.md) | Ration a turn by fuel, and pause after a member's long run | Pausing only where others had programs: every vote waits for a follower |
+| [What one member can make a node hold](quotas.md) | Fair shares and quotas on each node, and close connections when a refusal would not help | Counting a stream only once it had an answer |

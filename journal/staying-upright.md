@@ -28,7 +28,7 @@ cycle, about a second long:
 
 Each removes one way in which being late made more work.
 
-- **A ration** (`owner/backlog.rs`). A turn runs at most 128 programs. The rest wait behind heartbeats,
+- **A ration** (`owner/backlog.rs`). A turn ran at most 128 programs, and [now counts fuel](fair-turns.md). The rest wait behind heartbeats,
   votes and outcomes, and their wait is the lag that admission steers by.
 - **Reminders** (`traffic/reminders.rs`). A prepare is sent again only if a later one has been answered.
   Otherwise a gateway sends one every 100 ms, which is enough to find a new leader.
