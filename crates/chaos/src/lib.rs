@@ -47,9 +47,6 @@ fn rehearse(args: &Args) -> Result<Verdict> {
     let own =
         if args.url.is_empty() { String::new() } else { format!("{:x}", rand::random::<u32>()) };
     let shape = args.workload(seed, format!("p{own}"));
-    if let Some(programs) = &shape.programs {
-        fs::write(dir.join("programs.txt"), programs.to_string())?;
-    }
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;

@@ -88,8 +88,8 @@ pub struct Workload {
     programs: Option<Repertoire>,
     /// The keys of the programs' setup.
     setup_keys: BTreeSet<String>,
-    /// A number that picks a node, and the share of the calls that go there.
-    favourite: Option<(usize, f64)>,
+    /// Picks the node to which programs have their affinity.
+    favourite: usize,
     since: Option<String>,
 }
 
@@ -98,7 +98,7 @@ impl Workload {
         let mut workload = Workload {
             random: ChaCha8Rng::seed_from_u64(seed),
             cells: Cells::new(&shape),
-            favourite: shape.programs.as_ref().map(|all| ((seed / 2) as usize, all.affinity)),
+            favourite: (seed / 2) as usize,
             programs: shape.programs.map(|programs| Repertoire::new(programs, &shape.label)),
             setup_keys: BTreeSet::new(),
             since: shape.since,
@@ -118,13 +118,7 @@ impl Workload {
         for cell in workload.cells.founders() {
             workload.open(cell);
         }
-        let setup = workload.programs.as_mut().map(|all| all.setup(&mut workload.random));
-        for plan in setup.into_iter().flatten() {
-            let key = workload.new_key();
-            workload.setup_keys.insert(key.clone());
-            let call = workload.send(plan, key);
-            workload.urgent.push_back(call);
-        }
+        workload.set_up_programs();
         workload
     }
 
@@ -144,8 +138,8 @@ impl Workload {
 
     /// Which of so many nodes the next call is for.
     pub fn choose_node(&self, nodes: usize, random: &mut impl Rng) -> usize {
-        match self.favourite {
-            Some((node, affinity)) if random.random_bool(affinity) => node % nodes,
+        match &self.programs {
+            Some(programs) if random.random_bool(programs.affinity()) => self.favourite % nodes,
             _ => random.random_range(0..nodes as u32) as usize,
         }
     }
@@ -205,6 +199,12 @@ impl Workload {
     fn choose_call(&mut self) -> Call {
         if let Some(call) = self.urgent.pop_front() {
             return call;
+        }
+        if let Some(programs) = &mut self.programs
+            && programs.redraw_if_due(&self.label, &mut self.random)
+        {
+            self.set_up_programs();
+            return self.choose_call();
         }
         if self.random.random_bool(0.4)
             && let Some(call) = self.resends.pop_front()
@@ -281,6 +281,16 @@ impl Workload {
         let key = self.new_key();
         let call = self.send(Plan { object, message: OPEN, steps: Vec::new() }, key);
         self.urgent.push_back(call);
+    }
+
+    fn set_up_programs(&mut self) {
+        let setup = self.programs.as_mut().map(|programs| programs.setup(&mut self.random));
+        for plan in setup.into_iter().flatten() {
+            let key = self.new_key();
+            self.setup_keys.insert(key.clone());
+            let call = self.send(plan, key);
+            self.urgent.push_back(call);
+        }
     }
 
     fn retire(&mut self, retirement: Retirement) -> Call {

@@ -53,6 +53,17 @@ fn every_pattern_keeps_committing() {
 }
 
 #[test]
+fn a_long_run_goes_on_to_other_programs_on_new_objects() {
+    let shape = Shape { programs: Some(Programs::draw(1)), ..Shape::default() };
+    let record = record_of(shape, 1, 4_000, Flaw::None);
+    let paths = record.exchanges.iter().map(|exchange| exchange.call.path());
+    let labels: BTreeSet<_> = paths
+        .filter_map(|path| Some(path.split_once("-by-")?.0.split_once(':')?.1.to_owned()))
+        .collect();
+    assert_eq!(Vec::from_iter(labels), ["p", "p-1000", "p-2000", "p-3000"]);
+}
+
+#[test]
 fn a_lost_update_is_caught_even_if_every_answer_is_right() {
     for pattern in [Pattern::Count, Pattern::Exchange, Pattern::Queue, Pattern::Chase] {
         assert_caught(pattern, Flaw::LosesUpdates, Promise::Serializable);

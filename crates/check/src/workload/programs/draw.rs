@@ -12,6 +12,7 @@ use crate::workload::letters::DISTANT_MS;
 
 /// Apart from the workload's own stream, which has the same seed.
 const STREAM: u64 = 100;
+const LIFETIME_CALLS: usize = 1_000;
 /// Bounds a program's uses, since a record keeps several copies of each huge object.
 const TEXT_BYTES_MAX: usize = 2 << 20;
 /// So does this. No client waits for a letter, so they could pile up for as long as a run lasts.
@@ -25,7 +26,13 @@ impl Programs {
         let share = pick(&mut random, &[0.5, 0.9, 1.0]);
         let affinity = pick(&mut random, &[0.0, 0.7, 0.98]);
         let repeats = pick(&mut random, &[0.0, 0.6, 0.9]);
-        Programs { share, affinity, repeats, ..Programs::of(seed, &patterns) }
+        Programs {
+            share,
+            affinity,
+            repeats,
+            lifetime: Some(LIFETIME_CALLS),
+            ..Programs::of(seed, &patterns)
+        }
     }
 
     /// Programs made of these patterns alone. The seed draws their data and their details.
@@ -39,7 +46,7 @@ impl Programs {
         }
         let Author { mut random, families, bits, .. } = author;
         let setup = families.iter().map(|family| family.setup(&mut random, bits)).collect();
-        Programs { share: 1.0, affinity: 0.0, repeats: 0.0, setup, programs }
+        Programs { share: 1.0, affinity: 0.0, repeats: 0.0, lifetime: None, setup, programs }
     }
 }
 

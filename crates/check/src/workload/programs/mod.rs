@@ -16,7 +16,7 @@
 //! | `{era}` | A number that a few requests in a row share, for names to fight over |
 //! | `{cut}` | A history identifier that some client was given |
 //! | `{letter}` | The id of a letter that some client heard of |
-//! | `{run}` | The label of the run |
+//! | `{run}` | A label that only these programs, in this run, have |
 
 mod draw;
 mod families;
@@ -34,8 +34,6 @@ pub use self::patterns::Pattern;
 use super::mix::{Plan, mostly_recent};
 use crate::probe::{OPEN, RUN, Step};
 
-/// After so many, every program has all its uses again.
-const TURNS_PER_ROUND: usize = 5_000;
 const REQUESTS_PER_ERA: usize = 4;
 /// Below every transaction, for a request that is made before any identifier is known.
 const FIRST_CUT: &str = "00000000000000000000000000000000";
@@ -51,7 +49,10 @@ pub struct Programs {
     /// The share of requests that take the last one's program and objects, so that cold objects
     /// turn hot for a moment.
     pub repeats: f64,
-    /// Each is sent until it is answered, when the run begins.
+    /// After so many calls, others are drawn in their place, on new objects. A long run would
+    /// otherwise try one mix, and only on objects that have long left their first state.
+    pub lifetime: Option<usize>,
+    /// Each is sent first, and until it is answered.
     pub setup: Vec<String>,
     pub programs: Vec<Program>,
 }
@@ -61,7 +62,7 @@ pub struct Program {
     pub text: String,
     /// How often it is sent, against the others.
     pub weight: u32,
-    /// The most times it is sent in each few thousand requests.
+    /// The most times it is sent.
     pub uses: usize,
 }
 
@@ -77,6 +78,7 @@ impl Programs {
             share: 1.0,
             affinity: 0.0,
             repeats: 0.0,
+            lifetime: None,
             setup: setup.iter().map(|&text| text.to_owned()).collect(),
             programs: programs.iter().map(program).collect(),
         }
@@ -109,10 +111,7 @@ pub struct Repertoire {
     programs: Programs,
     label: String,
     requests: usize,
-    /// Counts the probe's requests too.
-    turns: usize,
-    /// What each program has left in this round.
-    uses: Vec<usize>,
+    calls: usize,
     /// The last request's program, and the numbers that chose its objects.
     last: Option<usize>,
     members: BTreeMap<String, String>,
@@ -133,12 +132,27 @@ impl Repertoire {
             programs,
             label: label.to_owned(),
             requests: 0,
-            turns: 0,
-            uses: Vec::new(),
+            calls: 0,
             last: None,
             members: BTreeMap::new(),
             named: Vec::new(),
         }
+    }
+
+    pub fn affinity(&self) -> f64 {
+        self.programs.affinity
+    }
+
+    /// Counts a call. Returns whether that brought new programs, which need their setup.
+    pub fn redraw_if_due(&mut self, label: &str, random: &mut ChaCha8Rng) -> bool {
+        self.calls += 1;
+        let is_due = self.programs.lifetime.is_some_and(|calls| self.calls.is_multiple_of(calls));
+        if is_due {
+            self.programs =
+                Programs { share: self.programs.share, ..Programs::draw(random.random()) };
+            (self.label, self.last) = (format!("{label}-{}", self.calls), None);
+        }
+        is_due
     }
 
     pub fn setup(&mut self, random: &mut ChaCha8Rng) -> Vec<Plan> {
@@ -148,23 +162,19 @@ impl Repertoire {
 
     /// With its program's place. `None` if it is the probe's turn.
     pub fn request(&mut self, heard: Heard, random: &mut ChaCha8Rng) -> Option<(usize, Plan)> {
-        let Programs { share, repeats, programs, .. } = &self.programs;
-        if self.turns.is_multiple_of(TURNS_PER_ROUND) {
-            self.uses = programs.iter().map(|program| program.uses).collect();
-        }
-        self.turns += 1;
+        let Programs { share, repeats, programs, .. } = &mut self.programs;
         if !random.random_bool(*share) {
             return None;
         }
-        let again = self.last.filter(|&last| self.uses[last] > 0 && random.random_bool(*repeats));
+        let again =
+            self.last.filter(|&last| programs[last].uses > 0 && random.random_bool(*repeats));
         let place = again.or_else(|| {
             self.members.clear();
-            let weights = programs.iter().zip(&self.uses);
-            let weights = weights.map(|(program, &uses)| if uses > 0 { program.weight } else { 0 });
+            let weights = programs.iter().map(|it| if it.uses > 0 { it.weight } else { 0 });
             Some(random.sample(WeightedIndex::new(weights).ok()?))
         })?;
         self.last = Some(place);
-        self.uses[place] -= 1;
+        programs[place].uses -= 1;
         let text = programs[place].text.clone();
         Some((place, self.plan(&text, heard, random)))
     }
