@@ -57,15 +57,16 @@ impl Arrival {
     /// Returns another node's fresh time, if one was asked. [`Failure::NoClock`] means: call again
     /// after the next answer or tick.
     pub fn clear(&mut self, must_ask: bool, cx: &mut Context) -> Result<Option<Time>, Failure> {
+        let (passed, horizon) = cx.passed_time().zip(cx.horizon()).ok_or(Failure::NoClock)?;
         if must_ask || self.second.is_some() {
             let heard = cx.second_clock.latest.filter(|opinion| opinion.question > self.serial);
             self.second = self.second.into_iter().chain(heard.map(|opinion| opinion.fresh)).min();
-            if self.second.is_none() || self.second > cx.horizon() {
+            if self.second.is_none_or(|second| second > horizon) {
                 cx.second_clock.is_wanted = true;
                 return Err(Failure::NoClock);
             }
         }
-        let time = self.second.max(cx.passed_time()).ok_or(Failure::NoClock)?;
+        let time = passed.max(self.second.unwrap_or(passed));
         let present = cx.directory.freshness();
         let is_unchanged = present.version == self.catalog.version;
         if is_unchanged {

@@ -116,6 +116,10 @@ impl<S: Store> Owner<S> {
             go_home(*run, Ending::Stopped(failure), cx);
             return Ok(());
         }
+        if !second_clock::date(&mut run, cx) {
+            go_home(*run, Ending::Stopped(Failure::NoClock), cx);
+            return Ok(());
+        }
         // A bookmark is itself the receipt under way.
         if run.suspended.is_none() && run.journey.cut.is_none() {
             let key = run.invocation.call.receipt_key();
@@ -139,10 +143,6 @@ impl<S: Store> Owner<S> {
         }
         if let Some(failure) = self.lack_of_room(&run, cx) {
             go_home(*run, Ending::TurnedAway(failure), cx);
-            return Ok(());
-        }
-        if !second_clock::date(&mut run, cx) {
-            go_home(*run, Ending::Stopped(Failure::NoClock), cx);
             return Ok(());
         }
         if let Some(misfit) = run.misfit.clone() {

@@ -86,6 +86,19 @@ fn a_resend_gets_the_first_answer() {
     });
 }
 
+/// The client's token may have been revoked in the change that the gateway slept through.
+#[test]
+fn not_even_a_receipt_is_shown_under_a_catalog_that_is_out_of_date() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let gateway = gateways()[2];
+    world.freeze(gateway, ms(4_000));
+    world.deploy(probe::NEXT_MODULE);
+    world.run_for(ms(3_000));
+    let answer = world.ask(gateway, send(&cell, probe::OPEN, &[], "open"));
+    assert!(matches!(answer, Answer::Failed(Failure::OutOfDate)), "{answer:?}");
+}
+
 #[test]
 fn a_program_that_starts_on_another_machine_asks_nobody_the_time() {
     let mut world = stage();
