@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopwire_model::{Moment, Time};
 
-use crate::{WITNESSES, median};
+use crate::{LEASE, WITNESSES, median};
 
 /// Two wall clocks this close vouch for each other.
 pub(crate) const AGREEMENT: Duration = Duration::from_secs(1);
@@ -33,8 +33,8 @@ impl Walls {
         }
     }
 
-    /// Where to start when no witness has a time, and the cluster's had got to `last`, or to zero
-    /// if it is new. `None` if it had better wait. Starting behind is put right later.
+    /// Where to start when no witness has a time, and the highest ceiling is `last`, which is zero
+    /// in a new cluster. `None` if it had better wait. Starting behind is put right later.
     pub fn cold_start(
         &self,
         last: Time,
@@ -49,10 +49,11 @@ impl Walls {
             return None;
         }
         let all_agree = earliest.is_some_and(|earliest| latest.since(earliest) < AGREEMENT);
-        let is_believed = last == Time(0)
-            || middle.since(last) < RESTART_TAKES
-            || (all_agree && middle <= furthest);
-        Some(if is_believed { middle.max(last) } else { last })
+        // A ceiling lies up to a lease ahead of the time that was shown.
+        let is_near = (last - LEASE..last + RESTART_TAKES).contains(&middle);
+        let is_believed =
+            last == Time(0) || is_near || (all_agree && (last..=furthest).contains(&middle));
+        Some(if is_believed { middle } else { last })
     }
 
     /// The time that more than half of all nodes agree on. One that is unheard agrees with nobody.

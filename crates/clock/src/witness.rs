@@ -227,7 +227,7 @@ impl Witness {
         }
         let time = match self.last_dial {
             Some(dial) => dial.shows(now),
-            // Above the others' ceilings too, so that they can follow at once.
+            // Never far below the others' ceilings either, so that they can soon follow.
             None => {
                 let last = roster.highest_ceiling();
                 self.walls.cold_start(last, roster.furthest_leap(last), waited, now)?

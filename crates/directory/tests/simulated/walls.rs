@@ -5,8 +5,10 @@ use std::time::Duration;
 use hopwire_clock::DRIFT_LIMIT_PPM;
 use hopwire_directory::{Command, WallOffset};
 use hopwire_model::Time;
+use rand::Rng;
 
 use crate::commands::ask;
+use crate::faults::{Nemesis, heal, rough_world, seeds};
 use crate::machine::EPOCH;
 use crate::world::{HOUR_NANOS, Network, World, millis, seconds};
 
@@ -89,6 +91,7 @@ fn a_cluster_that_started_behind_catches_up_once_and_hardly_stops_for_it() {
         }
         assert!(world.error() < seconds(2));
         let stopped = (0..6_000).filter(|_| world.run_for(millis(10)) > millis(100)).count();
+        println!("seed {seed}: no time was told somewhere for {stopped}0 ms");
         assert!(stopped < 100, "seed {seed}: no time was told for {stopped}0 ms");
         assert_ahead_by(&world, behind);
         assert!(world.run_for(seconds(5)) < millis(61));
@@ -105,6 +108,33 @@ fn wall_clocks_that_are_few_or_soon_put_right_move_nothing() {
     step_walls(&mut world, EVERYONE, 0);
     world.run_for(seconds(30));
     assert_ahead_by(&world, 0);
+}
+
+#[test]
+fn no_fault_makes_a_leap_break_the_promise_or_go_too_far() {
+    for seed in seeds() {
+        let mut world = rough_world(seed);
+        let (mut nemesis, mut ahead) = (Nemesis::new(&mut world), 0);
+        for _ in 0..4 {
+            ahead += world.random.random_range(3..100) * 1_000_000_000;
+            step_walls(&mut world, EVERYONE, ahead);
+            heal(&mut world);
+            // The faults come as the leap is being decided and made.
+            world.run_for(seconds(14));
+            for _ in 0..6 {
+                nemesis.strike(&mut world);
+                step_walls(&mut world, EVERYONE, ahead);
+                let calm = world.random.random_range(Duration::ZERO..seconds(4));
+                world.run_for(calm);
+            }
+        }
+        heal(&mut world);
+        world.network = Network { delay: world.network.delay, ..Network::default() };
+        world.run_for(seconds(60));
+        let error =
+            (EPOCH.0 + world.real).strict_add_signed(ahead).abs_diff(world.highest_passed.0);
+        assert!(world.tells_time() && error < 2_100_000_000, "seed {seed}: off by {error} ns");
+    }
 }
 
 /// Left to themselves, these crystals would be 0.9 s off.

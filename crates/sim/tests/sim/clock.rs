@@ -1,10 +1,13 @@
 //! Nodes that know the time only roughly.
 
+use std::time::Duration;
+
+use hopwire_check::probe;
 use hopwire_consensus::Tuning;
 use hopwire_controller::{Answer, Counter};
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::await_drained;
-use hopwire_sim::world::{Cut, Death, World};
+use hopwire_sim::world::{Cut, Death, Notice, World};
 
 use crate::stage::*;
 
@@ -108,4 +111,28 @@ fn identifiers_follow_real_time_at_a_gateway_whose_horizon_is_in_the_past() {
     });
     assert!(first < second, "{first:?} was acknowledged before {second:?} began");
     assert!(world.coverage().times(Counter::ClockBlurred) > 0);
+}
+
+#[test]
+fn a_leap_while_the_cluster_runs_delays_transactions_and_turns_none_away() {
+    for leap in [Duration::from_secs(3), Duration::from_secs(29 * 86_400)] {
+        let mut world = stage();
+        let nodes: Vec<_> = world.topology().nodes().collect();
+        let fresh: Vec<_> = (0..3).flat_map(|c| cells(&world, c).take(400)).collect();
+        nodes.iter().for_each(|&node| world.set_wall_error(node, leap.as_nanos() as i64));
+        let mut notices = world.run_for(ms(15_000));
+        for number in 0..fresh.len() {
+            let open = send(&fresh[number * 401 % fresh.len()], probe::OPEN, &[], "open");
+            world.request(nodes[number % nodes.len()], open);
+            notices.extend(world.run_for(ms(8)));
+        }
+        notices.extend(world.run_for(ms(1_000)));
+        let times = notices.iter().map(|notice| match notice {
+            Notice::Answered(_, Answer::Settled { receipt, .. }) => receipt.history_id.time,
+            other => panic!("across a leap of {leap:?}: {other:?}"),
+        });
+        let times: Vec<_> = times.collect();
+        assert_eq!(times.len(), fresh.len());
+        assert!(times[times.len() - 1].since(times[0]) > leap + ms(9_000), "it never leapt");
+    }
 }
