@@ -18,7 +18,7 @@ use tokio::io::unix::AsyncFd;
 /// still. NTP slews every clock but the raw one, by far more than the drift limit, and the raw one
 /// stops while the machine is suspended. So this is the raw clock plus the time suspended.
 pub fn now() -> Moment {
-    Moment(nanos(ClockId::MonotonicRaw).saturating_add(nanos_suspended()).max(0) as u64)
+    Moment(raw_nanos().saturating_add(nanos_suspended()).max(0) as u64)
 }
 
 /// The two clocks are slewed alike, and differ only by this. The time between reading them makes
@@ -34,6 +34,16 @@ fn nanos_suspended() -> i64 {
         // It has just woken. Look again, in case this thread was preempted between the two.
         LARGEST.fetch_max(difference, Ordering::AcqRel);
     }
+}
+
+/// Through the C library, which costs no more, so that a test can make it stand still.
+#[expect(unsafe_code)]
+fn raw_nanos() -> i64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes only to `time`, which outlives the call.
+    let status = unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC_RAW, &raw mut time) };
+    assert_eq!(status, 0, "every Linux has the raw clock");
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
 fn nanos(clock: ClockId) -> i64 {

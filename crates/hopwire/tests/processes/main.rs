@@ -1,5 +1,6 @@
 //! Hopwire's promises, tested on real processes through the public API and the command.
 
+mod clock_shim;
 mod damage;
 mod forger;
 mod harness;
@@ -13,6 +14,7 @@ mod bad_setup;
 mod bench;
 mod checkpoints;
 mod client;
+mod clocks;
 mod commands;
 mod crashes;
 mod crowding;
@@ -31,6 +33,7 @@ mod payments;
 mod quotas;
 mod races;
 mod resends;
+mod returning;
 mod rot;
 mod seats;
 mod secrets;

@@ -1,0 +1,89 @@
+//! A node that comes back does nothing for a token that was revoked while it was away.
+
+use std::time::Duration;
+
+use hopwire_client::{Client, Method};
+use hopwire_local::Shape;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::sleep;
+
+use crate::clock_shim::Shimmed;
+use crate::harness::{PATIENCE, TestCluster};
+
+const AWAY: &str = "c0-c";
+/// Until a catalog is two seconds old, its node may act on it while it fetches the next.
+const ABSENCE: Duration = Duration::from_secs(3);
+/// One for each way in which a route comes to rely on the catalog.
+const REQUESTS: [(Method, &str, &str); 7] = [
+    (Method::POST, "/v1/tokens", r#"{"role": "operator", "names": ["heir"]}"#),
+    (Method::POST, "/v1/objects/account:heir/open", r#"{"balance": 1}"#),
+    (Method::GET, "/v1/tokens", ""),
+    (Method::GET, "/v1/now", ""),
+    (Method::GET, "/v1/kinds/account/objects", ""),
+    (Method::GET, "/v1/objects/account:heir/owner", ""),
+    (Method::GET, "/v1/controllers", ""),
+];
+
+/// An operator's token that the node knows: its id, and a client of that node which uses it.
+async fn appoint(cluster: &TestCluster) -> (String, Client) {
+    let issued = cluster.client.issue_tokens("operator", &["sacked"], None).await.unwrap();
+    let client = cluster.client_of(AWAY).with_token(&issued[0].token).unwrap();
+    client.now().await.unwrap();
+    (issued[0].about.id.clone(), client.with_silence(PATIENCE))
+}
+
+/// Revokes the token, and later begins to send each request again and again until it gets a 401.
+async fn sack(cluster: &TestCluster, (id, client): (String, Client)) -> JoinHandle<Vec<()>> {
+    cluster.client_of("dir-a").revoke_token(&id).await.unwrap();
+    sleep(ABSENCE).await;
+    let mut knocks = JoinSet::new();
+    for (method, path, body) in REQUESTS {
+        let client = client.clone();
+        knocks.spawn(tokio::time::timeout(PATIENCE, async move {
+            loop {
+                match client.request(method.clone(), path, Some("key"), body).await {
+                    Ok(response) if response.status == 401 => return,
+                    Ok(response) => assert!(response.status >= 500, "{method} {path} was obeyed"),
+                    Err(_) => {}
+                }
+                sleep(Duration::from_millis(5)).await;
+            }
+        }));
+    }
+    sleep(Duration::from_millis(100)).await;
+    tokio::spawn(async { knocks.join_all().await.into_iter().map(Result::unwrap).collect() })
+}
+
+#[tokio::test]
+async fn after_a_freeze_a_pause_a_partition_or_a_restart() {
+    let shape = Shape { controllers: 1, link_delay: Duration::from_millis(30), ..Shape::default() };
+    let cluster = TestCluster::start_shaped(shape).await;
+    let mut node = Shimmed::restart(&cluster, AWAY, 0);
+    cluster.wait_ready().await.unwrap();
+
+    let token = appoint(&cluster).await;
+    node.freeze(sack(&cluster, token)).await.await.unwrap();
+
+    let token = appoint(&cluster).await;
+    cluster.pause(AWAY).unwrap();
+    let knocks = sack(&cluster, token).await;
+    cluster.resume(AWAY).unwrap();
+    knocks.await.unwrap();
+
+    // It still reaches its peers, so it could run what it is asked to.
+    let token = appoint(&cluster).await;
+    cluster.cut(AWAY, &["dir-a", "dir-b", "dir-c"]).await;
+    let knocks = sack(&cluster, token).await;
+    cluster.cut(AWAY, &[]).await;
+    knocks.await.unwrap();
+
+    // With its own region's directory node down, the new catalog has far to come.
+    let token = appoint(&cluster).await;
+    ["dir-c", AWAY].into_iter().for_each(|name| cluster.kill(name).unwrap());
+    let knocks = sack(&cluster, token).await;
+    cluster.restart(AWAY).unwrap();
+    knocks.await.unwrap();
+
+    assert!(cluster.client.tokens().await.unwrap().iter().all(|token| token.name != "heir"));
+    assert!(cluster.client.get("account:heir", None).await.unwrap().is_none());
+}
