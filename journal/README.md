@@ -74,3 +74,6 @@ Read these in order.
 | [Free questions](free-questions.md) | Bound a handler's work, so that fuel cannot run out just after a secret | Asking the question last |
 | [Fair turns](fair-turns.md) | Ration a turn by fuel, and pause after a member's long run | Pausing only where others had programs: every vote waits for a follower |
 | [What one member can make a node hold](quotas.md) | Fair shares and quotas on each node, and close connections when a refusal would not help | Counting a stream only once it had an answer |
+| [Paused clocks](paused-clocks.md) | Date every request by two machines, of which the program's first stop is usually one | Following the earlier of two witnesses sided with the one that had stood still |
+| [Wall clocks](wall-clocks.md) | Follow most of all nodes' wall clocks, by steering or a leap, and over 30 days only when told | An old test demanded the very leap that paid a key twice |
+| [The age of a catalog](the-age-of-a-catalog.md) | Count it in cluster time, and check a command's token again in the directory | The grace period began when a node heard of a change, and one that was away hears last |

@@ -22,7 +22,8 @@ A directory replica that is itself cut off sends bulletins too, and a paused nod
 it wakes, so that needed majorities and round trips: the clock's whole argument again. So it *is*
 the clock's. A reading ends at a ceiling in the directory's log, at most 6 s ahead, and its bulletin
 names the catalog's version. A node that can tell the time therefore knows of every change older than
-6 s. It gets 2 s to fetch it, and handlers believe the event loop's word for 1 s. No message was added,
+6 s. At first it then got 2 s to fetch it, which [let a revoked token in](the-age-of-a-catalog.md) at a node
+that had been away. Now a copy's age counts. Handlers believe the event loop's word for 1 s. No message was added,
 and little availability lost, since a node without the time could serve nothing anyway. The exception
 is diagnosis: locking operators out of `/v1/cluster` whenever the directory is down would be absurd.
 

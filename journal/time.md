@@ -10,6 +10,8 @@ stepped. So a node needs two numbers. `upper` is above every time that has passe
 Each of the three directory replicas is a witness with a time of its own. Every node polls all
 three, four times a second, and bounds each from the round trips. `crates/clock/src/lib.rs` has the
 argument. It rests on one assumption: **every monotonic clock runs within 200 ppm of true time**.
+Two later entries change what follows: [Paused clocks](paused-clocks.md) allows for one that stands still, and
+[Wall clocks](wall-clocks.md) decides how far those are followed.
 
 - **One rule instead of two.** The starting design had a lifetime for readings and, apart from it, a
   ceiling in the log. Here a reading expires when its upper bound reaches the ceiling, so the
@@ -18,7 +20,7 @@ argument. It rests on one assumption: **every monotonic clock runs within 200 pp
   the others' time. Founding, restarting, an outage and being far off all take that one path.
 - **Silence is counted from taking the seat in the log**, not from the start of the process. The
   machine that was replaced may still be alive, and was renewing its lease until then.
-- **A cold start has one winner.** With nobody to follow, a witness proposes the median wall clock,
+- **A cold start has one winner.** With nobody to follow, a witness proposes a time,
   on condition that nothing was granted meanwhile. The other two then follow it by round trips.
 - **Samples are intersected.** Each side keeps its own fastest trip, and loosens by 732 ppm.
 
@@ -82,8 +84,8 @@ ran clean on 3,000 seeds each, 40 draws a seed (`HOPWIRE_SEEDS=3000`; 100 by def
 ## What it costs, and what is left
 - A restarted witness is silent for 6 s, so a restart of the whole cluster takes that long, and so
   can losing a second witness within 6 s of restarting the first.
-- Nothing pulls cluster time back to wall time while the cluster runs. It drifts as the witnesses'
-  crystals do, about 9 s a day at 100 ppm.
+- At first nothing pulled cluster time back to wall time, so it drifted as the witnesses' crystals
+  did, about 9 s a day at 100 ppm. It is now steered.
 - On Linux, a time daemon that slews the wall clock slews `CLOCK_MONOTONIC` and `CLOCK_BOOTTIME` with
   it, and may do so by far more than 200 ppm. The first version read `CLOCK_BOOTTIME`. Nodes now read
   `CLOCK_MONOTONIC_RAW`, plus the difference of the other two for time spent suspended. That has not
