@@ -54,7 +54,9 @@ heavy caller's queue is not counted while light ones are being served. This was 
   then silent for 3.6 s. Now a turn stops after the entry that brings it to 16 MB stored, and the longest
   silence was 0.09 s. One entry is still applied whole.
 - **Second runs.** A leader runs a program again when it finishes at a hot object, and that passes no
-  backlog. Beyond 25 million fuel in one turn it now votes No. This burns no quota.
+  backlog. Beyond 25 million fuel in one turn it now votes No. I thought that enough, but on two busy cores
+  the other firm was still told `unreachable`. So a member's long program is no longer sent to finish there:
+  it is put to an ordinary vote. Second runs burn no quota.
 - **Letters.** The cluster delivers them, so they were nobody's. They now take the turn and the fuel of the
   member that caused them. But none is refused for a quota, since it would only be tried again at once.
 

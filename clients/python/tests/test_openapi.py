@@ -41,7 +41,7 @@ class Api:
         self.disagreements: set[str] = set()
         #: What a path's parameter is, unless a call says otherwise.
         self.usual = {"id": "account:a", "message": "statement", "key": "paid", "kind": "account"}
-        self.usual |= {"controller": "0", "name": "c0-a", "hash": "0"}
+        self.usual |= {"controller": "0", "name": "c0-a", "hash": "0", "member": "bolt"}
 
     def connect(self) -> HTTPConnection:
         return HTTPConnection(self.cluster.node("c0-a")["url"].removeprefix("http://"))
@@ -139,6 +139,8 @@ def operate(api: Api) -> None:
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
+    api.expect(200, "PUT /v1/quotas", {"connections": 1000})
+    api.expect(200, "PUT /v1/quotas/{member}", {"fuel_per_second": 1})
     token = api.issue("auditor")["id"]
     api.expect(200, "PUT /v1/tokens/{id}/expiry", {"expires_in_seconds": 60}, id=token)
     api.expect(200, "DELETE /v1/tokens/{id}", id=token)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_model::{
-    AttemptId, Call, Claim, ControllerId, Digest, HistoryId, Moment, NodeId, Time,
+    AttemptId, Call, Claim, ControllerId, Digest, HistoryId, Moment, NodeId, Role, Time,
 };
 use hopwire_vm::{Finished, Invocation};
 use rand::Rng;
@@ -22,6 +22,7 @@ use crate::context::{Context, OWN_TICKET};
 use crate::message::{
     Age, Contest, Ending, Errand, Homecoming, Journey, Loan, Message, Run, Standing,
 };
+use crate::owner::LONG_RUN_FUEL;
 use crate::second_clock::Arrival;
 use crate::timing::TICK;
 use crate::trace::{Event, Vote};
@@ -334,7 +335,12 @@ impl Transaction {
         let earlier_route = std::mem::replace(&mut self.route, journey.route());
         // A decider's run is told another time, and so may never agree with what was voted on.
         let hot = if finished.called_now && self.lost_to_nobody { &[] } else { &journey.hot[..] };
-        let tactic = Tactic::choose(&finished.claims, hot, &self.first_loss, cx);
+        let is_long = journey.fuel_burnt >= LONG_RUN_FUEL && self.call.caller.role == Role::Member;
+        let tactic = match Tactic::choose(&finished.claims, hot, &self.first_loss, cx) {
+            // A decider would run it again out of turn, on the thread that all votes wait for.
+            Tactic::Refer(_) | Tactic::Queue(..) if is_long => Tactic::Vote,
+            tactic => tactic,
+        };
         let decider = match tactic {
             Tactic::Queue(objects, loan) => {
                 self.loan = loan;

@@ -96,14 +96,16 @@ pub struct Journey {
     pub cut: Option<HistoryId>,
     /// How far ahead of its host's clock `now()` is.
     pub lead: Duration,
+    /// By the program itself, at all its stops so far.
+    pub fuel_burnt: u64,
     /// Only if the transaction is traced.
     pub marks: Option<Vec<Mark>>,
 }
 
 impl Journey {
     pub fn new(age: Age, launch: u16) -> Self {
-        let (deployment, stops, hot, cut, lead, marks) = Default::default();
-        Self { age, launch, deployment, stops, hot, cut, lead, marks }
+        let (deployment, stops, hot, cut, lead, fuel_burnt, marks) = Default::default();
+        Self { age, launch, deployment, stops, hot, cut, lead, fuel_burnt, marks }
     }
 
     pub fn hops(&self) -> u16 {

@@ -228,6 +228,7 @@ impl<S: Store> Owner<S> {
         let (halt, call) = (objects.halt, &run.invocation.call);
         let for_data = step.as_ref().map_or(0, |step| fuel::for_data(call, step));
         let burnt = self.machine.take_fuel_burnt();
+        run.journey.fuel_burnt = run.journey.fuel_burnt.saturating_add(burnt);
         if burnt >= LONG_RUN_FUEL && run.payer().role == Role::Member {
             self.backlog.note_long_run(cx.now);
         }

@@ -45,6 +45,7 @@ use hopwire_model::{
 use hopwire_vm::Machine;
 
 use self::backlog::Backlog;
+pub use self::backlog::LONG_RUN_FUEL;
 use self::courier::Courier;
 use self::desk::Desk;
 pub use self::entries::replay;
