@@ -195,7 +195,7 @@ pub async fn cluster(State(api): Shared) -> Reply {
 
 /// Where each controller's replicas are, and which of them follow.
 #[utoipa::path(
-    get, path = "/v1/controllers", tag = "audit",
+    get, path = "/v1/controllers", tag = "audit", params(input::Timeout),
     responses((status = 200, body = Controllers, description = "Every replica, up or not")),
 )]
 pub async fn controllers(State(api): Shared, pass: Pass) -> Reply {

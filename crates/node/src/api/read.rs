@@ -196,7 +196,7 @@ pub async fn receipt(
 
 /// The controller that owns an object, whether or not the object exists.
 #[utoipa::path(
-    get, path = "/v1/objects/{id}/owner", tag = "objects", params(("id" = String, Path)),
+    get, path = "/v1/objects/{id}/owner", tag = "objects", params(("id" = String, Path), Timeout),
     responses((status = 200, body = Owner, description = "Its controller's number")),
 )]
 pub async fn owner(State(api): Shared, pass: Pass, InPath(id): InPath<String>) -> Reply {
