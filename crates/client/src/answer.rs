@@ -93,9 +93,25 @@ pub struct Node {
     /// Attempts whose holds must stay until other controllers answer.
     #[serde(default)]
     pub in_doubt: Vec<InDoubt>,
+    /// The oldest letters whose turn came seconds ago.
+    #[serde(default)]
+    pub blocked_letters: Vec<BlockedLetter>,
     /// Everything else.
     #[serde(flatten)]
     pub rest: Map<String, Value>,
+}
+
+/// A letter that is being tried again and again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockedLetter {
+    /// Its id.
+    pub letter: String,
+    /// How long ago its turn came.
+    pub waited_ms: u64,
+    /// How many letters from its sender to its target wait for it.
+    pub behind: u32,
+    /// What last stood in its way.
+    pub reason: String,
 }
 
 /// An attempt whose holds must stay until other controllers answer.

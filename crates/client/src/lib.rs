@@ -19,7 +19,7 @@ mod tokens;
 mod trust;
 mod unhurried;
 
-pub use answer::{Cluster, Deployed, Entry, InDoubt, Node, Object};
+pub use answer::{BlockedLetter, Cluster, Deployed, Entry, InDoubt, Node, Object};
 pub use budget::ResendBudget;
 pub use client::{Client, Response};
 pub use error::Error;

@@ -159,6 +159,7 @@ pub struct Status {
     pub pending: u32,
     /// The oldest of those that are overdue, on a leader.
     pub in_doubt: Vec<InDoubt>,
+    pub letters: Letters,
     /// Outcomes kept in case another participant asks for them.
     pub remembered: u32,
     /// It has no request, program, read or hold in hand.
@@ -173,6 +174,26 @@ pub struct InDoubt {
     pub waited: Duration,
     pub holds: Vec<ObjectId>,
     pub waiting_for: Vec<ControllerId>,
+}
+
+/// The letters that a controller's objects have sent, and that are still to be delivered.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Letters {
+    /// Timers that are not due among them.
+    pub waiting: u32,
+    /// On a leader: those whose turn came seconds ago.
+    pub blocked: u32,
+    pub oldest_blocked: Vec<BlockedLetter>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockedLetter {
+    pub letter: ObjectId,
+    /// Since its turn came, or since this replica began to lead.
+    pub waited: Duration,
+    /// How many of its line must wait for it.
+    pub behind: u32,
+    pub reason: String,
 }
 
 /// Something worth counting. The simulator demands that it reaches each of them.

@@ -33,8 +33,8 @@ mod traffic;
 
 pub use admission::{Bars, Rank, Tolerance};
 pub use api::{
-    Answer, Counter, Counters, Failure, Found, InDoubt, Query, Receipt, Request, Scan, Status,
-    Ticket,
+    Answer, BlockedLetter, Counter, Counters, Failure, Found, InDoubt, Letters, Query, Receipt,
+    Request, Scan, Status, Ticket,
 };
 pub use gateway::{Misfit, NamedCall};
 pub use limits::{Footprint, Limits};

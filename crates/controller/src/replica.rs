@@ -271,6 +271,7 @@ impl<S: Store> Replica<S> {
             disk: self.duty.store().health(),
             pending: owner.map_or(0, Owner::pending),
             in_doubt: owner.map_or(Vec::new(), |owner| owner.in_doubt(now)),
+            letters: owner.map(|owner| owner.letters(&self.cx.timing, now)).unwrap_or_default(),
             remembered: owner.map_or(0, Owner::remembered),
             is_idle: owner.is_none_or(Owner::is_clear) && self.gateway.is_idle(),
             counters: self.cx.counters.clone(),

@@ -89,7 +89,7 @@ pub struct Timing {
     /// How long a survey waits for the slowest node.
     pub survey_timeout: Duration,
 
-    /// How long a courier waits to hear of a delivery before it tries again.
+    /// How long a courier waits to hear of a delivery before it tries again. Doubles each time.
     pub delivery_timeout: Duration,
 
     /// The age at which an attempt can no longer get a vote, and may start to be forgotten.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use hopwire_client::{Cluster, Node};
+use hopwire_client::{BlockedLetter, Cluster, Node};
 use hopwire_node::WallOffset;
 
 use crate::connection::Connection;
@@ -41,6 +41,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     explain_wall_offset(&cluster);
     list_damage(&cluster);
     list_holds_in_doubt(&cluster);
+    list_blocked_letters(&cluster);
     Ok(ExitCode::SUCCESS)
 }
 
@@ -190,6 +191,23 @@ fn list_holds_in_doubt(cluster: &Cluster) {
     if attempts.len() > IN_DOUBT_ROWS_MAX {
         say!("  and {} more, which --json lists", attempts.len() - IN_DOUBT_ROWS_MAX);
     }
+}
+
+fn list_blocked_letters(cluster: &Cluster) {
+    if cluster.nodes.iter().all(|node| node.blocked_letters.is_empty()) {
+        return;
+    }
+    let rows = cluster.nodes.iter().flat_map(|node| {
+        node.blocked_letters.iter().cloned().map(|blocked| {
+            let BlockedLetter { letter, waited_ms, behind, reason } = blocked;
+            let waited = format!("{:.1?}", Duration::from_millis(waited_ms));
+            [node.name.clone(), letter, waited, behind.to_string(), reason]
+        })
+    });
+    say!(
+        "\nThe oldest blocked letters. Each is tried until it arrives, and holds up those behind it:"
+    );
+    say!("{:2}", Table::new(["ON", "LETTER", "WAITED", "BEHIND", "BECAUSE"], rows));
 }
 
 fn controller_name(controller: u16) -> String {

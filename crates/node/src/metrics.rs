@@ -153,11 +153,33 @@ fn register_replica(registry: &mut Registry, status: &Status) {
         "How long the oldest overdue attempt has held its objects",
         ConstGauge::new(longest_doubt.as_secs_f64()),
     );
+    let letters = &status.letters;
+    let longest_block = letters.oldest_blocked.first().map(|letter| letter.waited);
+    registry.register(
+        "letters_blocked_longest_seconds",
+        "How long ago the turn of the oldest blocked letter came",
+        ConstGauge::new(longest_block.unwrap_or_default().as_secs_f64()),
+    );
     for (name, help, value) in [
         ("ready", "Whether it has caught up and can tell the time", i64::from(status.ready)),
         ("leader", "Whether it leads its group", i64::from(status.leader == Some(status.node))),
         ("pending_votes", "Yes votes whose outcome is not known here", status.pending.into()),
         ("in_doubt", "Overdue attempts that /v1/node lists", status.in_doubt.len() as i64),
+        (
+            "remembered_outcomes",
+            "Outcomes that a participant may still ask for",
+            status.remembered.into(),
+        ),
+        (
+            "letters_waiting",
+            "Letters and timers that are still to be delivered",
+            letters.waiting.into(),
+        ),
+        (
+            "letters_blocked",
+            "Letters whose turn came over 5 s ago, on a leader",
+            letters.blocked.into(),
+        ),
         (
             "has_leader",
             "Whether it has recently heard from a leader",

@@ -14,10 +14,11 @@ use hopwire_model::letter::Line;
 use hopwire_model::{ControllerId, HistoryId, Moment, ObjectId, Time};
 
 use super::agenda::Agenda;
+use super::deliveries::{Deliveries, Obstacle};
 use super::ledger::Ledger;
 use super::mailbag::{self, Mailbag, Poster, Waiting};
 use crate::admission::Rank;
-use crate::api::{Answer, Counter, Failure, Request, Ticket};
+use crate::api::{Answer, BlockedLetter, Counter, Failure, Request, Ticket};
 use crate::context::Context;
 use crate::gateway::NamedCall;
 use crate::limits::Footprint;
@@ -25,6 +26,7 @@ use crate::timing::TICK;
 
 /// Cluster time is only known a little way ahead.
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
+const BLOCKED_LISTED_MAX: usize = 20;
 
 #[derive(Default)]
 pub struct Courier {
@@ -32,6 +34,7 @@ pub struct Courier {
     lines: BTreeMap<Place, ObjectId>,
     /// By the controller of the target.
     rounds: BTreeMap<ControllerId, Round>,
+    tried: Deliveries,
 }
 
 /// A line, the transaction that sent the letter, and the letter's number in that transaction.
@@ -65,6 +68,7 @@ impl Courier {
             return self.add(letter, waiting, cx);
         }
         self.round(waiting, cx).agenda.remove(first_look(waiting), letter.clone(), waiting.poster);
+        self.tried.end(letter);
         let Some(place) = place(letter, waiting) else { return };
         self.lines.remove(&place);
         if let Some(next) = first_in(&self.lines, place.0).cloned()
@@ -88,6 +92,9 @@ impl Courier {
         let again_at = cx.passed_time().unwrap_or_default() + cx.timing.resend_after;
         for round in self.rounds.values_mut() {
             let Some((letter, poster)) = round.out.remove(&ticket) else { continue };
+            if let Answer::Failed(failure) = answer {
+                self.tried.note_failure(&letter, failure, cx.now);
+            }
             round.agenda.insert(again_at, letter, poster);
             match answer {
                 Answer::Failed(Failure::Overloaded(_) | Failure::DiskFull(_)) => {
@@ -115,23 +122,42 @@ impl Courier {
                     continue;
                 }
                 // With a catalog that is behind, an older version would be asked to deliver it.
-                if cx.directory.catalog().program(waiting.program).is_none()
-                    || line.is_some_and(|line| may_be_overtaken(line, waiting.sent, ledger))
-                {
+                let obstacle = if cx.directory.catalog().program(waiting.program).is_none() {
+                    Some(Obstacle::UnknownProgram)
+                } else {
+                    let line = line.filter(|&line| may_be_overtaken(line, waiting.sent, ledger));
+                    line.map(|_| Obstacle::EarlierVote)
+                };
+                if let Some(obstacle) = obstacle {
+                    self.tried.note_wait(&letter, obstacle, cx.now);
                     cx.count(Counter::LetterWaited);
                     round.agenda.insert(now + TICK, letter, waiting.poster);
                     continue;
                 }
                 let (ticket, call) = (cx.own_ticket(), NamedCall::delivery(&letter));
                 let rank = Rank::behind(round.out.len(), &mut cx.random);
-                deliveries.push((
-                    ticket,
-                    Request::Send { call, rank, timeout: cx.timing.delivery_timeout },
-                ));
+                let timeout = self.tried.begin(&letter, cx);
+                deliveries.push((ticket, Request::Send { call, rank, timeout }));
                 round.out.insert(ticket, (letter, waiting.poster));
             }
         }
         deliveries
+    }
+
+    /// How many letters have had their turn for too long, and the oldest of them.
+    pub fn blocked(
+        &self,
+        mailbag: &Mailbag,
+        patience: Duration,
+        now: Moment,
+    ) -> (u32, Vec<BlockedLetter>) {
+        let behind = |letter: &ObjectId| {
+            let place = mailbag.get(letter).and_then(|waiting| place(letter, waiting));
+            let line =
+                |place: Place| self.lines.range(place..).take_while(move |(p, _)| p.0 == place.0);
+            place.into_iter().flat_map(line).skip(1).count()
+        };
+        self.tried.blocked((patience, BLOCKED_LISTED_MAX), behind, now)
     }
 
     pub fn next_wakeup(&self, cx: &Context) -> Moment {
@@ -143,6 +169,7 @@ impl Courier {
     pub fn measure(&self, footprint: &mut Footprint) {
         footprint.extend([
             ("letters in lines", self.lines.len()),
+            ("letters tried", self.tried.count()),
             ("deliveries", self.rounds.values().map(|round| round.out.len()).sum()),
             ("letters on agendas", self.rounds.values().map(|round| round.agenda.letters()).sum()),
         ]);

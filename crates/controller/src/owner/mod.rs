@@ -10,6 +10,7 @@ mod appends;
 mod applying;
 mod backlog;
 mod courier;
+mod deliveries;
 mod desk;
 #[cfg(test)]
 mod encodings;
@@ -58,11 +59,11 @@ use self::lobby::{Lobby, Obstacle, Stay, Visit, Visitor};
 use self::recover::Recovery;
 use self::retention::Stopwatch;
 use self::scan::Stretches;
-use crate::api::{InDoubt, Request, Ticket};
+use crate::api::{InDoubt, Letters, Request, Ticket};
 use crate::context::Context;
 use crate::limits::Footprint;
 use crate::message::{Errand, Run, Standing};
-use crate::timing::BEATS_FOR_OUTCOMES;
+use crate::timing::{BEATS_FOR_OUTCOMES, Timing};
 use crate::traffic::Thrift;
 
 pub struct Owner<S> {
@@ -170,6 +171,14 @@ impl<S: Store> Owner<S> {
 
     pub fn in_doubt(&self, now: Moment) -> Vec<InDoubt> {
         self.leading.as_ref().map_or(Vec::new(), |l| l.recovery.in_doubt(&self.ledger, now))
+    }
+
+    /// One is blocked once it has taken longer than a first try is given.
+    pub fn letters(&self, timing: &Timing, now: Moment) -> Letters {
+        let (mailbag, leading) = (self.ledger.mailbag(), self.leading.as_ref());
+        let blocked = leading.map(|l| l.courier.blocked(mailbag, timing.delivery_timeout, now));
+        let (blocked, oldest_blocked) = blocked.unwrap_or_default();
+        Letters { waiting: mailbag.shares().total() as u32, blocked, oldest_blocked }
     }
 
     fn leader(&self, cx: &Context) -> Option<NodeId> {

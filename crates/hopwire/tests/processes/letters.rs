@@ -1,11 +1,16 @@
 //! Messages that programs send.
 
+use std::time::Duration;
+
+use futures_util::future::join_all;
 use hopwire_check::probe::{MODULE, OPEN, RUN};
 use hopwire_client::{Client, Method, Outcome};
+use hopwire_local::Shape;
+use hopwire_model::Placement;
 use serde_json::{Value, json};
 
 use crate::audits::audit;
-use crate::harness::{TestCluster, committed, eventually};
+use crate::harness::{TestCluster, committed, compile, eventually, run};
 use crate::members::client_for;
 
 /// Cluster time in milliseconds, which a history identifier begins with in nanoseconds.
@@ -110,4 +115,43 @@ async fn nobody_hurries_a_letter_and_only_its_own_firm_sees_or_cancels_it() {
     assert!(!matches!(early, Outcome::Committed(_)), "{early}");
     let waiting = acme.get(&letter, None).await.unwrap().unwrap().fields;
     assert_eq!((&waiting["target"], &waiting["refused"]), (&json!(escrow), &json!("")));
+}
+
+/// Its handler crosses between regions 120 times, which takes 6 seconds on any machine.
+#[tokio::test]
+async fn a_slow_letter_shows_in_status_and_metrics_until_it_arrives() {
+    let (placement, link_delay) = (Placement::Homed, Duration::from_millis(50));
+    let cluster =
+        TestCluster::start_shaped(Shape { placement, link_delay, ..Shape::default() }).await;
+    let module = compile(
+        "@object class Wallet {
+          cents: Tally = new Tally();
+          @create open(): void {}
+          @message pay(staff: Ref<Wallet>[]): void {
+            for (let i = 0; i < staff.length; i++) staff[i].get().cents.add(1);
+          }
+          @message payLater(staff: Ref<Wallet>[]): Timer { return send(Ref.to(this)).pay(staff); }
+        }",
+    );
+    cluster.client.deploy(module).await.unwrap();
+    let open = async |number: u16| {
+        let wallet = cluster.id_on(number % 3, &format!("wallet:{number}")).await;
+        cluster.commit(&wallet, "open", json!({})).await;
+        wallet
+    };
+    let staff = join_all((0..121).map(open)).await;
+    let slow = cluster.commit(&staff[0], "payLater", json!({"staff": staff})).await.result;
+    let quick = cluster.commit(&staff[0], "payLater", json!({"staff": [staff[1]]})).await.result;
+
+    eventually("the letter to show as blocked", async || {
+        let leader = cluster.client_of(&cluster.leader_of(Some(0)).await);
+        let metrics = leader.request(Method::GET, "/metrics", None, "").await.ok()?.body;
+        let status = run(&mut cluster.hopwire(["status"])).expect_code(0).stdout;
+        let is_counted = String::from_utf8_lossy(&metrics).contains("hopwire_letters_blocked 1");
+        (is_counted && status.contains(slow.as_str()?)).then_some(())
+    })
+    .await;
+    until_gone(&cluster.client, quick.as_str().unwrap()).await;
+    assert_eq!(cluster.field(&staff[1], "cents").await, 2);
+    assert_eq!(cluster.field(&staff[120], "cents").await, 1);
 }

@@ -20,6 +20,7 @@ mod crashes;
 mod crowding;
 mod dev;
 mod disks;
+mod doubt;
 mod exports;
 mod feed;
 mod forgeries;

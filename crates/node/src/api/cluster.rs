@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use axum::body::Body;
 use axum::extract::State;
-use hopwire_controller::{Answer, Counters, InDoubt, Request, Status};
+use hopwire_controller::{Answer, BlockedLetter, Counters, InDoubt, Request, Status};
 use hopwire_directory::{Command, WallOffset};
 use hopwire_model::{Health, NodeId, ObjectId, Placement};
 use http::HeaderMap;
@@ -56,6 +56,8 @@ struct NodeView<'a> {
     /// Yes votes whose outcome it does not know yet.
     pending: u32,
     in_doubt: Vec<InDoubtView<'a>>,
+    /// The oldest letters whose turn came more than 5 seconds ago, on a leader.
+    blocked_letters: Vec<BlockedLetterView<'a>>,
     disk: Option<DiskView<'a>>,
     #[schema(value_type = Option<Object>)]
     consensus: Option<&'a hopwire_consensus::Status>,
@@ -107,6 +109,17 @@ struct InDoubtView<'a> {
     waiting_for: Vec<u16>,
 }
 
+/// A letter that is being tried again and again.
+#[derive(Serialize, ToSchema)]
+struct BlockedLetterView<'a> {
+    #[schema(value_type = String)]
+    letter: &'a ObjectId,
+    waited_ms: u64,
+    /// How many letters from its sender to its target wait for it.
+    behind: u32,
+    reason: &'a str,
+}
+
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Cuts {
@@ -154,6 +167,9 @@ impl<'a> NodeView<'a> {
             pending: status.map_or(0, |status| status.pending),
             in_doubt: status.iter().flat_map(|up| &up.in_doubt).map(InDoubtView::of).collect(),
             disk: status.map(DiskView::of),
+            blocked_letters: (status.iter().flat_map(|up| &up.letters.oldest_blocked))
+                .map(BlockedLetterView::of)
+                .collect(),
             consensus: status.map(|status| &status.consensus),
             counters: status.map(|status| &status.counters),
         }
@@ -181,6 +197,12 @@ impl<'a> InDoubtView<'a> {
             holds,
             waiting_for: waiting_for.iter().map(|controller| controller.0).collect(),
         }
+    }
+}
+
+impl<'a> BlockedLetterView<'a> {
+    fn of(BlockedLetter { letter, waited, behind, reason }: &'a BlockedLetter) -> Self {
+        Self { letter, waited_ms: waited.as_millis() as u64, behind: *behind, reason }
     }
 }
 

@@ -1,11 +1,13 @@
 //! Letters that must not hold up others: those for a lost controller, and those of a greedy firm.
 
 use hopwire_check::probe;
-use hopwire_controller::{Counter, Request};
-use hopwire_model::{Caller, Role};
-use hopwire_sim::world::{Death, Notice};
+use hopwire_controller::{Counter, Letters, Request};
+use hopwire_model::{Caller, Placement, Role, Topology};
+use hopwire_sim::world::{Death, Notice, World};
 use hopwire_sim::{Plan, await_drained};
+use serde_json::json;
 
+use crate::auction::{call, open, stage_auction};
 use crate::stage::*;
 
 #[test]
@@ -62,4 +64,24 @@ fn a_timer_does_not_wait_behind_all_that_another_firm_has_due() {
     assert!(is_committed(&world.ask(GATEWAY, timers("other", &quiet, 1, 600, "one"))));
     world.run_for(ms(1_500));
     assert_eq!(history(&mut world, &quiet).len(), 2);
+}
+
+/// Its handler crosses between regions about 200 times. It calls `now()` too, so it runs twice.
+#[test]
+fn a_letter_whose_handler_takes_seconds_arrives_and_shows_as_blocked_meanwhile() {
+    let topology = Topology { controllers: 3, placement: Placement::Homed };
+    let mut world = stage_auction(Plan { topology, ..Plan::ordinary(1, 3) });
+    let (lots, purses) = (open(&mut world, "lot", 1), open(&mut world, "purse", 200));
+    for (key, purses) in [("slow", &purses[..]), ("quick", &purses[..1])] {
+        let request = call(&lots[0], "touchLater", json!({"purses": purses}), key);
+        assert!(is_committed(&world.ask(GATEWAY, request)));
+    }
+    let letters = |world: &World| world.status(leader(world, 0)).unwrap().letters;
+    world.run_for(ms(6_000));
+    let Letters { waiting, blocked, oldest_blocked } = letters(&world);
+    assert_eq!((waiting, blocked, oldest_blocked[0].behind), (2, 1, 1));
+
+    world.run_for(ms(40_000));
+    assert_eq!([0, 199].map(|number| history(&mut world, &purses[number]).len()), [3, 2]);
+    assert_eq!((letters(&world).waiting, letters(&world).blocked), (0, 0));
 }
