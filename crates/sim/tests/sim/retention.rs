@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hopwire_check::probe;
 use hopwire_consensus::Tuning;
 use hopwire_controller::{Answer, Request};
 use hopwire_model::ControllerId;
@@ -11,8 +12,8 @@ use hopwire_sim::world::{Cut, Death, Sign, World};
 use crate::stage::*;
 
 const RETENTION: Duration = Duration::from_secs(20);
-/// Covers the grace for requests under way, and the closing of the attempt.
-const SLACK: Duration = Duration::from_secs(14);
+/// Covers the grace for requests under way, the closing of the attempt, and an election.
+const SLACK: Duration = Duration::from_secs(20);
 
 fn stage_with_short_retention() -> (World, [String; 3]) {
     let tuning = Tuning { checkpoint_every: ms(1_000), ..Tuning::default() };
@@ -32,7 +33,7 @@ fn pass(world: &mut World, span: Duration) {
     let (end, cell) = (world.now() + span, cells(world, 0).nth(1).unwrap());
     while world.now() + ms(1_000) <= end {
         let key = format!("{:?}", world.now());
-        world.request(OTHER_GATEWAY, send(&cell, hopwire_check::probe::OPEN, &[], &key));
+        world.request(OTHER_GATEWAY, send(&cell, probe::OPEN, &[], &key));
         world.run_for(ms(1_000));
     }
 }
@@ -91,20 +92,18 @@ fn a_payment_that_was_long_in_doubt_is_remembered_from_when_it_was_resolved() {
 fn a_resend_that_is_held_up_for_longer_than_the_retention_does_not_commit() {
     let (mut world, [cell, ..]) = stage_with_short_retention();
     let payee = cells(&world, 0).nth(2).unwrap();
-    world.ask(GATEWAY, send(&payee, hopwire_check::probe::OPEN, &[], "open"));
-    let payment = |timeout| {
-        let mut request =
-            send(&cell, hopwire_check::probe::RUN, &[format!("force {cell} {payee} 1")], "pay");
-        if let Request::Send { timeout: allowed, .. } = &mut request {
-            *allowed = timeout;
-        }
-        request
-    };
-    world.run_for(ms(500));
-    world.request(GATEWAY, payment(4 * RETENTION));
-    run_until_shown(&mut world, Sign::Hop, 2);
-    world.pause(GATEWAY, RETENTION + SLACK);
-    assert!(is_committed(&world.ask(OTHER_GATEWAY, payment(RETENTION))));
-    world.run_for(2 * RETENTION + SLACK);
+    world.ask(GATEWAY, send(&payee, probe::OPEN, &[], "open"));
+    let payment = || send(&cell, probe::RUN, &[format!("force {cell} {payee} 1")], "pay");
+    let owner = ControllerId(0).replicas();
+    // The program is late home, so that its attempt is too new to be closed with the other.
+    world.cut(&owner, &[GATEWAY], Cut { until: world.now() + ms(1_200), holds_messages: true });
+    world.request(GATEWAY, payment());
+    world.run_for(ms(10));
+    assert!(is_committed(&world.ask(OTHER_GATEWAY, payment())));
+    let until = world.now() + 2 * RETENTION;
+    world.cut(&[GATEWAY], &owner, Cut { until, holds_messages: true });
+    run_until_shown(&mut world, Sign::Prepare, 1);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    world.run_for(3 * RETENTION);
     assert_eq!(history(&mut world, &cell), ["open", "pay"]);
 }
