@@ -53,7 +53,7 @@ Read these in order.
 | Entry | Decided | What failed |
 |---|---|---|
 | [The simulator](the-simulator.md) | Run the real replicas from a seed, and demand that they heal | Clients did not notice an acknowledgement sent before its sync, so the world checks that itself |
-| [The model check](the-model-check.md) | Five small models, with each rule taken out in turn | No hole, but a limit: two old disks in one group can lose a commit |
+| [The model check](the-model-check.md) | Six small models, with each rule taken out in turn | No hole, but a limit: two old disks in one group can lose a commit |
 | [The checker](the-checker.md) | Verify the order that identifiers claim, with none of the server's code | Its first 193 violations were a bug in AssemblyScript's `join` |
 | [Tests on real processes](tests-on-real-processes.md) | Wait for states, never for times, and plant bugs to see the tests fail | With reads not validated at all, money was still conserved |
 | [Faults on real machines](faults-on-real-machines.md) | Cut power, step clocks and fill disks on 18 machines | Admission control turned failovers into overloads |
@@ -77,3 +77,8 @@ Read these in order.
 | [Paused clocks](paused-clocks.md) | Date every request by two machines, of which the program's first stop is usually one | Following the earlier of two witnesses sided with the one that had stood still |
 | [Wall clocks](wall-clocks.md) | Follow most of all nodes' wall clocks, by steering or a leap, and over 30 days only when told | An old test demanded the very leap that paid a key twice |
 | [The age of a catalog](the-age-of-a-catalog.md) | Count it in cluster time, and check a command's token again in the directory | The grace period began when a node heard of a change, and one that was away hears last |
+| [`now()` is the identifier's time](now-is-the-identifiers-time.md) | Commit in the millisecond that the program was told, and learn how far ahead to tell it | Without learning, homed placement took 2.5 attempts. No check had ever compared two readings |
+| [Retention](retention.md) | Count a controller's own logged uptime, from when it knew the outcome | With no expiry during an import, index runs piled up |
+| [Forgetting past a doubt](forgetting-past-a-doubt.md) | A settled mark lists its doubts, in a few spans of time | Every check healed the cluster before it looked at memory |
+| [Slow letters](slow-letters.md) | Double a delivery's time at each timeout, and list what is blocked | A slow handler that is also contended still never arrives |
+| [Two deciders](two-deciders.md) | The younger of two that wait for each other gives up first | The first cure for this cycle covered only a voter and a decider |

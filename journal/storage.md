@@ -24,7 +24,7 @@ the previous entry's, so an append reads nothing and touches no index, and a sea
 ## Indexes: `lsm-tree`'s tables, but not its tree
 Two maps lead into the file: object to last entry, and receipt key to record. Each checkpoint adds
 one sorted run to each, and four runs of a size are merged into one, in small steps between other
-work. Receipts expire a run at a time, but whether one is forgotten is judged when it is read, so
+work. Receipts [expire](retention.md) a run at a time, but whether one is forgotten is judged when it is read, so
 replicas agree whatever their merges have done.
 
 The starting design named `lsm-tree`. Reading 3.1.10 gave two reasons not to use its `Tree`. It

@@ -51,11 +51,12 @@ so the ledger has a single `Abort` ruling for a No, a withdrawal, an announced a
 
 **Outcomes are applied without waiting for the clock.** The design had participants wait until the
 identifier had passed. Only what leaves the cluster needs that: whoever reads the new value gets a
-higher identifier through the floor, and waits for its own.
+higher identifier through the floor, and waits for its own. The exception is a commit that was
+[dated ahead for `now()`](now-is-the-identifiers-time.md).
 
 **Forgetting is per participant, and outside the log.** One cluster-wide mark would stop everyone
 from forgetting while one controller is away. Each controller instead publishes the time below which
-it can never be in doubt, and a commit is dropped once all *its* participants are past it. Aborts go
+it can never be in doubt, [but for the doubts that it lists](forgetting-past-a-doubt.md), and a commit is dropped once all *its* participants are past it. Aborts go
 as soon as the attempt is too old to get a vote. That gives `Forgotten` two readings: to a participant
 still in doubt it can only mean "never voted", so it aborts; to a coordinator it means nothing, so
 the gateway runs the request again and finds the receipt or not.

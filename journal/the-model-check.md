@@ -10,7 +10,7 @@ the right order, among them two closings five seconds after the attempt.
 ## What was built
 
 Four models in `crates/spec`, in stateright, written from the code by someone who had not written
-it. A fifth, `loans`, and two cases of `commit` came later, from the author of their code.
+it. Two more, `loans` and `forgetting`, and two cases of `commit` came later, from the author of their code.
 Stateright was chosen over TLA+ because it runs in `cargo test` with no Java. TLA+ was not tried.
 
 One model of everything was never attempted: one attempt with two participants already has 41,634
@@ -29,6 +29,7 @@ one fate, which is `commit`'s result. `commit` has a log that only loses uncommi
 | | 2 voters, with prepares sent ahead | 42,680 |
 | | A bookmark | 154 |
 | `loans` | 3 attempts, 2 deciders | 67,814 |
+| `forgetting` | 4 attempts, and a mark with room for one span | 12,952 |
 | `receipt` | 2 sends, 3 attempts | 375,392 |
 | `adds` | 3 attempts, 5 kinds of claim, 1 pinned read | 23,712 |
 | `rejoin` | 4 terms | 505,441 |

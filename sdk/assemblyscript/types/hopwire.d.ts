@@ -20,7 +20,7 @@ declare function create(senders: Senders): (target: Object, name: string, descri
 /** Ends the transaction, and undoes all that it did. A code is made of `a-z`, `0-9` and `_`. */
 declare function refuse(code: string, message?: string): void;
 
-/** Milliseconds since 1970. It stands still for the whole transaction. */
+/** Milliseconds since 1970. It is the time of the transaction's history identifier. */
 declare function now(): i64;
 
 /** Who sent the message. */

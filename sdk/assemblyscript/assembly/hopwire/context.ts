@@ -20,7 +20,7 @@ let known: Caller | null = null;
   return changetype<Caller>(known);
 }
 
-/** Milliseconds since 1970. It stands still for the whole transaction, and is in its record. */
+/** Milliseconds since 1970. It is the time of the transaction's history identifier. */
 @global export function now(): i64 {
   return host.now();
 }

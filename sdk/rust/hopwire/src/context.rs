@@ -16,7 +16,7 @@ pub fn caller() -> Caller {
     Caller { name: host::caller_name(), is_operator: host::caller_role() == OPERATOR }
 }
 
-/// Milliseconds since 1970. It stands still for the whole transaction, and is in its record.
+/// Milliseconds since 1970. It is the time of the transaction's history identifier.
 pub fn now() -> i64 {
     host::now()
 }
