@@ -36,7 +36,15 @@ const FAILURES = new Map<string, typeof HopwireError>([
 export function success({ status, body }: Response): object {
   const found = decodeObject(body);
   if (status === 200 && found) return found;
-  const { outcome, code, message = "", object, controller, limit, historyId }: Problem = found ?? {};
+  const {
+    outcome,
+    code,
+    message = "",
+    object,
+    controller,
+    limit,
+    historyId,
+  }: Problem = found ?? {};
   // Only a node's own word proves that nothing was applied: a proxy's 503 does not.
   const failure =
     outcome && code
