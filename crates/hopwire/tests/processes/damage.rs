@@ -38,8 +38,16 @@ pub fn flip_a_bit_in_place_in_every_file(disk: &Path, number: usize) {
 
 /// Damage that only a peer can repair, and that no start comes upon.
 pub fn zero_a_page_of_archived(text: &str, disk: &Path) {
-    let path = files_named("history", disk).remove(0);
-    let (bytes, text) = (fs::read(&path).unwrap(), &text.as_bytes()[..32]);
+    zero_a_page_at(text, &files_named("history", disk)[0]);
+}
+
+/// Too much to be corrected on the spot.
+pub fn zero_a_page_of_logged(text: &str, disk: &Path) {
+    zero_a_page_at(text, &files_named("", &disk.join("replica/data/log"))[0]);
+}
+
+fn zero_a_page_at(text: &str, path: &Path) {
+    let (bytes, text) = (fs::read(path).unwrap(), &text.as_bytes()[..32]);
     let start = bytes.windows(text.len()).position(|window| window == text).unwrap();
     File::options().write(true).open(path).unwrap().write_all_at(&[0; 4096], start as u64).unwrap();
 }

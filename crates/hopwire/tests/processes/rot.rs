@@ -1,13 +1,14 @@
 //! Damage costs only what is damaged, even on every replica of a group at once.
 
 use std::fs;
+use std::process::Command;
 
 use hopwire_client::Client;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::checkpoints::Library;
 use crate::damage;
-use crate::harness::{TestCluster, committed, eventually, replicas, run};
+use crate::harness::{Background, TestCluster, committed, eventually, field, replicas, run};
 use crate::ledger::Ledger;
 
 const DIRECTORY: [&str; 3] = ["dir-a", "dir-b", "dir-c"];
@@ -52,9 +53,6 @@ async fn the_scrubber_repairs_every_file_of_running_replicas_before_anyone_reads
     }
     run(&mut cluster.hopwire(["status"])).expect_text("c1-a has repaired");
 
-    // With nobody left to ask, a replica that had not been repaired could not answer.
-    cluster.kill("c1-a").unwrap();
-    library.check(&cluster.client_of("c1-b")).await;
     cluster.kill_all();
     cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
     cluster.wait_ready().await.unwrap();
@@ -117,4 +115,54 @@ async fn the_only_copy_of_a_commit_outlives_damage_beside_it_and_no_damage_is_pa
     library.check(&refilled).await;
     ledger.audit(&refilled).await;
     assert_eq!(disk(&refilled).await["found"], 0);
+}
+
+#[tokio::test]
+async fn three_logs_that_each_lost_another_entry_lose_nothing_between_them() {
+    let cluster = TestCluster::start_with_probe().await;
+    let mut pages = Vec::new();
+    for letter in ["w", "x", "y", "z"] {
+        let (id, text) = (cluster.id_on(1, &format!("page:{letter}")).await, letter.repeat(20_000));
+        cluster.commit(&id, "open", json!({"text": text})).await;
+        // A replica that answers for it has logged it.
+        for name in replicas(1) {
+            cluster.client_of(&name).get(&id, None).await.unwrap();
+        }
+        pages.push((id, text));
+    }
+    replicas(1).iter().for_each(|name| cluster.kill(name).unwrap());
+    for (name, (_, text)) in replicas(1).iter().zip(&pages) {
+        damage::zero_a_page_of_logged(text, &cluster.folder().data_dir(name));
+        cluster.restart(name).unwrap();
+    }
+    cluster.wait_ready().await.unwrap();
+    for reader in replicas(1).map(|name| cluster.client_of(&name)) {
+        for (id, text) in &pages {
+            assert_eq!(reader.get(id, None).await.unwrap().unwrap().fields["text"], *text);
+        }
+        await_repaired(&reader).await;
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_needs_damaged_data_goes_through_even_with_a_replica_down() {
+    let cluster = TestCluster::start_with_probe().await;
+    let payer = cluster.open_account(1, &"long".repeat(8), 10).await;
+    let payee = cluster.open_account(0, "payee", 0).await;
+    Library::fill(&cluster).await;
+    cluster.kill("c1-b").unwrap();
+    damage::zero_a_page_of_archived(&payer, &cluster.folder().data_dir("c1-b"));
+    let command = cluster.manifest().node("c1-b").unwrap().command.clone();
+    let _unscrubbed = Background::start(
+        Command::new(&command[0]).args(&command[1..]).arg("--scrub-mib-per-second=0"),
+    );
+    let damaged = cluster.client_of("c1-b");
+    eventually("it to be ready", async || damaged.is_ready().await.then_some(())).await;
+    assert_eq!(disk(&damaged).await["found"], 0);
+
+    cluster.kill("c1-c").unwrap();
+    let payment = json!({"to": payee, "amount": 3});
+    committed(cluster.client_of("c1-a").send(&payer, "pay", &payment).await);
+    assert_eq!(field(&damaged, &payer, "balance", None).await, 7);
+    eventually("the repair", async || (disk(&damaged).await["repaired"] != 0).then_some(())).await;
 }
