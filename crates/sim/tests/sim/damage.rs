@@ -125,3 +125,23 @@ fn a_replica_that_must_start_again_for_damage_does_not_wait_for_a_peer_that_is_d
     pay(&mut world, &cell, 0..3);
     assert_eq!(world.status(a).unwrap().consensus.counters.disks_trusted, 1);
 }
+
+#[test]
+fn a_replica_that_cannot_repair_what_it_needs_applies_nothing_but_still_makes_a_majority() {
+    let (mut world, cell) = checkpointing_stage();
+    let [a, b, c] = GROUP.replicas();
+    world.run_for(ms(1_000));
+    world.pause(b, ms(1_000));
+    let archived = world.archived(b);
+    pay(&mut world, &cell, 0..1);
+    world.run_for(ms(200));
+    // The others have gone on from these, and only the one that lags still needs them.
+    for node in [a, b, c] {
+        (0..archived).for_each(|place| world.rot_history(node, place, false));
+    }
+    world.run_for(ms(3_000));
+    world.crash(c, Death::Killed, FOR_GOOD);
+    pay(&mut world, &cell, 1..4);
+    assert!(!world.status(b).unwrap().ready);
+    assert_eq!(world.status(a).unwrap().consensus.counters.lives_fenced, 1);
+}
