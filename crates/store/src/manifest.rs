@@ -2,10 +2,10 @@
 //! the same one, and without it the archive cannot be read.
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::path::Path;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
 
-use hopwire_model::encoding::FORMAT;
+use hopwire_model::encoding::{FORMAT, decode};
 use hopwire_model::{Checkpoint, Damage, Part, StoreError, StoreResult, Time, decode_stored};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,7 @@ use crate::block::Extent;
 use crate::directory::sync_directory;
 use crate::fault::{At, Within, damaged};
 use crate::index::Description;
+use crate::repair::sound_frame;
 use crate::{frame, sealed};
 
 /// They are read in this order and written in the other, so the second is never the older.
@@ -30,19 +31,21 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
-    /// Makes both copies sound and alike. `None` if neither can be read.
+    /// Makes both copies sound and alike. `None` if not even the two together can be read.
     pub fn load(data: &Path, found: &mut Vec<Damage>) -> StoreResult<Option<Self>> {
-        let mut readable = Vec::new();
-        for path in COPIES.map(|name| data.join(name)) {
-            match Self::read(&path) {
-                Ok((manifest, bytes)) => readable.push((manifest, bytes)),
-                Err(StoreError::Damaged(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        let checked = Self::check(data);
-        let are_alike = matches!(&readable[..], [(_, one), (_, other)] if one == other);
-        let manifest = readable.into_iter().next().map(|(manifest, _)| manifest);
+        let read = |name| match fs::read(data.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            read => read.at(&data.join(name)),
+        };
+        let copies = [&read(COPIES[0])?[..], &read(COPIES[1])?];
+        let mut intact = copies.iter().filter_map(|copy| frame::body(copy, 0));
+        intact.try_for_each(|body| Self::check_format(body, data))?;
+        let corrected =
+            copies.iter().find_map(|copy| Some(sealed::get(copy, 0)?.body.into_owned()));
+        let joined = || Some(sound_frame(&copies, 0)?.split_off(frame::HEADER_BYTES));
+        let manifest =
+            corrected.or_else(joined).map(|body| Self::decode(&body, data)).transpose()?;
+        let (checked, are_alike) = (Self::check(data), copies[0] == copies[1]);
         if let Some(manifest) = manifest.as_ref().filter(|_| checked.is_err() || !are_alike) {
             manifest.save(data)?;
         }
@@ -54,7 +57,7 @@ impl Manifest {
 
     /// That both copies are as they were written. Returns how much it read.
     pub fn check(data: &Path) -> StoreResult<u64> {
-        let check = |path: std::path::PathBuf| {
+        let check = |path: PathBuf| {
             let bytes = fs::read(&path).at(&path)?;
             let is_intact = sealed::get(&bytes, 0).is_some_and(|frame| frame.is_intact);
             is_intact.then_some(bytes.len() as u64).ok_or_else(|| damaged(&path, "bad manifest"))
@@ -74,17 +77,19 @@ impl Manifest {
         sync_directory(data)
     }
 
-    fn read(path: &Path) -> StoreResult<(Self, Vec<u8>)> {
-        let bytes = fs::read(path).at(path)?;
-        // Another version's data is not damaged, and must not be repaired as if it were.
-        if let Some(format) = frame::get::<u32>(&bytes, 0).filter(|&format| format != FORMAT) {
-            let path = path.display();
-            let what = format!("{path} is in format {format}, and this version reads {FORMAT}");
-            return Err(StoreError::OtherVersion(what));
-        }
-        let frame = sealed::get(&bytes, 0).ok_or_else(|| damaged(path, "bad manifest"))?;
-        let (_, manifest) = decode_stored::<(u32, Self)>(&frame.body, "the manifest")?;
-        Ok((manifest, bytes))
+    fn decode(body: &[u8], data: &Path) -> StoreResult<Self> {
+        Self::check_format(body, data)?;
+        decode_stored::<(u32, Self)>(body, "the manifest").map(|(_, manifest)| manifest)
+    }
+
+    /// Another version's data is not damaged, and must not be repaired as if it were.
+    fn check_format(body: &[u8], data: &Path) -> StoreResult<()> {
+        let Some(format) = decode::<u32>(body).ok().filter(|&format| format != FORMAT) else {
+            return Ok(());
+        };
+        let what =
+            format!("{} is in format {format}, and this version reads {FORMAT}", data.display());
+        Err(StoreError::OtherVersion(what))
     }
 
     pub fn runs(&self) -> impl Iterator<Item = &Description> {

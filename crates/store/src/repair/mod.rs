@@ -19,3 +19,4 @@ pub(crate) use self::findings::Findings;
 pub(crate) use self::history::{COPY_BYTES_MAX, Extents, HistoryRepair, PeerCopy, Progress};
 pub(crate) use self::index::IndexRepair;
 pub(crate) use self::scrub::{Scrubbed, Scrubber};
+pub(crate) use self::vote::sound_frame;

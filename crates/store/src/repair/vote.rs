@@ -1,4 +1,7 @@
-//! Makes one sound frame out of the replicas' copies of it, all of which may be damaged.
+//! Makes one sound frame out of several copies of it, all of which may be damaged.
+
+use std::cmp::Reverse;
+use std::mem::replace;
 
 use crate::frame;
 
@@ -6,7 +9,7 @@ use crate::frame;
 const SPLICES_MAX: usize = 16;
 
 /// Each of `copies` begins where the frame does, at `offset`, and may go on beyond it.
-pub(super) fn sound_frame(copies: &[&[u8]], offset: u64) -> Option<Vec<u8>> {
+pub(crate) fn sound_frame(copies: &[&[u8]], offset: u64) -> Option<Vec<u8>> {
     let checked = |bytes: &[u8]| frame::whole(bytes, offset).map(Vec::from);
     copies.iter().find_map(|copy| checked(copy)).or_else(|| {
         let claims = copies.iter().filter_map(|c| frame::claimed_size(c).filter(|&n| n <= c.len()));
@@ -26,8 +29,12 @@ fn majority(copies: &[&[u8]]) -> Option<Vec<u8>> {
 fn splices<'a>(copies: &'a [&'a [u8]]) -> impl Iterator<Item = Vec<u8>> {
     let pairs = copies.iter().flat_map(|head| copies.iter().map(move |tail| (*head, *tail)));
     pairs.flat_map(|(head, tail)| {
-        let differences = (0..head.len().min(tail.len())).filter(move |&at| head[at] != tail[at]);
-        differences.take(SPLICES_MAX).map(move |at| [&head[..at], &tail[at..]].concat())
+        // The joint is where the second damaged place begins, most likely after much that agrees.
+        let differences = (0..head.len().min(tail.len())).filter(|&at| head[at] != tail[at]);
+        let mut joints: Vec<_> =
+            differences.scan(0, |last, at| Some((Reverse(at - replace(last, at)), at))).collect();
+        joints.sort_unstable();
+        joints.into_iter().take(SPLICES_MAX).map(move |(_, at)| [&head[..at], &tail[at..]].concat())
     })
 }
 
@@ -53,5 +60,17 @@ mod tests {
                 assert_eq!(sound_frame(&[&own, &same_byte, &third], 9).as_ref(), Some(&sound));
             }
         }
+    }
+
+    #[test]
+    fn two_copies_do_even_if_each_has_lost_a_whole_page() {
+        let mut sound = Vec::new();
+        frame::put(&"payment ".repeat(2000), 9, &mut sound);
+        let [own, peers] = [0, 8192].map(|start| {
+            let mut bytes = sound.clone();
+            bytes[start..][..4096].fill(0);
+            bytes
+        });
+        assert_eq!(sound_frame(&[&own, &peers], 9), Some(sound));
     }
 }

@@ -220,3 +220,16 @@ fn summaries_that_are_made_again_still_end_where_the_checkpoint_does() {
         assert_sound(alone.map(|replica| replica.restarted_after(|_| {})), &history, rng);
     }
 }
+
+#[test]
+fn two_manifests_that_are_each_beyond_correction_make_a_sound_one() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let replica = Replica::filled(0, rng).restarted_after(|dir| {
+        for (name, start) in [("data/manifest", 20), ("data/manifest.copy", 100)] {
+            (start..start + 40).for_each(|offset| flip(&dir.join(name), offset, 3).unwrap());
+        }
+    });
+    assert_eq!(replica.disk.store.health().found, 1);
+    let history = replica.history();
+    assert_sound([replica], &history, rng);
+}
