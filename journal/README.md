@@ -82,3 +82,4 @@ Read these in order.
 | [Forgetting past a doubt](forgetting-past-a-doubt.md) | A settled mark lists its doubts, in a few spans of time | Every check healed the cluster before it looked at memory |
 | [Slow letters](slow-letters.md) | Double a delivery's time at each timeout, and list what is blocked | A slow handler that is also contended still never arrives |
 | [Two deciders](two-deciders.md) | The younger of two that wait for each other gives up first | The first cure for this cycle covered only a voter and a decider |
+| [Damage](damage.md) | Repair the damaged part in place, from both peers' unchecked bytes, and scrub in the background | Starting empty turned one bit into a lost disk. A test demanded exactly that |

@@ -35,7 +35,8 @@ It is still checked, not assumed:
   the follower's last byte, and so one comparison covers everything before it.
 - **Each byte of the file is written once.** The import writes in place, beyond what any manifest counts. The
   replica may go on applying meanwhile, and whichever comes second must find the same bytes there.
-- A difference is damage. The disk is set aside, and the replica starts again from nothing.
+- A difference is damage. At first the disk was then set aside, [which could lose commits](damage.md). Now the
+  transfer starts again, and a difference that keeps coming back stops the node.
 
 An empty disk is the case where everything is missing. So indexes never travel, and the code that sent
 them went, with the numbered generations of the archive.

@@ -79,6 +79,9 @@ next ordinary restart it stopped reading at the hole, and so became a second lyi
 now counts the entries that were kept. After the fix, seeds 0 to 149,999 are clean (135 s in ten
 processes, on a busy machine). The lesson: 20,000 seeds can miss a bug that loses data.
 
+Dropping what follows a hole was itself a mistake: it turns damage into an old disk, of which a group can
+bear only one. Those entries are now kept, and [the hole is filled from a peer](damage.md).
+
 ## Ahead: a follower that commits by itself
 A follower that has synced an entry in the entry's own term knows that two of three disks hold it,
 because the leader syncs before it sends. It is not switched on. It is one condition in

@@ -57,9 +57,9 @@ panics when a sync fails (`expect("pipe::sync()")`), where a failing disk must s
 clear message; and because it brings 68 crates and a C build to index entries that we never read
 back while running. Ours is about 300 lines. `O_DIRECT` gained too little to be worth its alignment rules.
 
-A bad batch followed by a good one is damage. A bad *last* batch, or a log cut short, cannot be
-told from a torn write and is dropped silently. That is an old disk, and the rule for rejoining is
-what makes it safe.
+A bad batch followed by a good one is damage, and [costs that batch](damage.md). A *last* batch with more
+than one bad bit, or a log cut short, cannot be told from a torn write and is dropped silently. That is an
+old disk, and the rule for rejoining is what makes it safe.
 
 A surprise: the kernel charged our first log 266 KB for each 4 KB sync, against 8 KB for
 `raft-engine`. We had written the zeros 256 KB at a time, and the page cache evidently kept them as

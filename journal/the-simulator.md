@@ -90,12 +90,11 @@ run after any change to the protocol. [A review](a-hostile-review.md) gave the t
 each, and lists the tests that fail every time.
 
 ## A damaged chunk from a peer
-A replica that cannot import a chunk reports damage, sets its own data aside, and starts empty, though
-that data may be sound. That loses nothing. It is sent a checkpoint only if its log lacks that
-position, so the other two committed the position, and both have every committed entry that it had.
-It does cost availability: starting again, it must hear from both peers. The network cannot cause it,
-since each frame has a checksum, and a sender checks what it reads. That leaves bad memory, a bug, or
-its own disk. So it stays as it is. This is reasoned; the simulator damages no chunk.
+A replica that cannot import a chunk starts again from its own checkpoint, and the transfer is begun anew.
+It used to set its own data aside as well, which we argued lost nothing. For a chunk that was so, but
+[the same code met every other kind of damage](damage.md). The network cannot spoil a chunk, since each frame
+has a checksum, and a sender checks what it reads. That leaves bad memory, a bug, or its own disk.
+The simulator damages history and logs, but no chunk.
 
 ## What it does not reach
 - Sockets, HTTP, tokens, real files and receipts that expire. Tests on real processes cover those.
