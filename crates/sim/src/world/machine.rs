@@ -129,7 +129,6 @@ impl Process {
 
     /// Hands over all that has arrived and advances once, as a real node's event loop does.
     pub fn turn(&mut self, me: NodeId, now: Moment, wall: Time) -> StoreResult<()> {
-        let backlog = self.replica.backlog();
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message { from, bytes } => {
@@ -147,6 +146,8 @@ impl Process {
                 Input::Synced(number, took) => self.replica.handle_synced(number, took),
             }
         }
+        // With what has just arrived, or a steady stream of programs would hide the progress.
+        let backlog = self.replica.backlog();
         self.replica.advance(now, wall)?;
         let is_restless = self.replica.next_wakeup() <= now;
         // Working off a long backlog takes many turns, and is not spinning.
