@@ -67,6 +67,7 @@ Read these in order.
 | Entry | Decided | What failed |
 |---|---|---|
 | [A revision names a run](a-revision-names-a-run.md) | Draw a time and a serial for each run, and give no Yes to a claim that cannot be applied | A seeded 64-bit hash collided in half of all races for a small object. Every check used a list that only grows |
+| [Generated programs](generated-programs.md) | Each seed draws scripts for one interpreter, and the simulator asserts what the models assume | Re-execution alone did not find the lost update in the first 1,500 seeds |
 | [Requests across deployments](requests-across-deployments.md) | Keep a request by name, and compare a resend under the version that ran it | Mending instances left the class: `cents=5` ran as `dollars=5`. Reading the receipt first would miss a send still on its way |
 | [Forged exports](forged-exports.md) | Audit an export by writing it again, and demand the same bytes | Comparing cells. A query also believes footers, unread parts and modules that never ran |
 | [A key used twice](a-key-used-twice.md) | The audit shows every reuse, and one within the retention is a finding | Each half of a double payment replays perfectly |

@@ -32,6 +32,9 @@ thread, machine busy with other builds; the audit nearly doubles the number of e
 | 100,000 | 187,964 | 52,184 | 1.9 |
 | 500,000 | 938,228 | 257,610 | 13.8 |
 
+For a long time it was shown only the probe's lists, and so missed lost updates on small objects. It
+now judges [generated programs](generated-programs.md) too.
+
 ## Requests whose fate is unknown
 
 The replay needs the fate of every request. Resending each until it is answered would settle them,

@@ -15,6 +15,7 @@ cargo run --profile sim -p hopwire-sim -- --seed 2550 --trace
 
 ## Choices
 - **Each seed enables only some faults**, and draws its own topology, delays, heat and log limits.
+- **Half of the seeds draw [their own programs](generated-programs.md)** as well.
 - **Ambushes.** A random crash seldom falls between two prepares. So the world watches what nodes
   send, stops one in the middle of its turn, and strikes it, its peer, or their leaders.
 - **Faults fall inside bursts of calls.** Idle time is cheap, and shows little.

@@ -4,6 +4,9 @@
 //! them. Nothing ties a model to the code but its reader, so each names the files it stands for,
 //! and a change to a rule there belongs here first.
 //!
+//! A model numbers its attempts and versions, and so assumes that two are never confused. The
+//! simulator's `world/assumptions.rs` holds the code to that.
+//!
 //! Each model lists its rules in a `Rule` enum, and can be built `without` one. Its tests demand
 //! that the promises hold with every rule, and that a named promise breaks without each. So no
 //! rule is superstition, and no promise holds merely because the model cannot reach the danger.
