@@ -41,6 +41,10 @@ In the simulator, with 20 votes in doubt and a controller gone, the others remem
 round of 30 commits. With the old rule they remember all 30. With a mark that lists nothing, a
 second scenario commits on one controller and aborts on the other.
 
+On processes, with one vote in doubt and its controller gone, a healthy one made 3.2 million commits in three
+minutes, with no failure and no election. Its checkpoint was 1, 5 and 4 MB at the end of each. Its memory was 111, 177 and 205 MB, while the
+rate rose sixfold as the busy machine freed up. We did not run it for longer.
+
 ## How it got past the checks
 
 The model had one attempt, so no attempt could stand behind another. The simulator demanded that

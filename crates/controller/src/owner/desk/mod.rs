@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, Record, StoreResult, Time};
+use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, StoreResult, Time};
 use hopwire_vm::Machine;
 use smallvec::SmallVec;
 
@@ -192,7 +192,8 @@ impl Desk {
             Some((key, record)) => {
                 self.receipts.contains(key)
                     || books.archive.receipt(*key)?.is_some()
-                    || self.may_have_outlived_its_receipt(record, books.ledger, cx)
+                    // A delivery needs no receipt, since it destroys its letter.
+ || (!record.call.object.is_letter() && self.may_have_outlived_its_receipt(prepare.age, books.ledger, cx))
             }
             None => false,
         };
@@ -204,16 +205,9 @@ impl Desk {
         })
     }
 
-    /// A delivery needs none, since it destroys its letter.
-    fn may_have_outlived_its_receipt(
-        &self,
-        record: &Record,
-        ledger: &Ledger,
-        cx: &Context,
-    ) -> bool {
-        ledger.expired_before() > Time(0)
-            && record.time + retention::grace(cx) < self.floor
-            && !record.call.object.is_letter()
+    /// By its age, since its time may be from a first stop that it was long in reaching.
+    fn may_have_outlived_its_receipt(&self, age: Age, ledger: &Ledger, cx: &Context) -> bool {
+        ledger.expired_before() > Time(0) && age.began + retention::grace(cx) < self.floor
     }
 
     fn proposal(&self, prepare: &Prepare) -> Time {
