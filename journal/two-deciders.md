@@ -34,3 +34,11 @@ have no excuse, and they go one at a time, so it took a letter that was still on
 `two_deciders_that_wait_for_each_other_both_commit` plays it with two requests, and without the rule one
 is told `contended`. We expected the younger to commit at its second attempt. In one case it takes three.
 The seed is kept too, though a seed's meaning changes with the code.
+
+## Another way to the same complaint
+
+Once the simulator could [pause a machine together with its clock](paused-clocks.md), a fresh seed ended with a node
+that turned away a lone request, 7 s after such a pause. A node takes its lag to be a probe's round trip less the shortest
+ever seen. A probe that is out during the pause seems to take almost no time, and every later one then looks a
+whole round trip late. Now a far shorter round trip counts only once a later probe has borne it out. A unit test pins that. We
+found this by reading the trace, and could not run that seed again, since the code had moved on.

@@ -18,6 +18,8 @@ const PROBE_WHEN_QUIET: Duration = Duration::from_millis(1_000);
 /// follower, and yet a vote that takes this long is not withdrawn.
 const COMMIT_SLACK: Duration = Duration::from_millis(200);
 const READING_LIFE: Duration = Duration::from_millis(500);
+/// A round trip that is shorter than all before by more than this must be seen twice.
+const SURPRISE: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub struct Lag {
@@ -34,6 +36,8 @@ pub struct Lag {
 #[derive(Clone, Copy)]
 struct Sibling {
     shortest: Duration,
+    /// A far shorter one that has yet to be seen again, and when it ended.
+    surprise: Option<(Duration, Moment)>,
     /// Two, so that one hiccup is not taken for a queue.
     latest: [Duration; 2],
     heard_at: Moment,
@@ -77,13 +81,14 @@ impl Lag {
         let round_trip = now.since(sent);
         let first = Sibling {
             shortest: round_trip,
+            surprise: None,
             latest: [round_trip; 2],
             heard_at: now,
             lateness,
             arrears,
         };
         let sibling = self.siblings[usize::from(replica)].get_or_insert(first);
-        sibling.shortest = sibling.shortest.min(round_trip);
+        sibling.note_round_trip(sent, now);
         (sibling.latest, sibling.arrears) = match self.watching_since {
             Some(since) if sent >= since => ([sibling.latest[1], round_trip], arrears),
             _ => ([sibling.shortest; 2], Duration::ZERO),
@@ -130,6 +135,20 @@ impl Lag {
 }
 
 impl Sibling {
+    /// If our machine was paused together with its clock, the probes that were out seem to have
+    /// taken no time, and every later one would look late. So only a later probe bears one out.
+    fn note_round_trip(&mut self, sent: Moment, now: Moment) {
+        let round_trip = now.since(sent);
+        let earlier = self.surprise.take_if(|(_, ended)| sent >= *ended);
+        if round_trip + SURPRISE >= self.shortest {
+            self.shortest = self.shortest.min(round_trip);
+        } else if let Some((earlier, _)) = earlier {
+            self.shortest = self.shortest.min(earlier.max(round_trip));
+        } else {
+            self.surprise.get_or_insert((round_trip, now));
+        }
+    }
+
     fn is_fresh(&self, now: Moment) -> bool {
         now < self.heard_at + READING_LIFE
     }
@@ -160,5 +179,20 @@ mod tests {
         assert_eq!(lag.current(at(150)), Duration::ZERO);
         lag.handle_echo(0, at(100), Duration::ZERO, ARREARS, at(160));
         assert_eq!(lag.current(at(160)), ARREARS);
+    }
+
+    #[test]
+    fn probes_that_were_out_while_the_clock_stood_still_do_not_make_later_ones_look_late() {
+        let mut lag = Lag::default();
+        lag.watch_closely(true, at(0));
+        let mut echo = |sent, heard| {
+            lag.handle_echo(0, at(sent), Duration::ZERO, Duration::ZERO, at(heard));
+            (lag.shortest_round_trip().as_millis(), lag.current(at(heard)).as_millis())
+        };
+        for (sent, heard) in [(0, 60), (75, 126), (100, 126), (125, 126), (150, 210), (175, 235)] {
+            assert_eq!(echo(sent, heard), (60, 0));
+        }
+        // A link that has really got shorter.
+        assert_eq!([echo(300, 320), echo(325, 345)], [(60, 0), (20, 0)]);
     }
 }
