@@ -213,7 +213,8 @@ The worst wait of each of the five, in ms. A run sends at most seven of each. "N
   were, so it may be noise. **Turning readers away** shows nothing. None of the five often does what these two are for.
 - None costs the cold median anything. Only reserving everything may cost CPU: 6% in two rounds of three.
 
-So the last two were also given the load that they were built for, by `scripts/measure-sweeps`: each
+So the last two were also given the load that they were built for, by `scripts/measure-sweeps` (last in
+`ed27496`; `hopwire bench --beside` has since replaced it): each
 busy account is paid 100 times a second and emptied 20 times. The versions ran in turn, three times, on
 16 cores that others used too (a load average of 16 at the end). It neither measures CPU nor checks histories.
 

@@ -3,11 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use clap::value_parser;
 use hopwire_model::{Placement, REGIONS};
 
 use crate::drive::Manners;
 use crate::fault::{Fault, FaultKind};
+use crate::figures::SPAN_SECONDS;
+use crate::job::bourse::Stream;
 use crate::job::{Mix, Share, Workload, scaled};
 
 const OWN: &str = "The cluster that it starts";
@@ -27,8 +30,8 @@ pub struct Args {
     /// How long to measure
     #[arg(long, default_value = "30", value_parser = value_parser!(u64).range(1..=86_400))]
     pub seconds: u64,
-    /// Arrivals a second, over all generators [default: the scale's]
-    #[arg(long, value_parser = between(0.1, 1e7))]
+    /// Arrivals a second, over all generators [default: the scale's]. With 0, only --beside is sent
+    #[arg(long, value_parser = between(0.0, 1e7))]
     pub rate: Option<f64>,
     /// Search for the sustained rate from --rate, and confirm it over --seconds, or 30 if that is more
     #[arg(long, conflicts_with_all = ["generator", "start_at"])]
@@ -107,6 +110,16 @@ pub struct Args {
     /// The fraction of transactions that touch one [default: the workload's]
     #[arg(long, value_parser = between(0.0, 1.0), help_heading = TUNING)]
     pub hot_share: Option<f64>,
+    /// The Zipf exponent by which they are drawn; 0 is uniform [default: the workload's]
+    #[arg(long, value_name = "S", value_parser = between(0.0, 3.0), help_heading = TUNING)]
+    pub hot_skew: Option<f64>,
+    /// The fraction of rewrite's hot transactions that rewrite two objects, as tangle's do
+    #[arg(long, value_name = "F", value_parser = between(0.0, 1.0), help_heading = TUNING)]
+    pub crossing: Option<f64>,
+    /// Also offer this many a second of one shape, such as counter:1000, and report them apart. May
+    /// be repeated. docs/benchmark.md lists the shapes
+    #[arg(long, value_name = "SHAPE:RATE", value_delimiter = ',', help_heading = TUNING)]
+    pub beside: Vec<Stream>,
     /// Load all firms with one rulebook, which every transaction then reads
     #[arg(long, help_heading = TUNING)]
     pub shared_rulebook: bool,
@@ -149,6 +162,32 @@ pub struct Args {
 }
 
 impl Args {
+    /// What the parser cannot see, since it depends on the values.
+    pub(crate) fn validate(&self) -> Result<()> {
+        ensure!(
+            self.share().of == 1 || self.load_only || self.start_at.is_some(),
+            "several generators need the same --start-at, or they will not run together"
+        );
+        let seconds_min = 2 * (SPAN_SECONDS as u64 + 2);
+        ensure!(
+            self.fault.is_none() || self.seconds >= seconds_min,
+            "--fault needs --seconds {seconds_min} or more"
+        );
+        ensure!(
+            self.rate() > 0.0 || !(self.find_rate || self.beside.is_empty()),
+            "--rate 0 needs --beside, and leaves --find-rate nothing to raise"
+        );
+        ensure!(
+            self.crossing.is_none() || self.workload == Workload::Rewrite,
+            "--crossing is for --workload rewrite"
+        );
+        ensure!(
+            self.hot_objects.is_none() || self.workload != Workload::Zipf,
+            "the objects of zipf follow --scale: use that, or --hot-skew, and not --hot-objects"
+        );
+        Ok(())
+    }
+
     pub(crate) fn share(&self) -> Share {
         self.generator.unwrap_or(Share { index: 0, of: 1 })
     }
@@ -174,11 +213,16 @@ impl Args {
         Mix {
             hot_objects: self.hot_objects.unwrap_or(mix.hot_objects),
             hot_share: self.hot_share.unwrap_or(mix.hot_share),
+            hot_skew: self.hot_skew.unwrap_or(mix.hot_skew),
+            pair_share: self.crossing.unwrap_or(mix.pair_share),
             ..mix
         }
     }
 
     pub(crate) fn threads(&self, rate: f64) -> u16 {
+        if rate == 0.0 {
+            return 0;
+        }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         // On a machine of its own, the generator has no servers to leave room for.
         let most = if self.generator.is_some() { cores } else { cores.div_ceil(2) };

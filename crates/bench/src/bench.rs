@@ -1,10 +1,11 @@
 //! One loaded cluster, and the runs made on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, try_join_all};
 use hopwire_client::{Client, Cluster, Trust};
 use hopwire_local::LocalCluster;
 use hopwire_model::REGIONS;
@@ -13,11 +14,14 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Args;
-use crate::check::{Findings, check};
-use crate::drive::{Nodes, Plan, Run, awkward, doubt, flood, generate, load};
+use crate::check::{Findings, Streams, check};
+use crate::drive::{Nodes, Plan, Run, awkward, doubt, flood, generate_counting, load, streams};
 use crate::fault::Fault;
-use crate::figures::{DEADLINE, Measurement, Recovery, Timeline};
-use crate::job::{ACCOUNTS_PER_FIRM, FirmNo, Item, Population, RunName, openings};
+use crate::figures::{Class, DEADLINE, Measurement, Recovery, Timeline};
+use crate::job::bourse::{Call, LOCKERS_PER_FIRM, Objects, Stream};
+use crate::job::{
+    ACCOUNTS_PER_FIRM, Division, FirmNo, Item, Population, RunName, Workload, openings,
+};
 use crate::report::{Report, Setting, Trial};
 use crate::search::{CONFIRM_SECONDS_MIN, PROBE_SECONDS, Search, Step};
 
@@ -25,6 +29,9 @@ use crate::search::{CONFIRM_SECONDS_MIN, PROBE_SECONDS, Search, Step};
 const HEAD_START: Duration = Duration::from_millis(300);
 const TOKENS_AT_ONCE: usize = 4_000;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(2 * 24 * 60 * 60);
+
+/// What one run sent to Tallyhall, and to the Bourse.
+type Sent = (Run, Option<Streams>);
 
 pub struct Bench<'a> {
     args: &'a Args,
@@ -65,12 +72,19 @@ impl<'a> Bench<'a> {
         } else {
             load(&nodes, openings(&population, args.share(), args.shared_rulebook)).await?;
         }
+        let population = Arc::new(population);
+        let all =
+            [args.workload.divide(args.mix(), args.rate()).streams, args.beside.clone()].concat();
+        if !all.is_empty() {
+            let objects = Objects { population: population.clone(), edition: String::new() };
+            streams::install(&nodes, &objects, &all, args.share()).await?;
+        }
         Ok(Self {
             args,
             cluster,
             own,
             nodes,
-            population: Arc::new(population),
+            population,
             // Small enough to survive a JSON reader that has only floats.
             seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             tag: format!("{:010x}", rand::random::<u64>() >> 24),
@@ -114,7 +128,7 @@ impl<'a> Bench<'a> {
         }
     }
 
-    async fn check(&self, run: Run) -> Result<Findings> {
+    async fn check(&self, (run, streams): Sent) -> Result<Findings> {
         // Others may know of a cluster that was running already, or that is kept in a folder.
         let private = self.args.url.is_empty() && self.args.dir.is_none();
         let mut nodes = self.nodes.clone();
@@ -122,7 +136,7 @@ impl<'a> Bench<'a> {
         if self.args.share().of == 1 {
             nodes.regions = (0..REGIONS).collect();
         }
-        check(&nodes, Arc::new(run), private.then(|| self.tag.clone())).await
+        check(&nodes, Arc::new(run), streams, private.then(|| self.tag.clone())).await
     }
 
     /// Offers `rate` for `seconds`, and drains.
@@ -131,30 +145,47 @@ impl<'a> Bench<'a> {
         rate: f64,
         seconds: u64,
         patience_seconds: u64,
-    ) -> Result<(Report, Run)> {
+    ) -> Result<(Report, Sent)> {
         self.runs += 1;
         let flooder = match self.args.flood {
             Some(rate) => Some((flood::enrol(&self.nodes).await?, rate)),
             None => None,
         };
-        let plan = self.plan(rate, seconds, patience_seconds)?;
+        let division = self.args.workload.divide(self.args.mix(), rate);
+        let all = [&division.streams[..], &self.args.beside].concat();
+        let objects = self.objects();
+        let opening = (!all.is_empty()).then(|| streams::open(&self.nodes, &objects, &all));
+        let replay_from = OptionFuture::from(opening).await.transpose()?;
+        let plan = self.plan(&division, seconds, patience_seconds)?;
         let window_start = unix_now() + (plan.start - Instant::now()) + plan.window.start;
         let flooding =
             flooder.as_ref().map(|(token, rate)| flood::flood(&self.nodes, &plan, token, *rate));
         let awkward = self.args.awkward.then(|| awkward::send(&self.nodes, &plan));
-        let (run, flooded, awkward, fault, doubt) = tokio::join!(
-            generate(&self.nodes, &plan),
+        let counts = Arc::default();
+        let streaming = (1..).zip(all).map(|(number, stream)| {
+            let plan = self.plan_of(number, stream, &plan);
+            streams::send(&self.nodes, plan, objects.clone(), stream, &counts)
+        });
+        let (run, runs, flooded, awkward, fault, doubt) = tokio::join!(
+            generate_counting(&self.nodes, &plan, &counts),
+            try_join_all(streaming),
             OptionFuture::from(flooding),
             OptionFuture::from(awkward),
             self.inflict(&plan),
             self.watch_doubt(&plan)
         );
-        let (run, fault) = (run?, fault?);
+        let (run, runs, fault) = (run?, runs?, fault?);
+        let (own, beside) = runs.split_at(division.streams.len());
+        let mut measurement = Measurement::of(&run, &plan.window);
+        own.iter().for_each(|run| measurement.add(Measurement::of(run, &plan.window)));
         let wants_timeline =
             self.args.timeline.is_some() || self.args.report.is_some() || fault.is_some();
         let timeline = match wants_timeline {
             true => {
-                Timeline::of(&run, &plan.window, window_start.as_millis() as u64).with_doubt(doubt?)
+                let start_ms = window_start.as_millis() as u64;
+                let mut timeline = Timeline::of(&run, &plan.window, start_ms);
+                own.iter().for_each(|run| timeline.add(&Timeline::of(run, &plan.window, start_ms)));
+                timeline.with_doubt(doubt?)
             }
             false => Timeline::default(),
         };
@@ -162,7 +193,8 @@ impl<'a> Bench<'a> {
             setting: self.setting(rate, seconds),
             seed: self.seed,
             parts: vec![self.args.share().index],
-            measurement: Measurement::of(&run, &plan.window),
+            measurement,
+            beside: self.measure_beside(beside, &plan),
             recoveries: Result::from_iter(fault.map(|fault| Recovery::of(&timeline, fault)))?,
             timeline,
             findings: None,
@@ -171,7 +203,38 @@ impl<'a> Bench<'a> {
             sustained_per_s: None,
             trials: Vec::new(),
         };
-        Ok((report, run))
+        Ok((report, (run, replay_from.map(|start| Streams { start, runs }))))
+    }
+
+    fn measure_beside(&self, runs: &[Run<Call>], plan: &Plan) -> BTreeMap<String, Class> {
+        let mut shapes = BTreeMap::<_, Class>::new();
+        for (stream, run) in self.args.beside.iter().zip(runs) {
+            let Measurement { cold, hot, .. } = Measurement::of(run, &plan.window);
+            let class = if stream.shape.is_hot() { hot } else { cold };
+            shapes.entry(stream.shape.to_string()).or_default().add(&class);
+        }
+        shapes
+    }
+
+    /// Generators that start together must name the same hot objects.
+    fn objects(&self) -> Objects {
+        let edition = match self.args.start_at {
+            Some(at) => format!("{}.{at}", self.args.population),
+            None => format!("{}.{}", self.tag, self.runs),
+        };
+        Objects { population: self.population.clone(), edition }
+    }
+
+    /// Each stream has keys, arrivals and threads of its own.
+    fn plan_of(&self, number: u64, stream: Stream, trades: &Plan) -> Plan {
+        let rate = stream.rate / f64::from(self.args.share().of);
+        Plan {
+            name: RunName(format!("{}.{number}", trades.name.0)),
+            seed: trades.seed.wrapping_add(number << 32),
+            rate,
+            threads: self.args.threads(rate),
+            ..trades.clone()
+        }
     }
 
     async fn watch_doubt(&self, plan: &Plan) -> Result<Option<Vec<Duration>>> {
@@ -188,7 +251,7 @@ impl<'a> Bench<'a> {
         kind.inflict(cluster).await.map(Some)
     }
 
-    fn plan(&self, rate: f64, seconds: u64, patience_seconds: u64) -> Result<Plan> {
+    fn plan(&self, division: &Division, seconds: u64, patience_seconds: u64) -> Result<Plan> {
         let share = self.args.share();
         let wait = match self.args.start_at {
             Some(at) => (Duration::from_secs_f64(at).checked_sub(unix_now())).context(
@@ -197,11 +260,11 @@ impl<'a> Bench<'a> {
             None => HEAD_START,
         };
         let stream = u64::from(self.runs) << 16 | u64::from(share.index);
-        let (rate, warm_up) = (rate / f64::from(share.of), self.args.warm_up);
+        let (rate, warm_up) = (division.trade_rate / f64::from(share.of), self.args.warm_up);
         Ok(Plan {
             name: RunName(format!("{}.{}", self.tag, self.runs)),
             population: self.population.clone(),
-            mix: self.args.mix(),
+            mix: division.trades,
             seed: self.seed ^ StdRng::seed_from_u64(stream).random::<u64>(),
             rate,
             threads: self.args.threads(rate),
@@ -214,15 +277,22 @@ impl<'a> Bench<'a> {
     }
 
     fn setting(&self, rate: f64, seconds: u64) -> Setting {
-        let mix = self.args.mix();
+        let (mix, firms) = (self.args.mix(), self.population.firm_count());
         Setting {
             workload: self.args.workload,
             scale: self.args.scale,
             controllers: self.cluster.controllers,
             placement: self.cluster.placement.clone(),
             link_delay_ms: self.cluster.link_delay_ms,
-            hot_objects: mix.hot_objects.min(self.population.firm_count()),
+            hot_objects: match self.args.workload {
+                Workload::Zipf => u32::from(firms) * LOCKERS_PER_FIRM,
+                Workload::Queue | Workload::Fills => mix.hot_objects.into(),
+                _ => mix.hot_objects.min(firms).into(),
+            },
             hot_share: mix.hot_share,
+            hot_skew: mix.hot_skew,
+            pair_share: mix.pair_share,
+            beside: self.args.beside.clone(),
             rate,
             seconds,
             generators: self.args.share().of,

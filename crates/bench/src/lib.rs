@@ -1,4 +1,4 @@
-//! `hopwire bench`: Tallyhall's traffic through the public API, measured and then checked.
+//! `hopwire bench`: the traffic of Tallyhall and the Bourse through the public API, measured and then checked.
 //!
 //! A run goes through the modules in this order:
 //!
@@ -27,7 +27,7 @@ use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use hopwire_client::Trust;
 use hopwire_local::{LocalCluster, Shape};
 use tokio::signal::unix::{SignalKind, signal};
@@ -36,20 +36,12 @@ pub use crate::progress::Progress;
 pub use args::Args;
 use bench::Bench;
 pub use fault::Fault;
-use figures::{Recovery, SPAN_SECONDS};
+use figures::Recovery;
 use report::Report;
 
 /// Fails if the check found anything wrong. A cluster that is only slow is a success.
 pub fn run(args: Args) -> Result<ExitCode> {
-    ensure!(
-        args.share().of == 1 || args.load_only || args.start_at.is_some(),
-        "several generators need the same --start-at, or they will not run together"
-    );
-    let seconds_min = 2 * (SPAN_SECONDS as u64 + 2);
-    ensure!(
-        args.fault.is_none() || args.seconds >= seconds_min,
-        "--fault needs --seconds {seconds_min} or more"
-    );
+    args.validate()?;
     // Better to learn of a bad path now than after an hour's run.
     for path in args.timeline.iter().chain(&args.report) {
         File::options().append(true).create(true).open(path).with_context(|| writing(path))?;

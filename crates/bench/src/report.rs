@@ -11,6 +11,10 @@ use crate::check::Findings;
 use crate::drive::flood::Flooded;
 use crate::figures::{Class, Measurement, Minute, Recovery, Timeline, Usage, Waits, ratio};
 use crate::job::Workload;
+use crate::job::bourse::Stream;
+
+/// The event that a node counts when it hands a transaction to a lane.
+const HANDED_TO_LANE: &str = "handed_over";
 
 /// What generators must agree on for their reports to merge.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,8 +24,11 @@ pub struct Setting {
     pub controllers: u16,
     pub placement: String,
     pub link_delay_ms: f64,
-    pub hot_objects: u16,
+    pub hot_objects: u32,
     pub hot_share: f64,
+    pub hot_skew: f64,
+    pub pair_share: f64,
+    pub beside: Vec<Stream>,
     pub rate: f64,
     pub seconds: u64,
     pub generators: u16,
@@ -35,6 +42,8 @@ pub struct Report {
     /// The generators whose requests it covers.
     pub parts: Vec<u16>,
     pub measurement: Measurement,
+    /// By shape. These are no part of `measurement`.
+    pub beside: BTreeMap<String, Class>,
     /// `None` until the check has ended.
     pub findings: Option<Findings>,
     pub timeline: Timeline,
@@ -68,6 +77,9 @@ impl Report {
             mine
         });
         self.timeline.add(&other.timeline);
+        for (shape, class) in other.beside {
+            self.beside.entry(shape).or_default().add(&class);
+        }
         for (kind, waits) in other.awkward {
             self.awkward.entry(kind).or_default().add(&waits);
         }
@@ -90,13 +102,17 @@ impl Report {
 
     pub fn to_json(&self) -> Value {
         let Self { measurement, findings, .. } = self;
+        let beside = self.beside.iter().map(|(shape, class)| (shape, self.class_json(class)));
         json!({
             "offered_per_s": self.per_second(measurement.offered()),
             "settled_per_s": self.per_second(measurement.settled_in_window),
             "sustained_per_s": self.sustained_per_s,
             "wrong": self.wrong(),
-            "cold": class_json(&measurement.cold),
-            "hot": class_json(&measurement.hot),
+            "cold": self.class_json(&measurement.cold),
+            "hot": self.class_json(&measurement.hot),
+            "beside": Value::from_iter(beside),
+            "lane_share": self.lane_share(),
+            "events": measurement.usage.as_ref().map(|usage| &usage.events),
             "minutes": Value::from_iter(measurement.minutes.iter().map(minute_json)),
             "link_round_trip_ms": {"p50": self.round_trip_ms(0.5), "p99": self.round_trip_ms(0.99)},
             "cpu_us_per_txn": self.per_transaction(|usage| usage.cpu_seconds * 1e6),
@@ -104,7 +120,7 @@ impl Report {
             "writes_per_txn": self.per_transaction(|usage| usage.writes),
             "rss_mb_max": self.resident_mb(),
             "nodes_missed": measurement.usage.as_ref().map(|usage| usage.nodes_missed),
-            "kept_up": measurement.kept_up(),
+            "kept_up": self.kept_up(),
             "generator": {
                 "lateness_p50_ms": measurement.lateness.quantile_ms(0.5),
                 "lateness_p99_ms": measurement.lateness.quantile_ms(0.99),
@@ -125,11 +141,44 @@ impl Report {
         ratio(count as f64, self.measurement.seconds as f64)
     }
 
-    /// The servers' cost is of all generators' requests, so a part cannot divide it.
-    fn per_transaction(&self, spent: impl Fn(&Usage) -> f64) -> Option<f64> {
+    /// Cold, hot, and each shape that was sent beside them.
+    fn classes(&self) -> impl Iterator<Item = (&str, &Class)> {
+        let beside = self.beside.iter().map(|(shape, class)| (shape.as_str(), class));
+        [("cold", &self.measurement.cold), ("hot", &self.measurement.hot)].into_iter().chain(beside)
+    }
+
+    /// A shape that swamps its own objects does not count against the traffic beside it.
+    fn kept_up(&self) -> bool {
+        match self.setting.rate > 0.0 {
+            true => self.measurement.kept_up(),
+            false => self.beside.values().all(Class::kept_up),
+        }
+    }
+
+    /// The servers' account is of all generators' requests, so a part cannot divide it.
+    fn whole_usage(&self) -> Option<&Usage> {
         let whole = self.parts.len() == usize::from(self.setting.generators);
-        let usage = self.measurement.usage.as_ref().filter(|_| whole)?;
-        ratio(spent(usage), self.measurement.settled_in_window as f64)
+        self.measurement.usage.as_ref().filter(|_| whole)
+    }
+
+    fn per_transaction(&self, spent: impl Fn(&Usage) -> f64) -> Option<f64> {
+        let settled: u64 = self.classes().map(|(_, class)| class.settled_in_window).sum();
+        ratio(spent(self.whole_usage()?), settled as f64)
+    }
+
+    /// To a node, each send is a transaction.
+    fn lane_share(&self) -> Option<f64> {
+        let sends: u64 = self.classes().map(|(_, class)| class.sends).sum();
+        let handed = self.whole_usage()?.events.get(HANDED_TO_LANE).copied().unwrap_or(0.0);
+        ratio(handed, sends as f64)
+    }
+
+    fn class_json(&self, class: &Class) -> Value {
+        let mut figures = class_json(class);
+        figures["offered_per_s"] = self.per_second(class.waits.count).into();
+        figures["settled_per_s"] = self.per_second(class.settled_in_window).into();
+        figures["worst_ms"] = class.waits.quantile_ms(1.0).into();
+        figures
     }
 
     fn round_trip_ms(&self, fraction: f64) -> Option<f64> {
@@ -193,7 +242,10 @@ impl Report {
     fn write_figures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Setting { workload, scale, controllers, placement, link_delay_ms, seconds, .. } =
             &self.setting;
-        let workload = format!("{workload:?}").to_lowercase();
+        let workload = match self.setting.rate > 0.0 {
+            true => format!("{workload:?}").to_lowercase(),
+            false => "no workload".into(),
+        };
         writeln!(
             f,
             "\n{workload} at scale {scale}: {controllers} controllers, {placement}, \
@@ -223,34 +275,38 @@ impl Report {
     }
 
     fn write_waits(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let width = self.classes().map(|(name, _)| name.len()).max().unwrap_or(0);
         writeln!(
             f,
-            "        requests    p50 ms    p99 ms  p99.9 ms  within 2 s  attempts  unsettled"
+            "  {:width$}  requests    p50 ms    p99 ms  p99.9 ms  within 2 s  attempts  unsettled  \
+             settled/s",
+            ""
         )?;
-        for (name, class) in [("cold", &self.measurement.cold), ("hot", &self.measurement.hot)] {
+        for (name, class) in self.classes() {
             let Some(share) = class.waits.share_within_deadline() else { continue };
             let (count, settled) = (class.waits.count, class.waits.finite());
             let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|fraction| {
                 class.waits.quantile_ms(fraction).map_or("never".into(), |ms| format!("{ms:.1}"))
             });
             let attempts = shown(ratio(class.attempts as f64, settled as f64), 2);
+            let rate = shown(self.per_second(class.settled_in_window), 0);
             let (percent, unsettled) = ((share * 1e4).floor() / 1e2, count - settled);
             writeln!(
                 f,
-                "  {name:<4}{count:>10}{p50:>10}{p99:>10}{p999:>10}{percent:>11.2}%\
-                 {attempts:>10}{unsettled:>11}"
+                "  {name:<width$}{count:>10}{p50:>10}{p99:>10}{p999:>10}{percent:>11.2}%\
+                 {attempts:>10}{unsettled:>11}{rate:>11}"
             )?;
         }
         writeln!(f)
     }
 
     fn write_costs(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Measurement { settled_in_window, cold, hot, .. } = &self.measurement;
+        let Measurement { settled_in_window, cold, .. } = &self.measurement;
         let offered = shown(self.per_second(self.measurement.offered()), 0);
         let settled = shown(self.per_second(*settled_in_window), 0);
         writeln!(f, "  rate       {offered} offered and {settled} settled a second")?;
-        let mut contended = hot.contended.clone();
-        contended.add(&cold.contended);
+        let mut contended = Waits::default();
+        self.classes().for_each(|(_, class)| contended.add(&class.contended));
         if let Some(p99) = contended.quantile_ms(0.99) {
             writeln!(f, "  contended  {} were told so, 99% within {p99:.0} ms", contended.count)?;
         }
@@ -308,7 +364,7 @@ impl Report {
                  may be the bottleneck.\nGive it more --threads, or cores of its own."
             )?;
         }
-        match (self.sustained_per_s, self.measurement.kept_up()) {
+        match (self.sustained_per_s, self.kept_up()) {
             _ if *wrong > 0 => write!(f, "\nWRONG: the histories do not match the answers."),
             (Some(rate), _) => write!(f, "\nThe sustained rate is {rate} a second."),
             _ if !self.trials.is_empty() => write!(f, "\nNo rate was sustained."),

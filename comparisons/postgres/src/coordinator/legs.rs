@@ -158,7 +158,7 @@ mod tests {
     use std::sync::Arc;
     use std::time::Duration;
 
-    use hopwire_bench::job::{Traffic, Workload};
+    use hopwire_bench::job::{Traffic, Transaction, Workload};
 
     use super::*;
 

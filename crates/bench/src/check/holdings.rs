@@ -61,9 +61,7 @@ pub struct Layouts {
 }
 
 impl Layouts {
-    /// From the answer to `/v1/programs`.
-    pub fn of(mut programs: Value) -> Result<Self> {
-        let programs: Vec<Schema> = serde_json::from_value(programs["programs"].take())?;
+    pub fn of(programs: &[Schema]) -> Result<Self> {
         let kind = |name| {
             let found = programs.iter().find_map(|program| program.kind(name));
             found.cloned().with_context(|| format!("no program declares the kind {name}"))

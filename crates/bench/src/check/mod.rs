@@ -5,6 +5,7 @@ mod histories;
 mod holdings;
 mod judge;
 mod pages;
+mod replay;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hopwire_client::Client;
-use hopwire_model::{HistoryId, Item, Stretch, encoding};
+use hopwire_model::{HistoryId, Item, Schema, Stretch, encoding};
 use rand::seq::IteratorRandom;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -23,9 +24,11 @@ use holdings::{Holdings, Layouts};
 pub use judge::Findings;
 use judge::Judge;
 use pages::Pages;
+use replay::Replay;
 
 use crate::drive::{Nodes, Run};
 use crate::job::Object;
+use crate::job::bourse::{Call, PROGRAM_NAME};
 use crate::progress::Progress;
 
 /// Only these have their objects in memory.
@@ -37,11 +40,26 @@ const OBJECTS_READ_AGAIN: usize = 1 << 14;
 /// On each controller.
 const READS_AT_ONCE: usize = 256;
 
+/// What was sent to the Bourse.
+pub struct Streams {
+    /// A cut from before the first of them.
+    pub start: HistoryId,
+    pub runs: Vec<Run<Call>>,
+}
+
+/// What has been read of one controller.
+struct Scan {
+    histories: Histories,
+    replay: Option<Replay>,
+}
+
 struct Check {
     run: Arc<Run>,
     judge: Judge,
     layouts: Layouts,
     cut: HistoryId,
+    /// The Bourse's schema and the start of the replay, if there is to be one.
+    bourse: Option<(Arc<Schema>, HistoryId)>,
     /// How many objects of each controller are read again.
     sample: usize,
     controllers_done: AtomicU64,
@@ -49,12 +67,24 @@ struct Check {
 }
 
 /// `sole_writer` is the prefix of all this process's keys, if nobody else can reach the cluster.
-pub async fn check(nodes: &Nodes, run: Arc<Run>, sole_writer: Option<String>) -> Result<Findings> {
+pub async fn check(
+    nodes: &Nodes,
+    run: Arc<Run>,
+    streams: Option<Streams>,
+    sole_writer: Option<String>,
+) -> Result<Findings> {
     let clients = nodes.patient_clients()?;
     let cut = clients[0][0].now().await.context("the check could not get a cut to read at")?;
+    let programs: Vec<Schema> =
+        serde_json::from_value(clients[0][0].programs().await?["programs"].take())?;
+    let bourse = streams.as_ref().map(|streams| {
+        let schema = programs.iter().find(|program| program.name == PROGRAM_NAME);
+        anyhow::Ok((Arc::new(schema.context("the Bourse is not deployed")?.clone()), streams.start))
+    });
     let check = Arc::new(Check {
         judge: Judge::new(run.clone(), sole_writer),
-        layouts: Layouts::of(clients[0][0].programs().await?)?,
+        layouts: Layouts::of(&programs)?,
+        bourse: bourse.transpose()?,
         cut: cut.parse()?,
         sample: OBJECTS_READ_AGAIN.div_ceil(clients.len()),
         controllers_done: AtomicU64::new(0),
@@ -69,7 +99,7 @@ pub async fn check(nodes: &Nodes, run: Arc<Run>, sole_writer: Option<String>) ->
         async move { check.controller(controller, clients).await.with_context(failed) }
     });
     let mut all = std::pin::pin!(each.buffer_unordered(CONTROLLERS_AT_ONCE).try_collect());
-    let parts: Vec<Findings> = loop {
+    let (parts, replays): (Vec<Findings>, Vec<Option<Replay>>) = loop {
         if let Ok(parts) = timeout(PROGRESS_INTERVAL, &mut all).await {
             break parts?;
         }
@@ -77,25 +107,36 @@ pub async fn check(nodes: &Nodes, run: Arc<Run>, sole_writer: Option<String>) ->
         let detail = format!("controllers, {entries} entries");
         progress.update(check.controllers_done.load(Relaxed), detail);
     };
-    let findings = check.judge.conclude(parts);
+    let mut findings = check.judge.conclude(parts);
+    if let Some((mut replay, streams)) = check.new_replay().zip(streams) {
+        replays.into_iter().flatten().for_each(|part| replay.add(part));
+        findings.add(spawn_blocking(move || replay.conclude(&streams.runs)).await?);
+    }
     progress.finish(&format!("checked {} entries", check.entries_read.load(Relaxed)));
     Ok(findings)
 }
 
 impl Check {
-    async fn controller(self: &Arc<Self>, number: u16, clients: Vec<Client>) -> Result<Findings> {
-        let mut pages = Pages::new(number, clients.clone(), self.cut);
-        let mut histories = Histories::default();
+    fn new_replay(&self) -> Option<Replay> {
+        self.bourse.clone().map(|(schema, start)| Replay::new(schema, start))
+    }
+
+    async fn controller(
+        self: &Arc<Self>,
+        number: u16,
+        clients: Vec<Client>,
+    ) -> Result<(Findings, Option<Replay>)> {
+        let mut pages = Pages::new(number, clients.clone(), self.cut, self.bourse.is_some());
+        let mut scan = Scan { histories: Histories::default(), replay: self.new_replay() };
         while let Some(pages) = pages.next().await? {
             let this = self.clone();
             let examine = move || {
-                let examined =
-                    pages.iter().try_for_each(|p| this.examine(number, p, &mut histories));
-                examined.map(|()| histories)
+                let examined = pages.iter().try_for_each(|p| this.examine(number, p, &mut scan));
+                examined.map(|()| scan)
             };
-            histories = spawn_blocking(examine).await??;
+            scan = spawn_blocking(examine).await??;
         }
-        let this = self.clone();
+        let (this, Scan { histories, replay }) = (self.clone(), scan);
         let (mut findings, sample) = spawn_blocking(move || this.close(number, histories)).await?;
         let mut reads = stream::iter(sample.into_iter().zip(clients.iter().cycle()))
             .map(|((object, head), client)| self.read_again(client, object, head))
@@ -104,14 +145,19 @@ impl Check {
             fault.into_iter().for_each(|fault| findings.report(fault));
         }
         self.controllers_done.fetch_add(1, Relaxed);
-        Ok(findings)
+        Ok((findings, replay))
     }
 
-    fn examine(&self, controller: u16, page: &Stretch, histories: &mut Histories) -> Result<()> {
+    fn examine(&self, controller: u16, page: &Stretch, scan: &mut Scan) -> Result<()> {
         let (Run { population, name, .. }, rows) = (&*self.run, page.rows()?);
         self.entries_read.fetch_add(rows.len() as u64, Relaxed);
         for (_, row) in rows {
-            let Item::Entry(id, entry) = encoding::decode(row)? else { continue };
+            let item: Item = encoding::decode(row)?;
+            if let Some(replay) = scan.replay.as_mut().filter(|r| r.covers(item.object())) {
+                replay.note(item);
+                continue;
+            }
+            let Item::Entry(id, entry) = item else { continue };
             ensure!(entry.history_id <= self.cut, "the history of {id} runs past the cut");
             let object = Object::named(id.as_str(), population, name);
             let owner = object.map_or(controller, |object| population.controller(object.firm()));
@@ -120,7 +166,7 @@ impl Check {
             let holdings = state.map(|(object, state)| self.layouts.holdings(object, state));
             let head = Head { seq: entry.seq.0, history_id: entry.history_id, holdings };
             let sighting = Sighting { object, id: id.as_str(), request: &entry.request, head };
-            histories.examine(&self.judge, &sighting);
+            scan.histories.examine(&self.judge, &sighting);
         }
         Ok(())
     }

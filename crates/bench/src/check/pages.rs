@@ -21,6 +21,8 @@ pub struct Pages {
     /// One for each replica that shares the work.
     clients: Vec<Client>,
     cut: HistoryId,
+    /// Only a replay needs the transactions' records beside the entries.
+    with_records: bool,
     reading: VecDeque<AbortOnDropHandle<Result<Slice>>>,
     /// Where the last slice in `reading` ends.
     asked: HistoryId,
@@ -36,9 +38,9 @@ struct Slice {
 }
 
 impl Pages {
-    pub fn new(controller: u16, clients: Vec<Client>, cut: HistoryId) -> Self {
+    pub fn new(controller: u16, clients: Vec<Client>, cut: HistoryId, with_records: bool) -> Self {
         let (reading, asked) = Default::default();
-        Self { controller, clients, cut, reading, asked, length: u64::MAX }
+        Self { controller, clients, cut, with_records, reading, asked, length: u64::MAX }
     }
 
     /// The pages that follow those returned before, or `None` after the cut.
@@ -61,7 +63,8 @@ impl Pages {
             let end = Time(self.asked.time.0.saturating_add(self.length));
             let end = HistoryId::cut_at(end).min(self.cut);
             let slice = Slice { after: self.asked, end, pages: Vec::new() };
-            let task = tokio::spawn(slice.read(self.clients[0].clone(), self.controller));
+            let client = self.clients[0].clone();
+            let task = tokio::spawn(slice.read(client, self.controller, self.with_records));
             self.reading.push_back(AbortOnDropHandle::new(task));
             self.clients.rotate_left(1);
             self.asked = end;
@@ -70,10 +73,14 @@ impl Pages {
 }
 
 impl Slice {
-    async fn read(mut self, client: Client, controller: u16) -> Result<Self> {
+    async fn read(mut self, client: Client, controller: u16, with_records: bool) -> Result<Self> {
         let end = self.end.to_string();
         while self.reached() < self.end && self.pages.len() < SLICE_PAGES_MAX {
-            let bytes = client.entries(controller, &self.reached().to_string(), &end).await?;
+            let after = self.reached().to_string();
+            let bytes = match with_records {
+                true => client.stretch(controller, &after, &end, false).await?,
+                false => client.entries(controller, &after, &end).await?,
+            };
             let page: Stretch = encoding::decode(&bytes).context("decoding a stretch")?;
             let fits = self.reached() < page.through && page.through <= self.end;
             ensure!(fits, "a stretch ends outside what was asked for");

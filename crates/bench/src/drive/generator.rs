@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Fate, Lane, Manners, Record, Run};
 use crate::figures::Usage;
-use crate::job::{Mix, Population, RequestNo, RunName, Traffic};
+use crate::job::{Mix, Population, RequestNo, RunName, Source, Trade, Traffic};
 use crate::progress::Progress;
 
 /// Bounds one thread's memory when the cluster stops answering.
@@ -44,7 +44,7 @@ pub struct Plan {
 }
 
 /// A system that settles trades: Hopwire's nodes, or something to compare them with.
-pub trait Target: Clone + Send + 'static {
+pub trait Target<T = Trade>: Clone + Send + 'static {
     /// What one generator thread keeps for itself.
     type Connections;
 
@@ -59,7 +59,7 @@ pub trait Target: Clone + Send + 'static {
         connections: &Self::Connections,
         plan: &Plan,
         arrival: Arrival,
-        record: &mut Record,
+        record: &mut Record<T>,
     ) -> impl Future<Output = Option<String>>;
 
     /// What the servers spend in this time.
@@ -76,29 +76,52 @@ pub struct Arrival {
 
 /// For the progress line only.
 #[derive(Default)]
-struct Counts {
+pub struct Counts {
     sent: AtomicU64,
     settled: AtomicU64,
     failed: AtomicU64,
 }
 
+/// Offers the plan's trades.
 pub async fn generate(target: &impl Target, plan: &Plan) -> Result<Run> {
-    let counts = Arc::new(Counts::default());
-    let lanes = try_join_all((0..plan.threads).map(|lane| {
-        let (done, result) = oneshot::channel();
-        let (target, plan, counts) = (target.clone(), plan.clone(), counts.clone());
-        std::thread::spawn(move || done.send(run_lane(lane, target, plan, counts)).is_ok());
-        async { result.await.context("a generator thread died")? }
-    }));
+    generate_counting(target, plan, &Arc::default()).await
+}
+
+/// Its progress line also shows whatever else is added to `counts`.
+pub async fn generate_counting(
+    target: &impl Target,
+    plan: &Plan,
+    counts: &Arc<Counts>,
+) -> Result<Run> {
+    let (population, mix) = (plan.population.clone(), plan.mix);
+    let lanes =
+        offer(target, plan, counts, move |seed| Traffic::new(population.clone(), mix, seed));
     let usage = async {
         let window = plan.start + plan.window.start..plan.start + plan.window.end;
         if plan.watches_servers { target.watch(window).await.map(Some) } else { Ok(None) }
     };
     let (lanes, usage) = tokio::select! {
         both = async { tokio::try_join!(lanes, usage) } => both?,
-        never = show_progress(plan, &counts) => match never {},
+        never = show_progress(plan, counts) => match never {},
     };
     Ok(Run { name: plan.name.clone(), population: plan.population.clone(), lanes, usage })
+}
+
+/// Runs the plan's threads, each with a source that `source` makes from a seed.
+pub(super) async fn offer<S: Source>(
+    target: &impl Target<S::Transaction>,
+    plan: &Plan,
+    counts: &Arc<Counts>,
+    source: impl Fn(u64) -> S + Clone + Send + 'static,
+) -> Result<Vec<Lane<S::Transaction>>> {
+    let lanes = (0..plan.threads).map(|lane| {
+        let (done, result) = oneshot::channel();
+        let (target, plan) = (target.clone(), plan.clone());
+        let (counts, source) = (counts.clone(), source.clone());
+        std::thread::spawn(move || done.send(run_lane(lane, target, plan, counts, source)).is_ok());
+        async { result.await.context("a generator thread died")? }
+    });
+    try_join_all(lanes).await
 }
 
 async fn show_progress(plan: &Plan, counts: &Counts) -> std::convert::Infallible {
@@ -122,13 +145,19 @@ async fn show_progress(plan: &Plan, counts: &Counts) -> std::convert::Infallible
     std::future::pending().await
 }
 
-fn run_lane<T: Target>(lane: u16, target: T, plan: Plan, counts: Arc<Counts>) -> Result<Lane> {
+fn run_lane<S: Source, T: Target<S::Transaction>>(
+    lane: u16,
+    target: T,
+    plan: Plan,
+    counts: Arc<Counts>,
+    source: impl Fn(u64) -> S,
+) -> Result<Lane<S::Transaction>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut random = StdRng::seed_from_u64(plan.seed.wrapping_add(lane.into()));
-    let clients = Rc::new(Clients::<T> {
+    let clients = Rc::new(Clients::<S, T> {
         lane,
         connections: runtime.block_on(target.connect(&plan))?,
-        traffic: RefCell::new(Traffic::new(plan.population.clone(), plan.mix, random.random())),
+        traffic: RefCell::new(source(random.random())),
         done: RefCell::default(),
         in_flight: Cell::new(0),
         regions: target.regions(),
@@ -146,32 +175,37 @@ fn run_lane<T: Target>(lane: u16, target: T, plan: Plan, counts: Arc<Counts>) ->
 }
 
 /// All the clients of one thread.
-struct Clients<T: Target> {
+struct Clients<S: Source, T: Target<S::Transaction>> {
     lane: u16,
     plan: Plan,
     regions: Vec<u8>,
     connections: T::Connections,
-    traffic: RefCell<Traffic>,
-    done: RefCell<Lane>,
+    traffic: RefCell<S>,
+    done: RefCell<Lane<S::Transaction>>,
     in_flight: Cell<u32>,
     counts: Arc<Counts>,
 }
 
-impl<T: Target> Clients<T> {
+impl<S: Source, T: Target<S::Transaction>> Clients<S, T> {
     async fn arrive(self: &Rc<Self>, random: &mut StdRng) {
         let rate = self.plan.rate / f64::from(self.plan.threads);
         // Moving a long run's records to a larger home would stall the arrivals.
         let expected = rate * self.plan.window.end.as_secs_f64();
         self.done.borrow_mut().records.reserve((expected + 8.0 * expected.sqrt()) as usize);
         let mut due = Duration::ZERO;
+        let together = self.traffic.borrow().arriving_together();
         for index in 0..u32::MAX {
-            due += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / rate);
+            if index % together == 0 {
+                let gaps = -(1.0 - random.random::<f64>()).ln() * f64::from(together);
+                due += Duration::try_from_secs_f64(gaps / rate).unwrap_or(self.plan.window.end);
+            }
             if due >= self.plan.window.end {
                 return;
             }
             sleep_until(self.plan.start + due).await;
-            let record = Record::unsent(self.traffic.borrow_mut().draw(due), due);
-            self.done.borrow_mut().records.push(record);
+            let request = RequestNo { lane: self.lane, index };
+            let record = Record::unsent(self.traffic.borrow_mut().next(request, due), due);
+            self.done.borrow_mut().records.push(record.clone());
             self.counts.sent.fetch_add(1, Relaxed);
             if self.in_flight.get() == IN_FLIGHT_MAX {
                 self.counts.failed.fetch_add(1, Relaxed);
@@ -179,13 +213,18 @@ impl<T: Target> Clients<T> {
             }
             self.in_flight.update(|count| count + 1);
             let region = *self.regions.choose(random).expect("clients stand somewhere");
-            spawn_local(self.clone().send(index, record, due, region));
+            spawn_local(self.clone().send(request, record, due, region));
         }
     }
 
-    async fn send(self: Rc<Self>, index: u32, mut record: Record, due: Duration, region: u8) {
+    async fn send(
+        self: Rc<Self>,
+        request: RequestNo,
+        mut record: Record<S::Transaction>,
+        due: Duration,
+        region: u8,
+    ) {
         let Plan { start, window, .. } = &self.plan;
-        let request = RequestNo { lane: self.lane, index };
         let arrival = Arrival { request, region, scheduled: *start + due };
         if window.contains(&due) {
             self.done.borrow_mut().lateness.record(Some(arrival.scheduled.elapsed()));
@@ -193,12 +232,12 @@ impl<T: Target> Clients<T> {
         let surprise = T::settle(&self.connections, &self.plan, arrival, &mut record).await;
 
         if record.fate == Fate::Committed {
-            self.traffic.borrow_mut().handle_committed(index, &record.trade, start.elapsed());
+            self.traffic.borrow_mut().note_commit(request, &record.trade, start.elapsed());
         }
         let settled = record.settled_after().is_some();
         (if settled { &self.counts.settled } else { &self.counts.failed }).fetch_add(1, Relaxed);
         let mut done = self.done.borrow_mut();
-        done.records[index as usize] = record;
+        done.records[request.index as usize] = record;
         if done.surprises.len() < SURPRISES_MAX {
             done.surprises.extend(surprise);
         }

@@ -1,4 +1,4 @@
-//! Opening the population through Tallyhall's own messages. Loading twice changes nothing, so a
+//! Opening the population through the programs' own messages. Loading twice changes nothing, so a
 //! load that was interrupted can simply be run again.
 
 use std::collections::BTreeSet;
@@ -16,7 +16,7 @@ pub const LOAD_KEY_PREFIX: &str = "load-";
 const SMALL_IN_FLIGHT: usize = 64;
 const BULK_IN_FLIGHT: usize = 12;
 
-pub async fn load(nodes: &Nodes, stages: [Vec<Opening>; 3]) -> Result<()> {
+pub async fn load<const N: usize>(nodes: &Nodes, stages: [Vec<Opening>; N]) -> Result<()> {
     let total = stages.iter().flatten().map(|opening| u64::from(opening.objects)).sum();
     let (mut progress, mut opened) = (Progress::new("loading", total), 0);
     let clients = nodes.patient_clients()?;

@@ -9,10 +9,11 @@ mod nodes;
 mod record;
 mod scrape;
 mod settle;
+pub mod streams;
 mod target;
 
-pub use generator::{Arrival, Plan, Target, generate};
+pub use generator::{Arrival, Counts, Plan, Target, generate, generate_counting};
 pub use load::{LOAD_KEY_PREFIX, load};
 pub use nodes::Nodes;
-pub use record::{Fate, Lane, Record, Run, fingerprint};
+pub use record::{Fate, Lane, Record, Run, fingerprint, verdict_fingerprint};
 pub use settle::Manners;

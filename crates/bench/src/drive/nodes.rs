@@ -110,10 +110,10 @@ impl Router {
         })
     }
 
-    /// The client with which `firm` sends to `node`.
-    pub fn client<'a>(&self, node: &'a Destination, firm: FirmNo) -> Cow<'a, Client> {
+    /// The client with which `firm`, or else the operator, sends to `node`.
+    pub fn client<'a>(&self, node: &'a Destination, firm: Option<FirmNo>) -> Cow<'a, Client> {
         let as_member = |token: &String| node.client.clone().with_token(token);
-        match self.member_tokens.get(usize::from(firm.0)).map(as_member) {
+        match firm.and_then(|firm| self.member_tokens.get(usize::from(firm.0))).map(as_member) {
             Some(client) => Cow::Owned(client.expect("the cluster's tokens are printable")),
             None => Cow::Borrowed(&node.client),
         }

@@ -19,6 +19,7 @@ const CPU: &str = "hopwire_process_cpu_seconds_total";
 const RESIDENT: &str = "hopwire_process_resident_bytes";
 const MESSAGES: &str = "hopwire_peer_messages_sent_total";
 const WRITES: &str = "hopwire_peer_writes_total";
+const EVENTS: &str = "hopwire_replica_events_total";
 const ROUND_TRIP: &str = "hopwire_link_round_trip_seconds_bucket";
 
 pub async fn watch(nodes: &Nodes, window: Range<Instant>) -> Result<Usage> {
@@ -57,9 +58,13 @@ fn parse(text: &str) -> Usage {
             RESIDENT => totals.resident_bytes_max = value,
             MESSAGES => totals.messages += value,
             WRITES => totals.writes += value,
+            EVENTS => {
+                if let Some(event) = label(labels, "event") {
+                    *totals.events.entry(event.into()).or_default() += value;
+                }
+            }
             ROUND_TRIP => {
-                let bound = labels.split_once("le=\"").and_then(|(_, rest)| rest.split_once('"'));
-                if let Some(seconds) = bound.and_then(|(bound, _)| bound.parse::<f64>().ok()) {
+                if let Some(seconds) = label(labels, "le").and_then(|le| le.parse::<f64>().ok()) {
                     *totals.round_trips.entry((seconds * 1e6).round() as u32).or_default() += value;
                 }
             }
@@ -75,6 +80,11 @@ fn sample(line: &str) -> Option<(&str, &str, f64)> {
     Some((name, labels, value.parse().ok()?))
 }
 
+fn label<'a>(labels: &'a str, name: &str) -> Option<&'a str> {
+    let (_, rest) = labels.split_once(&format!("{name}=\""))?;
+    Some(rest.split_once('"')?.0)
+}
+
 fn growth(before: &Usage, after: &Usage) -> Usage {
     let restarted = after.cpu_seconds < before.cpu_seconds || after.messages < before.messages;
     if restarted {
@@ -83,7 +93,11 @@ fn growth(before: &Usage, after: &Usage) -> Usage {
     let earlier = |bound| before.round_trips.get(bound).copied().unwrap_or(0.0);
     let round_trips: BTreeMap<_, _> =
         after.round_trips.iter().map(|(bound, count)| (*bound, count - earlier(bound))).collect();
+    let events = after.events.iter().map(|(event, count)| {
+        (event.clone(), count - before.events.get(event).copied().unwrap_or(0.0))
+    });
     Usage {
+        events: events.collect(),
         cpu_seconds: after.cpu_seconds - before.cpu_seconds,
         messages: after.messages - before.messages,
         writes: after.writes - before.writes,
@@ -109,6 +123,13 @@ mod tests {
         let used = growth(&metrics(10.0, 500, 500), &metrics(12.5, 500, 600));
         assert_eq!(used.cpu_seconds, 2.5);
         assert_eq!(used.round_trip_ms(0.5), Some(61.0));
+    }
+
+    #[test]
+    fn events_are_counted_by_name() {
+        let handed_over = |count| parse(&format!("{EVENTS}{{event=\"handed_over\"}} {count}\n"));
+        assert_eq!(growth(&handed_over(5), &handed_over(12)).events["handed_over"], 7.0);
+        assert_eq!(growth(&parse(""), &handed_over(12)).events["handed_over"], 12.0);
     }
 
     #[test]

@@ -8,8 +8,9 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::nodes::Router;
-use super::{Fate, Record, fingerprint};
+use super::{Arrival, Fate, Record, fingerprint, verdict_fingerprint};
 use crate::figures::DEADLINE;
+use crate::job::{FirmNo, Transaction};
 
 const PAUSE_FIRST: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(640);
@@ -28,11 +29,12 @@ pub enum Manners {
 pub struct Request<A> {
     pub object: String,
     pub controller: u16,
+    pub message: &'static str,
+    /// The firm whose token it is sent with, if firms have tokens.
+    pub member: Option<FirmNo>,
     pub arguments: A,
     pub key: String,
-    /// The client's region.
-    pub region: u8,
-    pub scheduled: Instant,
+    pub arrival: Arrival,
     pub manners: Manners,
 }
 
@@ -43,11 +45,12 @@ impl<A: Serialize> Request<A> {
         &self,
         router: &Router,
         patience: Duration,
-        record: &mut Record,
+        record: &mut Record<impl Transaction>,
     ) -> Option<Outcome> {
-        let give_up = self.scheduled + patience;
+        let give_up = self.arrival.scheduled + patience;
         let answer = timeout_at(give_up, self.resend(router, give_up, record)).await.ok().flatten();
-        record.wait_us = self.scheduled.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
+        record.wait_us =
+            self.arrival.scheduled.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
         answer.filter(|answer| note_final_answer(record, answer) == Fate::WronglyRefused)
     }
 
@@ -56,17 +59,16 @@ impl<A: Serialize> Request<A> {
         &self,
         router: &Router,
         give_up: Instant,
-        record: &mut Record,
+        record: &mut Record<impl Transaction>,
     ) -> Option<Outcome> {
         let (mut in_doubt, mut failures, mut pause) = (false, 0, PAUSE_FIRST);
         let gateway = router.gateway_for(self.controller);
         loop {
-            let node = router.choose(self.region, gateway, failures);
+            let node = router.choose(self.arrival.region, gateway, failures);
             record.fate = Fate::Unknown;
             record.sends = record.sends.saturating_add(1);
-            let message = record.trade.message();
-            let client = router.client(node, record.trade.sender.firm);
-            let sent = client.send_once(&self.object, message, &self.arguments, &self.key);
+            let client = router.client(node, self.member);
+            let sent = client.send_once(&self.object, self.message, &self.arguments, &self.key);
             let problem = match sent.await {
                 Outcome::Aborted(problem) => problem,
                 Outcome::Unknown(problem) => {
@@ -97,28 +99,32 @@ impl<A: Serialize> Request<A> {
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             pause = (pause * 2).min(PAUSE_MAX);
             // Past the deadline another try cannot count, and would only feed the contention.
-            if problem.code == "contended" && self.scheduled.elapsed() >= DEADLINE {
+            if problem.code == "contended" && self.arrival.scheduled.elapsed() >= DEADLINE {
                 return None;
             }
         }
     }
 
-    fn note_contended(&self, record: &mut Record) {
-        let waited_ms = self.scheduled.elapsed().as_millis().clamp(1, u16::MAX.into()) as u16;
+    fn note_contended(&self, record: &mut Record<impl Transaction>) {
+        let waited_ms =
+            self.arrival.scheduled.elapsed().as_millis().clamp(1, u16::MAX.into()) as u16;
         record.contended_ms = record.contended_ms.or(NonZeroU16::new(waited_ms));
         record.attempts = record.attempts.saturating_add(1);
     }
 }
 
-fn note_final_answer(record: &mut Record, answer: &Outcome) -> Fate {
-    let (fate, attempts, hops) = match answer {
-        Outcome::Committed(commit) => (Fate::Committed, commit.attempts, commit.hops),
-        Outcome::Refused(refusal) if answer.code() == record.trade.expected_refusal() => {
-            (Fate::RightlyRefused, refusal.attempts, refusal.hops)
+fn note_final_answer(record: &mut Record<impl Transaction>, answer: &Outcome) -> Fate {
+    let (fate, verdict, attempts, hops) = match answer {
+        Outcome::Committed(commit) => {
+            (Fate::Committed, Ok(&commit.result), commit.attempts, commit.hops)
         }
-        _ => (Fate::WronglyRefused, 0, 0),
+        Outcome::Refused(refusal) if record.trade.may_be_refused(&refusal.code) => {
+            (Fate::RightlyRefused, Err(refusal.code.as_str()), refusal.attempts, refusal.hops)
+        }
+        _ => (Fate::WronglyRefused, Err(""), 0, 0),
     };
     record.fate = fate;
+    record.verdict = verdict_fingerprint(verdict);
     record.fingerprint = answer.history_id().and_then(|id| id.parse().ok()).map_or(0, fingerprint);
     record.attempts = record.attempts.saturating_add(attempts.try_into().unwrap_or(u8::MAX));
     record.hops = hops.try_into().unwrap_or(u8::MAX);

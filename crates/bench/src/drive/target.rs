@@ -5,17 +5,63 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use serde::Serialize;
+use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout_at};
 
 use super::nodes::Router;
 use super::settle::Request;
 use super::{Arrival, Nodes, Plan, Record, Target, scrape};
 use crate::figures::Usage;
+use crate::job::bourse::Call;
+use crate::job::{Arguments, Trade, Transaction};
 
 /// How long a node may work on one send. It is the API's default.
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Target for Nodes {
+/// A transaction that can be sent to Hopwire.
+pub trait Sendable: Transaction {
+    type Arguments: Serialize;
+
+    fn request(&self, plan: &Plan, arrival: Arrival) -> Request<Self::Arguments>;
+}
+
+impl Sendable for Trade {
+    type Arguments = Arguments;
+
+    fn request(&self, plan: &Plan, arrival: Arrival) -> Request<Arguments> {
+        let Plan { name, population, .. } = plan;
+        Request {
+            object: population.id("account", self.sender),
+            controller: population.controller(self.sender.firm),
+            message: self.message(),
+            member: Some(self.sender.firm),
+            arguments: self.arguments(arrival.request, population, name),
+            key: name.key(arrival.request),
+            arrival,
+            manners: plan.manners,
+        }
+    }
+}
+
+impl Sendable for Call {
+    type Arguments = Box<RawValue>;
+
+    fn request(&self, plan: &Plan, arrival: Arrival) -> Request<Self::Arguments> {
+        Request {
+            object: self.object.clone(),
+            controller: plan.population.controller(self.firm),
+            message: self.message,
+            member: None,
+            arguments: (*self.arguments).to_owned(),
+            key: plan.name.key(arrival.request),
+            arrival,
+            manners: plan.manners,
+        }
+    }
+}
+
+impl<T: Sendable> Target<T> for Nodes {
     type Connections = Router;
 
     fn regions(&self) -> Vec<u8> {
@@ -33,21 +79,12 @@ impl Target for Nodes {
 
     async fn settle(
         router: &Router,
-        Plan { name, population, patience, manners, .. }: &Plan,
+        plan: &Plan,
         arrival: Arrival,
-        record: &mut Record,
+        record: &mut Record<T>,
     ) -> Option<String> {
-        let trade = record.trade;
-        let request = Request {
-            object: population.id("account", trade.sender),
-            controller: population.controller(trade.sender.firm),
-            arguments: trade.arguments(arrival.request, population, name),
-            key: name.key(arrival.request),
-            region: arrival.region,
-            scheduled: arrival.scheduled,
-            manners: *manners,
-        };
-        let answer = request.settle(router, *patience, record).await?;
+        let request = record.trade.request(plan, arrival);
+        let answer = request.settle(router, plan.patience, record).await?;
         Some(format!("{} to {} was {answer}", request.key, request.object))
     }
 

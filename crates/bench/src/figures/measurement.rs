@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DEADLINE, Usage, Waits};
 use crate::drive::{Fate, Record, Run};
+use crate::job::Transaction;
 
 /// The share of hot and of cold that must each settle in time for a rate to be sustained.
 const SUSTAINED_SHARE: f64 = 0.999;
@@ -23,6 +24,8 @@ pub struct Class {
     pub overloaded: Waits,
     /// Settled, or told `contended`, within the deadline.
     pub answered_in_time: u64,
+    /// By when the answer came, whenever they were scheduled.
+    pub settled_in_window: u64,
     pub sends: u64,
     /// Summed over the settled ones.
     pub attempts: u64,
@@ -54,18 +57,21 @@ pub struct Measurement {
 }
 
 impl Measurement {
-    pub fn of(run: &Run, window: &Range<Duration>) -> Self {
+    pub fn of(run: &Run<impl Transaction>, window: &Range<Duration>) -> Self {
         let seconds = (window.end - window.start).as_secs();
         let minutes = vec![Minute::default(); seconds.div_ceil(60) as usize];
         let mut this = Self { seconds, minutes, usage: run.usage.clone(), ..Self::default() };
         for (_, record) in run.records() {
             let scheduled = Duration::from_millis(record.scheduled_ms.into());
             let settled_at = record.settled_after().map(|wait| scheduled + wait);
-            this.settled_in_window += u64::from(settled_at.is_some_and(|at| window.contains(&at)));
+            let in_window = u64::from(settled_at.is_some_and(|at| window.contains(&at)));
+            let class = if record.trade.is_hot() { &mut this.hot } else { &mut this.cold };
+            class.settled_in_window += in_window;
+            this.settled_in_window += in_window;
             if window.contains(&scheduled) {
-                if record.trade.hot { &mut this.hot } else { &mut this.cold }.record(record);
+                class.record(record);
                 let minute = &mut this.minutes[(scheduled - window.start).as_secs() as usize / 60];
-                let class = if record.trade.hot { &mut minute.hot } else { &mut minute.cold };
+                let class = if record.trade.is_hot() { &mut minute.hot } else { &mut minute.cold };
                 class.record(record.settled_after());
             }
         }
@@ -73,7 +79,7 @@ impl Measurement {
         this
     }
 
-    /// Adds another generator's part of the same window.
+    /// Adds another generator's, or another stream's, part of the same window.
     pub fn add(&mut self, other: Self) {
         self.cold.add(&other.cold);
         self.hot.add(&other.hot);
@@ -91,8 +97,7 @@ impl Measurement {
     }
 
     pub fn kept_up(&self) -> bool {
-        let shares = [&self.cold, &self.hot].map(|class| class.waits.share_within_deadline());
-        self.offered() > 0 && shares.into_iter().flatten().all(|share| share >= SUSTAINED_SHARE)
+        self.offered() > 0 && self.cold.kept_up() && self.hot.kept_up()
     }
 
     pub fn generator_was_late(&self) -> bool {
@@ -101,12 +106,17 @@ impl Measurement {
 }
 
 impl Class {
+    pub fn kept_up(&self) -> bool {
+        self.waits.share_within_deadline().is_none_or(|share| share >= SUSTAINED_SHARE)
+    }
+
     /// A quantile of the waits of those that settled.
     pub fn settled_quantile_ms(&self, fraction: f64) -> Option<f64> {
         let settled = super::ratio(self.waits.finite() as f64, self.waits.count as f64)?;
         self.waits.quantile_ms(fraction * settled)
     }
-    fn record(&mut self, record: &Record) {
+
+    fn record(&mut self, record: &Record<impl Transaction>) {
         let settled = record.settled_after();
         let contended = record.contended_ms.map(|ms| Duration::from_millis(ms.get().into()));
         self.waits.record(settled);
@@ -132,11 +142,12 @@ impl Class {
         }
     }
 
-    fn add(&mut self, other: &Self) {
+    pub fn add(&mut self, other: &Self) {
         self.waits.add(&other.waits);
         self.contended.add(&other.contended);
         self.overloaded.add(&other.overloaded);
         self.answered_in_time += other.answered_in_time;
+        self.settled_in_window += other.settled_in_window;
         self.sends += other.sends;
         self.attempts += other.attempts;
         self.hops += other.hops;

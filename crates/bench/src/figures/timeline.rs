@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::Waits;
 use crate::drive::Run;
+use crate::job::Transaction;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
@@ -31,7 +32,7 @@ pub(super) struct Second {
 }
 
 impl Timeline {
-    pub fn of(run: &Run, window: &Range<Duration>, start_unix_ms: u64) -> Self {
+    pub fn of(run: &Run<impl Transaction>, window: &Range<Duration>, start_unix_ms: u64) -> Self {
         let mut seconds = vec![Second::default(); (window.end - window.start).as_secs() as usize];
         let place =
             |at: Duration| window.contains(&at).then(|| (at - window.start).as_secs() as usize);
@@ -43,7 +44,7 @@ impl Timeline {
             }
             let Some(second) = place(scheduled).map(|place| &mut seconds[place]) else { continue };
             second.all.record(wait);
-            if record.trade.hot {
+            if record.trade.is_hot() {
                 second.hot.record(wait);
             }
             for controller in record.trade.controllers(&run.population) {

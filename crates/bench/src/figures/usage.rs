@@ -14,6 +14,8 @@ pub struct Usage {
     pub resident_bytes_max: f64,
     /// For each bound in microseconds, how many probes of the link took no longer.
     pub round_trips: BTreeMap<u32, f64>,
+    /// Steps of the protocol, by the names that `/metrics` gives them.
+    pub events: BTreeMap<String, f64>,
     /// Nodes that failed to answer at least once, and so may be undercounted.
     pub nodes_missed: u32,
 }
@@ -26,6 +28,9 @@ impl Usage {
         self.writes += other.writes;
         self.resident_bytes_max = self.resident_bytes_max.max(other.resident_bytes_max);
         self.nodes_missed += other.nodes_missed;
+        for (event, count) in other.events {
+            *self.events.entry(event).or_default() += count;
+        }
         for (bound, count) in other.round_trips {
             *self.round_trips.entry(bound).or_default() += count;
         }

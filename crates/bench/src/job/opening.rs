@@ -94,17 +94,25 @@ fn bulk_openings(population: &Population, firm: FirmNo) -> impl Iterator<Item = 
         ("openEscrows", ESCROWS_PER_FIRM, json!({"cap": ESCROW_CAP})),
         ("openOrders", ORDERS_PER_FIRM, json!({"quantity": 10, "price": 1_000})),
     ];
-    let openings = kinds.into_iter().flat_map(move |(message, total, terms)| {
+    in_bulk(population.controller(firm), firm_id(population, firm), kinds.into()).enumerate()
+}
+
+/// For each message of `opener`, with how many it is to open and on what terms.
+pub(super) fn in_bulk(
+    controller: u16,
+    opener: String,
+    kinds: Vec<(&'static str, u32, Value)>,
+) -> impl Iterator<Item = Opening> {
+    kinds.into_iter().flat_map(move |(message, total, terms)| {
+        let opener = opener.clone();
         (0..total).step_by(OBJECTS_PER_OPENING as usize).map(move |first| {
             let objects = OBJECTS_PER_OPENING.min(total - first);
             let mut arguments = terms.clone();
             arguments["first"] = first.into();
             arguments["count"] = objects.into();
-            let (controller, object) = (population.controller(firm), firm_id(population, firm));
-            Opening { controller, object, message, arguments, objects }
+            Opening { controller, object: opener.clone(), message, arguments, objects }
         })
-    });
-    openings.enumerate()
+    })
 }
 
 /// A chain of custodians from each controller to each other.

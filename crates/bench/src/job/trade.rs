@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     ACCOUNTS_PER_FIRM, COMMISSION_BASIS_POINTS, ESCROWS_PER_FIRM, FirmNo, Item, LEVY_BASIS_POINTS,
-    Population,
+    Population, Transaction,
 };
 
 /// With any quantity that is drawn, the fees on this price exceed any account's balance.
@@ -166,6 +166,33 @@ struct Terms {
     shared_levies: u8,
 }
 
+impl Transaction for Trade {
+    fn is_hot(&self) -> bool {
+        self.hot
+    }
+
+    fn may_commit(&self) -> bool {
+        self.expected_refusal().is_none()
+    }
+
+    fn may_be_refused(&self, code: &str) -> bool {
+        self.expected_refusal() == Some(code)
+    }
+
+    fn controllers(&self, population: &Population) -> Vec<u16> {
+        let firms = [self.sender.firm, self.counterparty.firm, self.venue.firm];
+        let further = self.custodians.into_iter().chain([self.second_venue]).flatten();
+        let mut controllers: Vec<u16> =
+            firms.into_iter().chain(further).map(|firm| population.controller(firm)).collect();
+        if self.chained {
+            controllers.extend(population.chain(controllers[0], controllers[2]));
+        }
+        controllers.sort_unstable();
+        controllers.dedup();
+        controllers
+    }
+}
+
 impl Trade {
     pub fn message(&self) -> &'static str {
         if matches!(self.side, Side::Buy { .. }) { "buy" } else { "offer" }
@@ -197,20 +224,6 @@ impl Trade {
             escrows,
             books,
         }
-    }
-
-    /// Every controller that the program reads from, each once.
-    pub fn controllers(&self, population: &Population) -> Vec<u16> {
-        let firms = [self.sender.firm, self.counterparty.firm, self.venue.firm];
-        let further = self.custodians.into_iter().chain([self.second_venue]).flatten();
-        let mut controllers: Vec<u16> =
-            firms.into_iter().chain(further).map(|firm| population.controller(firm)).collect();
-        if self.chained {
-            controllers.extend(population.chain(controllers[0], controllers[2]));
-        }
-        controllers.sort_unstable();
-        controllers.dedup();
-        controllers
     }
 
     /// The entries that it appends if it commits, worked out without running the program.

@@ -9,13 +9,13 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::{
-    ACCOUNTS_PER_FIRM, BUSIEST_ACCOUNT, ESCROWS_PER_FIRM, FirmNo, Item, Mix, Population, Side,
-    Trade,
+    ACCOUNTS_PER_FIRM, BUSIEST_ACCOUNT, ESCROWS_PER_FIRM, FirmNo, Item, Mix, Population, RequestNo,
+    Side, Source, Trade,
 };
 
 /// An order rests this long after its offer is answered. Bought at once, it would race its own
 /// offer to the replicas, and cold transactions would be less cold than they claim to be.
-const ORDER_RESTS_FOR: Duration = Duration::from_secs(1);
+pub(super) const ORDER_RESTS_FOR: Duration = Duration::from_secs(1);
 /// Bounds each search for a controller that the trade does not visit yet. A small cluster may
 /// have none, and then one is visited twice.
 const TRIES_MAX: usize = 64;
@@ -39,11 +39,25 @@ struct RestingOrder {
     since: Duration,
 }
 
+impl Source for Traffic {
+    type Transaction = Trade;
+
+    fn next(&mut self, _: RequestNo, now: Duration) -> Trade {
+        self.draw(now)
+    }
+
+    fn note_commit(&mut self, me: RequestNo, trade: &Trade, now: Duration) {
+        self.handle_committed(me.index, trade, now);
+    }
+}
+
 impl Traffic {
     pub fn new(population: Arc<Population>, mix: Mix, seed: u64) -> Self {
         let firms = population.firm_count();
         let firm_skew = mix.largest_firm_share.map_or(0.0, |share| skew_for_share(firms, share));
-        let draw = |count, skew| WeightedIndex::new(zipf(count, skew)).expect("count is not zero");
+        let draw = |count: u16, skew| {
+            WeightedIndex::new(zipf(count.into(), skew)).expect("count is not zero")
+        };
         Self {
             random: StdRng::seed_from_u64(seed),
             firms: draw(firms, firm_skew),
@@ -82,7 +96,7 @@ impl Traffic {
             None => (
                 if unaffordable { Side::Unaffordable } else { Side::Offer },
                 self.random.random_range(10..=20),
-                self.random.random_range(100..=1_000),
+                self.price(),
             ),
         };
         Trade {
@@ -97,6 +111,14 @@ impl Traffic {
             custodians: self.further_custodians(),
             chained: self.mix.chained,
             hot: hot_venue.is_some() || sender == BUSIEST_ACCOUNT,
+        }
+    }
+
+    /// At least 100, so that no fee rounds to nothing.
+    fn price(&mut self) -> u16 {
+        match self.mix.log_normal_prices {
+            true => (100 + log_normal_amount(&mut self.random)).try_into().unwrap_or(u16::MAX),
+            false => self.random.random_range(100..=1_000),
         }
     }
 
@@ -202,7 +224,14 @@ impl Traffic {
     }
 }
 
-fn zipf(count: u16, skew: f64) -> impl Iterator<Item = f64> {
+/// Its median is 100, and its logarithm's standard deviation is 1. By Box and Muller's method.
+pub(super) fn log_normal_amount(random: &mut StdRng) -> i64 {
+    let radius = (-2.0 * (1.0 - random.random::<f64>()).ln()).sqrt();
+    let normal = radius * (std::f64::consts::TAU * random.random::<f64>()).cos();
+    (100.0 * normal.exp()) as i64 + 1
+}
+
+pub(super) fn zipf(count: u32, skew: f64) -> impl Iterator<Item = f64> {
     (1..=count).map(move |rank| f64::from(rank).powf(-skew))
 }
 
@@ -211,7 +240,11 @@ fn skew_for_share(count: u16, share: f64) -> f64 {
     let (mut low, mut high) = (0.0, 8.0);
     for _ in 0..30 {
         let middle = f64::midpoint(low, high);
-        if 1.0 / zipf(count, middle).sum::<f64>() < share { low = middle } else { high = middle }
+        if 1.0 / zipf(count.into(), middle).sum::<f64>() < share {
+            low = middle
+        } else {
+            high = middle
+        }
     }
     low
 }

@@ -53,6 +53,38 @@ async fn every_workload_is_right_on_one_running_cluster_even_with_a_repeated_see
 }
 
 #[tokio::test]
+async fn the_workloads_that_are_checked_by_replay_are_right_on_one_running_cluster() {
+    let cluster = TestCluster::start().await;
+    let url = &cluster.manifest().nodes[0].url;
+    let flags = ["bench", "--scale=0.001", "--seconds=2", "--warm-up=0", "--json", "--url", url];
+    run(cluster.hopwire(flags).arg("--load-only")).expect_code(0);
+    for workload in ["dry", "zipf", "queue", "fills"] {
+        let more = ["--skip-load", "--rate=40", "--hot-share=0.5", "--workload", workload];
+        let figures = run(cluster.hopwire(flags).args(more)).expect_code(0).json();
+        assert_settled_and_right(&figures);
+        let count = |class: &str, what: &str| figures[class][what].as_u64().unwrap();
+        assert!(count("hot", "settled") > 0 && count("cold", "settled") > 0, "{figures}");
+        let offered = count("hot", "offered") + count("cold", "offered");
+        assert_eq!(figures["checked"]["requests"], offered, "{figures}");
+        assert!(figures["lane_share"].is_number(), "{figures}");
+    }
+}
+
+#[tokio::test]
+async fn each_shape_is_checked_and_reported_apart() {
+    let _turn = turn().await;
+    let shapes = "counter price three-counters payments sum slow-reads rare-write crossed now-hot \
+                  now-cold deposits sweep wide-sweep";
+    let beside = shapes.split(' ').map(|shape| format!("--beside={shape}:5"));
+    let flags = ["bench", "--scale=0.001", "--seconds=3", "--rate=0", "--json", "--seed=1"];
+    let figures = run(hopwire(flags).args(beside)).expect_code(0).json();
+    assert_eq!((&figures["wrong"], &figures["offered_per_s"]), (&json!(0), &json!(0.0)));
+    for shape in shapes.split(' ') {
+        assert!(figures["beside"][shape]["settled"].as_u64().unwrap() > 0, "{shape}: {figures}");
+    }
+}
+
+#[tokio::test]
 async fn it_fails_when_the_cluster_moves_other_amounts_than_it_should() {
     let cluster = TestCluster::start().await;
     let url = &cluster.manifest().nodes[0].url;

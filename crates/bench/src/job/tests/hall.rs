@@ -1,9 +1,9 @@
-//! The built Tallyhall on the real VM, over objects in memory.
+//! A built program, Tallyhall unless another is given, on the real VM, over objects in memory.
 
 use std::collections::HashMap;
 
 use hopwire_model::{
-    Call, Caller, Digest, ObjectId, Revision, Role, Schema, Time, Verdict, Version, value,
+    Call, Caller, Digest, ObjectId, Revision, Role, Schema, State, Time, Verdict, Version, value,
 };
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
 use serde_json::Value;
@@ -13,7 +13,7 @@ const TALLYHALL: &[u8] = include_bytes!("../../../../../programs/tallyhall/tally
 pub struct Hall {
     machine: Machine,
     program: Digest,
-    schema: Schema,
+    pub schema: Schema,
     objects: Objects,
     serial: u64,
     /// The member firm that sends, or `None` for the operator.
@@ -31,25 +31,36 @@ impl World for Objects {
 
 impl Hall {
     pub fn new() -> Self {
-        let (mut machine, program) = (Machine::new(), Digest::of(TALLYHALL));
-        machine.load(program, TALLYHALL).unwrap();
-        let schema = hopwire_vm::inspect(TALLYHALL).unwrap();
+        Self::of(TALLYHALL)
+    }
+
+    pub fn of(module: &[u8]) -> Self {
+        let (mut machine, program) = (Machine::new(), Digest::of(module));
+        machine.load(program, module).unwrap();
+        let schema = hopwire_vm::inspect(module).unwrap();
         Self { machine, program, schema, objects: Objects::default(), serial: 0, member: None }
     }
 
     /// Runs one transaction and commits it.
     pub fn run(&mut self, object: &str, message: &str, arguments: &Value) -> Finished {
+        self.run_at(self.call(object, message, arguments), Time(0))
+    }
+
+    pub fn call(&self, object: &str, message: &str, arguments: &Value) -> Call {
         let object: ObjectId = object.parse().unwrap();
         let declared = self.schema.kind(object.kind()).unwrap().message(message).unwrap();
         let role = if self.member.is_some() { Role::Member } else { Role::Operator };
-        let call = Call {
+        Call {
             object,
             message: message.into(),
             arguments: declared.encode_arguments(arguments).unwrap(),
             caller: Caller { role, name: self.member.unwrap_or("operator").into() },
             key: "key".into(),
-        };
-        let invocation = Invocation { call, program: self.program, time: Time(0), now: Time(0) };
+        }
+    }
+
+    pub fn run_at(&mut self, call: Call, now: Time) -> Finished {
+        let invocation = Invocation { call, program: self.program, time: Time(0), now };
         self.serial += 1;
         let revision = Revision::new(Time(0), self.serial);
         let Step::Finished(finished) = self.machine.start(&invocation, revision, &mut self.objects)
@@ -71,11 +82,14 @@ impl Hall {
         }
     }
 
+    pub fn state(&self, object: &ObjectId) -> Option<&State> {
+        self.objects.0.get(object)?.state.as_ref()
+    }
+
     /// Null if the object does not exist.
     pub fn fields(&self, object: &str) -> Value {
         let object: ObjectId = object.parse().unwrap();
-        let state = self.objects.0.get(&object).and_then(|version| version.state.as_ref());
         let kind = self.schema.kind(object.kind()).unwrap();
-        state.map_or(Value::Null, |state| kind.render_fields(state))
+        self.state(&object).map_or(Value::Null, |state| kind.render_fields(state))
     }
 }

@@ -1,4 +1,5 @@
-mod hall;
+mod bourse;
+pub mod hall;
 mod shape;
 mod tallyhall;
 mod traffic;

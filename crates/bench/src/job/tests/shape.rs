@@ -71,7 +71,8 @@ fn every_workload_reads_visits_and_appends_as_it_claims() {
     let mut hall = loaded(&population);
     for workload in <Workload as clap::ValueEnum>::value_variants() {
         let run = RunName(format!("{workload:?}"));
-        let mut traffic = Traffic::new(population.clone(), workload.mix(10), 1);
+        let mut traffic =
+            Traffic::new(population.clone(), workload.divide(workload.mix(10), 1.0).trades, 1);
         let mut reads = 0;
         for index in 0..TRADES {
             let now = Duration::from_millis(u64::from(index) * 100);
