@@ -15,6 +15,7 @@ cargo run --profile sim -p hopwire-sim -- --seed 2550 --trace
 
 ## Choices
 - **Each seed enables only some faults**, and draws its own topology, delays, heat and log limits.
+  Most also draw [timeouts, limits and retention](limits-and-timeouts-at-random.md).
 - **Half of the seeds draw [their own programs](generated-programs.md)** as well.
 - **Ambushes.** A random crash seldom falls between two prepares. So the world watches what nodes
   send, stops one in the middle of its turn, and strikes it, its peer, or their leaders.
@@ -98,9 +99,12 @@ has a checksum, and a sender checks what it reads. That leaves bad memory, a bug
 The simulator damages history and logs, but no chunk.
 
 ## What it does not reach
-- Sockets, HTTP, tokens, real files and receipts that expire. Tests on real processes cover those.
-- Time spent computing: a turn takes no time, so there is no overload, and no queue fills.
-- Faults before the program is deployed, a second version of a program, and the operator's override.
+- Sockets, HTTP and real files. Tests on real processes cover those.
+- Time spent computing: a turn takes no time, so there is no overload.
+- Faults before the program is deployed, and the operator's override.
+
+Receipts that expire, tokens, full queues and deployments were on this list, and
+[defects hid there](limits-and-timeouts-at-random.md).
 
 Seeds 0 to 20,000 were run again at `e4aca83`, with letters, upgrades and relaying: all clean, in
 2,678,851 transactions and 203 simulated hours.

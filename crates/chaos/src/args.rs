@@ -52,7 +52,11 @@ pub struct Args {
     pub(crate) json: bool,
 
     /// The kinds of fault, with commas between
-    #[arg(long, value_delimiter = ',', default_value = "kill,pause,partition,disk,rot")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "kill,pause,partition,disk,rot,deploy,token"
+    )]
     #[arg(help_heading = "A cluster of its own")]
     pub(crate) faults: Vec<FaultKind>,
     /// Each is three processes
@@ -96,6 +100,10 @@ pub enum FaultKind {
     Disk,
     /// Flip bits in the files of a whole group while it runs; then perhaps restart it, or empty a disk
     Rot,
+    /// Deploy versions with another default, another name or other senders. The load is a member's
+    Deploy,
+    /// Issue and revoke tokens, and try the revoked ones at every node
+    Token,
     /// Load alone
     None,
 }

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
+use hopwire_check::Edition;
 
 #[derive(Clone, Copy)]
 pub struct Clock(Instant);
@@ -22,6 +23,8 @@ pub struct Diary {
     pub clock: Clock,
     file: File,
     faults: Cell<usize>,
+    /// Each with when it began, for the record.
+    deployments: RefCell<Vec<(Edition, u64)>>,
     failures: RefCell<Vec<String>>,
 }
 
@@ -37,7 +40,8 @@ impl Diary {
         let file =
             File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let clock = Clock(Instant::now());
-        let diary = Diary { clock, file, faults: Cell::new(0), failures: RefCell::default() };
+        let (faults, deployments, failures) = Default::default();
+        let diary = Diary { clock, file, faults, deployments, failures };
         // The nodes' logs go by the wall clock.
         diary.note(format_args!("it is {}", humantime::format_rfc3339_millis(SystemTime::now())));
         Ok(diary)
@@ -53,6 +57,15 @@ impl Diary {
     pub fn fault(&self, what: impl Display) {
         self.faults.update(|faults| faults + 1);
         self.note(what);
+    }
+
+    pub fn deployment(&self, edition: Edition) {
+        self.deployments.borrow_mut().push((edition, self.clock.now_us()));
+        self.fault(format_args!("deploying the edition {edition:?}"));
+    }
+
+    pub fn take_deployments(&self) -> Vec<(Edition, u64)> {
+        self.deployments.take()
     }
 
     pub fn fail(&self, why: impl Display) {

@@ -15,12 +15,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hopwire_check::{Record, Shape, check, elle, probe};
+use hopwire_check::{Edition, Record, Shape, check, elle};
 use hopwire_client::{Client, Trust};
 use hopwire_local::LocalCluster;
 use tokio::time::{Instant, sleep};
 
 pub use args::Args;
+use args::FaultKind;
 use diary::Diary;
 use load::{Load, Target};
 use verdict::Verdict;
@@ -84,16 +85,21 @@ async fn drive_own_cluster(
     let cluster = LocalCluster::start(&binary, &dir.join("cluster"), args.shape()).await?;
     let manifest = cluster.manifest();
     let trust = manifest.trust()?;
-    let targets = manifest
-        .nodes
-        .iter()
-        .map(|node| Target::new(&node.name, &node.url, &manifest.token, &trust));
-    deploy(cluster.client(), &shape).await?;
+    let edition = args.faults.contains(&FaultKind::Deploy).then_some(Edition::Plain);
+    deploy(cluster.client(), &shape, edition).await?;
+    let sender = match edition {
+        Some(_) => cluster.client().issue_tokens("member", &["load"], None).await?.remove(0).token,
+        None => manifest.token.clone(),
+    };
+    let targets = manifest.nodes.iter().map(|node| {
+        Target::new(&node.name, &node.url, &manifest.token, &trust)?.sending_with(&sender)
+    });
+    let modules = shape.modules();
     let mut load = Load::new(args, seed, shape, targets.collect::<Result<_>>()?, diary);
 
     let faults = async {
         let until = Instant::now() + args.duration();
-        faults::inflict(&cluster, args, seed, until, diary).await;
+        faults::inflict(&cluster, args, &modules, seed, until, diary).await;
         sleep(CALM_ENDING).await;
     };
     load.run_during(faults).await;
@@ -113,17 +119,18 @@ async fn drive_running_cluster(
     let trust = Trust::load(args.ca.as_deref())?;
     let client = Client::new(&args.url, token)?.with_trust(&trust);
     let targets = args.url.iter().map(|url| Target::new(url, url, token, &trust));
-    deploy(&client, &shape).await?;
+    deploy(&client, &shape, None).await?;
     shape.since = Some(client.now().await.context("cannot ask the cluster for the time")?);
     let mut load = Load::new(args, seed, shape, targets.collect::<Result<_>>()?, diary);
     load.run_during(sleep(args.duration())).await;
     Ok(close(load, &client, args, diary).await)
 }
 
-async fn deploy(client: &Client, shape: &Shape) -> Result<()> {
-    client.deploy(probe::MODULE).await.context("cannot deploy the probe program")?;
-    if shape.programs.is_some() {
-        client.deploy(probe::INTERPRETER).await.context("cannot deploy the interpreter")?;
+/// Deploys the modules as they were built, or else an edition of them.
+async fn deploy(client: &Client, shape: &Shape, edition: Option<Edition>) -> Result<()> {
+    for module in shape.modules() {
+        let module = edition.map_or(module.to_vec(), |edition| edition.of(module));
+        client.deploy(module).await.context("cannot deploy the programs of the load")?;
     }
     Ok(())
 }

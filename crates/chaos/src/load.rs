@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hopwire_check::{Call, Record, Reply, Shape, Ticket, Workload};
 use hopwire_client::{Client, Error, Method, Trust};
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tokio::task::{JoinError, JoinSet};
@@ -22,16 +22,24 @@ const PACING_SLACK: Duration = Duration::from_millis(5);
 /// The audit reads a receipt for every send, so it must outpace a load of many clients.
 const AUDIT_CALLS_PER_CLIENT: usize = 8;
 const AUDIT_RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Of the sends whose key is followed by a space, which is no part of it. Any proxy may drop it.
+const PADDED_SHARE: f64 = 0.05;
 
 pub struct Target {
     name: String,
     client: Client,
+    /// For sends, and for their receipts.
+    sender: Client,
 }
 
 impl Target {
     pub fn new(name: &str, url: &str, token: &str, trust: &Trust) -> Result<Target> {
         let client = Client::new([url], token)?.with_trust(trust).with_timeout(CALL_TIMEOUT);
-        Ok(Target { name: name.to_owned(), client })
+        Ok(Target { name: name.to_owned(), sender: client.clone(), client })
+    }
+
+    pub fn sending_with(self, token: &str) -> Result<Target> {
+        Ok(Target { sender: self.sender.with_token(token)?, ..self })
     }
 }
 
@@ -88,6 +96,9 @@ impl<'a> Load<'a> {
         while let Some(done) = self.in_flight.join_next().await {
             self.finish(done);
         }
+        for (edition, began_us) in self.diary.take_deployments() {
+            self.workload.note_deployment(edition, began_us);
+        }
     }
 
     /// Gives up once nothing has been answered for `patience`. The checker then says what is missing.
@@ -111,12 +122,15 @@ impl<'a> Load<'a> {
     /// Makes the next call, if there is one.
     fn start(&mut self, pause_after_failure: Duration) -> bool {
         let target = &self.targets[self.workload.choose_node(self.targets.len(), &mut self.random)];
-        let (client, clock) = (target.client.clone(), self.diary.clock);
+        let clock = self.diary.clock;
         let Some((ticket, call)) = self.workload.next_call(&target.name, clock.now_us()) else {
             return false;
         };
+        let is_senders = matches!(call, Call::Send { .. } | Call::Receipt { .. });
+        let client = if is_senders { target.sender.clone() } else { target.client.clone() };
+        let padding = if self.random.random_bool(PADDED_SHARE) { " " } else { "" };
         self.in_flight.spawn(async move {
-            let reply = exchange(&client, &call).await;
+            let reply = exchange(&client, &call, padding).await;
             let completed_us = clock.now_us();
             if !is_answer(&reply) && !pause_after_failure.is_zero() {
                 sleep(pause_after_failure).await;
@@ -136,10 +150,11 @@ impl<'a> Load<'a> {
     }
 }
 
-async fn exchange(client: &Client, call: &Call) -> Reply {
+async fn exchange(client: &Client, call: &Call, padding: &str) -> Reply {
     let response = match call {
         Call::Send { arguments, key, .. } => {
-            client.request(Method::POST, &call.path(), Some(key), arguments.to_string()).await
+            let key = format!("{key}{padding}");
+            client.request(Method::POST, &call.path(), Some(&key), arguments.to_string()).await
         }
         _ => client.request(Method::GET, &call.path(), None, "").await,
     };

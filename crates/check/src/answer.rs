@@ -12,6 +12,8 @@ pub enum Answer {
     Decided(Decision),
     /// The key was used with other arguments.
     KeyReused,
+    /// The deployed version does not take this request, or not from this caller.
+    Rejected,
     /// This call did nothing.
     Aborted,
     Unknown,
@@ -157,6 +159,10 @@ fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
             decided(body, Verdict::refused(&code, &message), Vec::new())?
         }
         (Call::Send { .. }, 409, Some("rejected")) => Answer::KeyReused,
+        (Call::Send { .. }, 400 | 403, Some("rejected")) => {
+            let code = body["code"].as_str()?;
+            ["invalid_arguments", "forbidden"].contains(&code).then_some(Answer::Rejected)?
+        }
         (Call::Get { .. }, 200, _) => Answer::Object(Object::deserialize(body).ok()?),
         (Call::History { object, .. }, 200, _) if is_letter(object) => {
             Answer::Trail(Vec::deserialize(&body["entries"]).ok()?)

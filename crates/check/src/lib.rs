@@ -15,6 +15,7 @@
 
 mod answer;
 mod checker;
+mod edition;
 pub mod elle;
 pub mod probe;
 mod record;
@@ -22,6 +23,7 @@ mod report;
 mod workload;
 
 pub use checker::check;
+pub use edition::Edition;
 pub use record::{Call, Exchange, Record, Reply};
 pub use report::{Counts, Promise, Report, Violation};
 pub use workload::{Pattern, Program, Programs, Shape, Ticket, Workload};

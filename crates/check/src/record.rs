@@ -3,8 +3,11 @@
 use std::fmt;
 use std::io::{self, BufRead, Write};
 
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+use crate::edition::Edition;
 
 /// One HTTP request. Objects are full ids, and `at` is a history identifier.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +39,10 @@ pub enum Call {
         after: Option<String>,
         at: String,
     },
+    /// Made by whoever drives the workload. Only its beginning is recorded.
+    Deploy {
+        edition: Edition,
+    },
 }
 
 impl Call {
@@ -49,7 +56,11 @@ impl Call {
                 let pin = at.as_ref().map(|at| format!("&at={at}")).unwrap_or_default();
                 format!("/v1/objects/{object}/history?after={after}&limit={limit}{pin}")
             }
-            Call::Receipt { object, key } => format!("/v1/objects/{object}/requests/{key}"),
+            Call::Receipt { object, key } => {
+                let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
+                format!("/v1/objects/{object}/requests/{key}")
+            }
+            Call::Deploy { .. } => "/v1/programs".to_owned(),
             Call::Now => "/v1/now".to_owned(),
             Call::Feed { after: None, at } => format!("/v1/feed?at={at}"),
             Call::Feed { after: Some(after), at } => format!("/v1/feed?after={after}&at={at}"),
@@ -89,6 +100,8 @@ impl fmt::Display for Exchange {
             Call::Send { arguments, key, .. } => {
                 write!(f, "POST {} key {key} {arguments}", self.call.path())?;
             }
+            Call::Deploy { edition } => write!(f, "deploy {edition:?}")?,
+            Call::Receipt { object, key } => write!(f, "GET /v1/objects/{object}/requests/{key}")?,
             read => write!(f, "GET {}", read.path())?,
         }
         match &self.reply {

@@ -85,6 +85,8 @@ pub struct Counts {
     pub decided_unheard: usize,
     pub aborted_sends: usize,
     pub unknown_sends: usize,
+    /// By a version of the program that does not take them.
+    pub rejected_sends: usize,
     /// Answered reads, without those of the audit.
     pub reads: usize,
     pub entries: usize,

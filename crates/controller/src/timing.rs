@@ -42,6 +42,7 @@ pub const DATED_AHEAD_MAX: Duration = ms(300);
 ///   100 ms one way.
 /// - `prepare_patience < decider_patience`, and `withdraw_after < inquire_after < close_after`, so
 ///   that a live coordinator is not overruled.
+/// - `last_loan` and `give_up_after` should outlast several attempts.
 /// - `ahead_within < relaunch_after < last_turn`, and `queue_patience < run_patience`, so that a
 ///   gateway does not compete with a program that it has given up on.
 #[derive(Clone, Copy, Debug)]

@@ -5,18 +5,20 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_check::{Call, Record, Reply, Workload};
-use hopwire_controller::{Answer, Found, Rank, Request, Ticket};
+use hopwire_check::{Call, Edition, Record, Reply, Workload};
+use hopwire_controller::{Answer, Found, Rank, Ticket};
 use hopwire_model::{ControllerId, NodeId, Stretch};
 use rand_chacha::ChaCha8Rng;
 
 use crate::chance::{Chance, ms};
+use crate::keys::Keys;
 use crate::plan::{Plan, Stream};
 use crate::world::World;
 use crate::{feed, interface};
 
 pub struct Clients {
     pub workload: Workload,
+    keys: Keys,
     random: ChaCha8Rng,
     ranks: ChaCha8Rng,
     open: BTreeMap<Ticket, OpenCall>,
@@ -35,6 +37,7 @@ impl Clients {
     pub fn new(plan: &Plan) -> Self {
         Self {
             workload: Workload::new(plan.seed, plan.cells.clone()),
+            keys: Keys::new(plan),
             random: plan.random(Stream::Clients),
             ranks: plan.random(Stream::Ranks),
             open: BTreeMap::new(),
@@ -65,25 +68,28 @@ impl Clients {
         .is_some()
     }
 
-    /// As the HTTP API does, a node that lacks the program refreshes its catalog first.
+    pub fn note_deployment(&mut self, edition: Edition, world: &World) {
+        self.workload.note_deployment(edition, microseconds(world));
+    }
+
     fn put(&mut self, open: OpenCall, world: &mut World) {
-        let knows = |object| {
-            let kind = &interface::kind_of(object).name;
-            world.catalog(open.node).is_some_and(|catalog| catalog.program_for(kind).is_some())
-        };
         let rank = Rank::behind(
             self.open.values().filter(|other| other.node == open.node).count(),
             &mut self.ranks,
         );
+        let timeout = ms(self.random.pick(self.timeouts_ms));
+        let Some((timeout, latest)) = self.keys.fit(&open.call, timeout, world) else {
+            self.keys.use_again(&open.call, open.node, world);
+            return self.workload.handle_reply(open.ticket, Reply::NotSent, microseconds(world));
+        };
         let request = match &open.call {
-            Call::Send { object, .. } if !knows(object) => Request::Refresh,
             Call::Feed { after, at } => {
                 let next = ControllerId(open.stretches.len() as u16);
-                feed::request(next, after.as_deref(), at, ms(self.random.pick(self.timeouts_ms)))
+                feed::request(next, after.as_deref(), at, timeout)
             }
-            _ => interface::request(&open.call, rank, ms(self.random.pick(self.timeouts_ms))),
+            call => interface::request_as(self.keys.caller.clone(), call, rank, timeout),
         };
-        match world.request(open.node, request) {
+        match world.request_by(latest, open.node, request) {
             Some(ticket) => drop(self.open.insert(ticket, open)),
             None => self.workload.handle_reply(open.ticket, Reply::NotSent, microseconds(world)),
         }
@@ -93,7 +99,6 @@ impl Clients {
     pub fn handle_answer(&mut self, ticket: Ticket, answer: Option<Answer>, world: &mut World) {
         let Some(mut open) = self.open.remove(&ticket) else { return };
         let reply = match answer {
-            Some(Answer::Directory(Ok(()))) => return self.put(open, world),
             Some(Answer::Found { at, found: Found::Stretch { stretch, .. } }) => {
                 open.stretches.push(stretch);
                 if open.stretches.len() < world.topology().controllers.into() {
@@ -101,7 +106,9 @@ impl Clients {
                 }
                 feed::page(&open.stretches, at)
             }
-            Some(answer) => interface::reply(&open.call, &answer),
+            Some(answer) => {
+                interface::reply(&open.call, &self.keys.recall(&open.call, answer, world))
+            }
             None => Reply::Lost,
         };
         self.workload.handle_reply(open.ticket, reply, microseconds(world));

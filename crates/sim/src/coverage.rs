@@ -10,6 +10,9 @@ use hopwire_model::encoding::decode;
 /// has so little room for letters that a storm fills it.
 const OUT_OF_REACH: [&str; 3] = ["LettersTurnedAway", "messages_malformed", "disks_trusted"];
 
+/// A key ran a second time, after its retention.
+pub const KEY_USED_AGAIN: &str = "keys_used_again";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Coverage(BTreeMap<String, u64>);
 
@@ -19,7 +22,8 @@ impl Default for Coverage {
         let counters = (0..=u8::MAX).map_while(|number| decode::<Counter>(&[number]).ok());
         let consensus = hopwire_consensus::Counters::default().named();
         let names = (counters.map(|counter| format!("{counter:?}")))
-            .chain(consensus.map(|(name, _)| name.to_owned()));
+            .chain(consensus.map(|(name, _)| name.to_owned()))
+            .chain([KEY_USED_AGAIN.to_owned()]);
         Self(names.map(|name| (name, 0)).collect())
     }
 }
@@ -31,6 +35,10 @@ impl Coverage {
         assert_eq!(consensus.messages_malformed, 0, "{} refused an honest message", status.node);
         consensus.named().into_iter().for_each(|(name, times)| self.add(name, times));
         status.counters.iter().for_each(|(name, times)| self.add(&format!("{name:?}"), *times));
+    }
+
+    pub(crate) fn note(&mut self, name: &str) {
+        self.add(name, 1);
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -20,7 +20,9 @@ use crate::disk::Disk;
 use crate::plan::{Plan, Stream};
 use crate::world::{Cut, Death, FOUNDER, Sign, Weather, World};
 
-const HOUR_NS: i64 = 3_600_000_000_000;
+const SECOND_NS: i64 = 1_000_000_000;
+const HOUR_NS: i64 = 3_600 * SECOND_NS;
+const DAY_NS: i64 = 24 * HOUR_NS;
 /// Around each timeout: resends, elections, inquiries, and the closing of old attempts.
 const OUTAGES_MS: [u64; 8] = [5, 100, 400, 400, 1_000, 1_000, 2_500, 8_000];
 const FREEZES_APART: Duration = Duration::from_secs(15);
@@ -54,6 +56,9 @@ pub enum Fault {
     Rot,
     /// Entries are lost from the middle of a log.
     LogGap,
+    /// The directory starts again with nobody to tell it the time, and with wall clocks that may
+    /// be off by anything.
+    ColdStart,
 }
 
 impl Fault {
@@ -87,6 +92,8 @@ impl Fault {
 
 pub struct Storm {
     faults: Vec<Fault>,
+    has_tokens: bool,
+    tokens_issued: u32,
     random: ChaCha8Rng,
     backups: BTreeMap<NodeId, Vec<Disk>>,
     /// In each group, the replica whose disk has lied and that may not have caught up.
@@ -99,6 +106,8 @@ impl Storm {
     pub fn new(plan: &Plan, world: &mut World) -> Self {
         let mut storm = Self {
             faults: plan.faults.clone(),
+            has_tokens: plan.has_tokens,
+            tokens_issued: 0,
             random: plan.random(Stream::Faults),
             backups: plan.topology.nodes().map(|node| (node, vec![Disk::founding()])).collect(),
             liars: BTreeMap::new(),
@@ -119,6 +128,9 @@ impl Storm {
     }
 
     pub fn strike(&mut self, world: &mut World) {
+        if self.has_tokens && self.random.random_bool(0.3) {
+            self.replace_token(world);
+        }
         let backed_up = self.any_node(world);
         self.backups.entry(backed_up).or_default().push(world.machine(backed_up).backup());
         if !self.faults.is_empty() {
@@ -167,6 +179,7 @@ impl Storm {
             Fault::Weather => self.change_weather(world),
             Fault::Drift => world.topology().nodes().for_each(|n| self.change_drift(n, world)),
             Fault::WallStep => self.step_wall_clocks(victim, world),
+            Fault::ColdStart => self.start_cold(span, world),
             Fault::Relocation => self.relocate(victim, world),
             Fault::Ambush(sign) => world.ambush = Some((sign, self.random.random_range(0..6))),
         }
@@ -227,10 +240,27 @@ impl Storm {
         let group: Vec<NodeId> = (0..REPLICAS).map(|replica| member.sibling(replica)).collect();
         let group = self.random.pick(&[group, vec![member]]);
         let span = ms(6_000) + self.random.up_to(ms(3_000));
+        self.remove(&group, span, world);
+    }
+
+    /// Takes away a group, its majority or a region.
+    pub fn strike_lastingly(&mut self, span: Duration, world: &mut World) {
+        if self.has_tokens {
+            self.replace_token(world);
+        }
+        let (member, topology) = (self.any_node(world), world.topology());
+        let group: Vec<NodeId> = (0..REPLICAS).map(|replica| member.sibling(replica)).collect();
+        let majority = group.iter().copied().filter(|&node| node != member).collect();
+        let region = topology.nodes().filter(|&n| topology.region(n) == topology.region(member));
+        let crowd = self.random.pick(&[group.clone(), group, majority, region.collect()]);
+        self.remove(&crowd, span, world);
+    }
+
+    fn remove(&mut self, nodes: &[NodeId], span: Duration, world: &mut World) {
         match self.random.random_range(0..3) {
-            0 => self.crash(&group, span, world),
-            1 => self.partition(&group, span, world),
-            _ => group.into_iter().for_each(|node| world.pause(node, span)),
+            0 => self.crash(nodes, span, world),
+            1 => self.partition(nodes, span, world),
+            _ => nodes.iter().for_each(|&node| world.pause(node, span)),
         }
     }
 
@@ -310,6 +340,25 @@ impl Storm {
         for node in self.crowd(around, world) {
             world.set_wall_error(node, error_ns);
         }
+    }
+
+    fn start_cold(&mut self, span: Duration, world: &mut World) {
+        let scale =
+            self.random.pick(&[60 * SECOND_NS, 3 * DAY_NS, 45 * DAY_NS, 250 * 365 * DAY_NS]);
+        let error_ns = self.random.random_range(scale / 3..scale) * self.random.pick(&[-1, 1, 1]);
+        let spared = self.random.pick(&NodeId::DIRECTORY);
+        let spared = self.random.pick(&[None, Some(spared)]);
+        for node in NodeId::DIRECTORY.into_iter().filter(|&node| Some(node) != spared) {
+            world.set_wall_error(node, error_ns);
+        }
+        let crowd = self.random.pick(&[NodeId::DIRECTORY.into(), world.others(&[])]);
+        self.crash(&crowd, span, world);
+    }
+
+    fn replace_token(&mut self, world: &mut World) {
+        world.record_token(self.any_node(world), self.tokens_issued, true);
+        self.tokens_issued += 1;
+        world.record_token(self.any_node(world), self.tokens_issued, false);
     }
 
     fn relocate(&mut self, node: NodeId, world: &mut World) {

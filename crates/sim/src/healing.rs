@@ -6,6 +6,7 @@ use hopwire_controller::{Counter, Status};
 use hopwire_model::NodeId;
 
 use crate::chance::ms;
+use crate::memory;
 use crate::world::{Notice, World};
 
 /// Covers a witness's silence after a restart, or the most patient client.
@@ -45,6 +46,7 @@ pub fn await_drained(world: &mut World) {
     let complaint = |world: &mut World| {
         complain(world, out_of_service)
             .or_else(|| complain(world, undrained))
+            .or_else(|| world.topology().nodes().find_map(|node| memory::leftover(world, node)))
             .or_else(|| world.laggard().map(|node| format!("{node} lacks what was once applied")))
     };
     await_no_complaint(world, DRAINED_WITHIN, |_, _| {}, complaint);

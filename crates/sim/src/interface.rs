@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use hopwire_check::{Call, Reply, probe};
-use hopwire_controller::{Answer, Failure, Found, NamedCall, Query, Rank, Receipt, Request};
+use hopwire_controller::{
+    Answer, Failure, Found, Misfit, NamedCall, Query, Rank, Receipt, Request,
+};
 use hopwire_model::schema::Kind;
 use hopwire_model::{Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Seq, Verdict};
 use serde_json::{Value, json};
@@ -23,8 +25,15 @@ pub fn kind_of(object: &str) -> &'static Kind {
     SCHEMAS.iter().find_map(|schema| schema.kind(kind)).expect("a known kind")
 }
 
+pub fn operator() -> Caller {
+    Caller { role: Role::Operator, name: "operator".into() }
+}
+
 pub fn request(call: &Call, rank: Rank, timeout: Duration) -> Request {
-    let caller = Caller { role: Role::Operator, name: "operator".into() };
+    request_as(operator(), call, rank, timeout)
+}
+
+pub fn request_as(caller: Caller, call: &Call, rank: Rank, timeout: Duration) -> Request {
     let id = |object: &str| object.parse::<ObjectId>().expect("a well-formed id");
     let cut = |at: &Option<String>| at.as_ref().map(|at| at.parse().expect("one that we gave"));
     match call {
@@ -55,6 +64,7 @@ pub fn request(call: &Call, rank: Rank, timeout: Duration) -> Request {
             }
         }
         Call::Now => Request::Now { timeout },
+        Call::Deploy { .. } => panic!("clients do not deploy"),
         Call::Feed { .. } => panic!("a page of the feed takes a request for each controller"),
     }
 }
@@ -122,6 +132,12 @@ fn failed(failure: &Failure) -> (u16, Value) {
         }
         Failure::Unknown => problem(504, "unknown", "undecided"),
         Failure::KeyReused => problem(409, "rejected", "key_reused"),
+        Failure::Misfit(misfit) if **misfit == Misfit::Forbidden => {
+            problem(403, "rejected", "forbidden")
+        }
+        Failure::Misfit(misfit) if matches!(**misfit, Misfit::Arguments(_)) => {
+            problem(400, "rejected", "invalid_arguments")
+        }
         // Clients name only deployed kinds and identifiers they were given, so the checker objects.
         other => problem(400, "rejected", &format!("{other:?}")),
     }

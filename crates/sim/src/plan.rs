@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopwire_check::{Programs, Shape};
 use hopwire_consensus::Tuning;
 use hopwire_controller::{Limits, Settings, Thrift, Timing, Tolerance};
-use hopwire_model::{Placement, Topology};
+use hopwire_model::{NodeId, Placement, Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -25,7 +25,11 @@ pub struct Plan {
     pub topology: Topology,
     pub tuning: Tuning,
     pub timing: Timing,
+    /// Every other node has the usual timing, as in the middle of a change to it.
+    pub has_mixed_timing: bool,
     pub limits: Limits,
+    /// How long keys are kept.
+    pub retention: Duration,
     /// One way, between regions.
     pub link_delay: Duration,
     pub sync_delay: Duration,
@@ -34,7 +38,6 @@ pub struct Plan {
     pub chunk_bytes: usize,
     pub thrift: Thrift,
     pub letters_max: usize,
-    pub retention: Duration,
     pub tolerance: Tolerance,
     pub cells: Shape,
     /// The most calls that clients make at about the same time.
@@ -47,12 +50,18 @@ pub struct Plan {
     pub lulls_ms: &'static [u64],
     /// After how many calls the probe's second version is deployed, if the storm lasts so long.
     pub upgrade_after_calls: usize,
+    /// Whether the clients are a member, and versions are deployed that take other requests.
+    pub has_editions: bool,
+    /// Whether tokens are issued and revoked.
+    pub has_tokens: bool,
+    /// After the storm, one fault goes on for this long under load.
+    pub lasting_fault: Option<Duration>,
     pub is_traced: bool,
 }
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
-        let mut plan = Self::draw_any(seed);
+        let mut plan = Self::draw_any(seed).with_knobs_turned().with_rare_events();
         if matches!(seed % 7, 3 | 6) {
             plan.faults.extend([Fault::Rot, Fault::LogGap]);
         }
@@ -60,6 +69,7 @@ impl Plan {
             // Witnesses agree to within a far trip only if that takes some time.
             plan.link_delay = plan.link_delay.max(ms(1));
             plan.faults = vec![Fault::FreezeWitness, Fault::Drift, Fault::Relocation];
+            plan.lasting_fault = None;
         } else if seed % 4 == 1 {
             plan.faults.push(Fault::Freeze);
         }
@@ -68,6 +78,20 @@ impl Plan {
             0 | 2 | 4 | 6 | 8 => plan.with_programs(Programs::draw(seed)),
             _ => plan,
         }
+    }
+
+    /// Most of these keep the cluster from other work for long, so few seeds have them.
+    fn with_rare_events(mut self) -> Self {
+        let random = &mut self.random(Stream::Events);
+        self.has_editions = random.random_bool(0.25);
+        if self.has_editions {
+            // The directory's checkpoint holds every version, and must travel faster than its log.
+            self.chunk_bytes *= 16;
+        }
+        self.has_tokens = random.random_bool(0.4);
+        self.lasting_fault = random.random_bool(0.05).then(|| random.span(&[120_000, 240_000]));
+        self.faults.extend(random.random_bool(0.15).then_some(Fault::ColdStart));
+        self
     }
 
     pub fn with_programs(self, programs: Programs) -> Self {
@@ -92,6 +116,7 @@ impl Plan {
             },
             tuning: draw_tuning(&mut random),
             timing: Timing::default(),
+            has_mixed_timing: false,
             limits: Limits::default(),
             link_delay: ms(random.pick(&[0, 1, 5, 15, 30, 30])),
             sync_delay: us(random.pick(&[50, 1_000, 5_000, 20_000])),
@@ -118,6 +143,9 @@ impl Plan {
                 .collect(),
             lulls_ms: random.pick(&[&[30, 200, 1_000][..], &[200, 1_000, 2_000], &[5, 50, 2_500]]),
             upgrade_after_calls: random.random_range(0..600),
+            has_editions: false,
+            has_tokens: false,
+            lasting_fault: None,
             is_traced: false,
         }
     }
@@ -135,6 +163,13 @@ impl Plan {
             tolerance: Tolerance::default(),
             faults: Vec::new(),
             ..Self::draw_any(seed)
+        }
+    }
+
+    pub(crate) fn timing_of(&self, node: NodeId) -> Timing {
+        match self.has_mixed_timing && node.0 % 2 == 1 {
+            true => Timing { close_after: self.timing.close_after, ..Timing::default() },
+            false => self.timing,
         }
     }
 
@@ -163,6 +198,9 @@ pub(crate) enum Stream {
     Faults,
     Pace,
     Ranks,
+    Knobs,
+    Events,
+    Deployments,
 }
 
 /// Tiny limits force the paths that a real cluster takes once an hour.

@@ -6,24 +6,27 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopwire_check::{Call, Counts, Exchange, Reply, probe};
-use hopwire_controller::{Counter, Request, Settings};
-use hopwire_directory::Command;
-use hopwire_model::Digest;
+use hopwire_controller::{Counter, Settings};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::chance::{Chance, ms, us};
 use crate::clients::Clients;
 use crate::coverage::Coverage;
+use crate::deployments::Deployments;
 use crate::faults::Storm;
 use crate::healing::{await_drained, await_end_of_deliveries, await_service};
+use crate::memory::Census;
 use crate::plan::{Plan, Stream};
-use crate::world::{FOUNDER, Notice, World};
+use crate::world::{Notice, World};
 
 const STORM_LONGEST: Duration = ms(30_000);
 /// How often an answer is followed at once by another call.
 const FOLLOW_UP_SHARE: f64 = 0.35;
 const CALLS_AFTER_HEALING: usize = 12;
+const RESENDS_AFTER_HEALING: usize = 20;
+/// Covers the last call, the closing of its attempt, and the word of that going round.
+const PAUSE: Duration = ms(15_000);
 const AUDITORS: usize = 200;
 
 /// What a seed that passed did.
@@ -40,6 +43,7 @@ struct Simulation {
     world: World,
     clients: Clients,
     storm: Storm,
+    deployments: Deployments,
     random: ChaCha8Rng,
     /// When clients will make their next calls.
     arrivals: BTreeSet<Duration>,
@@ -52,6 +56,10 @@ pub fn simulate(plan: Plan) -> Summary {
     simulation.found();
     simulation.weather_the_storm();
     simulation.heal();
+    if let Some(span) = simulation.plan.lasting_fault {
+        simulation.endure(span);
+        simulation.heal();
+    }
     simulation.demand_new_work();
     let counts = simulation.judge();
     let Simulation { world, .. } = simulation;
@@ -67,8 +75,11 @@ impl Simulation {
     fn new(plan: Plan) -> Self {
         let mut world = World::new(plan.clone());
         world.trace(format_args!("{plan:?}"));
+        let storm = Storm::new(&plan, &mut world);
+        await_service(&mut world, |_, _| {});
         Self {
-            storm: Storm::new(&plan, &mut world),
+            storm,
+            deployments: Deployments::begin(&plan, &mut world),
             clients: Clients::new(&plan),
             random: plan.random(Stream::Pace),
             arrivals: BTreeSet::new(),
@@ -78,10 +89,7 @@ impl Simulation {
     }
 
     fn found(&mut self) {
-        await_service(&mut self.world, |_, _| {});
-        self.world.deploy(probe::MODULE);
         if let Some(programs) = &self.plan.cells.programs {
-            self.world.deploy(probe::INTERPRETER);
             programs.to_string().lines().for_each(|line| self.world.trace(format_args!("{line}")));
         }
         (0..self.clients.workload.calls_queued()).for_each(|_| self.call());
@@ -94,31 +102,50 @@ impl Simulation {
         let end = self.world.now() + STORM_LONGEST;
         let calls = self.plan.calls as usize;
         while self.clients.record().exchanges.len() < calls && self.world.now() < end {
-            let spread = self.random.span(&[1, 30, 300]);
-            for _ in 0..self.random.random_range(1..=self.plan.burst) {
-                self.arrivals.insert(self.world.now() + self.random.up_to(spread));
-            }
-            let lead =
-                self.random.up_to(spread + 4 * (self.plan.link_delay + self.plan.sync_delay));
-            self.upgrade_if_due();
-            self.run_for(lead);
+            self.deployments.advance(&mut self.world, &mut self.clients);
+            self.begin_burst(self.plan.burst);
             self.storm.strike(&mut self.world);
             let lull = self.random.span(self.plan.lulls_ms);
             self.run_for(lull);
         }
     }
 
-    /// Asks any node, just before a fault, until some node is seen to have the new version. The
-    /// fault may keep it from others, which then go on running the old one.
-    fn upgrade_if_due(&mut self) {
-        let nodes: Vec<_> = self.world.topology().nodes().collect();
-        let next = Digest::of(probe::NEXT_MODULE);
-        let mut catalogs = nodes.iter().filter_map(|&node| self.world.catalog(node));
-        if self.clients.record().exchanges.len() >= self.plan.upgrade_after_calls
-            && catalogs.all(|catalog| catalog.program(next).is_none())
-        {
-            let command = Command::Deploy { module: probe::NEXT_MODULE.into() };
-            self.world.request(self.random.pick(&nodes), Request::Command(command, FOUNDER));
+    /// Returns once some of the calls are under way.
+    fn begin_burst(&mut self, calls_max: u32) {
+        let spread = self.random.span(&[1, 30, 300]);
+        for _ in 0..self.random.random_range(1..=calls_max) {
+            self.arrivals.insert(self.world.now() + self.random.up_to(spread));
+        }
+        let lead = self.random.up_to(spread + 4 * (self.plan.link_delay + self.plan.sync_delay));
+        self.run_for(lead);
+    }
+
+    /// One fault goes on under load. The load pauses near its beginning and at its end, and what
+    /// the replicas then hold must be no more the second time.
+    fn endure(&mut self, span: Duration) {
+        self.begin_burst(30);
+        let (began, end) = (self.world.now(), self.world.now() + span);
+        self.storm.strike_lastingly(span, &mut self.world);
+        let aborts = |world: &World| world.coverage().times(Counter::Retried);
+        let [(first, _), (second, recent_aborts)] =
+            [began + ms(3_000), end - PAUSE].map(|pause_at| {
+                while self.world.now() + ms(1_000) < pause_at {
+                    self.begin_burst(4);
+                    self.run_for(ms(400));
+                }
+                self.arrivals.clear();
+                self.listen_until(pause_at + PAUSE / 2);
+                let before = aborts(&self.world);
+                self.listen_until(pause_at + PAUSE - ms(1));
+                (Census::take(&self.world), aborts(&self.world) - before)
+            });
+        second.demand_no_growth_since(&first, recent_aborts as usize);
+    }
+
+    /// Takes answers, and makes no calls.
+    fn listen_until(&mut self, end: Duration) {
+        while let Some(notice) = self.world.run_until(end) {
+            hand_to(&mut self.clients, notice, &mut self.world);
         }
     }
 
@@ -149,17 +176,25 @@ impl Simulation {
         self.clients.call(&mut self.world);
     }
 
+    /// Clients then do as they are told to after an outage, and ask again where they heard nothing.
     fn heal(&mut self) {
+        let calm_at = self.world.heal();
+        self.listen_until(calm_at);
+        self.await_calm();
+        self.clients.become_patient();
+        (0..self.clients.workload.resend_unanswered(RESENDS_AFTER_HEALING))
+            .for_each(|_| self.call());
+        self.await_answers(0);
+        self.deployments.end(&mut self.world);
+        self.await_calm();
+    }
+
+    fn await_calm(&mut self) {
         let Self { world, clients, .. } = self;
-        let calm_at = world.heal();
-        while let Some(notice) = world.run_until(calm_at) {
-            hand_to(clients, notice, world);
-        }
         if self.plan.cells.programs.is_some() {
             await_end_of_deliveries(world, |notice, world| hand_to(clients, notice, world));
         }
         await_service(world, |notice, world| hand_to(clients, notice, world));
-        clients.become_patient();
     }
 
     /// With nothing in its way, a call has no excuse. But distant timers keep a tiny room full,
@@ -168,8 +203,16 @@ impl Simulation {
         let may_be_full = self.plan.letters_max < Settings::LETTERS_MAX;
         let turned_away = |world: &World| world.coverage().times(Counter::LettersTurnedAway);
         for _ in 0..CALLS_AFTER_HEALING {
+            if self.has_deliveries_under_way() {
+                self.await_calm();
+            }
             let turned_away_before = turned_away(&self.world);
             self.call();
+            while self.clients.open_calls() == 0 {
+                // Its key had lapsed, so another request went in its place.
+                await_service(&mut self.world, |_, _| {});
+                self.call();
+            }
             self.await_answers(0);
             let exchange = self.clients.record().exchanges.last().expect("a call was made");
             let is_conclusive = matches!(exchange.reply, Reply::Http { status: ..429, .. });
@@ -189,11 +232,21 @@ impl Simulation {
         report.counts
     }
 
+    /// The letters of one generated call may want the objects of the next.
+    fn has_deliveries_under_way(&self) -> bool {
+        let footprints = self.plan.topology.nodes().filter_map(|node| self.world.footprint(node));
+        let mut lines =
+            footprints.filter_map(|footprint| footprint.get("letters in lines").copied());
+        self.plan.cells.programs.is_some() && lines.any(|letters| letters > 0)
+    }
+
     fn audit(&mut self) {
         let deadline = self.world.now() + ms(30_000);
+        let (nodes, limits) = (self.plan.topology.nodes().len(), self.plan.limits);
+        let auditors = AUDITORS.min(nodes * limits.reads.min(limits.visitors) / 2);
         self.clients.workload.begin_audit();
         while !self.clients.workload.is_finished() {
-            while self.clients.open_calls() < AUDITORS && self.clients.call(&mut self.world) {}
+            while self.clients.open_calls() < auditors && self.clients.call(&mut self.world) {}
             self.await_answers(self.clients.open_calls() - 1);
             assert!(self.world.now() < deadline, "the audit does not end");
         }

@@ -1,15 +1,18 @@
-//! Seeded harm to a local cluster. Faults of processes and disks follow one another, and
-//! partitions follow one another, but the two series overlap freely.
+//! Seeded harm to a local cluster. Faults of processes and disks follow one another, as do
+//! partitions, and an operator's commands, but the three series overlap freely.
 
 mod disks;
 mod network;
+mod operator;
 mod processes;
 mod rot;
 mod victims;
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use hopwire_check::Edition;
 use hopwire_local::{DevManifest, LocalCluster, LocalError};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -30,30 +33,53 @@ struct Nemesis<'a> {
     random: ChaCha8Rng,
     settle: Duration,
     diary: &'a Diary,
+    /// The programs of the load.
+    modules: &'a [&'a [u8]],
+    revoked: &'a RefCell<Vec<operator::Revoked>>,
 }
 
 /// Begins no fault after `until`, and returns with every node running, ready and connected.
 pub async fn inflict(
     cluster: &LocalCluster,
     args: &Args,
+    modules: &[&[u8]],
     seed: u64,
     until: Instant,
     diary: &Diary,
 ) {
+    let revoked = &RefCell::default();
     let nemesis = |stream| {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         random.set_stream(stream);
-        Nemesis { cluster, manifest: cluster.manifest(), random, settle: args.settle, diary }
+        Nemesis {
+            cluster,
+            manifest: cluster.manifest(),
+            random,
+            settle: args.settle,
+            diary,
+            modules,
+            revoked,
+        }
     };
-    let (mut machines, mut links) = (nemesis(1), nemesis(2));
+    let [mut machines, mut links, mut operator, mut thief] = [1, 2, 3, 4].map(nemesis);
     let (partitions, others): (Vec<_>, Vec<_>) =
         args.faults.iter().partition(|kind| **kind == FaultKind::Partition);
-    let (first, second) =
-        tokio::join!(machines.series(&others, until), links.series(&partitions, until));
+    let (commands, others): (Vec<_>, Vec<_>) =
+        others.into_iter().partition(|kind| matches!(kind, FaultKind::Deploy | FaultKind::Token));
+    let (first, second, third, fourth) = tokio::join!(
+        machines.series(&others, until),
+        links.series(&partitions, until),
+        operator.series(&commands, until),
+        thief.try_revoked_tokens(until),
+    );
     let healed = async {
-        first.and(second)?;
+        first.and(second).and(third).and(fourth)?;
         links.heal_links().await?;
-        machines.await_ready().await
+        machines.await_ready().await?;
+        if commands.contains(&FaultKind::Deploy) && !operator.deploy_edition(Edition::Plain).await {
+            bail!("the healed cluster takes no deployment");
+        }
+        Ok(())
     };
     if let Err(error) = healed.await {
         diary.fail(error);
@@ -76,6 +102,8 @@ impl Nemesis<'_> {
                 Some(FaultKind::Disk) => self.spoil_disk().await?,
                 Some(FaultKind::Rot) => self.rot().await?,
                 Some(FaultKind::Partition) => self.partition().await?,
+                Some(FaultKind::Deploy) => self.deploy().await,
+                Some(FaultKind::Token) => self.issue_and_revoke().await,
                 Some(FaultKind::None) | None => {}
             }
         }

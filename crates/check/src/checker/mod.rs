@@ -14,6 +14,7 @@ pub(crate) mod letters;
 pub(crate) mod lists;
 mod reads;
 mod real_time;
+mod rejections;
 mod replay;
 pub(crate) mod transactions;
 mod versions;
@@ -43,6 +44,7 @@ pub fn check(record: &Record) -> Report {
         report.violate(Promise::Interface, event.exchange);
     }
     let transactions = transactions::gather(&events, &mut report);
+    rejections::check(&events, &transactions, &mut report);
     real_time::check(&transactions, &Frontier::of(&events, Answer::latest_identifier), &mut report);
 
     // Without the whole audit, some requests have no known fate, and the rest would blame the

@@ -41,7 +41,7 @@ impl<'a> Transaction<'a> {
         let answered = self.sends.iter().find(|send| matches!(send.answer, Answer::Decided(_)));
         let winning_tag = answered.map(|send| send.request.tag);
         self.sends.iter().filter(move |send| {
-            !matches!(send.answer, Answer::Aborted | Answer::KeyReused)
+            !matches!(send.answer, Answer::Aborted | Answer::KeyReused | Answer::Rejected)
                 && winning_tag.is_none_or(|tag| tag == send.request.tag)
         })
     }

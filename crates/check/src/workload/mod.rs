@@ -2,18 +2,21 @@
 
 mod audit;
 mod cells;
+mod keys;
 mod letters;
 mod mix;
 mod programs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 
 use crate::answer::Answer;
-use crate::probe::{OPEN, RUN, Request, Step, Verdict, is_scripted};
+use crate::edition::Edition;
+use crate::probe::{INTERPRETER, MODULE, OPEN, RUN, Request, Step, Verdict, is_scripted};
 use crate::record::{Call, Exchange, Record, Reply};
 use audit::Audit;
 use cells::{Cells, Retirement};
@@ -41,6 +44,13 @@ pub struct Shape {
     pub programs: Option<Programs>,
     /// A cut from before the run, if the cluster has a past that the audit need not read.
     pub since: Option<String>,
+}
+
+impl Shape {
+    /// What must be deployed.
+    pub fn modules(&self) -> Vec<&'static [u8]> {
+        [MODULE].into_iter().chain(self.programs.as_ref().map(|_| INTERPRETER)).collect()
+    }
 }
 
 impl Default for Shape {
@@ -139,7 +149,9 @@ impl Workload {
     /// Which of so many nodes the next call is for.
     pub fn choose_node(&self, nodes: usize, random: &mut impl Rng) -> usize {
         match &self.programs {
-            Some(programs) if random.random_bool(programs.affinity()) => self.favourite % nodes,
+            Some(programs) if self.audit.is_none() && random.random_bool(programs.affinity()) => {
+                self.favourite % nodes
+            }
             _ => random.random_range(0..nodes as u32) as usize,
         }
     }
@@ -176,6 +188,35 @@ impl Workload {
             Some(audit) => audit.handle_answer(call, &answer),
             None => self.react(call, &answer),
         }
+    }
+
+    /// Call this before the deployment is asked for.
+    pub fn note_deployment(&mut self, edition: Edition, now_us: u64) {
+        self.record.exchanges.push(Exchange {
+            node: String::new(),
+            invoked_us: now_us,
+            completed_us: u64::MAX,
+            audit: false,
+            call: Call::Deploy { edition },
+            reply: Reply::Lost,
+        });
+    }
+
+    /// Does what clients are told to do after an outage: the next calls send again up to `limit`
+    /// of the requests that ended unknown and were never answered since. Returns how many.
+    pub fn resend_unanswered(&mut self, limit: usize) -> usize {
+        let mut unanswered = BTreeMap::new();
+        for Exchange { call, reply, .. } in &self.record.exchanges {
+            let Call::Send { object, key, .. } = call else { continue };
+            match Answer::of(call, reply) {
+                Answer::Unknown => drop(unanswered.insert((object, key), call)),
+                Answer::Decided(_) => drop(unanswered.remove(&(object, key))),
+                _ => {}
+            }
+        }
+        let calls = unanswered.into_values().choose_multiple(&mut self.random, limit);
+        self.urgent.extend(calls.into_iter().cloned());
+        self.urgent.len()
     }
 
     /// Stops the load. From now on the calls read back every history and receipt, and are
@@ -306,7 +347,7 @@ impl Workload {
     }
 
     fn new_key(&self) -> String {
-        format!("{}-k{}", self.label, self.next_tag)
+        keys::key(&self.label, self.next_tag)
     }
 
     fn send(&mut self, plan: Plan, key: String) -> Call {

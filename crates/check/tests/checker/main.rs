@@ -3,7 +3,7 @@
 mod generated;
 mod reference;
 
-use hopwire_check::{Call, Promise, Record, Reply, check, elle};
+use hopwire_check::{Call, Edition, Exchange, Promise, Record, Reply, check, elle};
 use reference::{Flaw, record};
 use serde_json::{Value, json};
 
@@ -170,6 +170,32 @@ fn a_status_outside_the_interface_is_caught() {
     let now = record.exchanges.iter_mut().find(|exchange| exchange.call == Call::Now).unwrap();
     now.reply = Reply::Http { status: 500, body: Value::Null };
     assert_breaks(&record, &[Promise::Interface]);
+}
+
+#[test]
+fn a_strict_deployment_may_reject_a_new_request_but_not_a_settled_one() {
+    let judge = |edition, key_ending| {
+        let mut record = record(1, CALLS, Flaw::None);
+        let is_commit = |exchange: &&Exchange| {
+            matches!(exchange.call, Call::Send { .. })
+                && matches!(exchange.reply, Reply::Http { status: 200, .. })
+        };
+        let first = record.exchanges.iter().find(is_commit).unwrap().clone();
+        let body = json!({"outcome": "rejected", "code": "forbidden"});
+        let (invoked_us, completed_us) = (first.completed_us + 1, first.completed_us + 2);
+        let reply = Reply::Http { status: 403, body };
+        let mut rejected = Exchange { invoked_us, completed_us, reply, ..first.clone() };
+        if let Call::Send { key, .. } = &mut rejected.call {
+            key.push_str(key_ending);
+        }
+        let deployment = Exchange { call: Call::Deploy { edition }, reply: Reply::Lost, ..first };
+        record.exchanges.extend([deployment, rejected]);
+        let report = check(&record);
+        [Promise::Interface, Promise::ExactlyOnce].map(|promise| report.breaks(promise))
+    };
+    assert_eq!(judge(Edition::ForOperators, "-new"), [false, false]);
+    assert_eq!(judge(Edition::ForOperators, ""), [false, true]);
+    assert_eq!(judge(Edition::Plain, "-new"), [true, false]);
 }
 
 #[test]

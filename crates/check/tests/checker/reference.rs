@@ -165,6 +165,7 @@ impl Reference {
                 let page: Vec<_> = self.feed.iter().filter(is_below).collect();
                 http(200, json!({"transactions": page, "next": at, "caught_up": true}))
             }
+            Call::Deploy { .. } => unreachable!("the workload does not deploy"),
         }
     }
 

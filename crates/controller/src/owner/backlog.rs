@@ -136,6 +136,10 @@ impl<T> Backlog<T> {
         self.queues().map(|account| account.waiting.len()).sum()
     }
 
+    pub fn callers(&self) -> usize {
+        self.accounts.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.order.is_empty()
     }

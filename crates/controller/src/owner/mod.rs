@@ -358,6 +358,7 @@ impl<S: Store> Owner<S> {
     pub fn measure(&self, footprint: &mut Footprint) {
         footprint.extend([
             ("backlogged programs", self.backlog.len()),
+            ("callers with turns", self.backlog.callers()),
             ("stranded errands", self.stranded.len()),
         ]);
         self.ledger.measure(footprint);

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use hopwire_controller::Receipt;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
     Archive, Checkpoint, Checkpoints, Chunk, Damage, Entry, Gathering, Health, HistoryId,
@@ -61,6 +62,20 @@ impl MemoryStore {
         let inner = self.0.borrow();
         let (id, record) = inner.contents.records.get(&key)?;
         (id.time >= inner.expired_before).then(|| (*id, Record::clone(record)))
+    }
+
+    /// The receipts among the additions from `seen` on, which then counts them too.
+    pub fn receipts_beyond(&self, seen: &mut usize) -> Vec<(ReceiptKey, Receipt)> {
+        let contents = self.contents();
+        let new = contents.additions.get(*seen..).unwrap_or_default();
+        *seen += new.len();
+        let receipt = |addition: &Addition| match addition {
+            Addition::Record(key, id, record) => {
+                Some((*key, Receipt { history_id: *id, record: Record::clone(record) }))
+            }
+            Addition::Entry(..) => None,
+        };
+        new.iter().filter_map(receipt).collect()
     }
 
     pub fn durable(&self) -> Option<Rc<Snapshot>> {

@@ -46,6 +46,7 @@ impl World {
         self.trace(format_args!("FAULT {node}'s clock stands still meanwhile"));
         let now = self.now;
         self.machine_mut(node).clocks.freeze(now, now + span);
+        self.revocations.excused_until = now + span + super::tokens::REVOKED_WITHIN;
     }
 
     pub fn set_wall_error(&mut self, node: NodeId, error_ns: i64) {

@@ -53,7 +53,7 @@ pub struct Process {
 pub enum Input {
     Message { from: NodeId, bytes: Rc<[u8]> },
     LinkDown(NodeId),
-    Request(Ticket, Box<Request>),
+    Request { ticket: Ticket, request: Box<Request>, latest: Duration },
     Synced(WriteNumber, Duration),
 }
 
@@ -127,6 +127,20 @@ impl Process {
         }
     }
 
+    /// Drops the requests whose clients have hung up by `now`, and returns their tickets.
+    pub fn drop_late_requests(&mut self, now: Duration) -> Vec<Ticket> {
+        let mut late = Vec::new();
+        self.inbox.retain(|input| match input {
+            Input::Request { ticket, latest, .. } if now > *latest => {
+                self.unanswered.remove(ticket);
+                late.push(*ticket);
+                false
+            }
+            _ => true,
+        });
+        late
+    }
+
     /// Hands over all that has arrived and advances once, as a real node's event loop does.
     pub fn turn(&mut self, me: NodeId, now: Moment, wall: Time) -> StoreResult<()> {
         for input in self.inbox.drain(..) {
@@ -136,7 +150,7 @@ impl Process {
                     self.replica.handle_message(from, message, now)?;
                 }
                 Input::LinkDown(peer) => self.replica.handle_link_down(peer, now),
-                Input::Request(ticket, request) => {
+                Input::Request { ticket, request, .. } => {
                     // Tracing must change nothing, so some of every seed's requests are traced.
                     if ticket.0.is_multiple_of(4) {
                         self.replica.trace(ticket, now);

@@ -9,8 +9,10 @@ mod durability;
 mod harm;
 mod machine;
 mod network;
+mod receipts;
 mod rot;
 mod sign;
+mod tokens;
 mod turn;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,7 +20,8 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use hopwire_controller::{Answer, Request, Status, Ticket};
+use bytes::Bytes;
+use hopwire_controller::{Answer, Footprint, Request, Status, Ticket};
 use hopwire_directory::{Catalog, Command};
 use hopwire_model::{ControllerId, Digest, NodeId, SavedLog, Topology};
 use rand_chacha::ChaCha8Rng;
@@ -29,7 +32,9 @@ pub use self::harm::Death;
 use self::machine::{Input, Machine, Process};
 use self::network::Network;
 pub use self::network::{Cut, Sent, Traffic, Weather};
+use self::receipts::Settlements;
 pub use self::sign::Sign;
+use self::tokens::Revocations;
 use crate::chance::ms;
 use crate::coverage::Coverage;
 use crate::disk::{Chronicle, Disk};
@@ -37,7 +42,7 @@ use crate::plan::{Plan, Stream};
 
 /// The hash of a token that the directory has never been told has ended.
 pub const FOUNDER: Digest = Digest([0; 32]);
-const TRACE_LINE_MAX: usize = 1_500;
+const TRACE_LINE_MAX: usize = 3_000;
 
 pub struct World {
     plan: Plan,
@@ -57,6 +62,8 @@ pub struct World {
     tickets_issued: u64,
     chronicles: BTreeMap<Option<ControllerId>, Chronicle>,
     assumptions: Assumptions,
+    settlements: Settlements,
+    revocations: Revocations,
     /// Of the lives that have ended.
     coverage: Coverage,
     fingerprint: Xxh3,
@@ -100,6 +107,8 @@ impl World {
             tickets_issued: 0,
             chronicles: BTreeMap::new(),
             assumptions: Assumptions::default(),
+            settlements: Settlements::default(),
+            revocations: Revocations::default(),
             coverage: Coverage::default(),
             fingerprint: Xxh3::new(),
             plan,
@@ -138,11 +147,21 @@ impl World {
 
     /// `None` if the node is down.
     pub fn request(&mut self, node: NodeId, request: Request) -> Option<Ticket> {
+        self.request_by(Duration::MAX, node, request)
+    }
+
+    /// A node that is paused until after `latest` never sees it, as if its client had hung up.
+    pub fn request_by(
+        &mut self,
+        latest: Duration,
+        node: NodeId,
+        request: Request,
+    ) -> Option<Ticket> {
         self.tickets_issued += 1;
         let ticket = Ticket(self.tickets_issued);
         self.process_mut(node)?.unanswered.insert(ticket);
         self.trace(format_args!("{node} is asked {ticket:?} {request:?}"));
-        self.deliver(node, Input::Request(ticket, Box::new(request)));
+        self.deliver(node, Input::Request { ticket, request: Box::new(request), latest });
         Some(ticket)
     }
 
@@ -159,7 +178,7 @@ impl World {
         }
     }
 
-    pub fn deploy(&mut self, module: &'static [u8]) {
+    pub fn deploy(&mut self, module: impl Into<Bytes>) {
         let command = Command::Deploy { module: module.into() };
         let answer = self.ask(NodeId::DIRECTORY[0], Request::Command(command, FOUNDER));
         assert!(matches!(answer, Answer::Directory(Ok(()))), "could not deploy: {answer:?}");
@@ -182,6 +201,10 @@ impl World {
     pub fn status(&self, node: NodeId) -> Option<Status> {
         let now = self.machine(node).clocks.monotonic(self.now);
         Some(self.process(node)?.replica.status(now))
+    }
+
+    pub fn footprint(&self, node: NodeId) -> Option<Footprint> {
+        Some(self.process(node)?.replica.footprint())
     }
 
     pub fn catalog(&self, node: NodeId) -> Option<&Catalog> {

@@ -46,7 +46,7 @@ impl World {
             receipt_retention: self.plan.retention,
             tolerance: self.plan.tolerance,
             tuning: self.plan.tuning.clone(),
-            timing: self.plan.timing,
+            timing: self.plan.timing_of(node),
             limits: self.plan.limits,
         };
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));
@@ -89,6 +89,7 @@ impl World {
             process.store.rotted().into_iter().for_each(|it| process.store.rot_history(it, true));
         }
         let (moment, wall) = (machine.clocks.monotonic(now), machine.clocks.wall(now));
+        self.notices.extend(process.drop_late_requests(now).into_iter().map(Notice::Unanswered));
         if let Err(error) = process.turn(node, moment, wall) {
             let StoreError::Damaged(damage) = error else { panic!("{node}: {error}") };
             let is_whole = process.replica.status(moment).consensus.has_forgotten_nothing();
@@ -97,6 +98,8 @@ impl World {
             return;
         }
         let wakeup = machine.clocks.reaches(process.replica.next_wakeup());
+        self.note_settlements(node);
+        self.demand_revocations(node);
         let was_interrupted = self.obey(node);
         self.begin_disk_work(node);
         self.wake(node, if was_interrupted { now } else { wakeup.max(now + TURN_GAP) });
@@ -132,6 +135,7 @@ impl World {
             Output::Write(write) => process.unsynced.push_back(write),
             Output::Answer { ticket, answer } => {
                 assert!(process.unanswered.remove(&ticket), "{node} answered {ticket:?} twice");
+                self.revocations.note_answer(ticket, &answer, self.now);
                 self.notices.push_back(Notice::Answered(ticket, answer));
             }
             Output::Trace { trace, .. } => {
