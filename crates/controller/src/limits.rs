@@ -26,6 +26,10 @@ pub struct Limits {
     /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
     /// once would bury it in the answers.
     pub inquiries_per_tick: usize,
+    /// How many attempts a leader lets pass after it has lost the directory, and so the time. Until
+    /// that is back, nobody learns that it has settled them, so nobody can forget them. It is
+    /// high, since beyond it the controller takes no work.
+    pub votes_without_time: usize,
     /// A single ruling may be larger, as far as the limits on one transaction allow.
     pub entry_bytes: usize,
 }
@@ -41,6 +45,7 @@ impl Default for Limits {
             backlogged_adds: 100_000,
             deliveries: 32,
             inquiries_per_tick: 64,
+            votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,
         }
     }

@@ -86,6 +86,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         backlogged_adds: random.pick(&[1, 4, usual.backlogged_adds]),
         deliveries,
         inquiries_per_tick: random.pick(&[1, usual.inquiries_per_tick]),
+        votes_without_time: random.pick(&[1, 4, usual.votes_without_time]),
         entry_bytes: random.pick(&[1, 1_000, usual.entry_bytes]),
     }
 }

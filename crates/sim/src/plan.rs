@@ -90,6 +90,10 @@ impl Plan {
         }
         self.has_tokens = random.random_bool(0.4);
         self.lasting_fault = random.random_bool(0.05).then(|| random.span(&[120_000, 240_000]));
+        if self.lasting_fault.is_some() {
+            // Tables may grow up to this limit, and its load is too light to reach the usual one.
+            self.limits.votes_without_time = 4;
+        }
         self.faults.extend(random.random_bool(0.15).then_some(Fault::ColdStart));
         self
     }

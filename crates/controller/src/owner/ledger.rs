@@ -323,10 +323,10 @@ impl Ledger {
         self.mailbag.take_news()
     }
 
-    /// Whether it remembers an attempt that closing would let it, or others, forget.
-    pub fn has_open_attempts(&self) -> bool {
+    /// The time of the latest attempt that closing would let it, or others, forget.
+    pub fn newest_open_attempt(&self) -> Option<Time> {
         let newest = self.decided.keys().next_back().max(self.pending.keys().next_back());
-        newest.is_some_and(|attempt| attempt.time >= self.closed)
+        newest.map(|attempt| attempt.time).filter(|&time| time >= self.closed)
     }
 
     /// No identifier is below its attempt's time, so every receipt from before this is here.

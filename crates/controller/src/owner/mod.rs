@@ -63,7 +63,7 @@ use crate::api::{InDoubt, Letters, Request, Ticket};
 use crate::context::Context;
 use crate::limits::Footprint;
 use crate::message::{Errand, Run, Standing};
-use crate::timing::{BEATS_FOR_OUTCOMES, Timing};
+use crate::timing::{BEATS_FOR_OUTCOMES, FUTURE_SLACK, Timing};
 use crate::traffic::Thrift;
 
 pub struct Owner<S> {
@@ -313,10 +313,16 @@ impl<S: Store> Owner<S> {
     }
 
     fn forget(&mut self, cx: &mut Context) {
-        if let (Some(leading), Some(passed)) = (&mut self.leading, cx.passed_time())
-            && self.ledger.has_open_attempts()
+        if let (Some(leading), Some(newest)) =
+            (&mut self.leading, self.ledger.newest_open_attempt())
         {
-            leading.desk.close_old_attempts(passed - cx.timing.close_after);
+            let Timing { close_after, forget_every, .. } = cx.timing;
+            // Without the time, closing goes on by the attempts' own, or its Noes would pile up.
+            let reckoned =
+                (newest - FUTURE_SLACK - close_after).max(self.ledger.closed() + forget_every);
+            leading.desk.close_old_attempts(
+                cx.passed_time().map_or(reckoned, |passed| passed - close_after),
+            );
         }
         if let Some(Leading { desk, stopwatch, .. }) = &mut self.leading
             && self.ledger.has_receipts_to_expire()

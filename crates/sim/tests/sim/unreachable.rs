@@ -1,10 +1,10 @@
 //! Controller 2 is cut off just as a transaction asks for its vote.
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Failure, Request};
+use hopwire_controller::{Answer, Failure, Limits, Request};
 use hopwire_model::{ControllerId, NodeId};
-use hopwire_sim::await_drained;
 use hopwire_sim::world::{Cut, Death, Notice, Sign};
+use hopwire_sim::{Plan, await_drained};
 
 use crate::stage::*;
 
@@ -140,4 +140,33 @@ fn a_commit_is_remembered_for_as_long_as_a_mark_lists_it() {
     assert_eq!([0, 1].map(|controller| pending(&world, controller)), [0, 1]);
     world.run_for(ms(3_000));
     assert_eq!(history(&mut world, &second), ["open", "doubted"]);
+}
+
+/// Programs still reach it, so it went on voting, though it could close no attempt and tell nobody
+/// which it had settled.
+#[test]
+fn a_controller_that_has_lost_only_the_directory_does_not_make_memory_grow() {
+    let limits = Limits { votes_without_time: 10, ..Limits::default() };
+    let mut world = stage_planned(Plan { limits, ..Plan::ordinary(1, 3) });
+    let [first, second, _] = open_cells(&mut world);
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.cut(&ControllerId(1).replicas(), &NodeId::DIRECTORY, cut);
+    world.run_for(ms(8_000));
+
+    let gateway = ControllerId(2).replicas()[0];
+    let mut round = |round| {
+        let mut commits = 0;
+        for key in 0..30 {
+            let request = append(&[&first, &second], &format!("{round} {key}"));
+            commits += usize::from(is_committed(&world.ask(gateway, request)));
+        }
+        world.run_for(ms(8_000));
+        let leaders = [0, 1].map(|controller| leader(&world, controller));
+        (commits, leaders.map(|node| world.status(node).unwrap().remembered))
+    };
+    let [(commits, early), _, (_, late)] = [0, 1, 2].map(&mut round);
+    assert_eq!(commits, 10);
+    assert_eq!((early, late), ([10, 10], [10, 10]));
+    world.heal();
+    await_drained(&mut world);
 }

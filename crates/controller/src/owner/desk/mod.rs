@@ -55,6 +55,8 @@ pub struct Desk {
     floor_wanted: Option<(Time, Time)>,
     /// Raisings of the floor that are in the log, but not yet in the ledger.
     floors_in_flight: u32,
+    /// Since this leader could last tell the time.
+    votes_without_time: usize,
     /// Not yet proposed to the log.
     rulings: Vec<Ruling>,
 }
@@ -153,7 +155,7 @@ impl Desk {
 
     /// The worst that the request or any of `claims` meets, and the objects that are in the way.
     fn judge_claims(
-        &self,
+        &mut self,
         prepare: &Prepare,
         claims: &[Claim],
         books: &mut Books<impl Archive>,
@@ -181,13 +183,17 @@ impl Desk {
 
     /// Judges all but the claims: a request is settled once, and its time must be believable.
     fn judge_request(
-        &self,
+        &mut self,
         prepare: &Prepare,
         books: &mut Books<impl Archive>,
         cx: &Context,
     ) -> StoreResult<Access> {
-        let is_from_future =
-            cx.fresh_time().is_some_and(|fresh| prepare.attempt.time > fresh + FUTURE_SLACK);
+        let fresh = cx.fresh_time();
+        self.votes_without_time = fresh.map_or(self.votes_without_time + 1, |_| 0);
+        let is_unbelievable = match fresh {
+            Some(fresh) => prepare.attempt.time > fresh + FUTURE_SLACK,
+            None => self.votes_without_time > cx.limits.votes_without_time,
+        };
         let may_be_repeat = match &prepare.receipt {
             Some((key, record)) => {
                 self.receipts.contains(key)
@@ -198,7 +204,7 @@ impl Desk {
             None => false,
         };
         let is_superseded = prepare.receipt.is_some() && prepare.deployment < self.deployment;
-        Ok(if is_from_future || may_be_repeat || is_superseded {
+        Ok(if is_unbelievable || may_be_repeat || is_superseded {
             Access::Denied
         } else {
             Access::Granted
@@ -380,9 +386,11 @@ impl Desk {
     }
 
     pub fn close_old_attempts(&mut self, before: Time) {
-        self.closed = self.closed.max(before);
-        self.borrowed.forget(self.closed);
-        self.rulings.push(Ruling::Close(self.closed));
+        if before > self.closed {
+            self.closed = before;
+            self.borrowed.forget(before);
+            self.rulings.push(Ruling::Close(before));
+        }
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {
