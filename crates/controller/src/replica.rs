@@ -361,6 +361,7 @@ impl<S: Store> Replica<S> {
                     owner.handle_consensus(from.replica(), message, cx)?;
                 }
             }
+            (Message::SettledMarks(marks), _) => cx.directory.hear_settled(marks),
             (Message::AskCopy(range), duty) => repair::give_copy(from, range, duty.store(), cx),
             (Message::Copy { range, bytes }, duty) => {
                 repair::take_copy(from, range, bytes, duty.store_and_group().0, cx)?;

@@ -121,6 +121,15 @@ impl Subscriber {
         self.settled.get(usize::from(controller.0))
     }
 
+    /// By controller.
+    pub fn all_settled(&self) -> &[SettledMark] {
+        &self.settled
+    }
+
+    pub fn hear_settled(&mut self, marks: Vec<SettledMark>) {
+        self.settled.iter_mut().zip(marks).for_each(|(known, heard)| known.raise(heard));
+    }
+
     pub fn handle_message(&mut self, from: NodeId, message: Message, now: Moment) {
         let (None, Body::Reply(reply)) = (from.controller(), message.0) else { return };
         let offered = match reply {
@@ -180,9 +189,7 @@ impl Subscriber {
         self.mirror.note(Freshness { version: bulletin.version, as_of });
         self.takes_requests_until[usize::from(replica)] =
             if bulletin.takes_requests { now + RESPONSIVE_FOR } else { now };
-        for (known, heard) in self.settled.iter_mut().zip(bulletin.settled) {
-            known.raise(heard);
-        }
+        self.hear_settled(bulletin.settled);
         bulletin.version
     }
 

@@ -432,7 +432,8 @@ impl Transaction {
             Decision::Forgotten => {
                 cx.count(Counter::HeardForgotten);
                 self.may_have_committed = true;
-                self.launch(cx);
+                // Not before the next tick: if our clock is behind, the next will fare the same.
+                self.phase = Phase::Resting { until: cx.now };
             }
         }
     }

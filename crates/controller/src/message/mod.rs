@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopwire_directory::SettledMark;
 use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +102,9 @@ pub enum Message {
         range: Range<u64>,
         bytes: Bytes,
     },
+
+    /// Every controller's, for a replica of the same group that may have lost the directory.
+    SettledMarks(Vec<SettledMark>),
 }
 
 impl Message {

@@ -41,7 +41,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use hopwire_consensus::Group;
 use hopwire_model::{
-    AttemptId, Checkpoint, ControllerId, Moment, NodeId, SavedLog, Store, StoreResult,
+    AttemptId, Checkpoint, ControllerId, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult,
 };
 use hopwire_vm::Machine;
 
@@ -62,7 +62,7 @@ use self::scan::Stretches;
 use crate::api::{InDoubt, Letters, Request, Ticket};
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Errand, Run, Standing};
+use crate::message::{Errand, Message, Run, Standing};
 use crate::timing::{BEATS_FOR_OUTCOMES, FUTURE_SLACK, Timing};
 use crate::traffic::Thrift;
 
@@ -331,9 +331,19 @@ impl<S: Store> Owner<S> {
             desk.age_receipts(aging, passed);
         }
         cx.directory.report_settled(self.ledger.settled());
+        let remembered = self.ledger.remembered();
         self.ledger.forget(|controller, time| {
             cx.directory.settled(controller).is_some_and(|mark| mark.covers(time))
         });
+        if self.ledger.remembered() < remembered && cx.passed_time().is_some() {
+            for step in 1..REPLICAS {
+                let sibling = cx.me.sibling((cx.me.replica() + step) % REPLICAS);
+                cx.send_unhurried(
+                    sibling,
+                    Message::SettledMarks(cx.directory.all_settled().to_vec()),
+                );
+            }
+        }
     }
 
     pub fn is_idle(&self) -> bool {

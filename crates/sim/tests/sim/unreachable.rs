@@ -1,7 +1,7 @@
 //! Controller 2 is cut off just as a transaction asks for its vote.
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Failure, Limits, Request};
+use hopwire_controller::{Answer, Counter, Failure, Limits, Request};
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::world::{Cut, Death, Notice, Sign};
 use hopwire_sim::{Plan, await_drained};
@@ -169,4 +169,38 @@ fn a_controller_that_has_lost_only_the_directory_does_not_make_memory_grow() {
     assert_eq!((early, late), ([10, 10], [10, 10]));
     world.heal();
     await_drained(&mut world);
+}
+
+#[test]
+fn a_follower_that_has_lost_the_directory_learns_from_its_siblings_what_to_forget() {
+    let mut world = stage();
+    let [first, second, _] = open_cells(&mut world);
+    let follower = leader(&world, 0).sibling(2);
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.cut(&[follower], &NodeId::DIRECTORY, cut);
+    for key in 0..10 {
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&first, &second], &key.to_string()))));
+    }
+    world.run_for(ms(8_000));
+    assert_eq!(world.status(follower).unwrap().remembered, 0);
+}
+
+/// Until its next poll is answered, each attempt that it dates has long been closed.
+#[test]
+fn a_gateway_whose_clock_stood_still_pauses_between_attempts() {
+    let mut world = stage_planned(Plan { link_delay: ms(0), ..Plan::ordinary(1, 3) });
+    let [first, ..] = open_cells(&mut world);
+    let gateway = leader(&world, 0).sibling(1);
+    let end = world.now() + ms(9_000);
+    world.request(gateway, append(&[&first], "stale"));
+    world.cut(&[gateway], &NodeId::DIRECTORY, Cut { until: end, holds_messages: false });
+    let lost = Cut { until: world.now() + ms(100), holds_messages: false };
+    world.cut(&[gateway], &[leader(&world, 0)], lost);
+    run_until_shown(&mut world, Sign::Prepare, 1);
+    world.freeze(gateway, ms(8_000));
+    world.run_for(ms(1_000));
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&first], "meanwhile"))));
+    world.run_for(end - world.now());
+    let heard = world.coverage().times(Counter::HeardForgotten);
+    assert!((2..=100).contains(&heard), "{heard} attempts in a second");
 }
