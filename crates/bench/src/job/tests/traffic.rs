@@ -107,3 +107,14 @@ fn even_one_controller_gets_trades_whose_objects_are_distinct() {
         }
     }
 }
+
+/// Figures from different versions can be compared only while these stay as they are.
+#[test]
+fn the_first_six_workloads_draw_what_they_always_drew() {
+    use Workload::*;
+    let drawn = [Even, Skewed, Rewrite, Tangle, Chain, Single].map(|w| trades(w, 12).1);
+    assert_eq!(
+        xxhash_rust::xxh3::xxh3_64(format!("{drawn:?}").as_bytes()),
+        16_227_825_265_629_671_272
+    );
+}
