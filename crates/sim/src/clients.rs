@@ -18,7 +18,7 @@ use crate::{feed, interface};
 
 pub struct Clients {
     pub workload: Workload,
-    keys: Keys,
+    pub keys: Keys,
     random: ChaCha8Rng,
     ranks: ChaCha8Rng,
     open: BTreeMap<Ticket, OpenCall>,

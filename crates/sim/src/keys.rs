@@ -17,6 +17,8 @@ use crate::world::World;
 
 pub struct Keys {
     pub caller: Caller,
+    /// A key with less time left than this is given up.
+    pub least_timeout: Duration,
     retention: Duration,
 }
 
@@ -24,7 +26,7 @@ impl Keys {
     pub fn new(plan: &Plan) -> Self {
         let member = Caller { role: Role::Member, name: "member".into() };
         let caller = if plan.has_editions { member } else { interface::operator() };
-        Self { caller, retention: plan.retention }
+        Self { caller, least_timeout: Duration::ZERO, retention: plan.retention }
     }
 
     /// A timeout, and the latest time at which a node may take up the call, such that a send ends
@@ -40,7 +42,7 @@ impl Keys {
         // An earlier send may be settled at any moment.
         let lapses_at = settlement.map_or(world.now() + self.retention, |known| known.lapses_at);
         let timeout = timeout.min(lapses_at.checked_sub(world.now())?.mul_f64(0.9));
-        Some((timeout, lapses_at - timeout))
+        (timeout >= self.least_timeout).then(|| (timeout, lapses_at - timeout))
     }
 
     /// Sends another request under a key that has lapsed. It has no steps, so whether or not it

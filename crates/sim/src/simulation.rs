@@ -200,6 +200,7 @@ impl Simulation {
     /// With nothing in its way, a call has no excuse. But distant timers keep a tiny room full,
     /// which excuses a call that sends a letter, if the room is seen to turn it away.
     fn demand_new_work(&mut self) {
+        self.clients.keys.least_timeout = ms(2_000);
         let may_be_full = self.plan.letters_max < Settings::LETTERS_MAX;
         let turned_away = |world: &World| world.coverage().times(Counter::LettersTurnedAway);
         for _ in 0..CALLS_AFTER_HEALING {
