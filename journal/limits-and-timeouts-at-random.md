@@ -50,7 +50,8 @@ nothing of names, defaults or senders, so one model fits them all, and any progr
 - **No replica vouches for a catalog** that lacks a revocation from over 9 s ago.
 - **Memory comes back down.** `Replica::footprint` counts about 40 tables. After healing all must be
   empty, but for six that have limits of their own. During a lasting fault the load pauses twice, near
-  the beginning and at the end, and no table may be larger the second time, give or take a few entries.
+  the beginning and at the end, and no table may be larger the second time. It may differ by a few
+  entries, and by what the letters that are still being tried have just left behind.
 
 Counting bytes with an allocator would need no list of tables. I did not try it: a seed has some 150
 transactions, and a leak of one entry for each would be lost among the capacities that maps keep.
@@ -77,3 +78,38 @@ catalogs of unknown age.
 
 Keys are a matter for HTTP, so that way is left to `hopwire chaos`, which follows one key in twenty
 with a space. Against the old binary, three runs of 3 s each found two answers to one key.
+
+## What it found in the mended code
+No wrong answer, but three ways to waste memory or time. Each has a scenario in
+`crates/sim/tests/sim/unreachable.rs` that fails without its fix.
+
+| What was seen | Cause | Fix |
+|---|---|---|
+| Votes and outcomes piled up during a lasting partition, in about one seed of 600 | A leader that programs could reach, but that had lost the directory, went on voting. Without the time it closed no attempt, and nobody heard what it had settled | It closes attempts by their own times, and votes No after a million |
+| (By reading, after that one) | A follower that had lost the directory heard no settled marks, and forgot no commit | A replica that forgets something passes the marks to its siblings |
+| A node spun after a pause with its clock | It dated attempts in the past, heard `Forgotten`, and launched again at once: 2,603 times in a second | The next launch waits for a tick |
+
+My first limit for the leader without time was 10,000 votes. But one broken link between two regions
+can leave a leader so, and at full load it would have stopped paying within a second. A million still
+stops it in the end. The better answer, to hand the lead to a replica that can tell the time, is not built.
+
+## Failures that were the simulator's own
+Each was read in its trace before anything was changed.
+- A `last_loan` of 60 ms made a calm cluster answer `contended`. `Timing` now names that relation.
+- With a dozen versions the directory's checkpoint is ten times larger. In chunks of 512 bytes it never
+  overtook a log that kept 5,000. Seeds with deployments now have chunks 16 times as large.
+- The twelve calls that a healed cluster must take are meant to have nothing in their way. They met the
+  requests that reuse lapsed keys, the letters of the call before, and a timeout cut to 16 ms by a key
+  about to lapse. Now each waits for the first two, and has at least 2 s.
+- Tables seemed to grow when undeliverable letters were being tried, or when a replica that could not
+  answer its leader had been left with its last entries. With the allowance for these, the old rule of
+  forgetting, planted again, still fails 3 of seeds 0 to 600.
+
+## Cost
+Seeds 0 to 300 took 58 s of CPU before and 72 s after, run side by side on a busy machine.
+
+## What it does not reach
+Tokens are judged by what a replica would tell the HTTP layer, and not for 9 s after a clock stood
+still. A resend that *arrives* after its retention is never made, since nothing is promised of it.
+The tables of the consensus library, the directory and the store are not counted. Lasting faults have
+a few calls a second, so they show that a table grows, and not what that does to a busy node.
