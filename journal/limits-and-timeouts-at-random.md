@@ -101,6 +101,9 @@ Each was read in its trace before anything was changed.
 - The twelve calls that a healed cluster must take are meant to have nothing in their way. They met the
   requests that reuse lapsed keys, the letters of the call before, and a timeout cut to 16 ms by a key
   about to lapse. Now each waits for the first two, and has at least 2 s.
+- In one seed of 6,000, cluster time caught up with the wall clocks by a leap of 10 s during one of those
+  calls. The call then seemed older than receipts are kept for, and was rightly aborted, though as
+  `contended`. A call that meets a leap is now replaced by another.
 - Tables seemed to grow when undeliverable letters were being tried, or when a replica that could not
   answer its leader had been left with its last entries. With the allowance for these, the old rule of
   forgetting, planted again, still fails 3 of seeds 0 to 600.

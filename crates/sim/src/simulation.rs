@@ -27,6 +27,7 @@ const CALLS_AFTER_HEALING: usize = 12;
 const RESENDS_AFTER_HEALING: usize = 20;
 /// Covers the last call, the closing of its attempt, and the word of that going round.
 const PAUSE: Duration = ms(15_000);
+const LEAP_MIN: Duration = ms(1_000);
 const AUDITORS: usize = 200;
 
 /// What a seed that passed did.
@@ -203,7 +204,8 @@ impl Simulation {
         self.clients.keys.least_timeout = ms(2_000);
         let may_be_full = self.plan.letters_max < Settings::LETTERS_MAX;
         let turned_away = |world: &World| world.coverage().times(Counter::LettersTurnedAway);
-        for _ in 0..CALLS_AFTER_HEALING {
+        let mut calls_taken = 0;
+        while calls_taken < CALLS_AFTER_HEALING {
             if self.has_deliveries_under_way() {
                 self.await_calm();
             }
@@ -214,7 +216,15 @@ impl Simulation {
                 await_service(&mut self.world, |_, _| {});
                 self.call();
             }
+            let (began, began_by_cluster) = (self.world.now(), self.world.cluster_time());
             self.await_answers(0);
+            // A leap is the last of a fault of wall clocks, and makes a request in flight seem too
+            // old to vote on. Such a call does not count, and another is made.
+            if self.world.cluster_time() > began_by_cluster + (self.world.now() - began) + LEAP_MIN
+            {
+                continue;
+            }
+            calls_taken += 1;
             let exchange = self.clients.record().exchanges.last().expect("a call was made");
             let is_conclusive = matches!(exchange.reply, Reply::Http { status: ..429, .. });
             let is_excused = may_be_full

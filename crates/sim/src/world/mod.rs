@@ -23,7 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopwire_controller::{Answer, Footprint, Request, Status, Ticket};
 use hopwire_directory::{Catalog, Command};
-use hopwire_model::{ControllerId, Digest, NodeId, SavedLog, Topology};
+use hopwire_model::{ControllerId, Digest, NodeId, SavedLog, Time, Topology};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -201,6 +201,15 @@ impl World {
     pub fn status(&self, node: NodeId) -> Option<Status> {
         let now = self.machine(node).clocks.monotonic(self.now);
         Some(self.process(node)?.replica.status(now))
+    }
+
+    /// The latest cluster time that any node would tell now.
+    pub fn cluster_time(&self) -> Time {
+        let told = |node| {
+            let now = self.machine(node).clocks.monotonic(self.now);
+            self.process(node)?.replica.time_if_current(now)
+        };
+        self.topology().nodes().filter_map(told).max().unwrap_or_default()
     }
 
     pub fn footprint(&self, node: NodeId) -> Option<Footprint> {
