@@ -15,7 +15,7 @@ const LIMITED: [&str; 6] = [
     "warm objects",
 ];
 /// These also wait for as long as a controller is away, up to a limit.
-const LIMITED_DURING_A_FAULT: [&str; 2] = ["letters in lines", "backlogged adds"];
+const LIMITED_DURING_A_FAULT: [&str; 3] = ["letters in lines", "letters tried", "backlogged adds"];
 /// Letters that cannot be delivered are tried all the time, so no table is quite at rest.
 const ENTRIES_PER_DELIVERY: usize = 2;
 /// In entries of the log.
