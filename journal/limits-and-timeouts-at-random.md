@@ -105,10 +105,14 @@ Each was read in its trace before anything was changed.
   calls. The call then seemed older than receipts are kept for, and was rightly aborted, though as
   `contended`. A call that meets a leap is now replaced by another.
 - Tables seemed to grow when undeliverable letters were being tried, or when a replica that could not
-  answer its leader had been left with its last entries. With the allowance for these, the old rule of
+  answer its leader had been left with its last entries. Tables with an entry for each waiting letter
+  do grow, within the room for letters. With the allowance for these, the old rule of
   forgetting, planted again, still fails 3 of seeds 0 to 600.
 
-## Cost
+## The last run, and the cost
+At `d6ad716`, seeds 14,000 to 18,000 were clean: 545,000 transactions in 56 simulated hours, with 3,900
+keys used again. Of the 14,000 seeds run on the way there, the failures are all told above.
+
 Seeds 0 to 300 took 58 s of CPU before and 72 s after, run side by side on a busy machine.
 
 ## What it does not reach
