@@ -28,8 +28,8 @@ route to mean a receipt, which was true until `7efb4c5` hid the route from membe
 - Cargo goes by files' times, so a source put back from a backup would not have been compiled. `deploy` now makes it forget the last build.
 - Rust had none of the traps. Its references could not be put in a set at all, and now can.
 
-`includes` and `indexOf` were suspected, and were right all along. Arithmetic on small untyped constants still wraps at
-32 bits, as the language defines. The guide says so.
+`includes` and `indexOf` were suspected, and were right all along. We left arithmetic on small untyped constants
+to wrap at 32 bits. It now fails to build, since [a second review](a-second-hostile-review.md#members-exports-and-programs), which found more traps.
 
 ## What failed
 Address zero had a cost that we did not foresee. The compiler checks that a global, or a field with no initializer, is not

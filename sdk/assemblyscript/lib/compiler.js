@@ -5,6 +5,7 @@
 
 import { BinaryOp, Compiler, Resolver, Type, TypeRef } from "assemblyscript";
 import asc from "assemblyscript/asc";
+import { complain, findTargetsOnce, isDecimal, isProgram, refuseConstantsThatWrap } from "./expressions.js";
 
 /** A string's size in bytes is the word before it. */
 const SIZE_OFFSET = 4;
@@ -14,6 +15,9 @@ export function correctCompiler() {
   allowNullIds();
   keepLargeLiteralsSigned();
   makeEmptyStringsFalse();
+  refuseConditionsThatAlwaysHold();
+  findTargetsOnce();
+  refuseConstantsThatWrap();
 }
 
 function correctLibrary() {
@@ -54,7 +58,7 @@ function keepLargeLiteralsSigned() {
   const { determineIntegerLiteralType } = Resolver.prototype;
   Resolver.prototype.determineIntegerLiteralType = function (literal, isNegated, wanted) {
     const type = determineIntegerLiteralType.call(this, literal, isNegated, wanted);
-    const isAmount = isProgram(literal) && /^[\d_]+$/.test(literal.range.toString());
+    const isAmount = isProgram(literal) && isDecimal(literal);
     return isAmount && type === Type.u32 && !wanted.equals(Type.u32) ? Type.i64 : type;
   };
 }
@@ -77,6 +81,16 @@ function makeEmptyStringsFalse() {
   };
 }
 
-function isProgram(node) {
-  return !node.range.source.isLibrary;
+/** A tally is true whatever its value, and so is a function that was not called. */
+function refuseConditionsThatAlwaysHold() {
+  const { makeIsTrueish } = Compiler.prototype;
+  Compiler.prototype.makeIsTrueish = function (value, type, node) {
+    if (isProgram(node) && !type.isNullableReference) {
+      if (type.signatureReference) complain(this, node, "a function is always true; call it");
+      if (type.classReference?.internalName === "~lib/hopwire/tally/Tally") {
+        complain(this, node, "a tally is always true; test its `value`");
+      }
+    }
+    return makeIsTrueish.call(this, value, type, node);
+  };
 }

@@ -6,6 +6,7 @@ const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string:
 const ZEROS = { bool: "false", i32: "0", i64: "0", string: '""' };
 const BITS = { i32: 32, i64: 64 };
 const SENDERS = ["owner", "members"];
+const DECORATORS = ["message", "create", "owner", "inline", "lazy", "unsafe", "operator"];
 const RESERVED_MESSAGES = ["history", "owner", "requests"];
 
 /** A mistake in the program, with the place where it is. */
@@ -52,12 +53,23 @@ function readKind(node, scope) {
   if (constructor) {
     throw new SourceError(constructor, "an @object has no constructor; use a @create message");
   }
+  node.members.forEach(checkDecorators);
   const isField = (m) => m.kind === NodeKind.FieldDeclaration && !m.is(CommonFlags.Static);
   const isMessage = (m) => hasDecorator(m, "message") || hasDecorator(m, "create");
   const fields = node.members.filter(isField).map((member) => readField(member, scope));
   const messages = node.members.filter(isMessage).map((member) => readMessage(member, scope));
   const owner = readOwner(node, fields, messages);
   return { node, name: scope.kinds.get(node.name.text), fields, messages, owner };
+}
+
+/** They say who may see and send, so none is passed over in silence. */
+function checkDecorators(member) {
+  const names = (member.decorators ?? []).map(({ name }) => name.text ?? name.expression.text);
+  const unknown = names.find((name) => !DECORATORS.includes(name));
+  if (unknown) throw new SourceError(member, `@${unknown} means nothing here; use @message, @create or @owner`);
+  if (names.filter((name) => ["message", "create"].includes(name)).length > 1) {
+    throw new SourceError(member, "a method has only one @message or @create");
+  }
 }
 
 function readOwner(node, fields, messages) {

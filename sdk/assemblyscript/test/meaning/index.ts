@@ -37,6 +37,18 @@ const NOBODY = new Ref<Box>();
     send(Ref.to(this)).set();
   }
 
+  @message payLast(boxes: Ref<Box>[]): i32 {
+    boxes.pop().get().floor += 1;
+    boxes.pop().get().floor++;
+    --boxes.pop().get().floor;
+    return boxes.length;
+  }
+
+  @message addInTurn(numbers: i64[]): i64[] {
+    for (let place = 0; place < 2; ) numbers[place++] += 10;
+    return numbers;
+  }
+
   @message negateInCode(): i64 {
     return -OVERDRAFT;
   }
