@@ -24,9 +24,10 @@ A trade may now name 32 custodians and 32 books, far more than any workload does
   skipped, and the limit on objects bounds the others.
 - **`buy`** added to the buyer's position after the levies, which could overflow. The levies now come last.
 - **A full escrow of the sender's own,** named after the rival's, refuses any offer for free. But code, message and hops are the same
-  whichever was full. That was luck, and a test now holds it.
+  whichever was full. That was luck, and a test now holds it. `attempts` was not the same, and gave the exact room
+  away again: see [a second review](a-second-hostile-review.md#members-exports-and-programs).
 - **Traps and limits** give the program's line, which would show any branch on a secret. We found none left that a member can reach after one in Tallyhall.
-- **Time and `attempts`** differ between a run that would commit and one that is refused. A member that makes its own requests abort may get a
+- **Time and `attempts`** also differ between a run that would commit and one that is refused. A member that makes its own requests abort may get a
   noisy answer that way. This was reasoned and not tried, and it is not closed. The threat model lists it.
 
 ## How it got past the checks

@@ -294,7 +294,11 @@ const BULK_MAX = 500;
   }
 
   receive(amount: i64): void {
-    if (!this.balance.tryAdd(amount, 0, this.cap)) refuse("escrow_full", "this exceeds its cap");
+    if (!this.tryReceive(amount)) refuse("escrow_full", "this exceeds its cap");
+  }
+
+  tryReceive(amount: i64): bool {
+    return this.balance.tryAdd(amount, 0, this.cap);
   }
 }
 
@@ -472,9 +476,16 @@ function findGuarantors(escrows: Ref<Escrow>[]): Escrow[] {
  * It must come last. Otherwise a sender who arranged to be refused after it could find another's
  * escrow balance by halving, from which of two refusals it gets. For the same reason its own
  * refusal does not say which escrow is full: the sender could put a full one of its own last.
+ *
+ * Nor does it stop at a full one. The sender could keep changing one of its own that comes next,
+ * and see from `attempts` whether the run had got that far.
  */
 function payGuarantors(guarantors: Escrow[], levy: i64): void {
-  for (let i = 0; i < guarantors.length; i++) guarantors[i].receive(levy);
+  let allFit = true;
+  for (let i = 0; i < guarantors.length; i++) {
+    if (!guarantors[i].tryReceive(levy)) allFit = false;
+  }
+  if (!allFit) refuse("escrow_full", "this exceeds its cap");
 }
 
 function tradeValue(quantity: i64, price: i64): i64 {

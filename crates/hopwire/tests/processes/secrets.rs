@@ -3,7 +3,7 @@
 use hopwire_client::{Client, Outcome};
 use serde_json::{Value, json};
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, committed};
 use crate::members::client_for;
 
 const ACCOUNT: &str = "account:0@m";
@@ -61,6 +61,41 @@ async fn a_firm_cannot_arrange_to_be_refused_because_a_levy_fitted_a_rivals_escr
         told(member.send(ACCOUNT, "offer", &terms).await)
     };
     assert_eq!(ask(2_i64).await, ask(CAP + 1).await);
+}
+
+/// A refusal is run again if an answer that it was given has changed. So `attempts` would tell
+/// whether the escrow after the rival's had been asked.
+#[tokio::test]
+async fn a_firm_cannot_tell_from_attempts_whether_a_levy_fitted_a_rivals_escrow() {
+    let cluster = TestCluster::start().await;
+    let member = scene(&cluster).await;
+    let (tide, tiny) = ("escrow:tide@m", "escrow:tiny@m");
+    cluster.commit(tide, "open", json!({"cap": 2 * CAP, "firm": "m"})).await;
+    cluster.commit(tiny, "open", json!({"cap": 1, "firm": "m"})).await;
+    let fill = json!({"escrow": tide, "amount": 2 * CAP});
+    let empty = json!({"to": ACCOUNT, "amount": 2 * CAP});
+    let fill_and_empty = async {
+        loop {
+            committed(member.send(ACCOUNT, "deposit", &fill).await);
+            committed(member.send(tide, "release", &empty).await);
+        }
+    };
+    let is_ever_run_again = async |levy: i64| {
+        let terms = json!({"order": "order:o@m", "quantity": 1, "price": 10 * levy,
+                           "broker": ACCOUNT, "escrows": [RIVALS_ESCROW, tide, tiny]});
+        for _ in 0..500 {
+            match member.send(ACCOUNT, "offer", &terms).await {
+                Outcome::Refused(refusal) if refusal.attempts > 1 => return true,
+                outcome => assert_eq!(outcome.code(), Some("escrow_full")),
+            }
+        }
+        false
+    };
+    let ask = async { [is_ever_run_again(CAP).await, is_ever_run_again(CAP + 1).await] };
+    tokio::select! {
+        told = ask => assert_eq!(told, [true, true]),
+        _ = fill_and_empty => {}
+    }
 }
 
 /// How much fuel it takes to read an account tells of the size of its credit limit.
