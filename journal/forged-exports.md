@@ -51,8 +51,10 @@ Now a test changes each of the 26 columns with DuckDB. Another flips a bit in a 
 either table, makes the checksum good, and demands another digest or none. It was run once on every byte,
 which took 108 s, and runs on every 23rd.
 
-## What is left
-- A kept digest cannot vouch for transactions after its cut, and a forger can add valid ones. We thought of refusing
-  such an export, but holding a new export against an old digest is what digests are for. The audit says how many there are.
-- The bit flips showed that the Parquet library panics at some malformed pages. A release build then aborts.
-  That refuses the export, but says nothing useful.
+## What we first left open
+Both were closed in [a second review](a-second-hostile-review.md#members-exports-and-programs).
+- A kept digest cannot vouch for transactions after its cut, and a forger can add valid ones. We only counted them,
+  since holding a new export against an old digest is what digests are for. But a script sees the exit code, so
+  such an export is now refused unless `--allow-later` is given.
+- The bit flips showed that the Parquet library panics at some malformed pages. A release build then aborted,
+  which refused the export but said nothing useful. It now names the file.

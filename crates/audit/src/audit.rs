@@ -28,6 +28,8 @@ pub struct Audit {
     pub from: HistoryId,
     pub sums: Vec<Sum>,
     pub against: Option<KeptDigest>,
+    /// Whether an export may hold transactions that the kept digest cannot vouch for.
+    pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
     /// Where it keeps its place, and goes on from if it has been there before.
@@ -89,6 +91,9 @@ impl Audit {
         let covered = self.covered_by_kept_digest(&progress);
         let Progress { digest, entries, replayed, totals, reuses, mut findings, .. } = progress;
         source.check_the_rest()?.into_iter().for_each(|finding| note(&mut findings, finding));
+        if let Some(kept) = self.against.as_ref().filter(|_| !self.allows_later) {
+            findings.extend(source.first_shown_after(kept.at)?.map(unvouched));
+        }
         if digest.at == end {
             findings.extend(self.sums.iter().zip(&totals).filter_map(|(sum, at)| sum.check(at)));
         }
@@ -230,6 +235,12 @@ impl Audit {
             .collect();
         Ok(Examined { fingerprint: Fingerprint::of(transaction), findings, changes })
     }
+}
+
+fn unvouched(first: HistoryId) -> Finding {
+    let detail = "this is after the kept digest's cut, so anyone could have added it; use a digest \
+                  at the export's own cut, or give --allow-later to check only the past";
+    Check::Digest.failed(detail).in_transaction(first)
 }
 
 /// A cluster is known again by its last transaction. An export has to be read again.

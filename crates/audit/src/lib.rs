@@ -33,7 +33,7 @@ pub use audit::{Audit, Report};
 pub use cluster::Cluster;
 pub use digest::{ClusterDigest, KeptDigest};
 pub use error::{Error, Result};
-pub use export::{Export, Exported, Exporter};
+pub use export::{Export, Exported, Exporter, file_being_decoded};
 pub use finding::{Check, Finding};
 pub use keys::{Reuse, Reuses};
 pub use programs::Programs;

@@ -33,6 +33,11 @@ pub trait Source: Send {
         Ok(Vec::new())
     }
 
+    /// The first transaction after `cut` that a query of its files would show, even beyond its end.
+    fn first_shown_after(&self, _cut: HistoryId) -> Result<Option<HistoryId>> {
+        Ok(None)
+    }
+
     /// How long it says that receipts are kept. That is not in the record, so an export cannot.
     fn receipt_retention(&self) -> Option<Duration> {
         None

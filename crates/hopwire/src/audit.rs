@@ -29,6 +29,10 @@ pub struct Args {
     /// Hold the record against a digest that you kept: its file, or its one line
     #[arg(long, value_name = "DIGEST")]
     against: Option<String>,
+    /// Accept an export that goes on after that digest's cut. Nothing then vouches for its later
+    /// rows, nor for --sum
+    #[arg(long, requires = "against")]
+    allow_later: bool,
     /// How long receipts were kept. A key that was used again sooner is a finding [default: what
     /// the cluster says; 24h for an export]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
@@ -79,6 +83,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         from: args.from.unwrap_or_default(),
         sums: sums.collect::<Result<_, _>>()?,
         against,
+        allows_later: args.allow_later,
         receipt_retention: (args.retention.or(source.receipt_retention()))
             .unwrap_or(RECEIPT_RETENTION_DEFAULT),
         workspace: args.work.clone().unwrap_or_else(|| temporary.path().into()),

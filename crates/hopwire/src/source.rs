@@ -4,9 +4,10 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
+use std::{panic, process};
 
 use anyhow::Result;
-use hopwire_audit::{Cluster, Export, Headway, Source};
+use hopwire_audit::{Cluster, Export, Headway, Source, file_being_decoded};
 use hopwire_bench::Progress;
 use hopwire_model::HistoryId;
 
@@ -38,10 +39,24 @@ impl Reading {
         }
         let replica = self.replica.as_ref().map(|letter| letter.as_bytes()[0] - b'a');
         Ok(match &self.export {
-            Some(dir) => Box::new(Export::open(dir, self.to)?),
+            Some(dir) => {
+                refuse_files_that_cause_panics();
+                Box::new(Export::open(dir, self.to)?)
+            }
             None => Box::new(Cluster::open(&self.connection.client()?, self.to, replica)?),
         })
     }
+}
+
+/// A release build aborts at a panic, so this is the only chance to say what was wrong.
+fn refuse_files_that_cause_panics() {
+    let usual = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        let Some(path) = file_being_decoded() else { return usual(panic) };
+        let reason = panic.payload_as_str().unwrap_or_default();
+        eprintln!("error: {}: it is malformed ({reason})", path.display());
+        process::exit(1);
+    }));
 }
 
 /// Shows progress, and breaks off at a window's end when the user interrupts.

@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 
 use hopwire_model::Digest;
 
-pub use self::read::Export;
+pub use self::read::{Export, file_being_decoded};
 use self::rows::{ENTRIES, TRANSACTIONS};
 use self::table::Table;
 pub use self::write::{Exported, Exporter};

@@ -1,5 +1,6 @@
 //! An export as a source. Nothing in it is believed, the manifest included.
 
+use std::cell::RefCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -14,6 +15,10 @@ use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
 use crate::source::{Reading, decode_item};
 use crate::{Check, Error, Finding, Programs, Result, Source, Window};
+
+thread_local! {
+    static DECODING: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
+}
 
 pub struct Export {
     dir: PathBuf,
@@ -84,8 +89,7 @@ impl Export {
                 item => (item, None),
             }
         };
-        let encoded =
-            table.decode_column(file, table.columns.len() - 1).at(&self.dir.join(&path))?;
+        let encoded = decode_column(table, &self.dir.join(&path), &file, table.columns.len() - 1)?;
         Ok(encoded.into_par_iter().enumerate().map(read).collect())
     }
 
@@ -159,6 +163,29 @@ impl Source for Export {
         }
         Ok(findings)
     }
+
+    fn first_shown_after(&self, cut: HistoryId) -> Result<Option<HistoryId>> {
+        for number in self.part_after(cut)..self.manifest.parts.len() {
+            let mut ids = self.read_part(number)?.transactions.into_iter().map(|found| found.id);
+            if let Some(later) = ids.find(|&id| id > cut) {
+                return Ok(Some(later));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The export's file that this thread is decoding. The Parquet library panics at some that are
+/// malformed, and where a panic aborts, only its hook can say which file it was.
+pub fn file_being_decoded() -> Option<PathBuf> {
+    DECODING.with_borrow(Clone::clone)
+}
+
+fn decode_column(table: &Table, path: &Path, file: &Bytes, column: usize) -> Result<Vec<Cell>> {
+    DECODING.set(Some(path.into()));
+    let cells = table.decode_column(file.clone(), column);
+    DECODING.set(None);
+    cells.map_err(|error| format!("it is malformed ({error})")).at(path)
 }
 
 fn item_in(cell: &Cell) -> Option<Item> {
@@ -173,7 +200,7 @@ fn altered(path: &Path, how: &str) -> Finding {
 fn differences(table: &Table, number: usize, file: &Bytes, rows: &[Row]) -> Vec<Finding> {
     let path = part_path(table, number);
     let first_altered = |(column, (name, _))| {
-        let found = table.decode_column(file.clone(), column).ok()?;
+        let found = decode_column(table, &path, file, column).ok()?;
         let index = found.iter().zip(rows).position(|(found, row)| *found != row[column])?;
         let how = format!("shows in `{name}` of row {} what was not recorded", index + 1);
         Some(altered(&path, &how).at_item(&rows[index].last().and_then(item_in)?))

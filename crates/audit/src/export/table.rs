@@ -12,6 +12,11 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
+/// Of one column, and beyond what any part holds. A few bytes of Parquet can stand for billions of
+/// rows, or for one long value over and over.
+const ROWS_MAX: usize = 2 << 20;
+const BYTES_MAX: usize = 1 << 30;
+
 pub struct Table {
     pub name: &'static str,
     pub columns: &'static [(&'static str, Sort)],
@@ -111,8 +116,8 @@ impl Table {
             || ParquetError::General(format!("it lacks the column `{name}` of an export"));
         let place = place.ok_or_else(missing)?;
         match sort.is_integer() {
-            true => column::<Int64Type>(&file, place, Cell::Integer),
-            false => column::<ByteArrayType>(&file, place, |value| {
+            true => column::<Int64Type>(&file, place, |_| 0, Cell::Integer),
+            false => column::<ByteArrayType>(&file, place, ByteArray::len, |value| {
                 Cell::Bytes(value.data().to_vec().into())
             }),
         }
@@ -122,14 +127,23 @@ impl Table {
 fn column<T: DataType>(
     file: &impl FileReader,
     index: usize,
+    bytes: impl Fn(&T::T) -> usize,
     cell: impl Fn(T::T) -> Cell,
 ) -> Result<Vec<Cell>> {
     const BATCH_ROWS: usize = 8192;
+    let too_large = || ParquetError::General("it holds more than any part does".into());
     let (mut present, mut values) = (Vec::new(), Vec::new());
     for group in 0..file.num_row_groups() {
         let reader = file.get_row_group(group)?.get_column_reader(index)?;
         let mut reader = get_typed_column_reader::<T>(reader);
-        while reader.read_records(BATCH_ROWS, Some(&mut present), None, &mut values)?.0 > 0 {}
+        while reader.read_records(BATCH_ROWS, Some(&mut present), None, &mut values)?.0 > 0 {
+            if present.len().max(values.len()) > ROWS_MAX {
+                return Err(too_large());
+            }
+        }
+    }
+    if values.iter().map(bytes).sum::<usize>() > BYTES_MAX {
+        return Err(too_large());
     }
     let mut values = values.into_iter().map(cell);
     if present.is_empty() {

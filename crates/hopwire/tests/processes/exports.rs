@@ -183,6 +183,37 @@ async fn no_byte_of_an_export_can_change_and_leave_its_digest_as_it_was() {
     assert_eq!(digest_of(&dir).unwrap(), original.kept);
 }
 
+fn expect_refusal_of_malformed(original: &Original, dir: &Path, file: &str) {
+    original.audit(dir, &[]).expect_code(1).expect_text(file).expect_text("malformed");
+}
+
+#[tokio::test]
+async fn a_file_that_would_crash_the_auditor_or_take_its_memory_is_refused_by_name() {
+    let original = Original::make().await;
+    // A few kilobytes each: very many rows, and one long value many times.
+    let bombs = [
+        "null::blob as encoded from range(5e6::int)",
+        "repeat('x', 1e6::int)::blob as encoded from range(1200)",
+    ];
+    for (number, rows) in bombs.iter().enumerate() {
+        let dir = original.copy(&format!("bomb-{number}"));
+        let options = "compression snappy, string_dictionary_page_size_limit 10000000";
+        let query = format!("copy (select {rows}) to '{ENTRIES}' ({options})");
+        tamper(&dir, ENTRIES, |_| drop(duckdb(&dir, &query)));
+        expect_refusal_of_malformed(&original, &dir, ENTRIES);
+    }
+
+    let (dir, sound) = (original.copy("panic"), fs::read(original.dir.join(ENTRIES)).unwrap());
+    let panics = |place: &usize| {
+        let mut forged = sound.clone();
+        forged[*place] ^= 0x7e;
+        tamper(&dir, ENTRIES, |path| fs::write(path, forged).unwrap());
+        catch_unwind(|| drop(digest_of(&dir))).is_err()
+    };
+    (0..sound.len()).find(panics).expect("the Parquet library no longer panics");
+    expect_refusal_of_malformed(&original, &dir, ENTRIES);
+}
+
 #[tokio::test]
 async fn an_export_with_anything_added_is_refused() {
     let original = Original::make().await;
@@ -241,8 +272,41 @@ async fn a_version_that_runs_after_a_kept_digest_cannot_rename_what_came_before(
     let shown = "select object, fields from 'entries/*.parquet'";
     assert_eq!(duckdb(&dir, shown), duckdb(&original.dir, shown));
     original.audit(&dir, &[]).expect_code(6).expect_text("disagree on which is account.balance");
-    let mut without_sum = hopwire(["audit", "--against", &original.kept, "--export"]);
-    run(without_sum.arg(&dir)).expect_code(0).expect_text("NOT vouch for the 1 transactions");
+    let mut without_sum = hopwire(["audit", "--allow-later", "--against", &original.kept]);
+    let ran = run(without_sum.arg("--export").arg(&dir));
+    ran.expect_code(0).expect_text("NOT vouch for the 1 transactions");
+}
+
+#[tokio::test]
+async fn an_export_with_transactions_after_a_kept_digest_is_refused() {
+    let original = Original::make().await;
+    let mut books = Books::load(&original.dir);
+    let kept_cut = books.cut.to_string();
+    books.cut.time = books.cut.time.next();
+    let idle = original.scratch.path().join("idle");
+    books.export(&idle);
+    original.audit(&idle, &[]).expect_code(0);
+
+    // Alice's account is opened again, under another name.
+    let (mut minted, mallory) = (books.transactions[0].clone(), "account:mallory");
+    let record = &mut minted.records[0];
+    record.call.object = mallory.parse().unwrap();
+    record.appended = [record.call.object.clone()].into_iter().collect();
+    (minted.id, minted.entries[0].1.history_id) = (books.cut, books.cut);
+    minted.entries[0].0 = record.call.object.clone();
+    books.transactions.push(minted);
+    books.rechain();
+    let dir = original.scratch.path().join("extended");
+    books.export(&dir);
+    let shown = format!("select count(*) from 'entries/*.parquet' where object = '{mallory}'");
+    assert_eq!(duckdb(&dir, &shown), json!([[1]]));
+
+    let work = original.scratch.path().join("work");
+    let nightly = ["--work", work.to_str().unwrap()];
+    for flags in [&[][..], &["--to", &kept_cut], &nightly, &nightly] {
+        original.audit(&dir, flags).expect_code(6).expect_text("after the kept digest's cut");
+    }
+    original.audit(&dir, &["--allow-later"]).expect_code(0).expect_text("account.balance = 200");
 }
 
 #[tokio::test]
