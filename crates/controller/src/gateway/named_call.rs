@@ -9,10 +9,13 @@ use std::ops::Deref;
 use bytes::Bytes;
 use compact_str::CompactString;
 use hopwire_directory::{Catalog, Program};
-use hopwire_model::schema::{ArgumentError, Message, Senders};
+use hopwire_model::schema::{ArgumentError, Field, Message, Senders};
 use hopwire_model::{Call, Caller, Digest, ObjectId, Record, RequestKey, Role, letter};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
+
+/// The replica parses this much in less time than it runs a payment.
+const SHORT_JSON_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Debug)]
 pub struct NamedCall {
@@ -21,6 +24,8 @@ pub struct NamedCall {
     json: Option<Bytes>,
     /// The version that `call` was last encoded for, and how that went.
     encoded: Option<(Digest, Result<(), Misfit>)>,
+    /// A long call's arguments under each list of parameters that earlier versions have had.
+    as_resend: Vec<(Vec<Field>, Option<Bytes>)>,
 }
 
 /// Why the program in force cannot take a call.
@@ -55,19 +60,35 @@ impl NamedCall {
         key: RequestKey,
     ) -> Self {
         let call = Call { object, message: message.into(), arguments: Bytes::new(), caller, key };
-        Self { call, json: Some(json.into()), encoded: None }
+        Self { call, json: Some(json.into()), encoded: None, as_resend: Vec::new() }
     }
 
     pub fn delivery(letter: &ObjectId) -> Self {
-        Self { call: letter::delivery(letter), json: None, encoded: None }
+        Self { call: letter::delivery(letter), json: None, encoded: None, as_resend: Vec::new() }
     }
 
     /// For whoever has parsed the JSON already, on another thread than the replica's. The replica
     /// then parses it again only if a deployment comes between.
     pub fn encode_ahead(&mut self, parsed: &Json, catalog: &Catalog) {
-        if let Some(program) = catalog.program_for(self.object.program_kind()) {
-            drop(self.encode_for(program, parsed));
+        let Some(program) = catalog.program_for(self.object.program_kind()) else { return };
+        drop(self.encode_for(program, parsed));
+        if self.json.as_ref().is_none_or(|json| json.len() <= SHORT_JSON_BYTES) {
+            return;
         }
+        for hash in catalog.versions().filter(|&hash| hash != program.hash) {
+            let kind = catalog.program(hash).and_then(|old| old.schema.kind(self.object.kind()));
+            if let Some(message) = kind.and_then(|kind| kind.message(&self.message))
+                && self.encoded_as(message).is_none()
+            {
+                let arguments = message.encode_arguments(parsed).ok();
+                self.as_resend.push((message.parameters.clone(), arguments));
+            }
+        }
+    }
+
+    fn encoded_as(&self, message: &Message) -> Option<Option<Bytes>> {
+        let found = self.as_resend.iter().find(|(parameters, _)| *parameters == message.parameters);
+        found.map(|(_, arguments)| arguments.clone())
     }
 
     /// Encodes the arguments for the version in force, and returns its hash.
@@ -118,7 +139,10 @@ impl NamedCall {
         let arguments = match &self.json {
             Some(json) if !is_encoded_for_it => {
                 let message = self.declared_by(catalog.program(settled.program)?).ok();
-                message.and_then(|message| message.encode_arguments(&parse(json).ok()?).ok())
+                message.and_then(|message| {
+                    let encode = || message.encode_arguments(&parse(json).ok()?).ok();
+                    self.encoded_as(message).unwrap_or_else(encode)
+                })
             }
             _ => Some(self.arguments.clone()),
         };
