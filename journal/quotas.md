@@ -40,10 +40,10 @@ are one party. A client that does not read is also not read from.
 one after another. A hundred that began at once took 739 MB before any was answered. Now a stream counts from
 when it opens, and each connection is read 16 KB at a time.
 
-**Left:** the thread that serves clients is shared by connection, and not by firm. With 4,000 connections that each
+**That still shared the thread by connection, and not by firm.** With 4,000 connections that each
 had 600 requests waiting, a node stayed at 192 MB, but another caller waited 9 s for its answer (a debug build,
-on a busy machine). Clients then go to another node, and a lower quota of connections should help. And a resend
-under an older version of its program is parsed on the replica's thread, outside any ration.
+on a busy machine). And a resend under an older version of its program was parsed on the replica's thread,
+outside any ration. Both were closed in [a second review](a-second-hostile-review.md#members-exports-and-programs).
 
 ## The answer
 

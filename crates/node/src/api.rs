@@ -13,6 +13,7 @@ mod places;
 mod privacy;
 mod problem;
 mod quotas;
+mod ration;
 mod read;
 mod routes;
 mod scan;

@@ -152,6 +152,63 @@ async fn idle_connections_leave_a_node_enough_files() {
     assert!(open < FILES - 100, "{open} files are open");
 }
 
+/// Measured by how much of the flood is answered meanwhile, which no machine's speed decides.
+async fn check_many_busy_connections(cluster: &TestCluster, token: &str) {
+    const CONNECTIONS: usize = 300;
+    const REQUESTS: usize = 600;
+    let mut flood: Vec<_> = (0..CONNECTIONS).map(|_| Raw::connect(cluster, NODE)).collect();
+    let mut rival = Raw::connect(cluster, NODE);
+    let ask = raw::request("GET /healthz", &cluster.token_for("acme").await, "");
+    for client in &mut flood {
+        client.write(raw::request("GET /healthz", token, ""));
+        client.read();
+    }
+    let requests = "GET /healthz HTTP/1.1\r\n\r\n".repeat(REQUESTS);
+    cluster.pause(NODE).unwrap();
+    flood.iter_mut().for_each(|client| client.write_what_fits(requests.as_bytes()));
+    // Each of these needs a turn of its own, as the steps of a transaction do.
+    rival.write(ask.repeat(200));
+    cluster.resume(NODE).unwrap();
+    (0..200).for_each(|_| assert_eq!(rival.read().status, 200));
+    cluster.pause(NODE).unwrap();
+    let answered: usize = flood.iter_mut().map(Raw::count_answers_so_far).sum();
+    cluster.resume(NODE).unwrap();
+    assert!(answered < CONNECTIONS * REQUESTS / 6, "{answered} were answered first");
+}
+
+#[tokio::test]
+async fn many_connections_get_a_member_or_strangers_no_more_turns_than_one() {
+    let cluster = TestCluster::start_small().await;
+    check_many_busy_connections(&cluster, &cluster.token_for("mallory").await).await;
+    check_many_busy_connections(&cluster, "none").await;
+}
+
+#[tokio::test]
+async fn long_resends_under_an_older_version_cost_the_replicas_thread_little() {
+    let cluster = TestCluster::start_small().await;
+    let mallory = cluster.client_of(NODE).with_token(&cluster.token_for("mallory").await).unwrap();
+    let sweep = async |accounts: Vec<Value>| {
+        mallory.send_once("account:a", "sweep", &json!({"accounts": accounts}), "key").await
+    };
+    assert!(sweep(Vec::new()).await.is_settled());
+    let empty_section = b"\0\x02\x01x";
+    let next = [hopwire_local::TALLYHALL, empty_section].concat();
+    cluster.client_of(NODE).deploy(next).await.unwrap();
+
+    let pid = cluster.manifest().node(NODE).unwrap().pid;
+    let ticks = |of: String| -> u64 {
+        let stat = fs::read_to_string(format!("/proc/{of}/stat")).unwrap();
+        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+    };
+    let spent = || (ticks(format!("{pid}/task/{pid}")), ticks(pid.to_string()));
+    let before = spent();
+    for _ in 0..60 {
+        assert_eq!(sweep(vec![json!({"a": 0}); 28_000]).await.code(), Some("key_reused"));
+    }
+    let (by_replica, in_all) = (spent().0 - before.0, spent().1 - before.1);
+    assert!(by_replica < in_all / 3, "{by_replica} of {in_all} ticks");
+}
+
 /// One member keeps many of these open at every replica, while another sends light ones.
 async fn check_heavy_sends(cluster: TestCluster, message: &'static str, arguments: Value) {
     let (mallory, acme) = (cluster.token_for("mallory").await, cluster.token_for("acme").await);

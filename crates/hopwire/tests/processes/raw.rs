@@ -49,6 +49,13 @@ impl Raw {
         }
     }
 
+    /// The HTTP/1.1 answers that have arrived and not been read.
+    pub fn count_answers_so_far(&mut self) -> usize {
+        self.0.get_ref().set_nonblocking(true).unwrap();
+        let lines = (&mut self.0).lines().map_while(Result::ok);
+        lines.filter(|line| line.contains("HTTP/1.1 ")).count()
+    }
+
     /// Returns once the node has hung up, or has sent this many HTTP/2 heads.
     pub fn skip_heads(&mut self, mut count: u32) {
         let mut frame = [0; 9];

@@ -9,14 +9,15 @@ mod tests;
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use hopwire_model::{Caller, Role};
 use tokio::sync::Notify;
 use tracing::warn;
 
 use super::problem::{Limit, Problem};
+use super::ration::Ration;
 use super::unsent::{Exchange, Unsent};
 
 /// The part of all connections that is for strangers, and the part for those that have been told
@@ -31,6 +32,8 @@ const UNSENT_BYTES_MAX: usize = 128 << 20;
 pub struct Crowd {
     rooms: Mutex<Rooms>,
     unsent_bytes: Arc<AtomicUsize>,
+    /// Strangers are one party here, since addresses are cheap.
+    strangers_ration: Arc<Ration>,
 }
 
 #[derive(Default)]
@@ -38,6 +41,8 @@ struct Rooms {
     arrivals: u64,
     strangers: Room<IpAddr>,
     callers: Room<(Role, String)>,
+    /// Entries stay: there are no more of them than tokens.
+    rations: HashMap<(Role, String), Arc<Ration>>,
 }
 
 struct Room<Party> {
@@ -61,7 +66,8 @@ pub struct Visit {
     number: u64,
     address: SocketAddr,
     caller: Mutex<Option<(Role, String)>>,
-    is_known: AtomicBool,
+    /// Once its caller is known. An operator has none.
+    ration: OnceLock<Option<Arc<Ration>>>,
     requests: AtomicU32,
     connection: Connection,
 }
@@ -77,8 +83,8 @@ impl Crowd {
         rooms.arrivals += 1;
         let number = rooms.arrivals;
         rooms.strangers.enter(source(address), number, connection.clone());
-        let (caller, is_known, requests) = Default::default();
-        Visit { crowd: self.clone(), number, address, caller, is_known, requests, connection }
+        let (caller, ration, requests) = Default::default();
+        Visit { crowd: self.clone(), number, address, caller, ration, requests, connection }
     }
 
     pub fn has_many_strangers(&self) -> bool {
@@ -118,7 +124,7 @@ impl Visit {
 
     /// The connection counts against the first caller that it carries, and that has room for it.
     pub fn recognise(&self, caller: &Caller, quota: impl FnOnce() -> u64) -> Result<(), Problem> {
-        if self.is_known.load(Relaxed) {
+        if self.is_known() {
             return Ok(());
         }
         let party = (caller.role, caller.name.to_string());
@@ -128,9 +134,18 @@ impl Visit {
         }
         rooms.strangers.leave(&source(self.address), self.number);
         rooms.callers.enter(party.clone(), self.number, self.connection.clone());
+        let ration = || rooms.rations.entry(party.clone()).or_default().clone();
+        self.ration.get_or_init(|| (caller.role != Role::Operator).then(ration));
         *lock(&self.caller) = Some(party);
-        self.is_known.store(true, Relaxed);
         Ok(())
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.ration.get().is_some()
+    }
+
+    pub fn ration(&self) -> Option<&Arc<Ration>> {
+        self.ration.get().map_or(Some(&self.crowd.strangers_ration), Option::as_ref)
     }
 
     pub fn begin_exchange(&self) -> Exchange {
@@ -145,9 +160,7 @@ impl Visit {
 
     /// For answers that the client is free to leave unread.
     pub fn count_answer(&self) {
-        if !self.is_known.load(Relaxed)
-            && self.requests.fetch_add(1, Relaxed) >= STRANGER_REQUESTS_MAX
-        {
+        if !self.is_known() && self.requests.fetch_add(1, Relaxed) >= STRANGER_REQUESTS_MAX {
             self.connection.dismiss();
         }
     }

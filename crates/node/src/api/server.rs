@@ -83,7 +83,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let (stream, is_http2) = timeout(HEADER_TIMEOUT, open(socket, tls)).await??;
     let (stream, router) =
-        (TokioIo::new(StallGuard::new(stream)), TowerToHyperService::new(router));
+        (TokioIo::new(StallGuard::new(stream, visit.clone())), TowerToHyperService::new(router));
     let served = if is_http2 {
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(visit.clone());

@@ -2,31 +2,61 @@
 //! queue every answer.
 //!
 //! A client that does not read is not listened to, and in the end loses its connection. One that
-//! writes a great deal is read a little at a time, in turn with the others.
+//! writes a great deal is read a little at a time, in turn with the others, and within its party's
+//! ration.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
 
+use super::crowd::Visit;
 use crate::tls::Stream;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const READ_BYTES_PER_TURN: usize = 16 << 10;
+/// Enough to show a token, without waiting behind other strangers.
+const OPENING_BYTES: usize = 1 << 10;
 
 pub struct StallGuard {
     stream: Stream,
     /// While a write is waiting.
     deadline: Option<Pin<Box<Sleep>>>,
     read_this_turn: usize,
+    visit: Arc<Visit>,
+    opening_left: usize,
+    /// While its party's ration is spent.
+    turn: Option<JoinHandle<()>>,
 }
 
 impl StallGuard {
-    pub fn new(stream: Stream) -> Self {
-        Self { stream, deadline: None, read_this_turn: 0 }
+    pub fn new(stream: Stream, visit: Arc<Visit>) -> Self {
+        let opening_left = OPENING_BYTES;
+        Self { stream, deadline: None, read_this_turn: 0, visit, opening_left, turn: None }
+    }
+
+    fn read_opening(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let room = self.opening_left.min(buffer.remaining());
+        let mut opening = ReadBuf::new(buffer.initialize_unfilled_to(room));
+        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut opening))?;
+        let bytes = opening.filled().len();
+        buffer.advance(bytes);
+        self.opening_left -= bytes;
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_ration(&mut self, cx: &mut Context) -> Poll<()> {
+        self.turn = self.turn.take().or_else(|| self.visit.ration()?.wait());
+        if let Some(turn) = &mut self.turn {
+            drop(ready!(Pin::new(turn).poll(cx)));
+            self.turn = None;
+        }
+        Poll::Ready(())
     }
 
     fn write<T>(
@@ -57,14 +87,20 @@ impl AsyncRead for StallGuard {
         if self.deadline.is_some() {
             return Poll::Pending;
         }
+        if self.opening_left > 0 && !self.visit.is_known() {
+            return self.read_opening(cx, buffer);
+        }
         let read_before = std::mem::take(&mut self.read_this_turn);
         if read_before >= READ_BYTES_PER_TURN {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
+        ready!(self.poll_ration(cx));
         let room = buffer.remaining();
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
-        self.read_this_turn = read_before + room - buffer.remaining();
+        let bytes = room - buffer.remaining();
+        self.read_this_turn = read_before + bytes;
+        self.visit.ration().inspect(|ration| ration.spend(bytes));
         Poll::Ready(Ok(()))
     }
 }
