@@ -84,8 +84,8 @@ impl Disk {
         self.next.entries = entries;
     }
 
-    pub fn trim_through(&mut self, index: u64) {
-        self.next.trim_below = Some(index + 1);
+    pub fn trim_below(&mut self, index: u64) {
+        self.next.trim_below = Some(index);
     }
 
     /// One write with all that has changed since the last, unless nothing has.

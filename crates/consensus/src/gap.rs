@@ -73,6 +73,17 @@ impl Fragments {
     }
 }
 
+/// A term's first entry is written together with the one before it. Were a gap to end between the
+/// two, only a peer that had seen the new term could say what belongs in it.
+pub(crate) fn repeat_end_of_last_term(new: &mut Vec<LogEntry>, log: &Log) {
+    if let Some(first) = new.first().map(|entry| entry.position)
+        && let Some(previous) = log.entry(first.index - 1)
+        && previous.position.term != first.term
+    {
+        new.insert(0, previous.clone());
+    }
+}
+
 /// Whether a log, whose `position` at each index is given, has the right entries before `next`.
 pub(crate) fn leads_to(next: LogPosition, position: impl Fn(u64) -> Option<LogPosition>) -> bool {
     let previous = LogPosition { index: next.index - 1, ..next };

@@ -26,7 +26,7 @@ use self::leading::Leadership;
 use crate::disk::{Disk, TermAndVote};
 use crate::election::ElectionTimer;
 use crate::fence::Fences;
-use crate::gap::Fragments;
+use crate::gap::{self, Fragments};
 use crate::library::{self, Raft};
 use crate::log::{Log, weight};
 use crate::message::{Body, DiskReport, Rpc};
@@ -94,7 +94,7 @@ impl Group {
         let is_as_saved = saved.before_damage.is_empty() && log.is_all_of(&saved.entries);
         let is_repaired = gap.is_none() && !is_as_saved;
         if is_repaired {
-            disk.replace_log(log.entries_after(0).cloned().collect());
+            disk.replace_log(log.to_saved());
         }
         Self {
             raft: library::start(&settings, log, term_and_vote, checkpoint.index),
@@ -156,7 +156,7 @@ impl Group {
     pub fn rewrite_log(&mut self) {
         // With a gap, that is done once it has been filled.
         if self.gap.is_none() {
-            self.disk.replace_log(self.log().entries_after(0).cloned().collect());
+            self.disk.replace_log(self.log().to_saved());
             self.needs_advance = true;
         }
     }
@@ -301,7 +301,8 @@ impl Group {
     }
 
     fn write(&mut self) {
-        let entries = library::take_new_entries(&mut self.raft);
+        let mut entries = library::take_new_entries(&mut self.raft);
+        gap::repeat_end_of_last_term(&mut entries, self.log());
         let write = self.disk.write(entries, self.term_and_vote(), self.now);
         self.events.extend(write.map(Event::Write));
     }

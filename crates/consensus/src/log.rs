@@ -18,6 +18,9 @@ pub(crate) struct Log {
     /// The position just before the first entry. A durable checkpoint covers it.
     base: LogPosition,
     base_offset: u64,
+    /// The entry at `base`. The disk keeps it, since nothing else there tells its term, without
+    /// which the next could not be sent to a follower after a restart.
+    base_entry: Option<LogEntry>,
     slots: VecDeque<Slot>,
 }
 
@@ -29,7 +32,7 @@ struct Slot {
 
 impl Log {
     pub fn after(base: LogPosition) -> Self {
-        Self { base, base_offset: 0, slots: VecDeque::new() }
+        Self { base, base_offset: 0, base_entry: None, slots: VecDeque::new() }
     }
 
     /// Keeps as much of a saved log as continues from `checkpoint`. The log may end below it, or
@@ -38,7 +41,9 @@ impl Log {
     pub fn reconcile(saved: &[LogEntry], checkpoint: LogPosition) -> Self {
         let mut log = match saved.first() {
             Some(first) if first.position.index == 1 => Self::after(LogPosition::default()),
-            Some(first) if first.position.index <= checkpoint.index => Self::after(first.position),
+            Some(first) if first.position.index <= checkpoint.index => {
+                Self { base_entry: Some(first.clone()), ..Self::after(first.position) }
+            }
             _ => Self::after(checkpoint),
         };
         let base = log.base;
@@ -57,6 +62,11 @@ impl Log {
     pub fn is_all_of(&self, saved: &[LogEntry]) -> bool {
         let has_base = saved.first().is_some_and(|first| first.position == self.base);
         saved.len() == self.slots.len() + usize::from(has_base)
+    }
+
+    /// What the disk should hold.
+    pub fn to_saved(&self) -> Vec<LogEntry> {
+        self.base_entry.iter().chain(self.entries_after(0)).cloned().collect()
     }
 
     pub fn base(&self) -> LogPosition {
@@ -94,6 +104,7 @@ impl Log {
     pub fn trim_through(&mut self, index: u64) {
         if let Some(last) = self.slots.drain(..self.count_through(index)).next_back() {
             (self.base, self.base_offset) = (last.entry.position, last.offset);
+            self.base_entry = Some(last.entry);
         }
     }
 

@@ -47,6 +47,8 @@ pub struct Machine {
     /// When the last of those begins, and when it ends.
     group_sync: (u64, u64),
     pub writes: u64,
+    /// Each write that was synced, for a test that then loses some.
+    pub synced: Vec<LogWrite>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -288,6 +290,7 @@ impl World {
         while let Some((sync, write)) = process.unsynced.pop_front_if(|(s, _)| s.end <= self.now_ms)
         {
             machine.disk.log.apply(&write);
+            machine.synced.push(write.clone());
             if process.unsynced.front().is_none_or(|(next, _)| *next != sync) {
                 process
                     .group

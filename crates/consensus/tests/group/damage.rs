@@ -1,0 +1,66 @@
+//! One replica alone has the last commits, and what it needs to pass them on is barely there.
+
+use hopwire_consensus::{Tuning, founding_log};
+use hopwire_model::{LogWrite, SavedLog};
+
+use crate::world::{Disk, SEATS, World};
+
+/// The log of `seat`, were the writes that are `lost` unreadable.
+fn log_without(world: &mut World, seat: u8, is_lost: impl Fn(&LogWrite) -> bool) -> SavedLog {
+    let mut log = SavedLog::default();
+    log.apply(&founding_log());
+    for write in &world.machine(seat).synced {
+        if is_lost(write) { log.note_lost_writes() } else { log.apply(write) }
+    }
+    assert!(!log.before_damage.is_empty());
+    log
+}
+
+#[test]
+fn a_gap_that_ends_where_a_term_begins_is_closed_by_a_peer_that_never_saw_that_term() {
+    for is_emptied in [true, false] {
+        let mut world = World::settled(1, Tuning::default());
+        world.propose(0);
+        world.run(500);
+        let (old, last) = (world.machine(2).disk.clone(), world.status(0).last);
+        world.isolate(0);
+        world.run_until(3000, |world| world.leader() == Some(1)).unwrap();
+        world.propose(1);
+        world.run_until(500, |world| world.applied(1) == 2).unwrap();
+        SEATS.into_iter().for_each(|seat| world.crash(seat));
+
+        let ends_the_old_term =
+            |write: &LogWrite| write.entries.last().is_some_and(|it| it.position == last);
+        world.machine(1).disk.log = log_without(&mut world, 1, ends_the_old_term);
+        world.machine(2).disk = if is_emptied { Disk::default() } else { old };
+        world.open_links();
+        SEATS.into_iter().for_each(|seat| world.start(seat));
+        world.run(5000);
+        assert_eq!(SEATS.map(|seat| world.applied(seat)), [2; 3], "emptied: {is_emptied}");
+    }
+}
+
+/// A checkpoint might not do: the history in it may be damaged where only the laggard can mend it.
+#[test]
+fn the_log_that_is_kept_for_a_laggard_still_serves_it_after_a_restart() {
+    for is_rewritten in [false, true] {
+        let mut world = World::settled(1, Tuning::default());
+        world.propose(0);
+        world.run(500);
+        world.isolate(2);
+        (0..3).for_each(|_| world.propose(0));
+        world.run(30_000);
+        for seat in [0, 1] {
+            assert_eq!(world.status(seat).checkpoint, world.status(seat).last.index);
+            if is_rewritten {
+                world.machine(seat).process.as_mut().unwrap().group.rewrite_log();
+            }
+            world.run(10);
+            world.crash(seat);
+            world.start(seat);
+        }
+        world.open_links();
+        world.run_until(5000, |world| world.applied(2) == 4).unwrap();
+        assert_eq!(world.status(2).counters.snapshots_installed, 0, "rewritten: {is_rewritten}");
+    }
+}
