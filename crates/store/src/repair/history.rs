@@ -129,7 +129,7 @@ impl HistoryRepair {
         if self.mend(&mut own, files)? {
             return Ok(Progress::Busy);
         }
-        let claims = self.versions(&own).into_iter().filter_map(frame::claimed_size);
+        let claims = vote::claimed_sizes(&self.versions(&own)).into_iter();
         let largest = (self.end.bytes - range.start).min(COPY_BYTES_MAX);
         let size = claims.map(|size| size as u64).filter(|&size| size <= largest).max();
         if let Some(size) = size.filter(|&size| size > self.window) {

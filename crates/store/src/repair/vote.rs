@@ -12,11 +12,25 @@ const SPLICES_MAX: usize = 16;
 pub(crate) fn sound_frame(copies: &[&[u8]], offset: u64) -> Option<Vec<u8>> {
     let checked = |bytes: &[u8]| frame::whole(bytes, offset).map(Vec::from);
     copies.iter().find_map(|copy| checked(copy)).or_else(|| {
-        let claims = copies.iter().filter_map(|c| frame::claimed_size(c).filter(|&n| n <= c.len()));
-        let size = claims.max()?;
-        let copies: Vec<_> = copies.iter().map(|copy| &copy[..size.min(copy.len())]).collect();
-        majority(&copies).into_iter().chain(splices(&copies)).find_map(|bytes| checked(&bytes))
+        let longest = copies.iter().map(|copy| copy.len()).max()?;
+        let size = claimed_sizes(copies).into_iter().filter(|&size| size <= longest).max()?;
+        blends(&beginnings(copies, size)).find_map(|bytes| checked(&bytes))
     })
+}
+
+/// The sizes that the frame may have. Its length may itself be damaged in every copy.
+pub(super) fn claimed_sizes(copies: &[&[u8]]) -> Vec<usize> {
+    let lengths = beginnings(copies, size_of::<u32>());
+    let all = lengths.iter().map(|length| length.to_vec()).chain(blends(&lengths));
+    all.filter_map(|length| frame::claimed_size(&length)).collect()
+}
+
+fn beginnings<'a>(copies: &[&'a [u8]], size: usize) -> Vec<&'a [u8]> {
+    copies.iter().map(|copy| &copy[..size.min(copy.len())]).collect()
+}
+
+fn blends<'a>(copies: &'a [&'a [u8]]) -> impl Iterator<Item = Vec<u8>> {
+    majority(copies).into_iter().chain(splices(copies))
 }
 
 /// Right wherever two of three are.
@@ -55,10 +69,10 @@ mod tests {
             let [own, same_byte, far] = [bit, bit ^ 1, (bit + 77) % (sound.len() * 8)].map(flipped);
             assert_eq!(sound_frame(&[&own, &far], 9).as_ref(), Some(&sound));
             assert_eq!(sound_frame(&[&own, &own], 9), None);
-            if bit >= 32 {
-                let third = flipped(bit ^ 2);
-                assert_eq!(sound_frame(&[&own, &same_byte, &third], 9).as_ref(), Some(&sound));
-            }
+            let next_byte = flipped((bit + 8) % (sound.len() * 8));
+            assert_eq!(sound_frame(&[&own, &next_byte], 9).as_ref(), Some(&sound));
+            let third = flipped(bit ^ 2);
+            assert_eq!(sound_frame(&[&own, &same_byte, &third], 9).as_ref(), Some(&sound));
         }
     }
 
