@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fault::{At, Within, damaged};
 use crate::frame;
+use crate::held_file::HeldFile;
 
 /// Room for the longest encoding of a summary, so that the n-th is found by multiplying.
 const SUMMARY_BYTES: u64 = 80;
@@ -102,10 +103,8 @@ pub(crate) struct Extent {
 }
 
 pub(crate) struct BlockFiles {
-    history: File,
-    pub history_path: PathBuf,
-    summaries: File,
-    summaries_path: PathBuf,
+    history: HeldFile,
+    summaries: HeldFile,
     summaries_rewritten: AtomicU64,
 }
 
@@ -118,16 +117,15 @@ impl BlockFiles {
             return Err(damaged(&summaries_path, "the manifest counts impossibly many"));
         }
         let mut open = |path: &Path, length: u64, part: fn(u64) -> Part| {
-            let mut options = File::options();
-            let file = options.read(true).write(true).create(true).open(path).at(path)?;
-            let present = file.metadata().at(path)?.len();
+            let file = HeldFile::open(path.into())?;
+            let present = file.get().metadata().at(path)?.len();
             if present < length {
                 let what = format!("{}: it ends at byte {present} of {length}", path.display());
                 found.push(Damage { part: part(present), what });
             }
             // ext4 writes out the whole of a file that was once cut to nothing, when it is closed.
             if present > length {
-                file.set_len(length).at(path)?;
+                file.get().set_len(length).at(path)?;
             }
             StoreResult::Ok(file)
         };
@@ -135,8 +133,6 @@ impl BlockFiles {
         Ok(Self {
             history: open(&history_path, extent.end.bytes, Part::History)?,
             summaries: open(&summaries_path, extent.blocks * SUMMARY_BYTES, row)?,
-            history_path,
-            summaries_path,
             summaries_rewritten: AtomicU64::new(0),
         })
     }
@@ -150,8 +146,8 @@ impl BlockFiles {
     /// Each byte is written once. An import and the replica itself may both come to the same
     /// place, and the second must then agree with the first.
     pub fn write(&self, start: u64, data: &[u8]) -> StoreResult<()> {
-        let (path, end) = (&self.history_path, start + data.len() as u64);
-        let present = self.history.metadata().at(path)?.len().clamp(start, end);
+        let (path, end) = (&self.history.path, start + data.len() as u64);
+        let present = self.history.get().metadata().at(path)?.len().clamp(start, end);
         let (repeated, fresh) = data.split_at((present - start) as usize);
         if self.read_what_is_there(start..present) != repeated {
             return Err(damaged(path, format!("it differs from a peer's after {start}")));
@@ -160,7 +156,7 @@ impl BlockFiles {
     }
 
     pub fn overwrite(&self, data: &[u8], offset: u64) -> StoreResult<()> {
-        self.history.write_all_at(data, offset).at(&self.history_path)
+        self.history.get().write_all_at(data, offset).at(&self.history.path)
     }
 
     /// Lists the block that follows `extent`, which has been written, and moves `extent` past it.
@@ -187,12 +183,31 @@ impl BlockFiles {
         frame::put(&summary, number, &mut row);
         assert!(row.len() <= SUMMARY_BYTES as usize);
         row.resize(SUMMARY_BYTES as usize, 0);
-        self.summaries.write_all_at(&row, number * SUMMARY_BYTES).at(&self.summaries_path)
+        self.summaries.get().write_all_at(&row, number * SUMMARY_BYTES).at(&self.summaries.path)
     }
 
     pub fn sync(&self) -> StoreResult<()> {
-        self.history.sync_data().at(&self.history_path)?;
-        self.summaries.sync_data().at(&self.summaries_path)
+        self.history.get().sync_data().at(&self.history.path)?;
+        self.summaries.get().sync_data().at(&self.summaries.path)
+    }
+
+    pub fn history_path(&self) -> &Path {
+        &self.history.path
+    }
+
+    /// That the next start would find these very files.
+    pub fn check_in_place(&self) -> StoreResult<()> {
+        for file in [&self.history, &self.summaries] {
+            if !file.is_in_place()? {
+                return Err(damaged(&file.path, "it was deleted or replaced"))
+                    .within(Part::Checkpoint);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn put_back(&self) -> StoreResult<()> {
+        self.history.put_back().and_then(|()| self.summaries.put_back())
     }
 
     pub fn summary(&self, number: u64) -> StoreResult<Summary> {
@@ -200,9 +215,9 @@ impl BlockFiles {
     }
 
     pub fn summaries(&self, numbers: Range<u64>) -> StoreResult<Vec<Summary>> {
-        let path = &self.summaries_path;
+        let path = &self.summaries.path;
         let range = numbers.start * SUMMARY_BYTES..numbers.end * SUMMARY_BYTES;
-        let bytes = read_what_is_there(&self.summaries, range);
+        let bytes = read_what_is_there(&self.summaries.get(), range);
         let mut rows = bytes.chunks(SUMMARY_BYTES as usize);
         let decode = |number| {
             let summary = rows.next().and_then(|row| frame::get(row, number));
@@ -231,28 +246,29 @@ impl BlockFiles {
         self.read_at(&mut data, summary.start.bytes)?;
         let block = Block { summary, data: data.into() };
         if !block.is_intact() {
-            let bad = damaged(&self.history_path, format!("bad block at byte {}", block.start()));
+            let bad = damaged(&self.history.path, format!("bad block at byte {}", block.start()));
             return Err(bad).within(Part::History(block.start()));
         }
         Ok(block)
     }
 
     pub fn bad_frame(&self, offset: u64) -> StoreError {
-        let what = format!("{}: bad frame at byte {offset}", self.history_path.display());
+        let what = format!("{}: bad frame at byte {offset}", self.history.path.display());
         StoreError::damaged(Part::History(offset), what)
     }
 
     /// Unchecked bytes of the history file.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> StoreResult<()> {
         self.history
+            .get()
             .read_exact_at(bytes, offset)
-            .at(&self.history_path)
+            .at(&self.history.path)
             .within(Part::History(offset))
     }
 
     /// The same, as far as they can be read.
     pub fn read_what_is_there(&self, range: Range<u64>) -> Vec<u8> {
-        read_what_is_there(&self.history, range)
+        read_what_is_there(&self.history.get(), range)
     }
 }
 

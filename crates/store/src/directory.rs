@@ -156,6 +156,15 @@ fn create_afresh(dir: &Path) -> StoreResult<()> {
     fs::create_dir(dir).at(dir)
 }
 
+/// Makes `dir` again if it has been deleted.
+pub(crate) fn restore_directory(dir: &Path) -> StoreResult<()> {
+    if dir.try_exists().at(dir)? {
+        return Ok(());
+    }
+    fs::create_dir(dir).at(dir)?;
+    sync_directory(&dir.join(".."))
+}
+
 pub(crate) fn sync_directory(dir: &Path) -> StoreResult<()> {
     File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
 }

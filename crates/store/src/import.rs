@@ -93,7 +93,7 @@ impl Import {
     }
 
     fn refusal(&self, reason: &str) -> StoreError {
-        damaged(&self.files.history_path, reason)
+        damaged(self.files.history_path(), reason)
     }
 }
 

@@ -29,6 +29,7 @@ mod fault;
 mod file_store;
 mod frame;
 mod heads;
+mod held_file;
 mod history;
 mod import;
 mod index;

@@ -167,6 +167,7 @@ impl Saver {
     }
 
     fn checkpoint(&mut self, checkpoint: Checkpoint, changes: &Changes) -> StoreResult<Snapshot> {
+        self.files.put_back()?;
         self.newest_record = self.newest_record.max(changes.newest_record);
         self.indexes.add(changes, &mut self.numbers)?;
         if self.synced != self.written && !self.options.is_scratch {

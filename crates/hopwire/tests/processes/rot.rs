@@ -166,3 +166,21 @@ async fn a_payment_that_needs_damaged_data_goes_through_even_with_a_replica_down
     assert_eq!(field(&damaged, &payer, "balance", None).await, 7);
     eventually("the repair", async || (disk(&damaged).await["repaired"] != 0).then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_history_that_is_deleted_under_every_running_replica_is_written_again() {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let library = Library::fill(&cluster).await;
+    for name in replicas(1) {
+        let disk = cluster.folder().data_dir(&name);
+        fs::remove_file(&damage::files_named("history", &disk)[0]).unwrap();
+    }
+    for name in replicas(1) {
+        await_repaired(&cluster.client_of(&name)).await;
+    }
+    replicas(1).iter().for_each(|name| cluster.kill(name).unwrap());
+    replicas(1).iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.wait_ready().await.unwrap();
+    check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
+}

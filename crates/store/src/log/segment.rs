@@ -15,7 +15,7 @@ use hopwire_model::encoding::decode;
 use hopwire_model::{LogEntry, LogWrite, StoreResult, WriteNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::sync_directory;
+use crate::directory::{restore_directory, sync_directory};
 use crate::fault::At;
 use crate::sealed::{self, Unsealed};
 
@@ -75,7 +75,9 @@ impl Segment {
     pub fn create(dir: &Path, number: u64, spare: Option<Segment>) -> StoreResult<Self> {
         let salt = RandomState::new().hash_one(number);
         let path = dir.join(format!("{number:012}-{salt:016x}"));
-        match spare {
+        // The log may be about to be written again because its files, or its folder, were deleted.
+        restore_directory(dir)?;
+        match spare.filter(|spare| spare.path.exists()) {
             Some(spare) => fs::rename(spare.path, &path).at(&path)?,
             None => drop(File::create_new(&path).at(&path)?),
         }

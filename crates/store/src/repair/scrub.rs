@@ -60,7 +60,7 @@ impl Scrubber {
             self.tasks.push_back(Task::Blocks(0..extent.blocks));
         }
         let checked = match self.tasks.pop_front().expect("a pass has tasks") {
-            Task::Manifest => Manifest::check(&self.data),
+            Task::Manifest => files.check_in_place().and_then(|()| Manifest::check(&self.data)),
             Task::Segment(number) => self.log.check(number),
             Task::Run(mut check) if indexes.all().any(|run| check.is_of(run)) => {
                 check.step().inspect(|&read| {

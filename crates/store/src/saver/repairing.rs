@@ -18,6 +18,8 @@ pub(super) struct UnderWay {
 
 impl Saver {
     pub(super) fn begin_repair(&mut self, part: Part) -> StoreResult<()> {
+        // Its folder may be gone too, where a repair would write.
+        self.files.put_back()?;
         let block_bytes = self.options.block_bytes as u64;
         if let Some(repair) = HistoryRepair::of(part, &self.files, self.extents(), block_bytes) {
             self.continue_history_repair(part, repair);

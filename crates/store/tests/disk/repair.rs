@@ -233,3 +233,42 @@ fn two_manifests_that_are_each_beyond_correction_make_a_sound_one() {
     let history = replica.history();
     assert_sound([replica], &history, rng);
 }
+
+#[test]
+fn files_that_are_deleted_or_replaced_under_a_running_replica_are_there_at_its_next_start() {
+    let spoilers: [fn(&Path); 3] = [
+        |data| files_under(data).iter().for_each(|path| drop(fs::remove_file(path))),
+        |data| ["archive", "log"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap()),
+        |data| {
+            fs::write(data.join("other"), "other").unwrap();
+            fs::rename(data.join("other"), data.join("archive/history")).unwrap();
+        },
+    ];
+    for (seed, spoil) in (0..).zip(spoilers) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut alone = [Replica::filled(seed, rng)];
+        // This leaves the old segments as spares.
+        let entries = alone[0].log.entries.clone();
+        alone[0]
+            .disk
+            .log
+            .write(&[LogWrite { clear: true, entries, ..LogWrite::default() }])
+            .unwrap();
+        exchange_copies(&mut alone, is_repaired_after(1));
+        let (history, scrubs) = (alone[0].history(), alone[0].disk.store.health().scrubs);
+        spoil(&alone[0].dir.path().join("data"));
+        exchange_copies(&mut alone, is_repaired_after(scrubs + 2));
+        assert_sound(alone, &history, rng);
+    }
+}
+
+#[test]
+fn no_checkpoint_counts_on_a_history_that_has_lost_its_name() {
+    let (dir, rng) = (scratch(), &mut ChaCha8Rng::seed_from_u64(0));
+    let (mut store, mut reference) = (crate::files::open(dir.path()).store, Reference::default());
+    fs::remove_file(dir.path().join("data/archive/history")).unwrap();
+    reference.change(&mut store, rng, 100);
+    save(&mut store, 1).unwrap();
+    drop(store);
+    reference.check(&mut crate::files::open(dir.path()).store, rng).unwrap();
+}
