@@ -13,12 +13,13 @@ pub fn founding_log() -> LogWrite {
     let term_and_vote = TermAndVote { term: 1, vote: 0 };
     LogWrite {
         entries: vec![entry],
-        term_and_vote: Some(term_and_vote.encode()),
+        term_and_vote: Some(term_and_vote.encode(0)),
         ..LogWrite::default()
     }
 }
 
-/// The commit index is left out: a leader supplies it again, and saving it would cost writes.
+/// The commit index is saved with it, but never at the cost of a write. A leader supplies that again,
+/// and it serves only to tell that entries which damage took were committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TermAndVote {
     pub term: u64,
@@ -26,13 +27,14 @@ pub(crate) struct TermAndVote {
 }
 
 impl TermAndVote {
-    /// One that is missing or unreadable is just an old one, which rejoining makes good.
-    pub fn decode(saved: Option<&[u8]>) -> Self {
+    /// With the commit index. One that is missing or unreadable is just an old one, which rejoining
+    /// makes good.
+    pub fn decode(saved: Option<&[u8]>) -> (Self, u64) {
         saved.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
     }
 
-    fn encode(self) -> Bytes {
-        postcard::to_stdvec(&self).expect("two numbers can be encoded").into()
+    fn encode(self, committed: u64) -> Bytes {
+        postcard::to_stdvec(&(self, committed)).expect("three numbers can be encoded").into()
     }
 }
 
@@ -93,6 +95,7 @@ impl Disk {
         &mut self,
         entries: Vec<LogEntry>,
         term_and_vote: TermAndVote,
+        committed: u64,
         now: Moment,
     ) -> Option<LogWrite> {
         let mut write = mem::take(&mut self.next);
@@ -101,14 +104,13 @@ impl Disk {
             write.entries.retain(|entry| entry.position.index < first.position.index);
             write.entries.extend(entries);
         }
-        if mem::replace(&mut self.term_and_vote, term_and_vote) != term_and_vote {
-            write.term_and_vote = Some(term_and_vote.encode());
-            self.last_term_and_vote_write = write.number;
-        }
         let changes_log = write.clear || write.trim_below.is_some() || !write.entries.is_empty();
-        if !changes_log && write.term_and_vote.is_none() {
+        if mem::replace(&mut self.term_and_vote, term_and_vote) != term_and_vote {
+            self.last_term_and_vote_write = write.number;
+        } else if !changes_log {
             return None;
         }
+        write.term_and_vote = Some(term_and_vote.encode(committed));
         self.last_write = write.number;
         let last_entry = write.entries.last().map(|entry| entry.position);
         self.in_flight.push_back(self.after_log(InFlight { began: now, last_entry }));

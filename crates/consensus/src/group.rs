@@ -83,13 +83,13 @@ impl Group {
         let mut random = ChaCha8Rng::seed_from_u64(settings.seed);
         random.set_stream(now.0.wrapping_mul(SEATS as u64).wrapping_add(settings.replica.into()));
 
-        let term_and_vote = TermAndVote::decode(saved.term_and_vote.as_deref());
+        let (term_and_vote, committed) = TermAndVote::decode(saved.term_and_vote.as_deref());
         let mut disk = Disk::new(term_and_vote);
         let mut fragments = Fragments::of(&saved);
         let began_empty = fragments.last().index == 0 && checkpoint.index == 0;
         let (log, gap) = match fragments.close_up(checkpoint) {
             None => (fragments.take_log(checkpoint), None),
-            Some(before) => (Log::after(checkpoint), Some(Gap::new(fragments, before))),
+            Some(before) => (Log::after(checkpoint), Some(Gap::new(fragments, before, committed))),
         };
         let is_as_saved = saved.before_damage.is_empty() && log.is_all_of(&saved.entries);
         let is_repaired = gap.is_none() && !is_as_saved;
@@ -303,7 +303,8 @@ impl Group {
     fn write(&mut self) {
         let mut entries = library::take_new_entries(&mut self.raft);
         gap::repeat_end_of_last_term(&mut entries, self.log());
-        let write = self.disk.write(entries, self.term_and_vote(), self.now);
+        let write =
+            self.disk.write(entries, self.term_and_vote(), self.raft.raft_log.committed, self.now);
         self.events.extend(write.map(Event::Write));
     }
 

@@ -31,7 +31,7 @@ pub struct LogWrite {
     pub trim_below: Option<u64>,
     /// Consecutive entries. They replace every saved entry at or above the first one's index.
     pub entries: Vec<LogEntry>,
-    /// Replaces the saved term and vote, in an encoding of consensus's own.
+    /// Replaces the saved term, vote and commit index, in an encoding of consensus's own.
     pub term_and_vote: Option<Bytes>,
 }
 

@@ -5,7 +5,8 @@
 //! they elect no shorter one. It neither votes nor stands, and leaves its disk as it is.
 //!
 //! If both peers are sure that they never had what follows the gap, that was not committed, and is
-//! dropped. A peer that has lost its disk cannot be sure. The replica then waits, and says so.
+//! dropped. A peer that has lost its disk cannot be sure, and one with an old disk is sure and wrong,
+//! which the saved commit index mostly shows. The replica then waits, and says so.
 
 use hopwire_model::{Checkpoints, LogEntry, LogPosition, Moment, StoreResult};
 
@@ -23,6 +24,8 @@ pub(super) struct Gap {
     pub fragments: Fragments,
     /// The first entry after it.
     before: LogPosition,
+    /// The commit index, as last saved.
+    committed: u64,
     /// For each peer that has nothing to offer, whether it is sure that it never had.
     refusals: [Option<bool>; SEATS],
     download: Option<Download>,
@@ -54,8 +57,15 @@ pub(super) enum Upload {
 }
 
 impl Gap {
-    pub fn new(fragments: Fragments, before: LogPosition) -> Self {
-        Self { fragments, before, refusals: [None; SEATS], download: None, downloads_begun: 0 }
+    pub fn new(fragments: Fragments, before: LogPosition, committed: u64) -> Self {
+        Self {
+            fragments,
+            before,
+            committed,
+            refusals: [None; SEATS],
+            download: None,
+            downloads_begun: 0,
+        }
     }
 
     pub fn status(&self) -> GapStatus {
@@ -180,7 +190,8 @@ impl Group {
             }
             Offer::Nothing { is_sure } => {
                 gap.refusals[usize::from(peer)] = Some(is_sure);
-                if gap.refusals.iter().filter(|&&refusal| refusal == Some(true)).count() == 2 {
+                let sure = gap.refusals.iter().filter(|&&refusal| refusal == Some(true)).count();
+                if sure == 2 && gap.committed < before.index {
                     gap.fragments.give_up_end();
                     self.counters.gaps_given_up += 1;
                     self.review_gap();

@@ -64,3 +64,24 @@ fn the_log_that_is_kept_for_a_laggard_still_serves_it_after_a_restart() {
         assert_eq!(world.status(2).counters.snapshots_installed, 0, "rewritten: {is_rewritten}");
     }
 }
+
+#[test]
+fn entries_that_are_known_to_be_committed_are_not_given_up_on_the_word_of_an_old_disk() {
+    let mut world = World::settled(1, Tuning::default());
+    let old = world.machine(1).disk.clone();
+    world.isolate(2);
+    for _ in 0..5 {
+        world.propose(0);
+        world.run(200);
+    }
+    SEATS.into_iter().for_each(|seat| world.crash(seat));
+
+    let is_the_second = |write: &LogWrite| write.entries.iter().any(|it| it.position.index == 4);
+    world.machine(0).disk.log = log_without(&mut world, 0, is_the_second);
+    world.machine(1).disk = old;
+    world.open_links();
+    SEATS.into_iter().for_each(|seat| world.start(seat));
+    world.run(5000);
+    assert_eq!(world.leader(), None);
+    assert!(world.status(0).gap.unwrap().is_stuck);
+}
