@@ -262,7 +262,7 @@ impl BlockFiles {
         self.history
             .get()
             .read_exact_at(bytes, offset)
-            .at(&self.history.path)
+            .read_from(&self.history.path)
             .within(Part::History(offset))
     }
 

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use hopwire_model::{Part, StoreError, StoreResult};
+use rustix::io::Errno;
 
 pub(crate) fn damaged(path: &Path, what: impl Display) -> StoreError {
     StoreError::damaged(Part::Other, format!("{}: {what}", path.display()))
@@ -36,6 +37,10 @@ pub(crate) fn delete(path: &Path) -> StoreResult<()> {
 /// Names the file that an error came from, and sorts the error.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> StoreResult<T>;
+
+    /// For a read of what can be repaired without risk. A sector that the disk refuses is damage
+    /// too: the scrubber would otherwise stop the node there at every start.
+    fn read_from(self, path: &Path) -> StoreResult<T>;
 }
 
 impl<T> At<T> for io::Result<T> {
@@ -48,6 +53,15 @@ impl<T> At<T> for io::Result<T> {
             _ => StoreError::Failed(format!("{}: {error}", path.display())),
         })
     }
+
+    fn read_from(self, path: &Path) -> StoreResult<T> {
+        match self {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                Err(damaged(path, error))
+            }
+            other => other.at(path),
+        }
+    }
 }
 
 impl<T> At<T> for lsm_tree::Result<T> {
@@ -56,5 +70,12 @@ impl<T> At<T> for lsm_tree::Result<T> {
             lsm_tree::Error::Io(error) => Err(error).at(path),
             other => Err(damaged(path, other)),
         })
+    }
+
+    fn read_from(self, path: &Path) -> StoreResult<T> {
+        match self {
+            Err(lsm_tree::Error::Io(error)) => Err(error).read_from(path),
+            other => other.at(path),
+        }
     }
 }

@@ -58,7 +58,7 @@ impl Manifest {
     /// That both copies are as they were written. Returns how much it read.
     pub fn check(data: &Path) -> StoreResult<u64> {
         let check = |path: PathBuf| {
-            let bytes = fs::read(&path).at(&path)?;
+            let bytes = fs::read(&path).read_from(&path)?;
             let is_intact = sealed::get(&bytes, 0).is_some_and(|frame| frame.is_intact);
             is_intact.then_some(bytes.len() as u64).ok_or_else(|| damaged(&path, "bad manifest"))
         };

@@ -17,17 +17,22 @@ pub struct Library(Vec<(String, String)>);
 
 impl Library {
     pub async fn fill(cluster: &TestCluster) -> Self {
+        Self::fill_on(cluster, &replicas(1)).await
+    }
+
+    /// For when the other replicas are down.
+    pub async fn fill_on(cluster: &TestCluster, running: &[String]) -> Self {
         let mut library = Self(Vec::new());
-        library.fill_beyond(cluster, 1).await;
+        library.fill_beyond(cluster, running, 1).await;
         library
     }
 
-    async fn fill_beyond(&mut self, cluster: &TestCluster, index: u64) {
+    async fn fill_beyond(&mut self, cluster: &TestCluster, running: &[String], index: u64) {
         let shelf = cluster.id_on(1, "page:shelf@home").await;
         let (_, home) = shelf.split_once('@').unwrap();
         let Self(pages) = self;
-        for name in replicas(1) {
-            let replica = cluster.client_of(&name);
+        for name in running {
+            let replica = cluster.client_of(name);
             while checkpoint(&replica).await <= index {
                 let id = format!("page:{}@{home}", pages.len());
                 let text = Alphanumeric.sample_string(&mut rand::rng(), PAGE_BYTES);
@@ -101,7 +106,7 @@ async fn an_old_disk_keeps_its_history_and_is_sent_the_rest() {
     let victim = cluster.client_of("c1-b");
     for _ in 0..2 {
         let last = victim.node_status().await.unwrap()["consensus"]["applied"].as_u64().unwrap();
-        library.fill_beyond(&cluster, last).await;
+        library.fill_beyond(&cluster, &replicas(1), last).await;
     }
     cluster.kill("c1-b").unwrap();
     std::fs::remove_dir_all(&disk).unwrap();

@@ -2,10 +2,9 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crate::harness::{TestCluster, eventually, run};
+use crate::harness::{TestCluster, eventually};
 
 const WALL: u64 = 0;
 const MONOTONIC: u64 = 8;
@@ -20,23 +19,13 @@ pub struct Shimmed<'a> {
 impl<'a> Shimmed<'a> {
     /// Restarts the node with its wall clock this many hours ahead.
     pub fn restart(cluster: &'a TestCluster, name: &str, hours: i64) -> Self {
-        let folder = cluster.folder().path();
-        let (library, path) = (folder.join("clock_shim.so"), folder.join(format!("{name}.shifts")));
-        if !library.exists() {
-            let arguments = ["-shared", "-fPIC", "tests/processes/clock_shim.c", "-ldl", "-o"];
-            run(Command::new("cc").args(arguments).arg(&library)).expect_code(0);
-        }
+        let path = cluster.folder().path().join(format!("{name}.shifts"));
         cluster.kill(name).unwrap();
         let shifts = File::create(&path).unwrap();
         shifts.set_len(16).unwrap();
         let node = Self { cluster, name: name.into(), shifts, lost: Duration::ZERO };
         node.shift(WALL, hours * 3_600_000_000_000);
-        let prefix = [
-            "env".into(),
-            format!("LD_PRELOAD={}", library.display()),
-            format!("CLOCK_SHIFTS={}", path.display()),
-        ];
-        cluster.restart_with(name, |command| drop(command.splice(..0, prefix))).unwrap();
+        cluster.restart_preloading(name, "clock_shim", format!("CLOCK_SHIFTS={}", path.display()));
         node
     }
 

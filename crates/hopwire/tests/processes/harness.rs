@@ -90,6 +90,18 @@ impl TestCluster {
         self.client.issue_tokens("member", &[name], None).await.unwrap().remove(0).token
     }
 
+    /// Starts a node that is down, with the library in `SHIM.c` and that library's `setting`.
+    pub fn restart_preloading(&self, name: &str, shim: &str, setting: String) {
+        let library = self.folder().path().join(format!("{shim}.so"));
+        if !library.exists() {
+            let arguments =
+                ["-shared", "-fPIC", &format!("tests/processes/{shim}.c"), "-ldl", "-o"];
+            run(Command::new("cc").args(arguments).arg(&library)).expect_code(0);
+        }
+        let prefix = ["env".into(), format!("LD_PRELOAD={}", library.display()), setting];
+        self.restart_with(name, |command| drop(command.splice(..0, prefix))).unwrap();
+    }
+
     pub fn log_of(&self, name: &str) -> String {
         fs::read_to_string(self.folder().log_path(name)).unwrap_or_default()
     }

@@ -83,6 +83,13 @@ async fn replicas_that_all_come_back_damaged_repair_each_other_under_load() {
     ledger.wait_for_commits(20).await;
     traffic.stop().await;
     check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
+
+    // Those that were repaired must also do as a majority.
+    let traffic = ledger.start_traffic(&cluster.client, 2);
+    cluster.kill("c1-c").unwrap();
+    ledger.wait_for_commits(20).await;
+    traffic.stop().await;
+    ledger.audit(&cluster.client_of("c1-b")).await;
 }
 
 #[tokio::test]
@@ -183,4 +190,38 @@ async fn a_history_that_is_deleted_under_every_running_replica_is_written_again(
     replicas(1).iter().for_each(|name| cluster.restart(name).unwrap());
     cluster.wait_ready().await.unwrap();
     check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
+}
+
+#[tokio::test]
+async fn a_sector_that_each_disk_refuses_to_read_is_written_again_from_the_others() {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let library = Library::fill(&cluster).await;
+    replicas(1).iter().for_each(|name| cluster.kill(name).unwrap());
+    for (number, name) in (1..).zip(replicas(1)) {
+        cluster.restart_preloading(&name, "bad_sector", format!("BAD_SECTOR={}", number << 16));
+    }
+    cluster.wait_ready().await.unwrap();
+    for name in replicas(1) {
+        await_repaired(&cluster.client_of(&name)).await;
+    }
+    check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
+}
+
+#[tokio::test]
+async fn the_only_copy_of_a_history_is_mended_by_a_laggard_that_its_log_brings_forward() {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    cluster.wait_for_even_leaders().await;
+    cluster.kill("c1-c").unwrap();
+    let library = Library::fill_on(&cluster, &replicas(1)[..2]).await;
+    ["c1-a", "c1-b"].iter().for_each(|name| cluster.kill(name).unwrap());
+    damage::erase(&cluster.folder().data_dir("c1-a"));
+    damage::zero_a_page_of_archived(library.text(1), &cluster.folder().data_dir("c1-b"));
+    replicas(1).iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.wait_ready().await.unwrap();
+    for reader in replicas(1).map(|name| cluster.client_of(&name)) {
+        library.check(&reader).await;
+        ledger.audit(&reader).await;
+    }
 }

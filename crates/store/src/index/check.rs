@@ -31,7 +31,7 @@ impl RunCheck {
     pub fn step(&mut self) -> StoreResult<u64> {
         let (path, mut bytes) = (&self.run.path, vec![0; Self::STEP_BYTES as usize]);
         let read = File::open(path).and_then(|file| file.read_at(&mut bytes, self.offset));
-        let read = read.at(path).within(self.run.part())?;
+        let read = read.read_from(path).within(self.run.part())?;
         self.hasher.update(&bytes[..read]);
         self.offset += read as u64;
         if read == 0 && self.hasher.digest128() != self.run.description.hash {

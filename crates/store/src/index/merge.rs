@@ -91,7 +91,8 @@ impl Source {
 
     /// Moves on, and returns the item that was next.
     fn advance(&mut self) -> StoreResult<Option<InternalValue>> {
-        let next = self.scanner.next().transpose().at(&self.run.path).within(self.run.part())?;
+        let next =
+            self.scanner.next().transpose().read_from(&self.run.path).within(self.run.part())?;
         match next {
             Some(_) => self.keys_read += 1,
             None if self.keys_read == self.run.description.keys => {}

@@ -82,7 +82,7 @@ impl Tail {
         let file_bytes = file.metadata().at(path)?.len();
         let mut tail = vec![0; TAIL_BYTES.min(file_bytes) as usize];
         let start = file_bytes - tail.len() as u64;
-        file.read_exact_at(&mut tail, start).at(path)?;
+        file.read_exact_at(&mut tail, start).read_from(path)?;
         Ok(Self { file_bytes, checksum: crc32fast::hash(&tail) })
     }
 }
@@ -142,7 +142,7 @@ impl Run {
 
     pub fn get(&self, probe: &Probe) -> StoreResult<Option<u64>> {
         self.read(|table| {
-            let found = table.get(probe.key, SeqNo::MAX, probe.hash).at(&self.path)?;
+            let found = table.get(probe.key, SeqNo::MAX, probe.hash).read_from(&self.path)?;
             let offset = found.map(|item| encoding::decode(&item.value));
             offset.transpose().map_err(|error| damaged(&self.path, error))
         })
@@ -151,7 +151,7 @@ impl Run {
     /// The first `limit` keys above `after`, which are objects' ids.
     pub fn objects(&self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>> {
         let parse = |item: lsm_tree::Result<InternalValue>| {
-            let key = item.at(&self.path)?.key.user_key;
+            let key = item.read_from(&self.path)?.key.user_key;
             String::from_utf8_lossy(&key).parse().map_err(|error| damaged(&self.path, error))
         };
         let above = (Bound::Excluded(UserKey::from(after)), Bound::Unbounded);
@@ -159,7 +159,7 @@ impl Run {
     }
 
     pub(super) fn scan(&self) -> StoreResult<Scanner> {
-        self.read(|table| table.scan().at(&self.path))
+        self.read(|table| table.scan().read_from(&self.path))
     }
 
     pub fn delete(&self) -> StoreResult<()> {
@@ -178,7 +178,7 @@ fn recover(path: &Path, shelf: &Shelf, description: &Description) -> StoreResult
     }
     let (unchecked, cache) = (Checksum::from_raw(0), shelf.cache.clone());
     let pin = description.is_resident;
-    Table::recover(path.into(), unchecked, 0, 0, cache, None, pin, pin).at(path)
+    Table::recover(path.into(), unchecked, 0, 0, cache, None, pin, pin).read_from(path)
 }
 
 /// Takes at least one key, in rising order.

@@ -131,8 +131,15 @@ impl Log {
         damage: &mut Option<String>,
     ) -> SavedLog {
         let mut saved = SavedLog::default();
-        let first = all.iter().find_map(|(_, contents)| contents.batches.first());
-        self.next_batch = first.map_or(0, |batch| batch.number);
+        let first = all.iter().find_map(|(segment, it)| Some((segment, it.batches.first()?)));
+        self.next_batch = first.map_or(0, |(_, batch)| batch.number);
+        let last = all.iter().rev().find_map(|(_, contents)| contents.batches.last());
+        if let Some(((segment, _), last)) = first.zip(last)
+            && segment.number > last.oldest_segment
+        {
+            let (dir, oldest) = (self.dir.display(), last.oldest_segment);
+            damage.get_or_insert(format!("{dir}: segment {oldest} is lost"));
+        }
         for (segment, Contents { batches, end, damaged_at }) in all {
             let path = segment.path.display().to_string();
             if let Some(offset) = damaged_at {

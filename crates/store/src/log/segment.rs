@@ -111,7 +111,7 @@ impl Segment {
 
     /// Where the batches up to `end` first differ from what was written, if they do.
     pub fn first_bad_batch(&self, end: u64) -> StoreResult<Option<u64>> {
-        let (bytes, mut offset) = (fs::read(&self.path).at(&self.path)?, 0);
+        let (bytes, mut offset) = (fs::read(&self.path).read_from(&self.path)?, 0);
         while (offset as u64) < end {
             match self.frame_at(&bytes, offset).filter(|frame| frame.is_intact) {
                 Some(frame) => offset += SALT_BYTES + frame.size(),
