@@ -48,6 +48,9 @@ fn every_promise_holds_under_faults_and_a_doctored_record_does_not_pass() {
         "3",
         "--generated",
         "0",
+        // With more kinds to draw from, so short a run might see none of these.
+        "--faults",
+        "kill,pause,partition,disk",
         "--dir",
         dir,
     ]);

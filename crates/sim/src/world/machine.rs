@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopwire_controller::{Replica, Request, Ticket};
 use hopwire_model::encoding::decode;
-use hopwire_model::{Damage, LogWrite, Moment, NodeId, StoreResult, Time, WriteNumber};
+use hopwire_model::{Damage, LogWrite, Moment, NodeId, SavedLog, StoreResult, Time, WriteNumber};
 use rand::Rng;
 
 use super::clocks::Clocks;
@@ -71,9 +71,8 @@ impl Machine {
         if random.random_bool(0.5) {
             let survivors = random.random_range(0..=process.unsynced.len());
             process.unsynced.iter().take(survivors).for_each(|write| self.persist(write));
-            // Half of a log that is written afresh would be a loss of what had been synced.
-            if let Some(write) = process.unsynced.get(survivors).filter(|write| !write.clear) {
-                self.persist(&torn(write, random));
+            if let Some(write) = process.unsynced.get(survivors) {
+                self.persist(&torn(write, &self.disk.log, random));
             }
         }
         if random.random_bool(0.5) {
@@ -107,8 +106,12 @@ impl Machine {
 
 /// Some of a write's entries, without the term and vote that come after them. The real log drops a
 /// torn write whole, by its checksum, so this is harsher than any disk that keeps its word.
-fn torn(write: &LogWrite, random: &mut impl Rng) -> LogWrite {
-    let entries = write.entries[..random.random_range(0..=write.entries.len())].to_vec();
+fn torn(write: &LogWrite, log: &SavedLog, random: &mut impl Rng) -> LogWrite {
+    // A log that is written afresh loses nothing that had been synced.
+    let saved = log.before_damage.iter().flatten().chain(&log.entries);
+    let synced = saved.map(|entry| entry.position.index).max().filter(|_| write.clear);
+    let least = write.entries.partition_point(|entry| Some(entry.position.index) <= synced);
+    let entries = write.entries[..random.random_range(least..=write.entries.len())].to_vec();
     LogWrite { entries, term_and_vote: None, ..write.clone() }
 }
 

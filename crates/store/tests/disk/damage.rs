@@ -1,5 +1,6 @@
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use hopwire_model::{Archive, Checkpoints, Chunk, Repairs, StoreError, StoreResult};
 use hopwire_store::FileStore;
@@ -53,6 +54,7 @@ fn assert_damage_or_right_answers(injuries: impl Fn(&[u8]) -> Vec<Option<Vec<u8>
             let is_noticed = store.health().found > 0;
             assert!(is_noticed || sent == sound_export);
             // It stops short of damage, or has summaries that were made again.
+            assert!(sound_export.starts_with(&sent) || path.ends_with("blocks"));
             if sent != sound_export && sent.last().is_some_and(|chunk| chunk.is_last) {
                 let peer_dir = scratch();
                 let mut peer = open(peer_dir.path()).store;
@@ -99,7 +101,9 @@ fn a_merge_has_damage_repaired_and_does_not_launder_it() {
     let fresh = "zzz:fresh".parse().unwrap();
     store.append(&fresh, entry_after(None, &fresh, Some("x".into()), 1)).unwrap();
     save(&mut store, 4).unwrap();
+    let began = Instant::now();
     while store.health().repaired == 0 {
+        assert!(began.elapsed() < Duration::from_secs(90), "{:?}", store.health());
         store.poll_repairs().unwrap();
     }
     assert!(!run.exists());

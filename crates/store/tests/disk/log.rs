@@ -124,8 +124,7 @@ fn a_flipped_bit_is_corrected_and_reported_even_in_the_last_batch() {
     assert!(found > 100);
 }
 
-/// The loss of the log's end cannot be told from an old disk, which consensus copes with. Nor can
-/// the loss of its beginning be told from a trim, but by the checkpoint.
+/// The loss of the log's end cannot be told from an old disk, which consensus copes with.
 #[test]
 fn a_shortened_or_missing_segment_leaves_only_true_pieces_of_the_log() {
     let dir = scratch();
@@ -138,7 +137,8 @@ fn a_shortened_or_missing_segment_leaves_only_true_pieces_of_the_log() {
                 None => fs::remove_file(path).unwrap(),
             }
             let (saved, is_found) = reopened(dir.path());
-            assert!(is_found || saved.before_damage.is_empty());
+            assert!(is_found || states.contains(&saved));
+            assert!(states.iter().any(|state| state.term_and_vote == saved.term_and_vote));
             for piece in saved.before_damage.iter().chain([&saved.entries]) {
                 assert!(states.iter().any(|state| state.entries.ends_with(piece)));
             }
