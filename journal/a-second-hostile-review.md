@@ -47,3 +47,51 @@ the compiler's own. No committed module changed when it was corrected, so no pro
   kilobyte is unrationed. The ration counts what is read, so a short request with a long answer is underpriced.
 - Arithmetic on `i32` variables wraps even if the result goes into an `i64`, as in `now() + this.days * DAY`.
 - A Parquet header that claims a huge page may still make the library ask for too much memory. We did not try it.
+
+## Damage
+
+Eight defects in [the repair of damage](damage.md). None gave a wrong read or made a key pay twice.
+Most left a group down, or lost commits, by damage that we had promised to survive.
+
+| What | Why | Fix | Test |
+|---|---|---|---|
+| **One flipped bit, one empty disk and one laggard stopped a group for good.** The bit was in history that only the first had. Its log still held every entry that the laggard lacked | After a restart a log could not send its first entry, for it no longer knew the term of the one before. So the laggard was sent a checkpoint, which waited at the bit | The disk keeps one entry more | `the_only_copy_of_a_history_is_mended_by_a_laggard…`, `the_log_that_is_kept_for_a_laggard…` |
+| **A history that was deleted under running replicas** passed every scrub, and was gone at the next start | The scrubber read through the open file | It, and each checkpoint, compare that file with its path, and copy it back | `a_history_that_is_deleted_under_every_running_replica…` |
+| **A running replica whose log files were deleted failed to write them again,** and so would start again without its log | The new segment was to be made of a spare, which was gone too | A spare that is gone is passed over | `files_that_are_deleted_or_replaced…` |
+| **One unreadable sector on each disk stopped all three nodes** | The scrubber came to it, and a read error was fatal. It would have come to it at every start | It is damage | `a_sector_that_each_disk_refuses_to_read…` |
+| **A gap that ended where a term began stopped a group,** beside an empty disk, though the third replica had the lost entries | Only a peer that had seen the new term could show that they were the right ones | A term's first entry is written with the one before it | `a_gap_that_ends_where_a_term_begins…` |
+| **Four of five commits vanished, and the group carried on.** One log had lost the second, and the only other that had it came back old | An old disk is "sure" that it never had an entry, so all after the gap was given up | Each write also saves the commit index, at no extra sync. What is known to be committed is never given up: the group stops, and says so | `entries_that_are_known_to_be_committed…` |
+| A frame whose length was flipped differently in each copy could not be mended | The copies were cut to a claimed length before they were compared | The lengths are compared first | `a_frame_comes_back_from_copies…`, which had skipped those 32 bits |
+| The loss of the log's oldest segment was not reported | Batches were counted from the first that was found | The last batch names the oldest segment that is needed | `a_shortened_or_missing_segment…`, which had been loosened |
+
+**How they got past the checks.** The simulator loses entries and not writes, and takes them from one replica in a group at a time.
+Every test deleted files only while the node was down. And no test had a laggard, a checkpoint and a restart together.
+
+**Two failures that had not been explained.** A reproduction that never became ready failed here too, before it did any damage.
+We repeated its start 162 times. Three failed, each because another cluster on the machine had a port.
+And a test once saw a replica take a checkpoint after a restart of everything. The first defect above does that to a replica that lags.
+That fits the run's log, but is not proved to be the cause.
+
+### Tried, and found sound
+Six clusters of real processes took payments and resends, while we flipped, zeroed, overwrote, shortened and deleted files on a
+whole group at once: 1,685 injuries in 88 rounds, running or stopped, a third of them beside an empty disk, with kills during the repairs.
+Half ran before these fixes, and spared the history of a running node from deletion. No node exited, every resend got its first answer, and every
+node ended with the right balances. We also read the rebuilding of indexes against expiry and imports, and found no way to lose or revive a receipt.
+
+### The tests that the repair had changed
+| Test | Verdict |
+|---|---|
+| A flipped bit in old history, now `rot.rs` and the lost manifests | Weaker in one way: the group was never made to depend on a repaired replica under load. It is now |
+| The store's flipped and shortened files | An export that stopped short was not looked at. It must now be the beginning of the sound one |
+| The log's shortened segments | Weaker: it excused a lost beginning, and ignored the vote. Tightened, it found the last defect above |
+| The log's flipped bits, the merge, the stamp, the old disk, receipts' expiry | As strict or stricter. The merge's wait has a deadline now |
+| `chaos` with seed 1 | Weaker: new default faults had changed what it draws, and each flipped bit counts as a fault. It names its old four again |
+| The simulator's torn writes | Rightly spared what a rewritten log had synced, but spared the new entries in it too. Those are torn again |
+| A scrub in the simulator's healing | As strict: it touches only the new fault, and a healed node must have repaired everything |
+
+### Left
+- A replica that starts again inside its process trusts its log if it has as many batches as before. Were its last entries lost, with only
+  a trim or a vote after them, that would be wrong. We found no way to bring it about.
+- A log that is written afresh is one batch, so a second flipped bit in it, while the node is down, costs all of it.
+- A real disk may refuse a write to part of an unreadable page, which stops the node. Our sector was a preloaded library's.
+- Worse damage than a bit to the end of a stopped log still looks like a torn write. The scrubber's cost is still not measured.

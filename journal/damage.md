@@ -76,6 +76,8 @@ disk, and applies nothing until that part is repaired. Reads and travelling prog
 - **In the simulator, rot that nobody read outlasted the faults,** since it has no scrubber. Seed 255 met some in the calm,
   started a replica again, and lost a request. That is allowed, but it is not calm, so healing now includes a scrub.
 
+[A second hostile review](a-second-hostile-review.md#damage) then found eight defects in it.
+
 ## What we ran
 
 `hopwire chaos --faults kill,pause,partition,disk,rot --seconds 30 --controllers 2 --rate 500`. The new fault flips a bit
@@ -105,7 +107,7 @@ replaced or emptied first, and the stamp and the cached catalog are read only at
 
 - What the scrubber costs at full load is not measured. It reads through the page cache, so it sees rot under a cached page only
   after that page is evicted. Each start begins a new pass.
-- A read error from the disk itself can still stop the node.
+- A sector that cannot be read still stops a node at its start, if it is in the log or a manifest.
 - If both manifests are beyond repair, the history is set aside and fetched again, though it may be sound.
 - A frame that nobody can repair hides any other damage after it in the same block.
 - Two replicas that each lose more than a bit of the same last batch are two old disks.
