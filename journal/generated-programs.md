@@ -91,7 +91,7 @@ were refused for ever, and every check passed. A test now demands that each patt
 **Healing took letters for leaked holds.** In one seed 258 letters all wanted one linked queue. They
 were delivered a few a second, and the cluster was still busy after the 25 s that healing allows.
 In another, a lone call after healing lost to such letters. Nothing was stuck. In a seed with
-programs, each delivery now puts off that deadline. Afterwards I also limited a program to 50
+programs, each delivery now puts off that deadline, for holds alone and for 300 s at most. Afterwards I also limited a program to 50
 letters, since no client waits for one and a long run would pile up thousands.
 
 **A busy replica was taken for a spinning one.** It ran two programs a turn and was sent two, and

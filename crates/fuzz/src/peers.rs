@@ -115,6 +115,7 @@ impl Target for Messages {
         let nodes = self.world.topology().nodes().len() as u16;
         let [from, to] = [from, to].map(|&node| NodeId(u16::from(node) % nodes));
         if from != to {
+            self.world.allow_lies();
             self.world.forge(from, to, bytes);
         }
         self.world.run_for(TURN);

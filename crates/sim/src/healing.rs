@@ -15,13 +15,19 @@ const SERVICE_WITHIN: Duration = ms(25_000);
 const DRAINED_WITHIN: Duration = ms(10_000);
 /// Covers the longest wait before a delivery that lost is tried again.
 const DELIVERY_WITHIN: Duration = ms(5_000);
+/// Enough for over a thousand letters, at a few a second.
+const DELIVERIES_END_WITHIN: Duration = ms(300_000);
 const LOOK_EVERY: Duration = ms(250);
 
 /// Runs for as long as letters keep arriving. They are load that outlasts the clients, and those of
-/// a generated program may all want the same objects. Only a delivery puts off the deadline.
+/// a generated program may all want the same objects. Only a delivery puts off the deadline, and
+/// only for what load can explain.
 pub fn await_end_of_deliveries(world: &mut World, mut on_notice: impl FnMut(Notice, &mut World)) {
     let delivered = |world: &World| world.coverage().times(Counter::DeliverySettled);
+    let deadline = world.now() + DELIVERIES_END_WITHIN;
+    await_no_complaint(world, SERVICE_WITHIN, &mut on_notice, |world| complain(world, unwell));
     loop {
+        assert!(world.now() < deadline, "after {DELIVERIES_END_WITHIN:?} letters still arrive");
         let before = delivered(world);
         await_no_complaint(world, SERVICE_WITHIN, &mut on_notice, |world| {
             complain(world, out_of_service).filter(|_| delivered(world) == before)
@@ -52,15 +58,20 @@ pub fn await_drained(world: &mut World) {
     await_no_complaint(world, DRAINED_WITHIN, |_, _| {}, complaint);
 }
 
-fn out_of_service(world: &World, status: &Status) -> Option<&'static str> {
+fn unwell(world: &World, status: &Status) -> Option<&'static str> {
     first([
         (!status.ready, "is not ready"),
         (status.leader.is_none(), "has no leader"),
         (world.unanswered(status.node) > 0, "has not answered every request"),
         (!status.disk.repairs.is_empty(), "has not repaired its disk"),
+    ])
+}
+
+fn out_of_service(world: &World, status: &Status) -> Option<&'static str> {
+    unwell(world, status).or(first([
         (status.pending > 0, "still has holds"),
         (world.knows_of_a_bar(status.node), "still turns work away"),
-    ])
+    ]))
 }
 
 fn undrained(world: &World, status: &Status) -> Option<&'static str> {

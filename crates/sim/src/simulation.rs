@@ -218,14 +218,14 @@ impl Simulation {
             }
             let (began, began_by_cluster) = (self.world.now(), self.world.cluster_time());
             self.await_answers(0);
-            // A leap is the last of a fault of wall clocks, and makes a request in flight seem too
+            let exchange = self.clients.record().exchanges.last().expect("a call was made");
+            // A leap is the last of a fault of wall clocks, and makes a send in flight seem too
             // old to vote on. Such a call does not count, and another is made.
-            if self.world.cluster_time() > began_by_cluster + (self.world.now() - began) + LEAP_MIN
-            {
+            let unleapt = began_by_cluster + (self.world.now() - began) + LEAP_MIN;
+            if matches!(exchange.call, Call::Send { .. }) && self.world.cluster_time() > unleapt {
                 continue;
             }
             calls_taken += 1;
-            let exchange = self.clients.record().exchanges.last().expect("a call was made");
             let is_conclusive = matches!(exchange.reply, Reply::Http { status: ..429, .. });
             let is_excused = may_be_full
                 && is_contended_post(exchange)

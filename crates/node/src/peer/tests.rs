@@ -211,13 +211,17 @@ fn an_old_catalog_does_not_turn_away_a_node_that_has_moved_again() {
 
 #[test]
 fn a_replaced_machine_that_comes_back_is_turned_away_and_diverts_no_messages() {
-    on_one_thread(async {
+    [false, true].into_iter().for_each(turn_away_a_replaced_machine);
+}
+
+fn turn_away_a_replaced_machine(is_catalog_current: bool) {
+    on_one_thread(async move {
         let mut config = example();
         let (mut a, mut replaced) = pair(&mut config);
         let listener = listen(&mut config, B);
         let mut replacement = start(&config, B, listener);
         a.relocate(|node| (node == B).then_some(&*config.address(B).peer));
-        a.trust_addresses(true);
+        a.trust_addresses(is_catalog_current);
         a.send(B, &"first".into());
         events(&mut a, &mut replacement, 1).await;
         replaced.send(A, &"I am back".into());

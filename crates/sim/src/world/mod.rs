@@ -192,9 +192,13 @@ impl World {
         })
     }
 
+    /// For forgeries that no node could have sent.
+    pub fn allow_lies(&mut self) {
+        self.assumptions.note_forgery();
+    }
+
     /// Hands `to` an encoded message that `from` never sent.
     pub fn forge(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) {
-        self.assumptions.note_forgery();
         self.schedule(self.now, to, Event::Arrival { from, bytes: bytes.into() });
     }
 
