@@ -88,10 +88,11 @@ impl Arrival {
 
 /// At a program's first stop. If this returns false, its gateway must ask around.
 pub fn date(run: &mut Run, cx: &Context) -> bool {
-    let Some(catalog) = run.undated else { return true };
+    let Some((catalog, token_expires)) = run.undated else { return true };
     let is_fit = |&fresh: &Time| {
         cx.me != run.gateway
             && Some(fresh) <= cx.horizon()
+            && fresh < token_expires
             && catalog.suffices(cx.directory.newest_version(), fresh)
     };
     let Some(fresh) = cx.fresh_time().filter(is_fit) else { return false };

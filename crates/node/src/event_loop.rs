@@ -194,7 +194,12 @@ impl<'a> EventLoop<'a> {
             Input::Request(_, Some(origin), reply) if self.has_ended(&origin.token) => {
                 self.answers.push((reply, Answer::Failed(Failure::OutOfDate)));
             }
-            Input::Request(request, origin, reply) => {
+            Input::Request(mut request, origin, reply) => {
+                if let (Request::Send { call, .. }, Some(origin)) = (&mut *request, origin)
+                    && let Some(credential) = self.replica.catalog().credential(&origin.token)
+                {
+                    call.token_expires = credential.expires;
+                }
                 let parent = origin.and_then(|origin| origin.parent);
                 self.tickets_issued += 1;
                 let ticket = Ticket(self.tickets_issued);

@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
-use hopwire_model::{Call, Time};
+use hopwire_model::{Call, Moment, Time};
 use hopwire_vm::Invocation;
 
 use crate::context::Context;
 use crate::leads::LEAD_MAX;
 use crate::message::Journey;
+use crate::timing::FUTURE_SLACK;
 
 /// Each miss tells what the next run needs. So these are run again at once, however long they took.
 const MISSES_EXCUSED: u16 = 3;
 
-#[derive(Default)]
 pub struct Dating {
+    since: Moment,
     /// When the run that is being voted on called `now()`, by its host's clock.
     called_at: Option<Time>,
     /// What its own last miss taught. A slow program needs more than its message is ever given.
@@ -24,8 +25,8 @@ pub struct Dating {
 /// Whether a run that called `now()` can be put to the vote.
 pub enum Timeliness {
     Due,
-    /// By this much. It holds nothing while it waits.
-    Early(Duration),
+    /// Until this time, and not for a span, since our clock may be behind. It holds nothing meanwhile.
+    Early(Time),
     /// So late that a voter might not even say by how much.
     Late(Time),
 }
@@ -36,7 +37,7 @@ impl Timeliness {
         if invocation.now + cx.timing.close_after / 2 < passed {
             Self::Late(fresh)
         } else if invocation.now > fresh + LEAD_MAX {
-            Self::Early(invocation.now.since(fresh + LEAD_MAX))
+            Self::Early(invocation.now - LEAD_MAX)
         } else {
             Self::Due
         }
@@ -44,6 +45,10 @@ impl Timeliness {
 }
 
 impl Dating {
+    pub fn new(now: Moment) -> Self {
+        Self { since: now, called_at: None, lead: None, misses: 0 }
+    }
+
     pub fn lead(&self, call: &Call, cx: &Context) -> Duration {
         self.lead.unwrap_or_else(|| cx.leads.of(call))
     }
@@ -54,7 +59,10 @@ impl Dating {
 
     /// Returns whether the miss is excused.
     pub fn note_miss(&mut self, call: &Call, reached: Time, cx: &mut Context) -> bool {
-        self.lead = self.called_at.map(|called| cx.leads.note_miss(call, reached.since(called)));
+        // More than the transaction has lasted is a jump of time, and says nothing of the next run.
+        let most = cx.now.since(self.since) + FUTURE_SLACK;
+        let needed = self.called_at.map(|called| reached.since(called)).filter(|&it| it <= most);
+        self.lead = needed.map(|needed| cx.leads.note_miss(call, needed)).or(self.lead);
         self.misses += 1;
         self.misses <= MISSES_EXCUSED
     }

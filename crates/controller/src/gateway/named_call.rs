@@ -10,7 +10,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use hopwire_directory::{Catalog, Program};
 use hopwire_model::schema::{ArgumentError, Field, Message, Senders};
-use hopwire_model::{Call, Caller, Digest, ObjectId, Record, RequestKey, Role, letter};
+use hopwire_model::{Call, Caller, Digest, ObjectId, Record, RequestKey, Role, Time, letter};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -20,6 +20,8 @@ const SHORT_JSON_BYTES: usize = 1 << 10;
 #[derive(Clone, Debug)]
 pub struct NamedCall {
     call: Call,
+    /// The gateway has checked this, but its clock may have stood still.
+    pub token_expires: Time,
     /// `None` for a delivery, whose arguments are in its letter.
     json: Option<Bytes>,
     /// The version that `call` was last encoded for, and how that went.
@@ -60,11 +62,23 @@ impl NamedCall {
         key: RequestKey,
     ) -> Self {
         let call = Call { object, message: message.into(), arguments: Bytes::new(), caller, key };
-        Self { call, json: Some(json.into()), encoded: None, as_resend: Vec::new() }
+        Self {
+            call,
+            token_expires: Time::MAX,
+            json: Some(json.into()),
+            encoded: None,
+            as_resend: Vec::new(),
+        }
     }
 
     pub fn delivery(letter: &ObjectId) -> Self {
-        Self { call: letter::delivery(letter), json: None, encoded: None, as_resend: Vec::new() }
+        Self {
+            call: letter::delivery(letter),
+            token_expires: Time::MAX,
+            json: None,
+            encoded: None,
+            as_resend: Vec::new(),
+        }
     }
 
     /// For whoever has parsed the JSON already, on another thread than the replica's. The replica

@@ -40,6 +40,8 @@ pub struct Transaction {
     _place: Arc<()>,
     serial: u64,
     arrival: Arrival,
+    /// No later than it came, however long this machine may stand still before the first launch.
+    came: Time,
     began: Option<Time>,
     /// The lowest fresh time since it came. Any from here on is above all that was acknowledged before.
     earliest: Time,
@@ -85,7 +87,7 @@ enum Phase {
     /// The program is back, dated too far ahead to be voted on yet.
     Early {
         home: Box<Homecoming>,
-        until: Moment,
+        until: Time,
     },
     /// The directory is being asked for programs that this node may not have heard of.
     Refreshing,
@@ -110,10 +112,11 @@ impl Transaction {
             _place: place,
             serial,
             arrival: Arrival::new(serial, cx),
+            came: cx.fresh_time().unwrap_or(cx.directory.freshness().as_of),
             began: None,
             earliest: Time::MAX,
             time: None,
-            dating: Dating::default(),
+            dating: Dating::new(cx.now),
             phase: Phase::Resting { until: cx.now },
             launches: 0,
             attempts: 0,
@@ -212,7 +215,7 @@ impl Transaction {
                 cx.count(Counter::RunRelaunched);
                 self.launch(cx);
             }
-            Phase::Early { home, until } if cx.now >= *until => {
+            Phase::Early { home, until } if cx.fresh_time().is_none_or(|fresh| fresh >= *until) => {
                 let (first_launch, home) = (home.journey.launch, home.clone());
                 self.phase = Phase::Running { first_launch, relaunch_at: Moment::MAX };
                 cx.send(cx.me, Message::Home(home));
@@ -236,6 +239,9 @@ impl Transaction {
             return self.rest(Failure::NoClock, cx);
         };
         match cleared {
+            Ok(Some(second)) if second >= self.call.token_expires => {
+                return self.fail(Failure::OutOfDate, cx);
+            }
             Ok(second) => self.time = self.time.or(second.map(|second| second.max(now))),
             // The usual wait for a neighbour, which is no obstacle yet.
             Err(Failure::NoClock) if self.launches == 0 && cx.now < self.give_up_at => {
@@ -275,7 +281,8 @@ impl Transaction {
         let patience =
             in_queues + cx.timing.relaunch_after * (1 << (self.launches - first_launch).min(4));
         self.phase = Phase::Running { first_launch, relaunch_at: cx.now + patience };
-        let age = Age { began: *self.began.get_or_insert(fresh), serial: self.serial };
+        let age =
+            Age { began: *self.began.get_or_insert(self.came.min(fresh)), serial: self.serial };
         cx.trace(self.ticket, || Event::Launched(self.launches));
         let marks = cx.tracer.follows(self.ticket).then(Vec::new);
         let lead = self.dating.lead(&self.call, cx);
@@ -288,7 +295,10 @@ impl Transaction {
             contested,
             borrower,
             keeps_reads,
-            undated: self.time.is_none().then(|| self.arrival.catalog(cx)),
+            undated: self
+                .time
+                .is_none()
+                .then(|| (self.arrival.catalog(cx), self.call.token_expires)),
             misfit,
             ..Run::new(cx.me, invocation, journey, rank)
         };
@@ -354,10 +364,10 @@ impl Transaction {
         let is_dated = finished.called_now && matches!(tactic, Tactic::Vote);
         self.dating.note_run(&invocation, &journey, is_dated);
         match is_dated.then(|| Timeliness::of(&invocation, cx)) {
-            Some(Timeliness::Early(by)) => {
+            Some(Timeliness::Early(until)) => {
                 let ending = Ending::Finished { invocation, finished, ahead: None };
                 let home = Box::new(Homecoming { journey, ending });
-                self.phase = Phase::Early { home, until: cx.now + by };
+                self.phase = Phase::Early { home, until };
                 return None;
             }
             Some(Timeliness::Late(reached)) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_directory::{CatalogVersion, Freshness};
-use hopwire_model::{AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, Topology};
+use hopwire_model::{AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, Time, Topology};
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,9 @@ pub struct Run {
     pub invocation: Invocation,
     pub journey: Journey,
     pub rank: Rank,
-    /// Its gateway's catalog, until a second machine has checked that and the invocation's time.
-    pub undated: Option<Freshness>,
+    /// Its gateway's catalog and its token's expiry, until a second machine has checked those and
+    /// the invocation's time.
+    pub undated: Option<(Freshness, Time)>,
     /// Objects that this transaction has lost before, and must queue for as it reads them.
     pub contested: Vec<Contest>,
     /// Its likely decider, if it queues for just one object and would have that one lent.

@@ -128,6 +128,12 @@ impl<S: Store> Owner<S> {
                 Err(error) => return self.await_repair(run, error, stay, cx),
             };
             if let Some((history_id, record)) = receipt {
+                // In log that has yet to come, it may have expired and its key been used again.
+                let time = run.invocation.time;
+                if history_id.time + cx.receipt_retention < time && self.ledger.floor() < time {
+                    self.delay(run, Obstacle::Floor(time), stay, cx);
+                    return Ok(());
+                }
                 self.backlog.charge(&record.call.caller.name, fuel::for_receipt(&record), cx.now);
                 go_home(*run, Ending::Receipt(Receipt { history_id, record }), cx);
                 return Ok(());

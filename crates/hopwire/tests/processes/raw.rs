@@ -56,6 +56,13 @@ impl Raw {
         lines.filter(|line| line.contains("HTTP/1.1 ")).count()
     }
 
+    /// Returns once the node has asked for the body of a request that expects `100-continue`.
+    pub fn await_continue(&mut self) {
+        let lines = (&mut self.0).lines().map(Result::unwrap);
+        let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        assert_eq!(head, ["HTTP/1.1 100 Continue"]);
+    }
+
     /// Returns once the node has hung up, or has sent this many HTTP/2 heads.
     pub fn skip_heads(&mut self, mut count: u32) {
         let mut frame = [0; 9];

@@ -8,7 +8,8 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::clock_shim::Shimmed;
-use crate::harness::{PATIENCE, TestCluster};
+use crate::harness::{PATIENCE, TestCluster, eventually};
+use crate::raw::{Raw, request};
 
 const AWAY: &str = "c0-c";
 /// Until a catalog is two seconds old, its node may act on it while it fetches the next.
@@ -84,6 +85,60 @@ async fn after_a_freeze_a_pause_a_partition_or_a_restart() {
     cluster.restart(AWAY).unwrap();
     knocks.await.unwrap();
 
+    assert!(cluster.client.tokens().await.unwrap().iter().all(|token| token.name != "heir"));
+    assert!(cluster.client.get("account:heir", None).await.unwrap().is_none());
+}
+
+/// The catalog does not change when a token expires, so its age says nothing of this.
+#[tokio::test]
+async fn nor_for_one_that_expired_while_its_clock_stood_still() {
+    let cluster = TestCluster::start_shaped(Shape { controllers: 2, ..Shape::default() }).await;
+    let mut node = Shimmed::restart(&cluster, AWAY, 0);
+    cluster.wait_ready().await.unwrap();
+    let accounts = [cluster.id_on(0, "account:here").await, cluster.id_on(1, "account:far").await];
+    let issued = cluster.client.issue_tokens("operator", &["temporary"], Some(ABSENCE)).await;
+    let token = &issued.unwrap()[0].token;
+    let mut connections = accounts.each_ref().map(|_| Raw::connect(&cluster, AWAY));
+    for connection in &mut connections {
+        connection.write(request("GET /v1/now", token, ""));
+        connection.read();
+    }
+    let elsewhere = cluster.client_of("dir-a").with_token(token).unwrap();
+    node.freeze(async {
+        eventually("the token to expire", async || elsewhere.now().await.err()).await;
+        for (connection, account) in connections.iter_mut().zip(&accounts) {
+            let line = format!("POST /v1/objects/{account}/open");
+            connection.write(request(&line, token, r#"{"balance": 1}"#));
+        }
+    })
+    .await;
+    for (connection, account) in connections.iter_mut().zip(&accounts) {
+        let told = connection.read();
+        assert!(matches!(told.status, 401 | 503), "{account}: {}", told.body);
+        assert!(cluster.client.get(account, None).await.unwrap().is_none());
+    }
+}
+
+/// Its token is checked when its head arrives, and its sender chooses when the body follows.
+#[tokio::test]
+async fn a_request_whose_body_is_held_back_until_its_token_is_revoked_does_nothing() {
+    let cluster = TestCluster::start_shaped(Shape { controllers: 1, ..Shape::default() }).await;
+    let issued = cluster.client.issue_tokens("operator", &["sacked"], None).await.unwrap();
+    let held = REQUESTS[..2].iter().map(|(method, path, body)| {
+        let mut connection = Raw::connect(&cluster, AWAY);
+        let whole = request(&format!("{method} {path}"), &issued[0].token, body);
+        let head = whole.strip_suffix(body).unwrap();
+        connection.write(head.replacen("host:", "expect: 100-continue\r\nhost:", 1));
+        connection.await_continue();
+        (connection, body)
+    });
+    let held: Vec<_> = held.collect();
+    cluster.client_of(AWAY).revoke_token(&issued[0].about.id).await.unwrap();
+    for (mut connection, body) in held {
+        connection.write(body);
+        let told = connection.read();
+        assert!(matches!(told.status, 401 | 503), "{body}: {}", told.body);
+    }
     assert!(cluster.client.tokens().await.unwrap().iter().all(|token| token.name != "heir"));
     assert!(cluster.client.get("account:heir", None).await.unwrap().is_none());
 }

@@ -29,13 +29,6 @@ fn after_a_freeze(check: impl Fn(&mut World, NodeId, &String, HistoryId)) {
     }
 }
 
-#[track_caller]
-fn settled(answer: Answer) -> HistoryId {
-    assert!(is_committed(&answer), "{answer:?}");
-    let Answer::Settled { receipt, .. } = answer else { unreachable!() };
-    receipt.history_id
-}
-
 fn read(world: &mut World, gateway: NodeId, query: Query, at: Option<HistoryId>) -> Found {
     match world.ask(gateway, Request::Read { query, at, rank: Rank::FIRST, timeout: ms(5_000) }) {
         Answer::Found { found, .. } => found,

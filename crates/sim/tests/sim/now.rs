@@ -169,3 +169,33 @@ fn a_commit_that_is_dated_ahead_delays_nobody_else_and_is_recovered_at_its_date(
     assert_eq!(world.coverage().times(Counter::RecoveredCommit), 1);
     check(&world.ask(OTHER_GATEWAY, touch("orphan")));
 }
+
+/// Those that are under way miss their time by a month, which is no reason to date them so far ahead.
+#[test]
+fn they_settle_across_a_leap() {
+    let mut world = stage_auction(plan(Placement::Homed, 30));
+    let (lots, purses) = (open(&mut world, "lot", 101), open(&mut world, "purse", 808));
+    let leap = Duration::from_secs(29 * 86_400);
+    world.topology().nodes().for_each(|node| world.set_wall_error(node, leap.as_nanos() as i64));
+    world.run_for(ms(15_000));
+    let touch = |number: usize, key: &str| {
+        let purses = &purses[number % lots.len() * 8..][..8];
+        call(&lots[number % lots.len()], "touch", json!({"purses": purses}), key)
+    };
+    let answers = play(&mut world, (250, ms(40)), touch, |_, _| Vec::new());
+    answers.iter().for_each(|answer| _ = check(answer));
+    let [first, last] = [0, 249].map(|number| settled(answers[number].clone()).time);
+    assert!(last.since(first) > leap, "it never leapt");
+}
+
+/// To a gateway that has yet to find out, the program seems to be dated seconds ahead.
+#[test]
+fn one_waits_for_no_more_than_the_next_poll_at_a_gateway_whose_clock_stood_still() {
+    let mut world = stage_auction(plan(Placement::Spread, 30));
+    let (lots, gateway) = (open(&mut world, "lot", 1), leader(&world, 2).sibling(1));
+    world.freeze(gateway, ms(5_000));
+    world.run_for(ms(4_999));
+    let asked_at = world.now();
+    check(&world.ask(gateway, call(&lots[0], "touch", json!({"purses": []}), "woken")));
+    assert!(world.now() - asked_at < ms(1_000), "it took {:?}", world.now() - asked_at);
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopwire_check::probe;
 use hopwire_consensus::Tuning;
 use hopwire_controller::{Answer, Request};
-use hopwire_model::ControllerId;
+use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Death, Sign, World};
 
@@ -13,7 +13,7 @@ use crate::stage::*;
 
 const RETENTION: Duration = Duration::from_secs(20);
 /// Covers the grace for requests under way, the closing of the attempt, and an election.
-const SLACK: Duration = Duration::from_secs(20);
+const SLACK: Duration = Duration::from_secs(14);
 
 fn stage_with_short_retention() -> (World, [String; 3]) {
     let tuning = Tuning { checkpoint_every: ms(1_000), ..Tuning::default() };
@@ -106,4 +106,41 @@ fn a_resend_that_is_held_up_for_longer_than_the_retention_does_not_commit() {
     world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
     world.run_for(3 * RETENTION);
     assert_eq!(history(&mut world, &cell), ["open", "pay"]);
+}
+
+/// The gateway is waiting to be told the time, or for a clock of its own, when its machine stops.
+/// So it has not yet launched the first send, whose client gives up and pays through another node.
+#[test]
+fn a_send_that_sleeps_through_the_retention_in_a_frozen_gateway_does_not_commit() {
+    for has_clock in [true, false] {
+        let (mut world, cells) = stage_with_short_retention();
+        let gateway = leader(&world, 0).sibling(1);
+        if !has_clock {
+            let cut = Cut { until: world.now() + ms(7_000), holds_messages: false };
+            world.cut(&[gateway], &NodeId::DIRECTORY, cut);
+            world.run_for(ms(6_900));
+        }
+        world.request(gateway, append(&[&cells[0], &cells[1]], "pay"));
+        world.run_for(Duration::from_micros(20));
+        world.freeze(gateway, 3 * RETENTION);
+        assert_eq!(pay(&mut world, &cells), 1);
+        pass(&mut world, 3 * RETENTION + ms(5_000));
+        assert_eq!(history(&mut world, &cells[0]), ["open", "pay"], "has_clock: {has_clock}");
+    }
+}
+
+#[test]
+fn a_replica_that_lags_does_not_answer_from_the_receipt_of_a_keys_earlier_use() {
+    let (mut world, [cell, other, _]) = stage_with_short_retention();
+    assert!(is_committed(&world.ask(OTHER_GATEWAY, append(&[&cell], "daily"))));
+    world.run_for(ms(500));
+    let (replicas, wakes) = (ControllerId(0).replicas(), world.now() + 3 * RETENTION);
+    let laggard = replicas[usize::from(GATEWAY.replica())];
+    world.cut(&replicas, &[laggard], Cut { until: wakes + ms(300), holds_messages: false });
+    world.freeze(laggard, 3 * RETENTION);
+    pass(&mut world, 3 * RETENTION - ms(2_000));
+    let again = || append(&[&cell, &other], "daily");
+    let first = settled(world.ask(OTHER_GATEWAY, again()));
+    world.run_for(wakes - world.now());
+    assert_eq!(settled(world.ask(GATEWAY, again())), first);
 }

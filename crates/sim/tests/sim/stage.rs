@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopwire_check::{Call, probe};
 use hopwire_consensus::Tuning;
 use hopwire_controller::{Answer, Found, NamedCall, Rank, Receipt, Request};
-use hopwire_model::{Caller, ControllerId, NodeId, Role, Verdict};
+use hopwire_model::{Caller, ControllerId, HistoryId, NodeId, Role, Verdict};
 use hopwire_sim::world::{Cut, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained, interface};
 use serde_json::json;
@@ -86,6 +86,14 @@ pub fn history(world: &mut World, object: &str) -> Vec<String> {
 pub fn is_committed(answer: &Answer) -> bool {
     let has_returned = |receipt: &Receipt| matches!(receipt.record.verdict, Verdict::Returned(_));
     matches!(answer, Answer::Settled { receipt, .. } if has_returned(receipt))
+}
+
+/// The identifier of a commit.
+#[track_caller]
+pub fn settled(answer: Answer) -> HistoryId {
+    assert!(is_committed(&answer), "{answer:?}");
+    let Answer::Settled { receipt, .. } = answer else { unreachable!() };
+    receipt.history_id
 }
 
 /// Stops the world just after some node has shown `sign` this many times.
