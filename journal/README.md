@@ -86,4 +86,4 @@ Read these in order.
 | [Damage](damage.md) | Repair the damaged part in place, from both peers' unchecked bytes, and scrub in the background | Starting empty turned one bit into a lost disk. A test demanded exactly that |
 | [Workloads that depend on what they find](workloads-that-depend-on-what-they-find.md) | A second program, checked by replay in the order of identifiers | A check that predicts each request alone had kept queues and counters out of the benchmark |
 | [Limits and timeouts at random](limits-and-timeouts-at-random.md) | Draw them for each seed, let receipts expire, and resend up to the edge of the promise | The simulator's store never forgot a receipt, so the rule of expiry had never run in it |
-| [A second hostile review](a-second-hostile-review.md) | Attack each fix, and prove every finding by a reproduction | `attempts` gave away the same secret that fuel had |
+| [A second hostile review](a-second-hostile-review.md) | Attack each fix, and prove every finding by a reproduction | `attempts` gave away the same secret that fuel had. A key still paid twice, from a gateway that froze before its launch |

@@ -95,3 +95,54 @@ node ended with the right balances. We also read the rebuilding of indexes again
 - A log that is written afresh is one batch, so a second flipped bit in it, while the node is down, costs all of it.
 - A real disk may refuse a write to part of an unreadable page, which stops the node. Our sector was a preloaded library's.
 - Worse damage than a bit to the end of a stopped log still looks like a torn write. The scrubber's cost is still not measured.
+
+## Keys, clocks, tokens and `now()`
+
+Five defects, each where two fixes meet. Each fix had been tested alone, and each test below failed before its own.
+
+| What | Where two fixes met | Fix | Test |
+|---|---|---|---|
+| **A key paid twice.** A gateway froze with a send that it had not yet launched. The client paid through another node. The gateway woke after the retention, and ran the send as new | Retention turns away a request that is too old, counted from its first launch. The second clock had put a wait before that launch | The age counts from the arrival. A gateway with no clock takes its catalog's date, which is earlier | `a_send_that_sleeps_through_the_retention_in_a_frozen_gateway_does_not_commit` |
+| **The resend of a commit was told `key_reused`.** The key had expired and been used again, and a follower that lagged still had its first receipt | Any replica may answer from a receipt, since receipts never changed. Now they expire, and a frozen follower thinks that it is current | A receipt older than the retention is believed only once the floor has reached the request's time | `a_replica_that_lags_does_not_answer_from_the_receipt_of_a_keys_earlier_use` |
+| **An expired token committed a send,** at a node whose clock had stood still | The second machine judged the catalog's age. But a catalog does not change when a token expires | The expiry travels with the catalog's date, and the same machine judges both | `nor_for_one_that_expired_while_its_clock_stood_still`, on processes |
+| A transaction that called `now()` at a gateway just woken from 5 s of freeze took 10.8 s | It seemed dated 5 s ahead, and waited that span out though the clock had been put right | It waits for a time, not for a span. Under a second now | `one_waits_for_no_more_than_the_next_poll_at_a_gateway_whose_clock_stood_still` |
+| Two of 250 such transactions hung until their timeouts, across a leap of 29 days | They had missed their time by 29 days, and so were dated 36 ahead | A miss by more than the transaction has lasted teaches nothing | `they_settle_across_a_leap` |
+
+**How they got past the checks.** The first two need a freeze that outlasts the retention, and the first must
+catch a request in the moment before its launch. The simulator's clients carry no tokens. A `now()` that waits
+in vain ends `unknown`, which a storm excuses.
+
+The event loop checks a token again once the body has come, and no test forced that. One now holds a body back
+until the token is revoked. Without the check, its send commits.
+
+### Read, and found sound
+- **A first send after its resend was rejected.** The deployment is in the log before the rejection, and shuts out
+  every older launch. Only a later deployment that takes the request again lets it commit, as the promise says.
+- **401s and malformed bodies** come before the key is looked up. A malformed body was malformed the first time too,
+  and the promises say that a 401 tells nothing of earlier sends.
+- **Revisions, letters' ids and receipts' keys.** Each is drawn afresh, or has 128 bits. A line has 64, but two that collide are only delivered in one order.
+- **Settled marks** come only from committed state, from whichever replica, and only a leader acts on `Forgotten`.
+- **A leap made twice,** by a witness that restarts, pauses or starts cold beside one. The roster's numbers rule out each order that I tried on paper.
+- **A key used again** keeps its newest receipt through merges and repairs of the index.
+
+### Left as it is
+- A gateway cannot tell a leap from a freeze of its own. So once any key has expired, a jump of over a minute
+  aborts the sends that are under way, and the answer says `contended`. Counting from the arrival adds those
+  that come while the clock is leaping. Telling the two apart would need the leaps in every bulletin.
+- A wrong majority of wall clocks moves time by up to 30 days, and can do so again. It ends tokens and fires timers.
+- By reading only: a send that hears `Forgotten` and then finds its own receipt is told `from_receipt`.
+
+### Fault tests that had been changed
+| Change | Verdict |
+|---|---|
+| A forged message suspends the checks of the models' assumptions | Too wide, since two scenarios forge too. Now only the fuzzer suspends them |
+| A witness hours ahead needs a third wall clock | As strict: its assertion still proves that the scene was reached |
+| The test of a replaced machine trusts its catalog | Weaker: it dropped the case of a catalog that is not current. Now it plays both |
+| The test of `now()` on hot objects sweeps a millisecond | As strict |
+| The test of a held-up resend | Stricter, but it also gave expiry 20 s instead of 14, needlessly. Put back |
+| Deliveries put off the deadline for healing | Weaker: they excused a node that was not ready, and had no end. Now they excuse only holds and bars, for 300 s at most |
+| A call that meets a leap is replaced | Needed for a send. A read is no longer excused |
+| A replica's backlog is measured after its arrivals | As strict: a turn that runs nothing still counts as spinning |
+| A page of history may be short at 1 MiB | As strict for the probe, which has no such pages. The server cuts at 4 |
+| Half of the seeds share their calls with generated programs, which send 50 letters each at most | Fewer calls of the probe, and fewer letters. Every rare path must still be reached |
+| Seeds that once failed | They draw other plans now, so only their scenarios guard those bugs |
