@@ -115,6 +115,11 @@ in vain ends `unknown`, which a storm excuses.
 The event loop checks a token again once the body has come, and no test forced that. One now holds a body back
 until the token is revoked. Without the check, its send commits.
 
+With these fixes seed 1267 took a new course, and a healed cluster said `contended`. A commit's outcome had come while
+the lead was being handed over. It was dropped as something that its sender sends again, but an outcome is sent once, so
+its objects stayed held until an inquiry. It now waits for the next leader, as does one that the old leader had yet to
+propose. `an_outcome_that_finds_no_leader_waits_for_the_next` lost 7 of 600 before, and 1 with the first half alone.
+
 ### Read, and found sound
 - **A first send after its resend was rejected.** The deployment is in the log before the rejection, and shuts out
   every older launch. Only a later deployment that takes the request again lets it commit, as the promise says.

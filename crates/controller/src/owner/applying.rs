@@ -14,7 +14,7 @@ use super::recover::Recovery;
 use super::{Leading, Owner, entries};
 use crate::api::Counter;
 use crate::context::Context;
-use crate::message::{Message, Standing};
+use crate::message::{Errand, Message, Outcome, Standing};
 use crate::replica::Output;
 
 /// What one turn may apply, so that a backlog does not silence the replica. The size of the log
@@ -60,7 +60,7 @@ impl<S: Store> Owner<S> {
                     self.lobby.rouse_all();
                 }
                 Event::Follow => {
-                    self.leading = None;
+                    self.stop_leading(cx);
                     self.lobby.rouse_all();
                 }
                 Event::Restore(checkpoint) => {
@@ -76,6 +76,18 @@ impl<S: Store> Owner<S> {
             }
         }
         Ok(())
+    }
+
+    /// Commits that were waiting for an entry go to the next leader, since nobody sends them again.
+    fn stop_leading(&mut self, cx: &Context) {
+        let Some(Leading { mut desk, .. }) = self.leading.take() else { return };
+        for ruling in desk.take_rulings() {
+            if let Ruling::Commit { attempt, commitment, asker } = ruling {
+                let outcome = Outcome::Committed(commitment);
+                let errand = Errand::Outcome { attempt, outcome, asker };
+                self.stranded.push_back((cx.now, cx.me, errand));
+            }
+        }
     }
 
     fn rulings_in(&mut self, entry: &Bytes) -> StoreResult<Vec<Ruling>> {

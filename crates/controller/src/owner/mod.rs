@@ -297,8 +297,11 @@ impl<S: Store> Owner<S> {
         self.lobby.rouse(&Obstacle::NotReady);
         self.lobby.rouse_impatient(cx);
         cx.funnel.review(self.pending(), &cx.thrift, cx.now, &mut cx.random);
-        // Their senders have sent them again by now, or no longer care.
-        self.stranded.retain(|(since, ..)| cx.now < *since + 2 * cx.timing.resend_after);
+        // Their senders have sent them again by now, or no longer care. An outcome is sent once.
+        self.stranded.retain(|(since, _, errand)| match errand {
+            Errand::Outcome { .. } => cx.now < *since + cx.timing.inquire_after,
+            _ => cx.now < *since + 2 * cx.timing.resend_after,
+        });
         if let Some(Leading { desk, recovery, .. }) = &mut self.leading {
             desk.tick(&mut Books { ledger: &self.ledger, archive: &mut self.store }, cx)?;
             recovery.tick(&self.ledger, cx);

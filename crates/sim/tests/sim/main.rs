@@ -10,6 +10,7 @@ mod deciding;
 mod deployments;
 mod frozen;
 mod generated;
+mod handover;
 mod large;
 mod letters;
 mod loans;
