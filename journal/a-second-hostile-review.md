@@ -102,7 +102,7 @@ Five defects, each where two fixes meet. Each fix had been tested alone, and eac
 
 | What | Where two fixes met | Fix | Test |
 |---|---|---|---|
-| **A key paid twice.** A gateway froze with a send that it had not yet launched. The client paid through another node. The gateway woke after the retention, and ran the send as new | Retention turns away a request that is too old, counted from its first launch. The second clock had put a wait before that launch | The age counts from the arrival. A gateway with no clock takes its catalog's date, which is earlier | `a_send_that_sleeps_through_the_retention_in_a_frozen_gateway_does_not_commit` |
+| **A key paid twice.** A gateway froze with a send that it had not yet launched. The client paid through another node. The gateway woke after the retention, and ran the send as new | Retention turns away a request that is too old, counted from its first launch. The second clock had put a wait before that launch | The age counts from the arrival. A gateway with no clock takes the last time that it heard, plus any leap that was due | `a_send_that_sleeps_through_the_retention_in_a_frozen_gateway_does_not_commit` |
 | **The resend of a commit was told `key_reused`.** The key had expired and been used again, and a follower that lagged still had its first receipt | Any replica may answer from a receipt, since receipts never changed. Now they expire, and a frozen follower thinks that it is current | A receipt older than the retention is believed only once the floor has reached the request's time | `a_replica_that_lags_does_not_answer_from_the_receipt_of_a_keys_earlier_use` |
 | **An expired token committed a send,** at a node whose clock had stood still | The second machine judged the catalog's age. But a catalog does not change when a token expires | The expiry travels with the catalog's date, and the same machine judges both | `nor_for_one_that_expired_while_its_clock_stood_still`, on processes |
 | A transaction that called `now()` at a gateway just woken from 5 s of freeze took 10.8 s | It seemed dated 5 s ahead, and waited that span out though the clock had been put right | It waits for a time, not for a span. Under a second now | `one_waits_for_no_more_than_the_next_poll_at_a_gateway_whose_clock_stood_still` |
@@ -132,8 +132,8 @@ propose. `an_outcome_that_finds_no_leader_waits_for_the_next` lost 7 of 600 befo
 
 ### Left as it is
 - A gateway cannot tell a leap from a freeze of its own. So once any key has expired, a jump of over a minute
-  aborts the sends that are under way, and the answer says `contended`. Counting from the arrival adds those
-  that come while the clock is leaping. Telling the two apart would need the leaps in every bulletin.
+  aborts the sends that are under way, and the answer says `contended`. My first fix also aborted those
+  that came while the clock was leaping, which seed 1776 showed. So a bulletin now tells of a leap that is due.
 - A wrong majority of wall clocks moves time by up to 30 days, and can do so again. It ends tokens and fires timers.
 - By reading only: a send that hears `Forgotten` and then finds its own receipt is told `from_receipt`.
 

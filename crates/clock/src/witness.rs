@@ -109,6 +109,12 @@ impl Witness {
         Some(Reading { shown: dial.shows(now), ceiling }).filter(|reading| reading.shown < ceiling)
     }
 
+    /// What it would show if it had made the leap that it is about to make, if any.
+    pub fn outlook(&self, roster: &Roster, now: Moment) -> Option<Time> {
+        let is_due = roster.leap.number == self.leaps + 1;
+        Some(self.reading(now)?.shown + if is_due { roster.leap.by } else { Duration::ZERO })
+    }
+
     /// Takes another witness's answer to our poll.
     pub fn handle_reading(&mut self, from: u8, poll: PollId, reading: Reading, now: Moment) {
         if from != self.seat {

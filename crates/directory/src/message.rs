@@ -56,6 +56,8 @@ pub(crate) enum Sibling {
 pub(crate) struct Bulletin {
     pub poll: PollId,
     pub reading: Option<Reading>,
+    /// See [`hopwire_clock::Witness::outlook`].
+    pub outlook: Option<Time>,
     pub version: CatalogVersion,
     /// Whether this replica could get a request into the log.
     pub takes_requests: bool,

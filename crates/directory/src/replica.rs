@@ -148,6 +148,7 @@ impl Directory {
         let bulletin = Bulletin {
             poll,
             reading: self.witness.reading(now),
+            outlook: self.witness.outlook(&self.state.roster, now),
             version: self.state.catalog.version(),
             takes_requests: self.takes_requests(now),
             settled: self.settled.clone(),

@@ -32,6 +32,7 @@ pub struct Subscriber {
     /// The directory replica in this node's region.
     nearest: u8,
     clock: Clock,
+    outlook: Time,
     mirror: Mirror,
     petitions: Petitions,
     /// By controller.
@@ -56,6 +57,7 @@ impl Subscriber {
             me,
             nearest: topology.region(me).0,
             clock: Clock::new(random.random()),
+            outlook: Time(0),
             mirror: Mirror::new(cached.unwrap_or_default(), now),
             petitions: Petitions::new(random.random()),
             settled: vec![SettledMark::default(); usize::from(topology.controllers)],
@@ -74,6 +76,12 @@ impl Subscriber {
     #[inline]
     pub fn catalog(&self) -> &Arc<Catalog> {
         self.mirror.catalog()
+    }
+
+    /// The last time that this node heard of, plus any leap that was then due. While it has no
+    /// clock, a later time less this one is at least as long as what has really passed.
+    pub fn outlook(&self) -> Time {
+        self.outlook
     }
 
     pub fn freshness(&self) -> Freshness {
@@ -185,6 +193,7 @@ impl Subscriber {
         if let Some(reading) = bulletin.reading {
             self.clock.record(replica, bulletin.poll, reading, now);
         }
+        self.outlook = self.outlook.max(bulletin.outlook.unwrap_or_default());
         let as_of = bulletin.reading.map_or(Time(0), |reading| reading.reserved_at());
         self.mirror.note(Freshness { version: bulletin.version, as_of });
         self.takes_requests_until[usize::from(replica)] =

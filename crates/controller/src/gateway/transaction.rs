@@ -112,7 +112,7 @@ impl Transaction {
             _place: place,
             serial,
             arrival: Arrival::new(serial, cx),
-            came: cx.fresh_time().unwrap_or(cx.directory.freshness().as_of),
+            came: cx.fresh_time().unwrap_or(cx.directory.outlook()),
             began: None,
             earliest: Time::MAX,
             time: None,

@@ -144,3 +144,18 @@ fn a_replica_that_lags_does_not_answer_from_the_receipt_of_a_keys_earlier_use() 
     world.run_for(wakes - world.now());
     assert_eq!(settled(world.ask(GATEWAY, again())), first);
 }
+
+/// The clock stops for a moment at a leap. What comes meanwhile has not been held up for a day.
+#[test]
+fn a_send_that_comes_during_a_leap_is_not_too_old() {
+    let (mut world, [cell, ..]) = stage_with_short_retention();
+    pass(&mut world, RETENTION + SLACK);
+    let day = Duration::from_secs(24 * 60 * 60);
+    world.topology().nodes().for_each(|node| world.set_wall_error(node, day.as_nanos() as i64));
+    let has_stopped = (0..30_000).any(|_| {
+        world.run_for(ms(1));
+        !world.status(GATEWAY).unwrap().ready
+    });
+    assert!(has_stopped);
+    settled(world.ask(GATEWAY, append(&[&cell], "meanwhile")));
+}
