@@ -14,9 +14,11 @@
 //! `cargo test -p hopwire-spec -- --nocapture` prints the state counts and the counterexamples.
 
 pub mod adds;
+pub mod batches;
 pub mod commit;
+pub mod dating;
 pub mod explore;
 pub mod forgetting;
-pub mod loans;
+pub mod hand_over;
 pub mod receipt;
 pub mod rejoin;

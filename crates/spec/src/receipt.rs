@@ -1,7 +1,7 @@
 //! One request, sent twice and attempted three times: exactly once, through its receipt.
 //!
-//! Stands for the controller's `gateway/transaction.rs`, `judge_request` in `owner/desk.rs`, and
-//! the client's `send_with_key`.
+//! Stands for the controller's `gateway/transaction.rs`, `admits_request` in `owner/desk/mod.rs`,
+//! and the client's `send_with_key`.
 //!
 //! Only the controller that owns the receipt is spelled out. For the others this leans on what the
 //! `commit` model shows: an attempt has one fate, and a commit needs this controller's durable Yes.
@@ -89,8 +89,6 @@ pub enum Step {
     GiveUp(usize),
     // These name an attempt.
     Vote(usize),
-    /// The owner of the receipt is also the decider.
-    Decide(usize),
     OthersAgree(usize),
     OthersAbort(usize),
     HearOutcome(usize),
@@ -128,8 +126,8 @@ impl Receipt {
         })
     }
 
-    fn vote(&self, state: &mut State, attempt: usize, vote: Ruling) {
-        let ruling = if self.is_repeat(state) { Ruling::Abort } else { vote };
+    fn vote(&self, state: &mut State, attempt: usize) {
+        let ruling = if self.is_repeat(state) { Ruling::Abort } else { Ruling::Yes };
         state.uncommitted.push((attempt, ruling));
     }
 
@@ -175,9 +173,7 @@ impl Model for Receipt {
         }
         for (number, attempt) in state.attempts.iter().enumerate() {
             match (state.on_desk(number), attempt.fate) {
-                (None, Fate::Open) => {
-                    steps.extend([Vote(number), Decide(number), OthersAbort(number)])
-                }
+                (None, Fate::Open) => steps.extend([Vote(number), OthersAbort(number)]),
                 (None, _) => steps.push(Vote(number)),
                 (Some(Ruling::Yes), Fate::Open) => {
                     steps.push(OthersAbort(number));
@@ -216,8 +212,7 @@ impl Model for Receipt {
                 state.sends[send].may_have_committed = self.keeps(Rule::ForgottenLeavesDoubt);
             }
             Step::GiveUp(send) => self.give_up(&mut state.sends[send]),
-            Step::Vote(attempt) => self.vote(&mut state, attempt, Ruling::Yes),
-            Step::Decide(attempt) => self.vote(&mut state, attempt, Ruling::Commit),
+            Step::Vote(attempt) => self.vote(&mut state, attempt),
             Step::OthersAgree(attempt) => state.attempts[attempt].fate = Fate::Committed,
             Step::OthersAbort(attempt) => state.attempts[attempt].fate = Fate::Aborted,
             Step::HearOutcome(attempt) => {

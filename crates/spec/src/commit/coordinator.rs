@@ -1,38 +1,41 @@
-//! Counting votes, referring and withdrawing.
+//! Counting votes, and withdrawing.
 
-use super::participant::{Commitment, Count, Outcome, Standing, Time};
+use super::participant::{Count, Outcome, Standing, Time};
 use super::{Begun, Commit, Rule};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Coordinator {
     count: Count,
     pub has_withdrawn: bool,
-    /// Sent to the decider, with the highest proposal.
-    pub referral: Option<Time>,
     /// Announced to the participants, and told to the client.
     pub outcome: Option<Outcome>,
-    /// A bookmark's commit, which its owner has been asked for.
-    pub closing: Option<Commitment>,
+    /// The cut at which a bookmark's program runs. Its owner may then be asked to close it.
+    pub cut: Option<Time>,
+    /// A lane's node has died, or has lost the lead of its controller. It may still be counting.
+    pub is_deposed: bool,
     /// A program that sent prepares ahead has come home in time.
     pub has_taken_up: bool,
     /// It has not, and the client was told `aborted`. No participant is told anything.
     pub has_given_up: bool,
 }
 
-impl Coordinator {
-    pub fn announced(&self) -> Option<Outcome> {
-        self.closing.map(Outcome::Committed).or(self.outcome)
-    }
-}
-
 impl Commit {
+    /// What the participants are told. A bookmark's owner is told no outcome, since none has the
+    /// record.
+    pub(super) fn announced(&self, me: &Coordinator) -> Option<Outcome> {
+        match self.begun {
+            Begun::AsABookmark if self.keeps(Rule::BookmarkIsNeverAnnounced) => None,
+            _ => me.cut.map(Outcome::Committed).or(me.outcome),
+        }
+    }
+
     pub(super) fn count(&self, me: &mut Coordinator, from: usize, standing: Standing) {
         me.outcome = match standing {
             Standing::Yes(_) if me.has_withdrawn && self.keeps(Rule::WithdrawerIgnoresYes) => None,
             Standing::Yes(proposal) | Standing::Sealed(proposal) => {
                 self.count_yes(me, from, proposal).map(Outcome::Committed)
             }
-            Standing::Committed(commitment) => Some(Outcome::Committed(commitment)),
+            Standing::Committed(id) => Some(Outcome::Committed(id)),
             Standing::Forgotten if self.keeps(Rule::ForgottenIsNothingToACoordinator) => None,
             Standing::Aborted | Standing::Forgotten => Some(Outcome::Aborted),
         };
@@ -41,27 +44,17 @@ impl Commit {
         }
     }
 
-    fn count_yes(&self, me: &mut Coordinator, from: usize, proposal: Time) -> Option<Commitment> {
-        let needed = if self.keeps(Rule::ReferOnlyWithEveryYes) { self.voters } else { 1 };
-        let highest = me.count.add(from, proposal, needed)?;
-        if self.begun == Begun::AsABookmark {
-            me.closing = Some(Commitment { id: highest, is_amended: true });
-            return me.closing.filter(|_| !self.keeps(Rule::BookmarkAwaitsItsCommit));
+    fn count_yes(&self, me: &mut Coordinator, from: usize, proposal: Time) -> Option<Time> {
+        let highest = me.count.add(from, proposal, self.participants)?;
+        if self.begun != Begun::AsABookmark {
+            return Some(highest);
         }
-        if !self.has_decider {
-            return Some(Commitment::as_voted(highest));
-        }
-        if !me.has_withdrawn {
-            me.referral.get_or_insert(highest);
-        }
-        None
+        me.cut = Some(highest);
+        me.cut.filter(|_| !self.keeps(Rule::BookmarkAwaitsItsCommit))
     }
 
     pub(super) fn withdraw(&self, me: &mut Coordinator) {
-        if me.has_withdrawn
-            || me.closing.is_some()
-            || (me.referral.is_some() && self.keeps(Rule::NoWithdrawalAfterReferral))
-        {
+        if me.has_withdrawn {
             return;
         }
         me.has_withdrawn = true;

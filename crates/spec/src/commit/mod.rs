@@ -1,8 +1,8 @@
-//! One attempt: voting, withdrawal, sealing, recovery, closing, forgetting, and finishing at the
-//! owner. Also a bookmark, and prepares that are sent ahead.
+//! One attempt: voting, withdrawal, sealing, recovery, closing and forgetting. It may be a lane's
+//! batch, a bookmark, or a transaction whose prepares are sent ahead.
 //!
-//! Stands for the controller's `gateway/{commit/,answers.rs}` and
-//! `owner/{mod,desk,ledger,recover}.rs`.
+//! Stands for the controller's `coordinator/`, `gateway/commit/`, and
+//! `owner/{desk/mod,errands,lanes,ledger,recover}.rs`.
 //!
 //! Nothing ever leaves the network, and nothing has to arrive, so every message may be lost,
 //! repeated or overtaken. A report may reach anyone, asked or not, which also covers answers from
@@ -18,9 +18,9 @@ mod tests;
 use stateright::{Model, Property};
 
 use self::coordinator::Coordinator;
-use self::participant::{Commitment, Participant, Ruling, Standing, Time};
+use self::participant::{Participant, Ruling, Standing, Time};
 pub use self::promises::{
-    ABOVE_PROPOSALS, AGREEMENT, ONE_VOTE, PINNED, RESOLVABLE, SAVED, TRUE_ANSWER,
+    ABOVE_PROPOSALS, AGREEMENT, ONE_VOTE, PINNED, RESOLVABLE, TRUE_ANSWER, WITHDRAWABLE,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,16 +41,14 @@ pub enum Rule {
     ForgottenIsNoToAParticipant,
     ForgottenIsNothingToACoordinator,
 
-    ReferOnlyWithEveryYes,
-    NoWithdrawalAfterReferral,
-    DecideAtOrAboveEveryProposal,
-    RecoveryCarriesTheAmendment,
-    AnswerWaitsForTheAmended,
-    ReceiptWaitsForTheAmended,
-    OnlyACommitConfirms,
+    NoSealWhileItsLaneLeads,
+    AnEmptyYesIsKept,
 
     InquiryAbortsABookmark,
+    BookmarkIsNeverAnnounced,
+    OnlyAPendingBookmarkIsClosed,
     BookmarkAwaitsItsCommit,
+
     GatewayKeepsAPrepare,
 }
 
@@ -59,17 +57,16 @@ pub enum Begun {
     ByTheGateway,
     /// The last stop sends every prepare but the first participant's.
     Ahead,
-    /// With one voter, whose record comes with the commit.
+    /// With one participant, whose record comes in a message of its own.
     AsABookmark,
+    /// On the leader of the first participant, which takes part though nothing of its is claimed.
+    ByALane,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Commit {
     pub begun: Begun,
-    /// The participants that vote in the ordinary way.
-    pub voters: usize,
-    /// Whether one more votes last, and so decides.
-    pub has_decider: bool,
+    pub participants: usize,
     pub without: Option<Rule>,
 }
 
@@ -85,12 +82,11 @@ pub struct State {
 pub enum Step {
     /// The floor moves, so a Yes that is lost and cast again may propose another time.
     VoteYes(usize, Time),
-    /// Likewise, a decision that is lost and made again may come out differently.
-    Decide(usize, Commitment),
     VoteNo(usize),
     HearWithdrawal(usize),
     HearInquiry(usize),
     HearOutcome(usize),
+    HearClosing(usize),
     HearReport(usize, usize, Standing),
     CommitRuling(usize),
     LoseLeader(usize),
@@ -107,8 +103,15 @@ impl Commit {
         self.without != Some(rule)
     }
 
-    fn participants(&self) -> usize {
-        self.voters + usize::from(self.has_decider)
+    fn is_lanes_own(&self, participant: usize) -> bool {
+        self.begun == Begun::ByALane && participant == 0
+    }
+
+    fn withholds_seal(&self, state: &State, me: usize) -> bool {
+        self.is_lanes_own(me)
+            && !state.coordinator.is_deposed
+            && state.coordinator.outcome.is_none()
+            && self.keeps(Rule::NoSealWhileItsLaneLeads)
     }
 
     fn is_coordinated(&self, state: &State) -> bool {
@@ -119,28 +122,24 @@ impl Commit {
         if me == 0 && !self.is_coordinated(state) && self.keeps(Rule::GatewayKeepsAPrepare) {
             return;
         }
-        if me < self.voters {
-            steps.extend([Step::VoteYes(me, 1), Step::VoteYes(me, 2), Step::VoteNo(me)]);
-        } else if let Some(highest) = state.coordinator.referral {
-            let lowest = if self.keeps(Rule::DecideAtOrAboveEveryProposal) { highest } else { 1 };
-            steps.push(Step::Decide(me, Commitment::as_voted(lowest)));
-            steps.push(Step::Decide(me, Commitment { id: 3, is_amended: true }));
-            steps.push(Step::VoteNo(me));
-        }
+        steps.extend([Step::VoteYes(me, 1), Step::VoteYes(me, 2), Step::VoteNo(me)]);
     }
 
     fn take(&self, state: &mut State, step: Step) -> Option<()> {
         let State { participants: all, coordinator, has_gone_back } = state;
         match step {
             Step::VoteYes(me, time) => self.vote(&mut all[me], Ruling::Yes(time)),
-            Step::Decide(me, commitment) => self.vote(&mut all[me], Ruling::Decide(commitment)),
             Step::VoteNo(me) => self.vote(&mut all[me], Ruling::Abort),
             Step::HearWithdrawal(me) => self.hear_withdrawal(&mut all[me]),
             Step::HearInquiry(me) => self.hear_inquiry(&mut all[me]),
-            Step::HearOutcome(me) => self.hear_outcome(&mut all[me], coordinator.announced()?),
+            Step::HearOutcome(me) => self.hear_outcome(&mut all[me], self.announced(coordinator)?),
+            Step::HearClosing(me) => self.hear_closing(&mut all[me]),
             Step::HearReport(me, from, standing) => self.recover(&mut all[me], from, standing),
             Step::CommitRuling(me) => *has_gone_back |= !all[me].commit_ruling(),
-            Step::LoseLeader(me) => all[me].lose_leader(),
+            Step::LoseLeader(me) => {
+                all[me].lose_leader();
+                coordinator.is_deposed |= self.is_lanes_own(me);
+            }
             Step::Close(me) => all[me].rule(Ruling::Close),
             Step::Forget(me) => self.forget(all, me),
             Step::CoordinatorHears(from, standing) => self.count(coordinator, from, standing),
@@ -160,7 +159,7 @@ impl Model for Commit {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let participants = vec![Participant::default(); self.participants()];
+        let participants = vec![Participant::default(); self.participants];
         vec![State { participants, ..State::default() }]
     }
 
@@ -176,11 +175,13 @@ impl Model for Commit {
             self.votes(state, me, steps);
             steps.extend([HearOutcome(me), LoseLeader(me), Forget(me)]);
             steps.extend(state.coordinator.has_withdrawn.then_some(HearWithdrawal(me)));
-            steps.extend(may_be_asked.then_some(HearInquiry(me)));
+            steps.extend(state.coordinator.cut.map(|_| HearClosing(me)));
+            let is_asked = may_be_asked && !self.withholds_seal(state, me);
+            steps.extend(is_asked.then_some(HearInquiry(me)));
             steps.extend(participant.uncommitted.first().map(|_| CommitRuling(me)));
             steps.extend((!participant.ledger.is_closed).then_some(Close(me)));
             for &standing in &participant.reports {
-                steps.extend((0..self.voters).map(|hearer| HearReport(hearer, me, standing)));
+                steps.extend((0..self.participants).map(|hearer| HearReport(hearer, me, standing)));
                 steps.extend(is_counting.then_some(CoordinatorHears(me, standing)));
             }
         }

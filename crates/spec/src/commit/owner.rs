@@ -1,6 +1,6 @@
 //! What a participant's leader rules, and what any of its replicas may forget.
 
-use super::participant::{Commitment, Count, Outcome, Participant, Ruling, Standing};
+use super::participant::{Count, Outcome, Participant, Ruling, Standing};
 use super::{Begun, Commit, Rule};
 
 impl Commit {
@@ -37,8 +37,14 @@ impl Commit {
         match (outcome, me.desk().pending()) {
             (Outcome::Aborted, Some(_)) => me.rule(Ruling::Abort),
             (Outcome::Aborted, None) => self.vote(me, Ruling::Abort),
-            (Outcome::Committed(what), Some(_)) => me.rule(Ruling::Commit(what)),
+            (Outcome::Committed(id), Some(_)) => me.rule(Ruling::Commit(id)),
             (Outcome::Committed(_), None) => {}
+        }
+    }
+
+    pub(super) fn hear_closing(&self, me: &mut Participant) {
+        if me.desk().pending().is_some() || !self.keeps(Rule::OnlyAPendingBookmarkIsClosed) {
+            me.rule(Ruling::CloseBookmark);
         }
     }
 
@@ -47,16 +53,13 @@ impl Commit {
         let outcome = match standing {
             Standing::Yes(_) if self.keeps(Rule::RecoveryCountsOnlySeals) => return,
             Standing::Yes(proposal) | Standing::Sealed(proposal) => {
-                let Some(highest) = me.inquiry.add(from, proposal, self.participants()) else {
+                let Some(highest) = me.inquiry.add(from, proposal, self.participants) else {
                     return;
                 };
                 let takes_highest = self.keeps(Rule::RecoveryTakesTheHighestProposal);
-                Outcome::Committed(Commitment::as_voted(if takes_highest { highest } else { own }))
+                Outcome::Committed(if takes_highest { highest } else { own })
             }
-            Standing::Committed(what) if self.keeps(Rule::RecoveryCarriesTheAmendment) => {
-                Outcome::Committed(what)
-            }
-            Standing::Committed(what) => Outcome::Committed(Commitment::as_voted(what.id)),
+            Standing::Committed(id) => Outcome::Committed(id),
             Standing::Forgotten if !self.keeps(Rule::ForgottenIsNoToAParticipant) => return,
             Standing::Aborted | Standing::Forgotten => Outcome::Aborted,
         };
@@ -70,12 +73,14 @@ impl Commit {
                 && (other.ledger.pending().is_none() || !self.keeps(Rule::NotSettledWhileInDoubt))
         };
         let all_are_settled = all.iter().all(is_settled);
+        let holds_nothing = self.is_lanes_own(me);
         let me = &mut all[me];
         let is_unneeded = match me.ledger.remembered {
             Some(Standing::Aborted) => true,
             Some(Standing::Committed(_)) => {
                 all_are_settled || !self.keeps(Rule::KeepACommitUntilAllAreSettled)
             }
+            Some(Standing::Yes(_)) => holds_nothing && !self.keeps(Rule::AnEmptyYesIsKept),
             _ => false,
         };
         if is_unneeded && (me.ledger.is_closed || !self.keeps(Rule::ForgetOnlyWhatIsClosed)) {

@@ -3,30 +3,17 @@
 pub type Time = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Commitment {
-    pub id: Time,
-    /// A decider's second run changed what the others append.
-    pub is_amended: bool,
-}
-
-impl Commitment {
-    pub fn as_voted(id: Time) -> Self {
-        Self { id, is_amended: false }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Standing {
     Yes(Time),
     Sealed(Time),
-    Committed(Commitment),
+    Committed(Time),
     Aborted,
     Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Outcome {
-    Committed(Commitment),
+    Committed(Time),
     Aborted,
 }
 
@@ -35,8 +22,9 @@ pub enum Ruling {
     Yes(Time),
     Seal,
     Abort,
-    Commit(Commitment),
-    Decide(Commitment),
+    Commit(Time),
+    /// A commit that brings the record of a bookmark's run at its cut.
+    CloseBookmark,
     Close,
 }
 
@@ -66,8 +54,8 @@ impl Ledger {
             Ruling::Close => return Some(Self { is_closed: true, ..self }),
             Ruling::Yes(proposal) => self.remembered.is_none().then_some(Standing::Yes(proposal)),
             Ruling::Seal => self.pending().map(Standing::Sealed),
-            Ruling::Commit(what) => self.pending().map(|_| Standing::Committed(what)),
-            Ruling::Decide(what) => self.remembered.is_none().then_some(Standing::Committed(what)),
+            Ruling::Commit(id) => self.pending().map(|_| Standing::Committed(id)),
+            Ruling::CloseBookmark => self.pending().map(Standing::Committed),
             Ruling::Abort => Some(Standing::Aborted),
         };
         Some(Self { remembered: Some(standing?), ..self })
@@ -100,6 +88,7 @@ pub struct Participant {
     pub reports: Vec<Standing>,
     /// What it did to its objects. Unlike the ledger's note of that, it cannot be forgotten.
     pub applied: Option<Outcome>,
+    pub has_pinned_record: bool,
 }
 
 impl Participant {
@@ -129,14 +118,21 @@ impl Participant {
         let Some(ledger) = self.ledger.after(ruling) else { return false };
         self.ledger = ledger;
         self.report(ledger.standing());
-        let outcome = match ruling {
-            Ruling::Abort => Outcome::Aborted,
-            Ruling::Commit(what) | Ruling::Decide(what) => Outcome::Committed(what),
-            Ruling::Yes(_) => return self.applied.is_none(),
-            Ruling::Seal | Ruling::Close => return true,
+        self.has_pinned_record |= ruling == Ruling::CloseBookmark;
+        let outcome = match (ruling, ledger.remembered) {
+            (Ruling::Seal | Ruling::Close, _) => return true,
+            (Ruling::Yes(_), _) => return self.applied.is_none(),
+            (_, Some(Standing::Committed(id))) => Outcome::Committed(id),
+            _ => Outcome::Aborted,
         };
         self.inquiry = Count::default();
         *self.applied.get_or_insert(outcome) == outcome
+    }
+
+    pub fn commit_log(&mut self) {
+        while !self.uncommitted.is_empty() {
+            self.commit_ruling();
+        }
     }
 
     pub fn lose_leader(&mut self) {

@@ -2,16 +2,16 @@
 
 use stateright::Property;
 
-use super::participant::{Commitment, Outcome, Participant, Standing, Time};
-use super::{Begun, Commit, Rule, State};
+use super::participant::{Outcome, Participant, Standing, Time};
+use super::{Begun, Commit, State};
 
-pub const AGREEMENT: &str = "all agree on the outcome, the identifier and the amendment";
+pub const AGREEMENT: &str = "all agree on the outcome and the identifier";
 pub const TRUE_ANSWER: &str = "the coordinator's answer is the outcome";
 pub const ONE_VOTE: &str = "a participant never goes back on a vote or an outcome";
 pub const ABOVE_PROPOSALS: &str = "a commit had every Yes, and is at or above every proposal";
-pub const SAVED: &str = "no answer leaves before each controller has its changes durably";
 pub const PINNED: &str = "a bookmark commits only with the record of its pinned run";
 pub const RESOLVABLE: &str = "the participants can still resolve by themselves";
+pub const WITHDRAWABLE: &str = "a lane that leads can end its batch with no other controller";
 
 pub(super) fn all() -> Vec<Property<Commit>> {
     vec![
@@ -26,29 +26,20 @@ pub(super) fn all() -> Vec<Property<Commit>> {
         Property::always(ONE_VOTE, |_, state: &State| !state.has_gone_back),
         Property::always(ABOVE_PROPOSALS, |model: &Commit, state: &State| {
             let covered = |id| state.proposals().filter(|&proposal| proposal <= id).count();
-            state.commitment().is_none_or(|commitment| covered(commitment.id) == model.voters)
-        }),
-        Property::always(SAVED, |model: &Commit, state: &State| {
-            !model.may_answer_amended(state) || state.applied().count() == model.participants()
+            state.commitment().is_none_or(|id| covered(id) == model.participants)
         }),
         Property::always(PINNED, |model: &Commit, state: &State| {
-            model.begun != Begun::AsABookmark || state.commitment().is_none_or(|c| c.is_amended)
+            let cut = state.coordinator.cut.filter(|_| state.participants[0].has_pinned_record);
+            model.begun != Begun::AsABookmark || state.commitment().is_none_or(|id| Some(id) == cut)
         }),
         Property::always(RESOLVABLE, Commit::can_resolve),
-        Property::sometimes("recovery commits", |_, state: &State| {
+        Property::always(WITHDRAWABLE, Commit::can_withdraw),
+        Property::sometimes("it commits unknown to its coordinator", |_, state: &State| {
             state.coordinator.outcome.is_none()
                 && matches!(state.participants[0].applied, Some(Outcome::Committed(_)))
         }),
-        Property::sometimes("the last timeout comes too late", |model: &Commit, state: &State| {
-            if model.begun == Begun::AsABookmark {
-                let is_aborted = state.coordinator.outcome == Some(Outcome::Aborted);
-                return is_aborted && state.coordinator.closing.is_some();
-            }
-            let is_late = match model.has_decider {
-                true => state.participants[0].reports.contains(&Standing::Sealed(1)),
-                false => state.coordinator.has_withdrawn,
-            };
-            is_late && state.commitment().is_some()
+        Property::sometimes("a withdrawal comes too late", |_, state: &State| {
+            state.coordinator.has_withdrawn && state.commitment().is_some()
         }),
         Property::sometimes("a commit is forgotten", |_, state: &State| {
             let has_forgotten = |me: &Participant| me.reports.contains(&Standing::Forgotten);
@@ -58,42 +49,31 @@ pub(super) fn all() -> Vec<Property<Commit>> {
 }
 
 impl Commit {
-    /// Whether the coordinator, or a gateway that found the receipt, may answer an amended commit.
-    fn may_answer_amended(&self, state: &State) -> bool {
-        let confirms = |standing: &Standing| match standing {
-            Standing::Committed(_) | Standing::Forgotten => true,
-            Standing::Sealed(_) => !self.keeps(Rule::OnlyACommitConfirms),
-            Standing::Yes(_) | Standing::Aborted => false,
-        };
-        let amended = &state.participants[..self.voters];
-        let is_confirmed = amended.iter().all(|voter| voter.reports.iter().any(confirms));
-        let may_answer = |outcome, rule| {
-            matches!(outcome, Some(Outcome::Committed(Commitment { is_amended: true, .. })))
-                && (is_confirmed || !self.keeps(rule))
-        };
-        let mut receipts = state.participants.iter().map(|home| home.applied);
-        may_answer(state.coordinator.outcome, Rule::AnswerWaitsForTheAmended)
-            || receipts.any(|receipt| may_answer(receipt, Rule::ReceiptWaitsForTheAmended))
+    /// Silences every other participant, and lets a lane withdraw from its own controller.
+    fn can_withdraw(&self, state: &State) -> bool {
+        let lane = &state.coordinator;
+        if self.begun != Begun::ByALane || lane.is_deposed || lane.outcome.is_some() {
+            return true;
+        }
+        let mut own = state.participants[0].clone();
+        self.hear_withdrawal(&mut own);
+        own.commit_log();
+        own.ledger.pending().is_none()
     }
 
     /// Lets the faults end with the coordinator dead, and runs one round of recovery.
     fn can_resolve(&self, state: &State) -> bool {
-        let commit_log = |me: &mut Participant| {
-            while !me.uncommitted.is_empty() {
-                me.commit_ruling();
-            }
-        };
         let mut all = state.participants.clone();
         for me in &mut all {
             self.hear_inquiry(me);
-            commit_log(me);
+            me.commit_log();
         }
         let standings: Vec<_> = all.iter().map(|me| me.ledger.standing()).collect();
         all.iter_mut().all(|me| {
             for (from, standing) in standings.iter().enumerate() {
                 standing.inspect(|&standing| self.recover(me, from, standing));
             }
-            commit_log(me);
+            me.commit_log();
             me.ledger.pending().is_none()
         })
     }
@@ -104,9 +84,9 @@ impl State {
         self.participants.iter().filter_map(|participant| participant.applied)
     }
 
-    fn commitment(&self) -> Option<Commitment> {
+    fn commitment(&self) -> Option<Time> {
         self.applied().find_map(|outcome| match outcome {
-            Outcome::Committed(commitment) => Some(commitment),
+            Outcome::Committed(id) => Some(id),
             Outcome::Aborted => None,
         })
     }

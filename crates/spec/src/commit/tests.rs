@@ -1,11 +1,10 @@
 use super::*;
 use crate::explore::{assert_breaks, assert_sound};
 
-const PLAIN: Commit =
-    Commit { begun: Begun::ByTheGateway, voters: 2, has_decider: false, without: None };
-const DECIDED: Commit = Commit { voters: 1, has_decider: true, ..PLAIN };
+const PLAIN: Commit = Commit { begun: Begun::ByTheGateway, participants: 2, without: None };
+const BATCH: Commit = Commit { begun: Begun::ByALane, ..PLAIN };
 const AHEAD: Commit = Commit { begun: Begun::Ahead, ..PLAIN };
-const BOOKMARK: Commit = Commit { begun: Begun::AsABookmark, voters: 1, ..PLAIN };
+const BOOKMARK: Commit = Commit { begun: Begun::AsABookmark, participants: 1, ..PLAIN };
 
 #[test]
 fn an_attempt_has_one_outcome_and_can_always_reach_it() {
@@ -13,8 +12,10 @@ fn an_attempt_has_one_outcome_and_can_always_reach_it() {
 }
 
 #[test]
-fn so_does_one_that_finishes_at_the_owner() {
-    assert_sound(DECIDED);
+fn so_does_a_batch_which_its_lane_can_always_withdraw() {
+    assert_sound(BATCH);
+    assert_breaks(Commit { without: Some(Rule::NoSealWhileItsLaneLeads), ..BATCH }, WITHDRAWABLE);
+    assert_breaks(Commit { without: Some(Rule::AnEmptyYesIsKept), ..BATCH }, TRUE_ANSWER);
 }
 
 #[test]
@@ -26,9 +27,12 @@ fn so_does_one_whose_prepares_were_sent_ahead() {
 #[test]
 fn so_does_a_bookmark() {
     assert_sound(BOOKMARK);
-    for (rule, promise) in
-        [(Rule::InquiryAbortsABookmark, PINNED), (Rule::BookmarkAwaitsItsCommit, TRUE_ANSWER)]
-    {
+    for (rule, promise) in [
+        (Rule::InquiryAbortsABookmark, PINNED),
+        (Rule::BookmarkIsNeverAnnounced, PINNED),
+        (Rule::OnlyAPendingBookmarkIsClosed, ONE_VOTE),
+        (Rule::BookmarkAwaitsItsCommit, TRUE_ANSWER),
+    ] {
         assert_breaks(Commit { without: Some(rule), ..BOOKMARK }, promise);
     }
 }
@@ -36,13 +40,7 @@ fn so_does_a_bookmark() {
 #[test]
 #[ignore = "takes minutes"]
 fn so_does_one_with_three_participants() {
-    assert_sound(Commit { voters: 3, ..PLAIN });
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn so_does_one_with_two_voters_and_a_decider() {
-    assert_sound(Commit { voters: 2, ..DECIDED });
+    assert_sound(Commit { participants: 3, ..PLAIN });
 }
 
 #[test]
@@ -65,25 +63,5 @@ fn every_rule_of_voting_and_forgetting_is_needed() {
         (Rule::ForgottenIsNothingToACoordinator, TRUE_ANSWER),
     ] {
         assert_breaks(Commit { without: Some(rule), ..PLAIN }, promise);
-    }
-}
-
-#[test]
-fn every_rule_of_finishing_at_the_owner_is_needed() {
-    for (rule, voters, promise) in [
-        (Rule::ReportOnlyWhatIsCommitted, 1, TRUE_ANSWER),
-        (Rule::JudgeByTheWholeLog, 1, ONE_VOTE),
-        (Rule::InquiryFencesDurably, 1, AGREEMENT),
-        (Rule::ClosedAttemptGetsNoVote, 1, AGREEMENT),
-        (Rule::KeepACommitUntilAllAreSettled, 1, AGREEMENT),
-        (Rule::ReferOnlyWithEveryYes, 2, AGREEMENT),
-        (Rule::NoWithdrawalAfterReferral, 1, AGREEMENT),
-        (Rule::DecideAtOrAboveEveryProposal, 1, ABOVE_PROPOSALS),
-        (Rule::RecoveryCarriesTheAmendment, 1, AGREEMENT),
-        (Rule::AnswerWaitsForTheAmended, 1, SAVED),
-        (Rule::ReceiptWaitsForTheAmended, 1, SAVED),
-        (Rule::OnlyACommitConfirms, 1, SAVED),
-    ] {
-        assert_breaks(Commit { voters, without: Some(rule), ..DECIDED }, promise);
     }
 }
