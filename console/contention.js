@@ -48,7 +48,7 @@ function showHoldups(gateways) {
       [objectLink(object), element("small", {}, `${node}, ${seen === now ? "now" : `${Math.round((now - seen) / 1000)} s ago`}`)],
       element("span", { class: "warn" }, named(waiters)),
       waiters.count === 1 ? " waits for " : " wait for ",
-      holders.count ? named(holders) : "an older transaction's turn",
+      holders.count ? named(holders) : "its turn in the lane",
     );
   const items = [...holdups.values()].sort((a, b) => b.seen - a.seen).map(item);
   render(find("#holdups .scroll"), items.length ? items : empty("No transaction is waiting for another."));

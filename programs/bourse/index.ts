@@ -117,6 +117,19 @@ const LOT: i64 = 10;
     return giveUnits(traders);
   }
 
+  /** The same, for a great many. */
+  @message allotAll(traders: Ref<Trader>[]): i64 {
+    Ref.getAll(traders);
+    return giveUnits(traders);
+  }
+
+  /** Pays each of `staff` a wage. */
+  @message payAll(staff: Ref<Trader>[], wage: i64): void {
+    this.debit(wage * staff.length);
+    const payees = Ref.getAll(staff);
+    for (let i = 0; i < payees.length; i++) payees[i].balance.add(wage);
+  }
+
   /** Looks at each of `traders` in turn, and pays the last the tariff's fee. Returns their units. */
   @message survey(tariff: Ref<Tariff>, traders: Ref<Trader>[]): i64 {
     const fee = tariff.get().fee;

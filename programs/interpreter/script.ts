@@ -60,6 +60,7 @@ export class Script {
   act<T>(ref: Ref<T>, words: string[]): void {
     const verb = words[0];
     if (verb == "has") this.learn(words[2], ref.exists() ? 1 : 0);
+    else if (verb == "fetch") ref.prefetch(words.length > 2 ? words[2] : "");
     else if (verb == "make") ref.create();
     else if (verb == "post") this.post(ref, words[2], words.slice(3).join(" "));
     else if (verb == "past") {

@@ -70,8 +70,9 @@ impl Case<'_> {
             findings.push(addressed(format!("it {recorded}, but run again it {replayed}")));
         }
         let appends = || finished.claims.iter().filter(|claim| claim.appends());
+        let listed = sorted(record.appended.iter());
         for claim in appends() {
-            findings.extend(self.compare(claim, record)?);
+            findings.extend(self.compare(claim, &listed)?);
         }
         let changed = sorted(appends().map(|claim| &claim.object));
         for (object, entry) in entries {
@@ -100,10 +101,10 @@ impl Case<'_> {
         }
     }
 
-    fn compare(&self, claim: &Claim, record: &Record) -> Result<Option<Finding>> {
+    fn compare(&self, claim: &Claim, listed: &[&ObjectId]) -> Result<Option<Finding>> {
         let (id, object) = (self.transaction.id, &claim.object);
         let Some(place) = self.place_of(object) else {
-            if record.appended.contains(object) {
+            if listed.binary_search(&object).is_ok() {
                 // It has been found missing already.
                 return Ok(None);
             }
@@ -174,7 +175,7 @@ impl World for JustBefore<'_> {
     }
 }
 
-/// For searching. One transaction may append to hundreds of objects.
+/// For searching. One transaction may append to thousands of objects.
 fn sorted<'a>(objects: impl Iterator<Item = &'a ObjectId>) -> SmallVec<[&'a ObjectId; 8]> {
     let mut objects: SmallVec<_> = objects.collect();
     objects.sort_unstable();

@@ -80,16 +80,6 @@ pub enum Answer {
     Failed(Failure),
 }
 
-impl Answer {
-    pub(crate) fn receipt(&self) -> Option<&Receipt> {
-        match self {
-            Self::Settled { receipt, .. }
-            | Self::Found { found: Found::Receipt(Some(receipt)), .. } => Some(receipt),
-            _ => None,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub history_id: HistoryId,
@@ -204,8 +194,6 @@ pub enum Counter {
     Hopped,
     RunRelaunched,
     RunWaited,
-    Queued,
-    TurnedAway,
     Shed,
     ShedForAnother,
     Committed,
@@ -217,22 +205,15 @@ pub enum Counter {
     VotedNo,
     FollowerReported,
     Relayed,
-    DeciderWaited,
-    RanAgain,
-    LoanShared,
-    LoanOutlivedLeader,
     Funnelled,
     AideDismissed,
     RunBacklogged,
+    Gathered,
+    FetchResent,
     RunPassedToFollower,
-    FinishedAtOwner,
-    Amended,
-    AmendmentAskedAfter,
-    RerunDiverged,
     Bookmarked,
     BookmarkDropped,
     BookmarkInquired,
-    PrepareWaited,
     LatePrepareFenced,
     Withdrawn,
     Sealed,
@@ -254,6 +235,23 @@ pub enum Counter {
     Mistimed,
     CommitAwaitedItsTime,
     AskedTime,
+    SkippedVote,
+    HandedOver,
+    HandOverIgnored,
+    HandOverReturned,
+    HandOverUnanswered,
+    LaneShed,
+    Throttled,
+    LaneOusted,
+    GrantWaited,
+    Scouted,
+    Speculated,
+    Misspeculated,
+    SpeculationAbandoned,
+    DeferredToNextBatch,
+    BatchCommitted,
+    BatchFell,
+    SealWithheld,
 }
 
 pub type Counters = std::collections::BTreeMap<Counter, u64>;

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::admission::{Bars, FullDisks, Gate, Notices, Rank};
 use crate::api::{Answer, Counter, Counters, Failure, Ticket};
+use crate::gateway::LaneHints;
 use crate::leads::Leads;
 use crate::limits::Footprint;
 use crate::limits::Limits;
@@ -55,6 +56,7 @@ pub struct Context {
     pub random: ChaCha8Rng,
     pub counters: Counters,
     pub leads: Leads,
+    pub lanes: LaneHints,
     pub tracer: Tracer,
     pub outputs: VecDeque<Output>,
     /// What this node has sent to itself.
@@ -93,6 +95,7 @@ impl Context {
             notices: Notices::default(),
             counters: Counters::new(),
             leads: Leads::default(),
+            lanes: LaneHints::default(),
             tracer: Tracer::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -106,8 +109,13 @@ impl Context {
     /// A number that no other node uses, and that this one has not used since it started. An
     /// earlier life may have, so whatever outlasts a life pairs it with a time.
     pub fn serial(&mut self) -> u64 {
-        self.serial += 1;
-        self.serial
+        self.serials(1)
+    }
+
+    /// The first of so many consecutive serials.
+    pub fn serials(&mut self, count: u64) -> u64 {
+        self.serial += count;
+        self.serial + 1 - count
     }
 
     /// For the writes of a program that is about to run here, and was told `time`.
@@ -155,10 +163,12 @@ impl Context {
 
     /// The living replica that a program should go to next.
     pub fn next_stop(&self, run: &Run) -> Option<NodeId> {
-        let owner = self.topology.owner(run.next_object());
-        let best = if run.needs_leader() {
-            self.links.leader(owner)
-        } else if run.was_passed_on {
+        self.replica_for(run, self.topology.owner(run.next_object()))
+    }
+
+    /// The living replica of `owner` that a program should read from.
+    pub fn replica_for(&self, run: &Run, owner: ControllerId) -> Option<NodeId> {
+        let best = if run.was_passed_on {
             NodeId::new(Some(owner), run.gateway.replica())
         } else {
             self.nearest(owner)

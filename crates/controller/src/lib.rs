@@ -6,7 +6,9 @@
 //! - As the [`gateway`], it takes a client's request, launches the program, and when the program
 //!   comes home it collects the votes and answers.
 //! - As an [`owner`] of objects, it runs the programs that hop to it, votes on their claims, and
-//!   appends what commits.
+//!   appends what commits. A leader may also host a lane, for the transactions that contend.
+//!
+//! Gateways and lanes put their attempts to the vote through the same [`coordinator`].
 //!
 //! [`message`] lists what the two say to each other, in the order of a transaction's life.
 //!
@@ -16,6 +18,7 @@
 mod admission;
 mod api;
 mod context;
+mod coordinator;
 mod duty;
 mod gateway;
 mod hearing;

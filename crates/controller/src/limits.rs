@@ -32,6 +32,7 @@ pub struct Limits {
     pub votes_without_time: usize,
     /// A single ruling may be larger, as far as the limits on one transaction allow.
     pub entry_bytes: usize,
+    pub lane: hopwire_lane::Limits,
 }
 
 impl Default for Limits {
@@ -47,6 +48,7 @@ impl Default for Limits {
             inquiries_per_tick: 64,
             votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,
+            lane: hopwire_lane::Limits::default(),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_directory::{Catalog, Directory, SubscriberEvent};
+use hopwire_lane::Lane;
 use hopwire_model::{
     Checkpoint, LogWrite, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult, Time, Topology,
     WriteNumber,
@@ -288,11 +289,13 @@ impl<S: Store> Replica<S> {
 
     /// How many programs wait for a later turn, which is then due at once.
     pub fn backlog(&self) -> usize {
-        self.duty.owner().map_or(0, |owner| owner.backlog().len())
+        self.duty.owner().map_or(0, |owner| {
+            owner.backlog().len() + owner.lanes().map(Lane::backlog).sum::<usize>()
+        })
     }
 
     pub fn holdups(&self) -> Vec<Holdup> {
-        self.duty.owner().map_or(Vec::new(), Owner::holdups)
+        self.duty.owner().map_or(Vec::new(), |owner| owner.holdups(self.cx.me))
     }
 
     fn drain_loopback(&mut self) -> StoreResult<()> {
@@ -306,7 +309,22 @@ impl<S: Store> Replica<S> {
         let cx = &mut self.cx;
         match (message, &mut self.duty) {
             (Message::Run(run), Duty::Owner(owner)) => owner.handle_run(run, from, cx)?,
-            (Message::Home(homecoming), _) => self.gateway.handle_homecoming(*homecoming, cx),
+            (Message::Home(homecoming), duty) => match (homecoming.journey.scout_for, duty) {
+                (Some(program), Duty::Owner(owner)) => owner.handle_scout(program, *homecoming, cx),
+                _ => self.gateway.handle_homecoming(*homecoming, cx),
+            },
+            (Message::Fetch(fetch), Duty::Owner(owner)) => owner.handle_fetch(fetch, cx)?,
+            (Message::Fetched(fetched), Duty::Owner(owner)) => {
+                owner.handle_fetched(*fetched, cx)?
+            }
+            (Message::HandOver(request), Duty::Owner(owner)) => {
+                owner.handle_hand_over(*request, cx)
+            }
+            (Message::Grants(grants), Duty::Owner(owner)) => {
+                let Some(controller) = from.controller() else { return Ok(()) };
+                owner.handle_grants(controller, grants, cx);
+            }
+            (Message::LaneReply(id, reply), _) => self.gateway.handle_lane_reply(id, reply, cx),
             (Message::ForLeader { sender, errand }, Duty::Owner(owner)) => {
                 owner.handle_errand(sender, errand, from, cx)?;
             }

@@ -1,4 +1,4 @@
-//! Every timeout of the transaction layer. Only [`LOAN_SPAN`] bears on safety.
+//! Every timeout of the transaction layer.
 //!
 //! The constants are the grain of time and what all nodes must agree on. The rest is a [`Timing`],
 //! so that the simulator can draw it at random and make rare paths common.
@@ -26,10 +26,6 @@ pub const BEAT_MAX: Duration = ms(4);
 /// How many beats an entry waits if it has nothing but outcomes.
 pub const BEATS_FOR_OUTCOMES: u32 = 4;
 
-/// How far apart the attempts that share a loan may be. It is held against the times that they bear
-/// and never against a clock, so any value is safe. But a lender and a decider must have the same,
-/// and old votes must obey it: to change it, raise the peers' protocol and the store's format.
-pub const LOAN_SPAN: Duration = ms(250);
 /// How far beyond our own clock a time from a client or a peer may be, and so how far ahead
 /// we may date an attempt.
 pub const FUTURE_SLACK: Duration = ms(1_000);
@@ -40,11 +36,11 @@ pub const DATED_AHEAD_MAX: Duration = ms(300);
 ///
 /// - Each wait for an answer should outlast a round trip. The defaults suit links of up to about
 ///   100 ms one way.
-/// - `prepare_patience < decider_patience`, and `withdraw_after < inquire_after < close_after`, so
-///   that a live coordinator is not overruled.
-/// - `last_loan` and `give_up_after` should outlast several attempts.
-/// - `ahead_within < relaunch_after < last_turn`, and `queue_patience < run_patience`, so that a
-///   gateway does not compete with a program that it has given up on.
+/// - `withdraw_after < inquire_after < close_after`, so that a live coordinator is not overruled.
+/// - `ahead_within < relaunch_after`, and `2 * lane.patience < lane_timeout`, so that a gateway does
+///   not compete with what it has given up on.
+/// - `give_up_after` should outlast several attempts.
+/// - `lane.renew_every < reservation_life`.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// Silence from a node that owes us work, after which it is pinged.
@@ -66,27 +62,18 @@ pub struct Timing {
     /// How long a replica that lost its leader expects an election to bring a new one.
     pub election_patience: Duration,
 
-    /// How long a prepare waits for younger holders before it gets a No.
-    pub prepare_patience: Duration,
-    /// The same for a decider. It may be waiting for a voter that waits for it, so it outlasts that
-    /// voter and the news of its No. Otherwise both would fail, and meet again.
-    pub decider_patience: Duration,
     /// How long a coordinator waits for votes before it withdraws.
     pub withdraw_after: Duration,
     /// How long a participant waits for an outcome before it asks the others.
     pub inquire_after: Duration,
 
-    /// How long a reservation lasts if its transaction is not heard from.
+    /// How long a reservation lasts unless its lane renews it.
     pub reservation_life: Duration,
+    /// How long a gateway waits for the reply to a hand-over. No batch takes it after that.
+    pub lane_timeout: Duration,
+    pub lane: hopwire_lane::Timing,
     /// How long a transaction is tried again before the client is told what stands in its way.
     pub give_up_after: Duration,
-    /// How long after it began a transaction may expect to be still queueing for a hot object.
-    pub queue_patience: Duration,
-    /// How long after it began a transaction may still get a loan. Its decider may have to wait too,
-    /// and the client is to hear within two seconds.
-    pub last_loan: Duration,
-    /// How long after its launch a program gets no more turns. Its gateway has moved on by then.
-    pub last_turn: Duration,
     /// How long a survey waits for the slowest node.
     pub survey_timeout: Duration,
 
@@ -110,15 +97,12 @@ impl Default for Timing {
             ahead_within: ms(300),
             run_patience: ms(1_000),
             election_patience: ms(1_200),
-            prepare_patience: ms(400),
-            decider_patience: ms(600),
             withdraw_after: ms(600),
             inquire_after: ms(800),
             reservation_life: ms(500),
+            lane_timeout: ms(1_800),
+            lane: hopwire_lane::Timing::default(),
             give_up_after: ms(1_500),
-            queue_patience: ms(900),
-            last_loan: ms(1_200),
-            last_turn: ms(3_000),
             survey_timeout: ms(500),
             delivery_timeout: ms(5_000),
             close_after: ms(5_000),

@@ -34,7 +34,12 @@ pub enum Event {
     },
     /// An attempt was put to the vote.
     Asked {
-        decider: Option<ControllerId>,
+        changes: Vec<ObjectId>,
+    },
+    /// It met a conflict over this object, and went to the lane on this node.
+    HandedOver {
+        lane: NodeId,
+        cause: ObjectId,
         changes: Vec<ObjectId>,
     },
     Heard(ControllerId, Vote),
@@ -111,7 +116,9 @@ impl Vote {
     pub fn of(standing: &Standing) -> Self {
         match standing {
             Standing::Yes(_) | Standing::Sealed(_) | Standing::Committed(_) => Self::Yes,
-            Standing::Aborted(contested) => Self::No(contested.first().map(|c| c.object.clone())),
+            Standing::Aborted(objections) => {
+                Self::No(objections.iter().find_map(|no| no.object.clone()))
+            }
             Standing::Forgotten | Standing::Mistimed(_) => Self::No(None),
         }
     }

@@ -81,7 +81,6 @@ fn transact(store: &mut FileStore, number: u8) -> StoreResult<()> {
         verdict: Verdict::Returned("result".into()),
         appended: vec![claim.object],
         attempt: AttemptId { time: id(number).time, serial: 1 },
-        amended: Vec::new(),
         attempts: 1,
         hops: 0,
     };

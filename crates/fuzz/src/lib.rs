@@ -24,7 +24,7 @@ pub trait Target {
 
 type Setup = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Setup); 12] = [
+pub const TARGETS: [(&str, Setup); 13] = [
     ("arguments", || Box::new(programs::Arguments::new())),
     ("catalog", || Box::new(peers::CatalogCache)),
     ("chunks", || Box::new(archive::Chunks::new())),
@@ -33,7 +33,8 @@ pub const TARGETS: [(&str, Setup); 12] = [
     ("files", || Box::new(archive::Files::new())),
     ("handshake", || Box::new(sockets::Handshake::new())),
     ("http", || Box::new(sockets::Http::new())),
-    ("message", || Box::new(peers::Messages::new())),
+    ("lane", || Box::new(peers::Messages::new(true))),
+    ("message", || Box::new(peers::Messages::new(false))),
     ("module", || Box::new(programs::Modules)),
     ("rulings", || Box::new(rulings::Rulings::new())),
     ("tls", || Box::new(tls::Tls::new())),

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_controller::{Message, NamedCall, Query, Rank, Request};
+use hopwire_controller::{Message, NamedCall, Output, Query, Rank, Request};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{Call, NodeId, Seq, State};
-use hopwire_sim::world::{Cut, World};
+use hopwire_sim::world::{Cut, Sign, World};
 use hopwire_sim::{Plan, await_service};
 use serde_json::json;
 
@@ -67,18 +67,36 @@ pub fn make_requests(world: &mut World, key: &str) {
     }
 }
 
+/// Rewrites one cell, and pays from another, which is soon at its bound.
+fn contend(world: &mut World, number: usize) {
+    let last = ["fill cell:b cell:c 40", "offer cell:d cell:b 7", "post cell:a 9 read cell:b"];
+    let steps = ["append cell:a", last[number % last.len()]];
+    let call = named_call("cell:a", "run", &steps, &number.to_string());
+    world.request(GATEWAYS[number % GATEWAYS.len()], send(call));
+}
+
+fn concerns_a_lane(message: Message) -> bool {
+    let sign = Sign::of(&Output::Send { to: NodeId(0), message });
+    matches!(
+        sign,
+        Some(Sign::HandOver | Sign::Reserve | Sign::Grant | Sign::Batch | Sign::LaneReply)
+    )
+}
+
 /// The first two bytes pick a sender and a receiver, and the rest is a message.
 ///
 /// Peers are authenticated, and trusted not to lie: a replica that is told to commit nonsense is
 /// right to stop. So every link is cut and every disk stalled: what is forged is judged, and
 /// may be ruled on, but is never committed.
 pub struct Messages {
+    /// Whether it keeps to what lanes say and hear, which is a small part of all messages.
+    is_for_lanes: bool,
     world: World,
     inputs: u32,
 }
 
 impl Messages {
-    pub fn new() -> Self {
+    pub fn new(is_for_lanes: bool) -> Self {
         let mut world = busy_world();
         let nodes: Vec<NodeId> = world.topology().nodes().collect();
         world.cut(
@@ -89,7 +107,7 @@ impl Messages {
         nodes.iter().for_each(|&node| world.stall_disk(node, 10 * AFTERMATH));
         // What had already left still arrives.
         world.run_until(world.last_arrival());
-        Self { world, inputs: 0 }
+        Self { is_for_lanes, world, inputs: 0 }
     }
 }
 
@@ -99,8 +117,12 @@ impl Target for Messages {
     fn seeds(&mut self) -> Vec<Vec<u8>> {
         let (mut world, mut by_shape) = (busy_world(), BTreeMap::new());
         make_requests(&mut world, "second");
-        for _ in 0..800 {
-            for (from, to, bytes) in world.in_flight() {
+        for turn in 0..800 {
+            if self.is_for_lanes && turn % 20 == 0 {
+                contend(&mut world, turn / 20);
+            }
+            let is_wanted = |bytes| !self.is_for_lanes || decode(bytes).is_ok_and(concerns_a_lane);
+            for (from, to, bytes) in world.in_flight().filter(|(.., bytes)| is_wanted(bytes)) {
                 let seed = || [&[from.0 as u8, to.0 as u8], bytes].concat();
                 by_shape.entry((bytes[0], bytes.len())).or_insert_with(seed);
             }
@@ -122,7 +144,7 @@ impl Target for Messages {
         self.inputs += 1;
         if self.inputs == INPUTS_PER_WORLD {
             self.world.run_for(AFTERMATH);
-            *self = Self::new();
+            *self = Self::new(self.is_for_lanes);
         }
     }
 }

@@ -76,6 +76,11 @@ fn no_malformed_message_harms_a_replica() {
 }
 
 #[test]
+fn no_malformed_message_to_or_from_a_lane_harms_a_replica() {
+    assert_survives("lane", 50_000);
+}
+
+#[test]
 fn a_module_that_is_accepted_can_be_run_and_resumed() {
     assert_survives("module", 1_000);
 }

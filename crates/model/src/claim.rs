@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ObjectId, Plain, Revision, State, Version};
+use crate::{ObjectId, Plain, ReceiptKey, Revision, State, Version};
 
 /// Everything one transaction relied on in one object, and everything it does to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,20 @@ pub enum Write {
     /// Creates the object, or replaces its plain fields.
     Put(Revision, Plain),
     Destroy(Revision),
+}
+
+/// Something that a transaction can change, and so that another can wait for or reserve.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Subject {
+    Object(ObjectId),
+    Receipt(ReceiptKey),
+}
+
+impl Subject {
+    pub fn object(&self) -> Option<&ObjectId> {
+        let Self::Object(object) = self else { return None };
+        Some(object)
+    }
 }
 
 impl Write {
@@ -71,9 +85,16 @@ impl Claim {
         claims.iter().filter(|claim| claim.appends()).map(|claim| claim.object.clone()).collect()
     }
 
-    /// Whether it changes the plain fields of an object that already exists.
-    pub fn rewrites(&self) -> bool {
-        matches!(self.write, Some(Write::Put(..))) && self.revision != Revision::UNBORN
+    pub fn creates(&self) -> bool {
+        self.write.is_some() && self.revision == Revision::UNBORN
+    }
+
+    /// Whether the program would do just the same if it found the object as `version`.
+    pub fn is_true_of(&self, version: &Version) -> bool {
+        let is_in_range = |t: &TallyClaim| (t.min..=t.max).contains(&version.tally(t.index));
+        self.revision == version.revision
+            && self.fits(version)
+            && self.tallies.iter().all(is_in_range)
     }
 
     /// Whether it can be applied to `version`, for any values of the tallies within its ranges.

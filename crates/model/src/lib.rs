@@ -18,7 +18,7 @@ mod time;
 mod topology;
 pub mod value;
 
-pub use claim::{Claim, TallyClaim, Write};
+pub use claim::{Claim, Subject, TallyClaim, Write};
 pub use damage::{Damage, Health, Part, Repair, Repairs};
 pub use digest::Digest;
 pub use history::{Change, Entry, Seq};

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ControllerId, Digest, ObjectId, Time};
+use crate::{AttemptId, Digest, ObjectId, Time};
 
 /// No encoded value begins with this byte.
 const ABRIDGED: u8 = 0xff;
@@ -102,9 +102,6 @@ pub struct Record {
     pub verdict: Verdict,
     /// Every object it appended to, on any controller.
     pub appended: Vec<ObjectId>,
-    /// The controllers whose part changed after they had voted, when the program ran again at the
-    /// owner of a hot object. It is not acknowledged until they have their changes durably.
-    pub amended: Vec<ControllerId>,
     pub attempt: AttemptId,
     pub attempts: u16,
     pub hops: u16,

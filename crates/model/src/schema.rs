@@ -11,7 +11,7 @@ use serde_json::Value as Json;
 use crate::value::{DEPTH_MAX, Reader, Token};
 use crate::{ObjectId, State, letter};
 
-pub const ARGUMENT_BYTES_MAX: usize = 64 * 1024;
+pub const ARGUMENT_BYTES_MAX: usize = 512 * 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {

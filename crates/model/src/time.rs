@@ -98,6 +98,11 @@ impl HistoryId {
         Self { time, serial: u64::MAX }
     }
 
+    /// The identifier of a later transaction of the same attempt, if this is its first's.
+    pub fn of_place(self, place: u16) -> Self {
+        Self { serial: self.serial.wrapping_add(place.into()), ..self }
+    }
+
     /// The cut that holds every transaction before this one.
     pub fn previous(self) -> Self {
         match self.serial.checked_sub(1) {

@@ -12,6 +12,9 @@ use std::io::{self, ErrorKind, Write};
 use std::num::NonZeroU64;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use hopwire_directory::Catalog;
 use hopwire_model::{NodeId, StoreError, Topology};
@@ -26,6 +29,7 @@ const STAMP: &str = "stamp";
 const SPARE_STAMP: &str = "stamp-";
 const CATALOG: &str = "catalog";
 const REPLICA: &str = "replica";
+const CHECK_STAMPS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Stamp {
@@ -77,19 +81,13 @@ impl DataDir {
     /// Opens the log and the store, which lists whatever damage it finds.
     pub fn open(&self, scrub_bytes_per_second: Option<NonZeroU64>) -> Result<Opened, NodeError> {
         let (replica, unusable) = (self.path.join(REPLICA), |cause| self.unusable(cause));
-        let stamps = self.count_stamps()?;
-        if stamps == 0 {
+        if self.mend_stamps()? == 0 {
             if replica.exists() {
                 error!("no readable stamp says whose data this is; setting it aside");
                 hopwire_store::quarantine(&replica).map_err(unusable)?;
             }
             // What is left of another cluster's catalog must not be taken for this one's.
             let _ = fs::remove_file(self.path.join(CATALOG));
-        }
-        if stamps == 1 {
-            warn!("found damage: one of the two stamps is unreadable; writing it again");
-        }
-        if stamps < 2 {
             self.write_stamps().map_err(unusable)?;
         }
         let options = hopwire_store::Options { scrub_bytes_per_second, ..self.options.clone() };
@@ -106,6 +104,30 @@ impl DataDir {
 
     pub fn catalog_cache(&self) -> CatalogCache {
         CatalogCache(self.path.join(CATALOG))
+    }
+
+    /// Mends the stamps in the background, for as long as this exists.
+    pub fn keep_stamps(self: &Arc<Self>) -> io::Result<()> {
+        let directory = Arc::downgrade(self);
+        let keep = move || {
+            while let Some(mended) = directory.upgrade().map(|directory| directory.mend_stamps()) {
+                if let Err(error) = mended {
+                    warn!(%error, "cannot check the stamps");
+                }
+                thread::sleep(CHECK_STAMPS_EVERY);
+            }
+        };
+        thread::Builder::new().name("stamps".into()).spawn(keep).map(drop)
+    }
+
+    /// Writes one stamp again if the other vouches for it. Returns how many could be read before.
+    fn mend_stamps(&self) -> Result<usize, NodeError> {
+        let stamps = self.count_stamps()?;
+        if stamps == 1 {
+            warn!("found damage: one of the two stamps is unreadable; writing it again");
+            self.write_stamps().map_err(|cause| self.unusable(cause))?;
+        }
+        Ok(stamps)
     }
 
     /// How many of the two stamps can be read. It is an error if one is another's.
@@ -213,6 +235,21 @@ mod tests {
         let opened = DataDir::lock(folder.path(), &config, SEAT).unwrap().open(None);
         assert!(matches!(opened, Err(NodeError::Store(StoreError::OtherVersion(_)))));
         assert_eq!(fs::read(manifest).unwrap(), first_format);
+    }
+
+    #[test]
+    fn a_stamp_that_is_deleted_under_a_running_node_is_written_again() {
+        let (folder, config) = founded();
+        let stamp = folder.path().join(STAMP);
+        let written = fs::read(&stamp).unwrap();
+        let directory = Arc::new(DataDir::lock(folder.path(), &config, SEAT).unwrap());
+        directory.keep_stamps().unwrap();
+        fs::remove_file(&stamp).unwrap();
+        let is_back = |_| {
+            thread::sleep(CHECK_STAMPS_EVERY / 10);
+            fs::read(&stamp).is_ok_and(|found| found == written)
+        };
+        assert!((0..600).any(is_back));
     }
 
     #[test]

@@ -74,6 +74,8 @@ async fn serve(options: NodeOptions, metrics: Arc<Metrics>) -> Result<(), NodeEr
     let peers =
         Peers::start(options.node, config.clone(), tls.clone(), peer_listener, metrics.clone())
             .map_err(NodeError::System)?;
+    let directory = Arc::new(directory);
+    directory.keep_stamps().map_err(NodeError::System)?;
     disk_space::watch(
         options.data_dir.clone(),
         options.disk_reserve,

@@ -59,10 +59,12 @@ pub enum Fault {
     /// The directory starts again with nobody to tell it the time, and with wall clocks that may
     /// be off by anything.
     ColdStart,
+    /// Lanes are granted what no leader has set aside.
+    FalseHints,
 }
 
 impl Fault {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 26] = [
         Self::Crash,
         Self::MassCrash,
         Self::BadDisk,
@@ -78,9 +80,11 @@ impl Fault {
         Self::Relocation,
         Self::Ambush(Sign::Hop),
         Self::Ambush(Sign::Prepare),
-        Self::Ambush(Sign::Referral),
+        Self::Ambush(Sign::Batch),
         Self::Ambush(Sign::Report),
-        Self::Ambush(Sign::Decision),
+        Self::Ambush(Sign::HandOver),
+        Self::Ambush(Sign::Grant),
+        Self::Ambush(Sign::LaneReply),
         Self::Ambush(Sign::Outcome),
         Self::Ambush(Sign::Withdrawal),
         Self::Ambush(Sign::Inquiry),
@@ -124,6 +128,9 @@ impl Storm {
     pub fn begin(&mut self, world: &mut World) {
         if self.faults.contains(&Fault::Weather) {
             self.change_weather(world);
+        }
+        if self.faults.contains(&Fault::FalseHints) {
+            self.mislead_lanes(world);
         }
     }
 
@@ -177,6 +184,7 @@ impl Storm {
                 world.others(&[victim]).into_iter().for_each(|peer| world.reset(victim, peer));
             }
             Fault::Weather => self.change_weather(world),
+            Fault::FalseHints => self.mislead_lanes(world),
             Fault::Drift => world.topology().nodes().for_each(|n| self.change_drift(n, world)),
             Fault::WallStep => self.step_wall_clocks(victim, world),
             Fault::ColdStart => self.start_cold(span, world),
@@ -327,6 +335,11 @@ impl Storm {
         };
         world.trace(format_args!("FAULT {weather:?}"));
         world.network.weather = weather;
+    }
+
+    fn mislead_lanes(&mut self, world: &mut World) {
+        world.false_hints = self.random.pick(&[0.1, 0.5, 1.0]);
+        world.trace(format_args!("FAULT {} of the hints are false", world.false_hints));
     }
 
     fn change_drift(&mut self, node: NodeId, world: &mut World) {

@@ -42,12 +42,16 @@ fn draw_timing(vote: Duration, random: &mut impl Rng) -> Timing {
         usual.mul_f64(random.pick(&[0.05, 0.3, 1.0, 1.0, 2.0])).max(least)
     };
     let usual = Timing::default();
-    let prepare_patience = vary(usual.prepare_patience, ms(10));
     let withdraw_after = vary(usual.withdraw_after, vote);
     let inquire_after = vary(usual.inquire_after, withdraw_after + ms(10));
     let ahead_within = vary(usual.ahead_within, ms(1));
     let relaunch_after = vary(usual.relaunch_after, ahead_within + ms(10));
-    let queue_patience = vary(usual.queue_patience, vote);
+    let lane = hopwire_lane::Timing {
+        renew_every: vary(usual.lane.renew_every, vote / 4),
+        keep_copies: vary(usual.lane.keep_copies, vote),
+        patience: vary(usual.lane.patience, 2 * vote),
+        grant_patience: vary(usual.lane.grant_patience, ms(1)),
+    };
     Timing {
         ping_after: vary(usual.ping_after, ms(1)),
         suspect_after: vary(usual.suspect_after, vote),
@@ -55,17 +59,14 @@ fn draw_timing(vote: Duration, random: &mut impl Rng) -> Timing {
         resend_after: vary(usual.resend_after, vote / 4),
         relaunch_after,
         ahead_within,
-        run_patience: vary(usual.run_patience, queue_patience + vote),
+        run_patience: vary(usual.run_patience, 2 * vote),
         election_patience: vary(usual.election_patience, ms(1)),
-        prepare_patience,
-        decider_patience: vary(usual.decider_patience, prepare_patience + vote),
         withdraw_after,
         inquire_after,
-        reservation_life: vary(usual.reservation_life, vote),
+        reservation_life: vary(usual.reservation_life, lane.renew_every + vote),
+        lane_timeout: vary(usual.lane_timeout, 2 * lane.patience + vote),
+        lane,
         give_up_after: vary(usual.give_up_after, 4 * vote),
-        queue_patience,
-        last_loan: vary(usual.last_loan, 4 * vote),
-        last_turn: vary(usual.last_turn, relaunch_after + 2 * vote),
         survey_timeout: vary(usual.survey_timeout, ms(1)),
         delivery_timeout: vary(usual.delivery_timeout, 4 * vote),
         close_after: vary(usual.close_after, inquire_after + vote).min(usual.close_after),
@@ -88,5 +89,10 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         inquiries_per_tick: random.pick(&[1, usual.inquiries_per_tick]),
         votes_without_time: random.pick(&[1, 4, usual.votes_without_time]),
         entry_bytes: random.pick(&[1, 1_000, usual.entry_bytes]),
+        lane: hopwire_lane::Limits {
+            capacity: random.pick(&[200_000, usual.lane.capacity, usual.lane.capacity]),
+            batch_transactions: random.pick(&[1, 3, usual.lane.batch_transactions]),
+            batch_bytes: random.pick(&[500, usual.lane.batch_bytes]),
+        },
     }
 }

@@ -6,14 +6,8 @@ use hopwire_model::{NodeId, REPLICAS};
 use crate::world::World;
 
 /// These need not empty, or only slowly, but each has a limit of its own.
-const LIMITED: [&str; 6] = [
-    "borrowed objects",
-    "early reports",
-    "letters",
-    "letters on agendas",
-    "posters",
-    "warm objects",
-];
+const LIMITED: [&str; 5] =
+    ["early reports", "letters", "letters on agendas", "posters", "hot objects"];
 /// These also wait for as long as a controller is away, up to a limit.
 const LIMITED_DURING_A_FAULT: [&str; 3] = ["letters in lines", "letters tried", "backlogged adds"];
 /// Letters that cannot be delivered are tried all the time, so no table is quite at rest.
@@ -21,7 +15,7 @@ const ENTRIES_PER_DELIVERY: usize = 2;
 /// In entries of the log.
 const LAG_MAX: u64 = 20;
 /// These have an entry for some seconds after each such try.
-const KEPT_AFTER_AN_ABORT: [&str; 2] = ["outcomes", "ended transactions"];
+const KEPT_AFTER_AN_ABORT: [&str; 2] = ["outcomes", "hand-overs"];
 
 /// A table that should be empty by now.
 pub fn leftover(world: &World, node: NodeId) -> Option<String> {

@@ -95,6 +95,7 @@ impl Plan {
             self.limits.votes_without_time = 4;
         }
         self.faults.extend(random.random_bool(0.15).then_some(Fault::ColdStart));
+        self.faults.extend(random.random_bool(0.3).then_some(Fault::FalseHints));
         self
     }
 
@@ -102,7 +103,7 @@ impl Plan {
         Self { cells: Shape { programs: Some(programs), ..self.cells }, ..self }
     }
 
-    /// Queues at hot cells grow long enough to share a loan only in a rush of tangles.
+    /// Batches grow long, and fall with much behind them, only in a rush of tangles.
     fn tangled(self) -> Self {
         let topology = Topology { controllers: self.topology.controllers.max(3), ..self.topology };
         let cells = Shape { hot: 3, cold: 30, list_length: 100, tangled: true, ..self.cells };

@@ -29,6 +29,8 @@ const RESENDS_AFTER_HEALING: usize = 20;
 const PAUSE: Duration = ms(15_000);
 const LEAP_MIN: Duration = ms(1_000);
 const AUDITORS: usize = 200;
+/// The most that a healed cluster may take over one of the audit's reads, on average.
+const AUDIT_READ: Duration = ms(400);
 
 /// What a seed that passed did.
 #[derive(Debug)]
@@ -127,7 +129,10 @@ impl Simulation {
         self.begin_burst(30);
         let (began, end) = (self.world.now(), self.world.now() + span);
         self.storm.strike_lastingly(span, &mut self.world);
-        let aborts = |world: &World| world.coverage().times(Counter::Retried);
+        let aborts = |world: &World| {
+            let coverage = world.coverage();
+            coverage.times(Counter::Retried) + coverage.times(Counter::BatchFell)
+        };
         let [(first, _), (second, recent_aborts)] =
             [began + ms(3_000), end - PAUSE].map(|pause_at| {
                 while self.world.now() + ms(1_000) < pause_at {
@@ -251,14 +256,26 @@ impl Simulation {
         self.plan.cells.programs.is_some() && lines.any(|letters| letters > 0)
     }
 
+    /// With few auditors, reads queue. So each new one puts off the deadline by what it may keep the
+    /// others waiting. Repeats and further pages do not, since there need be no end to those.
     fn audit(&mut self) {
-        let deadline = self.world.now() + ms(30_000);
+        let mut deadline = self.world.now() + ms(30_000);
         let (nodes, limits) = (self.plan.topology.nodes().len(), self.plan.limits);
         let auditors = AUDITORS.min(nodes * limits.reads.min(limits.visitors) / 2);
+        let queueing = AUDIT_READ / auditors as u32 - AUDIT_READ / AUDITORS as u32;
+        let mut asked = BTreeSet::new();
         self.clients.workload.begin_audit();
         while !self.clients.workload.is_finished() {
+            let known = self.clients.record().exchanges.len();
             while self.clients.open_calls() < auditors && self.clients.call(&mut self.world) {}
             self.await_answers(self.clients.open_calls() - 1);
+            for Exchange { call, .. } in &self.clients.record().exchanges[known..] {
+                if !matches!(call, Call::Feed { .. } | Call::History { after: 1.., .. })
+                    && asked.insert(format!("{call:?}"))
+                {
+                    deadline += queueing;
+                }
+            }
             assert!(self.world.now() < deadline, "the audit does not end");
         }
     }

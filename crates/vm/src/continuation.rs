@@ -51,6 +51,19 @@ impl Continuation {
         &self.need
     }
 
+    /// What the program has named with `prefetch` and not yet read, in order. A host that brings all
+    /// of it at once saves hops. One that does not gets the same verdict.
+    pub fn prefetched(&self) -> &[Need] {
+        self.footprint.prefetched()
+    }
+
+    /// If it seems to be working through a long list, does as if it had prefetched the rest.
+    pub fn read_ahead(&mut self, invocation: &Invocation) {
+        if !self.prefetched().contains(&self.need) {
+            self.footprint.read_ahead(&self.need, &invocation.call.arguments);
+        }
+    }
+
     pub fn called_now(&self) -> bool {
         self.footprint.called_now
     }
@@ -65,7 +78,7 @@ impl Continuation {
         self.result.len() + self.frozen.as_ref().map_or(0, |own| own.memory.len() + own.stack.len())
     }
 
-    pub(crate) fn could_come_from(&self, invocation: &Invocation) -> bool {
+    pub(crate) fn could_come_from(&mut self, invocation: &Invocation) -> bool {
         let addressed = Need { object: invocation.call.object.clone(), at: None };
         let (place, is_delivery) = (self.footprint.find(&addressed), addressed.object.is_letter());
         let begins_with_addressed = match self.frozen {

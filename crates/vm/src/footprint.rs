@@ -1,5 +1,6 @@
 //! A transaction's read and write sets, and the rules of an object's life.
 
+use foldhash::HashSet;
 use hopwire_model::schema::Kind;
 use hopwire_model::value::Reader;
 use hopwire_model::{
@@ -8,7 +9,9 @@ use hopwire_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::index::Index;
 use crate::limits::{FOOTPRINT_BYTES_MAX, OBJECT_BYTES_MAX, OBJECTS_MAX};
+use crate::read_ahead::rest_of_list;
 use crate::refusal::Refusal;
 use crate::tally::{self, Tally};
 use crate::{Finished, Need};
@@ -21,6 +24,12 @@ pub(crate) const ADDRESSED: Handle = 0;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Footprint {
     objects: Vec<Touched>,
+    #[serde(skip)]
+    index: Index,
+    /// How many of the objects are letters.
+    letters: usize,
+    /// What the program has said that it is about to read. Nothing that it sees depends on this.
+    prefetched: Vec<Need>,
     /// Plain fields read and written so far.
     bytes: usize,
     /// The time is read like anything else, and must be validated.
@@ -50,8 +59,36 @@ impl Footprint {
         })
     }
 
-    pub fn find(&self, need: &Need) -> Option<Handle> {
-        self.objects.iter().position(|touched| touched.need == *need).map(|index| index as Handle)
+    pub fn find(&mut self, need: &Need) -> Option<Handle> {
+        self.index.find(need, &self.objects)
+    }
+
+    pub fn prefetch(&mut self, need: Need) {
+        if self.prefetched.len() < OBJECTS_MAX {
+            self.prefetched.push(need);
+        }
+    }
+
+    /// Prefetches the rest of a long list that has `need`, in `arguments` or in an object read.
+    pub fn read_ahead(&mut self, need: &Need, arguments: &[u8]) {
+        let fields = self.objects.iter().filter_map(Touched::plain_as_read);
+        let mut values = std::iter::once(arguments).chain(fields);
+        if let Some(rest) = values.find_map(|values| rest_of_list(values, &need.object)) {
+            let needs = rest.into_iter().map(|object| Need { object, at: need.at });
+            self.prefetched = needs.take(OBJECTS_MAX).collect();
+            self.prune_prefetched();
+        }
+    }
+
+    pub fn prefetched(&self) -> &[Need] {
+        &self.prefetched
+    }
+
+    /// Keeps of the prefetched only what is still to be read, and each once.
+    pub fn prune_prefetched(&mut self) {
+        let Self { prefetched, index, objects, .. } = self;
+        let mut seen = HashSet::default();
+        prefetched.retain(|need| index.find(need, objects).is_none() && seen.insert(need.clone()));
     }
 
     pub fn get(&mut self, handle: Handle) -> Result<&mut Touched, Refusal> {
@@ -62,6 +99,7 @@ impl Footprint {
     pub fn insert(&mut self, need: Need, version: Version) -> Result<Handle, Refusal> {
         let bytes = version.state.as_ref().map_or(0, |state| state.plain.len());
         let tallies = SmallVec::new();
+        self.letters = self.letters.saturating_add(need.object.is_letter().into());
         self.objects.push(Touched { need, version, tallies, written: None, destroyed: false });
         self.count(bytes)?;
         Ok((self.objects.len() - 1) as Handle)
@@ -88,11 +126,12 @@ impl Footprint {
     }
 
     pub fn letters(&self) -> usize {
-        self.objects.iter().filter(|touched| touched.id().is_letter()).count()
+        self.letters
     }
 
     pub fn swap(&mut self, one: Handle, other: Handle) {
         self.objects.swap(one as usize, other as usize);
+        self.index = Index::default();
     }
 
     /// Replaces an object's plain fields. Putting back what is there is not a change.
@@ -123,10 +162,12 @@ impl Footprint {
     }
 
     /// Whether a run could have made this. One that arrives in a continuation is not trusted.
-    pub fn is_consistent(&self) -> bool {
-        let is_first = |index, touched: &Touched| self.find(&touched.need) == Some(index);
-        self.objects.len() < OBJECTS_MAX
-            && (0..).zip(&self.objects).all(|(i, t)| t.is_consistent() && is_first(i, t))
+    pub fn is_consistent(&mut self) -> bool {
+        let Self { objects, index, prefetched, .. } = self;
+        let mut is_first = |place, need| index.find(need, objects) == Some(place);
+        objects.len() < OBJECTS_MAX
+            && prefetched.len() <= OBJECTS_MAX
+            && (0..).zip(&*objects).all(|(i, t)| t.is_consistent() && is_first(i, &t.need))
     }
 
     pub fn finish(self, verdict: Verdict, revision: Revision) -> Finished {
@@ -134,8 +175,14 @@ impl Footprint {
         let mut claims = Vec::with_capacity(self.len());
         let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
         claims.extend(unpinned.map(|touched| touched.claim(commits, revision)));
+        let is_unmade = |touched: &&Touched| {
+            !commits && touched.written.is_some() && touched.version.state.is_none()
+        };
+        let unmade =
+            self.objects.iter().filter(is_unmade).map(|touched| touched.id().clone()).collect();
         let reads = self.objects.into_iter().map(|touched| (touched.need, touched.version));
         Finished {
+            unmade,
             verdict,
             claims,
             reads: reads.collect(),
@@ -153,6 +200,10 @@ fn are_fields_of(kind: &Kind, plain: &[u8]) -> bool {
 }
 
 impl Touched {
+    pub fn need(&self) -> &Need {
+        &self.need
+    }
+
     pub fn id(&self) -> &ObjectId {
         &self.need.object
     }

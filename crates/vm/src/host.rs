@@ -17,6 +17,7 @@ use crate::{Invocation, Need, post};
 const MODULE: &str = "hopwire";
 /// What a call to the host costs, besides one for each byte that it moves.
 const FUEL_PER_CALL: u64 = 50;
+const FUEL_PER_LOOKUP: u64 = 50;
 const FUEL_PER_LETTER: u64 = 5_000;
 /// What `fields` answers for an object that does not exist.
 const ABSENT: u32 = u32::MAX;
@@ -67,6 +68,7 @@ pub(crate) fn linker(engine: &Engine) -> Result<Linker<Host>, LinkerError> {
         .func_wrap(MODULE, "caller_role", caller_role)?
         .func_wrap(MODULE, "now", now)?
         .func_wrap(MODULE, "open", open)?
+        .func_wrap(MODULE, "prefetch", prefetch)?
         .func_wrap(MODULE, "id", id)?
         .func_wrap(MODULE, "fields", fields)?
         .func_wrap(MODULE, "create", create)?
@@ -169,25 +171,47 @@ fn open(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Res
         return Err(Error::host(Pause::Rewound));
     }
     let found = serve(caller, |transaction, window, schema| {
-        let object: ObjectId = window.parse(id, id_length).ok_or(Refusal::InvalidId)?;
-        if schema.kind(object.program_kind()).is_none() {
-            return Err(Refusal::ForeignKind(object));
-        }
-        let at: Option<HistoryId> = match at_length {
-            0 => None,
-            _ => Some(window.parse(at, at_length).ok_or(Refusal::InvalidIdentifier)?),
-        };
-        if let Some(at) = at.filter(|at| at.time > transaction.invocation.time) {
-            return Err(Refusal::FutureIdentifier(at));
-        }
-        let (need, footprint) = (Need { object, at }, &transaction.footprint);
-        window.fuel += 4 * footprint.len() as u64;
+        let need = parse_need((id, id_length), (at, at_length), transaction, window, schema)?;
+        let footprint = &mut transaction.footprint;
         match footprint.find(&need) {
             None if footprint.len() >= OBJECTS_MAX => Err(Refusal::TooManyObjects),
             handle => Ok(handle.ok_or(need)),
         }
     })?;
     found.map_err(|need| Error::host(Pause::Wants(need)))
+}
+
+/// Only a hint, so whatever `open` would refuse is left for it to refuse.
+fn prefetch(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Result<(), Error> {
+    serve(caller, |transaction, window, schema| {
+        if let Ok(need) = parse_need((id, id_length), (at, at_length), transaction, window, schema)
+        {
+            transaction.footprint.prefetch(need);
+        }
+        Ok(())
+    })
+}
+
+fn parse_need(
+    (id, id_length): (u32, u32),
+    (at, at_length): (u32, u32),
+    transaction: &Transaction,
+    window: &mut Window,
+    schema: &Schema,
+) -> Result<Need, Refusal> {
+    window.fuel += FUEL_PER_LOOKUP;
+    let object: ObjectId = window.parse(id, id_length).ok_or(Refusal::InvalidId)?;
+    if schema.kind(object.program_kind()).is_none() {
+        return Err(Refusal::ForeignKind(object));
+    }
+    let at: Option<HistoryId> = match at_length {
+        0 => None,
+        _ => Some(window.parse(at, at_length).ok_or(Refusal::InvalidIdentifier)?),
+    };
+    match at {
+        Some(at) if at.time > transaction.invocation.time => Err(Refusal::FutureIdentifier(at)),
+        _ => Ok(Need { object, at }),
+    }
 }
 
 fn id(caller: Caller, handle: Handle, address: u32, room: u32) -> Result<u32, Error> {

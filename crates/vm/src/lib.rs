@@ -13,12 +13,14 @@ mod declaration;
 mod footprint;
 mod guest;
 mod host;
+mod index;
 pub mod limits;
 mod machine;
 mod patch;
 mod place;
 mod post;
 mod program;
+mod read_ahead;
 mod refusal;
 mod tally;
 
@@ -68,10 +70,37 @@ pub struct Finished {
     /// One for each object read unpinned, the addressed object first. Those of a refusal keep
     /// their revisions and ranges, and change nothing.
     pub claims: Vec<Claim>,
+    /// For a refusal: the objects that it would have created. It never leaves the machine that ran it.
+    #[serde(skip)]
+    pub unmade: Vec<ObjectId>,
     /// All that the world gave, in order: enough to run the program again.
     pub reads: Vec<(Need, Version)>,
     /// If so, all this holds only in the millisecond that it was told.
     pub called_now: bool,
     /// It was refused before the program began, and would have been with any arguments.
     pub ignored_arguments: bool,
+}
+
+impl Finished {
+    /// The call for its record. A caller must not be able to store what it likes by sending to
+    /// objects that it may not use.
+    pub fn call_to_keep(&self, invocation: &Invocation) -> Call {
+        let mut call = invocation.call.clone();
+        if self.ignored_arguments {
+            call.abridge();
+        }
+        call
+    }
+
+    /// The objects that it creates, or would have if it had not been refused.
+    pub fn tried_to_create(&self) -> impl Iterator<Item = &ObjectId> {
+        let created = self.claims.iter().filter(|claim| claim.creates());
+        created.map(|claim| &claim.object).chain(&self.unmade)
+    }
+
+    /// Each claim with the version that it was made from.
+    pub fn claims_with_reads(&self) -> impl Iterator<Item = (&Claim, &Version)> {
+        let unpinned = self.reads.iter().filter(|(need, _)| need.at.is_none());
+        self.claims.iter().zip(unpinned.map(|(_, version)| version))
+    }
 }

@@ -15,8 +15,9 @@ pub const CALL_DEPTH_MAX: usize = 256;
 /// The locals and operands of all the calls in progress.
 pub const STACK_BYTES_MAX: usize = 56 * KIB;
 
-/// Each pinned read counts as an object of its own.
-pub const OBJECTS_MAX: usize = 1024;
+/// Ten thousand, and room for those that a program needs to find them. Each pinned read counts as
+/// an object of its own.
+pub const OBJECTS_MAX: usize = 10_240;
 /// The plain fields of one object.
 pub const OBJECT_BYTES_MAX: usize = 256 * KIB;
 /// The plain fields of everything read and written, together.
@@ -26,7 +27,7 @@ pub const TALLIES_MAX: usize = 32;
 
 /// A consequence of the limits above, never a reason to refuse: a run without hops has no
 /// continuation, and must reach the same verdict.
-pub const CONTINUATION_BYTES_MAX: usize = 16 * MIB;
+pub const CONTINUATION_BYTES_MAX: usize = 32 * MIB;
 
 pub(crate) const PAGE_BYTES: usize = 64 * KIB;
 pub(crate) const TABLE_ELEMENTS_MAX: usize = 10_000;

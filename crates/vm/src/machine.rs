@@ -82,7 +82,7 @@ impl Machine {
     pub fn resume(
         &mut self,
         invocation: &Invocation,
-        continuation: Continuation,
+        mut continuation: Continuation,
         revision: Revision,
         world: &mut impl World,
     ) -> Result<Step, InvalidContinuation> {
@@ -312,7 +312,8 @@ pub(crate) fn are_values_of<'a>(types: impl IntoIterator<Item = &'a Type>, bytes
 }
 
 fn suspended(transaction: Transaction, need: Need, frozen: Option<Frozen>) -> Step {
-    let Transaction { invocation, footprint, result, .. } = transaction;
+    let Transaction { invocation, mut footprint, result, .. } = transaction;
+    footprint.prune_prefetched();
     let (program, frozen) = (program_prefix(&invocation), frozen.map(Box::new));
     let continuation = Continuation { program, need: need.clone(), footprint, result, frozen };
     Step::Suspended { need, continuation }

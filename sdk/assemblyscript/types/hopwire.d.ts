@@ -40,6 +40,8 @@ declare class Ref<T> {
   static named<T>(name: string): Ref<T>;
   /** The reference to an object in hand, such as `this`. */
   static to<T>(object: T): Ref<T>;
+  /** As `get` on each, but their controllers are asked all at once, and the program stays put. */
+  static getAll<T>(refs: Ref<T>[]): T[];
   /** `kind:name`, or "" for the null reference. */
   readonly id: string;
   /** What follows the first `@`, or "". */
@@ -55,6 +57,11 @@ declare class Ref<T> {
   destroy(): void;
   /** The object as it was at a history identifier, or null. It cannot be changed. */
   at(historyId: string): T | null;
+  /**
+   * Says that the object is about to be read, as it is or at a history identifier. The first read
+   * of any that were named so brings them all. It changes no answer.
+   */
+  prefetch(historyId?: string): void;
 }
 
 /** A signed 64-bit count, such as a balance. Adds to it need not conflict with each other. */

@@ -92,6 +92,7 @@ impl Run<'_> {
                 let value = self.value(value)?;
                 write(self.get(&object)?, field, value).map(|()| None)
             }
+            ("fetch", [] | [_]) => Ok(None),
             ("make", []) => self.create(&object).map(|()| None),
             ("drop", []) => self.end(&object).map(|()| None),
             _ => Err(refused("trapped")),

@@ -7,19 +7,22 @@
 mod answers;
 mod commit;
 mod dating;
+mod hand_over;
 mod leftovers;
 mod named_call;
 mod read;
 mod survey;
-mod tactic;
+mod throttle;
 mod transaction;
 mod transactions;
 
 use hopwire_directory::Command;
+use hopwire_lane::{HandOverId, Reply};
 use hopwire_model::{AttemptId, ControllerId, HistoryId, Moment};
 
 use self::answers::Answers;
 pub use self::commit::send_ahead;
+pub use self::hand_over::LaneHints;
 pub use self::named_call::{Misfit, NamedCall};
 use self::read::Reads;
 use self::survey::Surveys;
@@ -74,6 +77,10 @@ impl Gateway {
         }
     }
 
+    pub fn handle_lane_reply(&mut self, id: HandOverId, reply: Reply, cx: &mut Context) {
+        self.transactions.handle_lane_reply(id, reply, &mut self.answers, cx);
+    }
+
     pub fn handle_report(
         &mut self,
         from: ControllerId,
@@ -81,7 +88,6 @@ impl Gateway {
         standing: Standing,
         cx: &mut Context,
     ) {
-        self.answers.handle_report(from, attempt, &standing);
         self.transactions.handle_report(from, attempt, standing, &mut self.answers, cx);
     }
 
@@ -114,6 +120,7 @@ impl Gateway {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        cx.lanes.throttle.forget(cx.now);
         self.transactions.tick(cx);
         self.reads.tick(&mut self.answers, cx);
         self.surveys.tick(cx);

@@ -1,37 +1,29 @@
 //! One client request, from its arrival to its answer: launch the program, commit what it brings
-//! home, and try again if that aborts.
+//! home, and hand it to a lane if that meets a conflict.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopwire_lane::{HandOverId, Reply, Return};
 use hopwire_model::{
-    AttemptId, Call, Claim, ControllerId, Digest, HistoryId, Moment, NodeId, Role, Time,
+    AttemptId, Call, Claim, ControllerId, Digest, HistoryId, Moment, NodeId, ObjectId, Record, Time,
 };
-use hopwire_vm::{Finished, Invocation};
+use hopwire_vm::Invocation;
 use rand::Rng;
 
 use super::answers::Answers;
-use super::commit::{Commit, Decision, Plan};
+use super::commit::{Commit, Plan};
 use super::dating::{Dating, Timeliness};
+use super::hand_over::{hand_over, note_no_lane};
 use super::named_call::NamedCall;
-use super::tactic::Tactic;
 use crate::admission::Rank;
 use crate::api::{Answer, Counter, Failure, Receipt, Ticket};
 use crate::context::{Context, OWN_TICKET};
-use crate::message::{
-    Age, Contest, Ending, Errand, Homecoming, Journey, Loan, Message, Run, Standing,
-};
-use crate::owner::LONG_RUN_FUEL;
+use crate::coordinator::Decision;
+use crate::message::{Ending, Homecoming, Journey, Message, Run, Standing, TransactionId};
 use crate::second_clock::Arrival;
 use crate::timing::TICK;
 use crate::trace::{Event, Vote};
-
-/// Failed attempts after which a transaction reserves what it could not have.
-const ATTEMPTS_BEFORE_RESERVING: u16 = 2;
-/// Objects that a transaction must have lost before it reserves all that it uses. One over many
-/// objects loses different ones each time, and would never win them one by one.
-const LOSSES_BEFORE_RESERVING_ALL: usize = 3;
 
 pub struct Transaction {
     ticket: Ticket,
@@ -51,19 +43,14 @@ pub struct Transaction {
     phase: Phase,
     launches: u16,
     attempts: u16,
-    /// The attempts that aborted, other than for their time.
-    losses: u16,
-    /// The last of them had no object in its way.
-    lost_to_nobody: bool,
     /// Of the last run that finished.
     route: Vec<NodeId>,
-    /// What stood in the way of the first attempt, until the second has failed too.
-    first_loss: Vec<Contest>,
-    contested: Vec<Contest>,
-    /// The one it would ask for, if it has had to queue for a hot object.
-    loan: Option<Loan>,
-    /// Every controller where it may have left a reservation.
-    insisted_at: BTreeSet<ControllerId>,
+    /// From that run's launch to its homecoming.
+    trip: Duration,
+    /// The object over which it has met a conflict. From then on it gets no vote of its own.
+    conflict: Option<ObjectId>,
+    /// It may be run at a cut, for as long as it has not tried to write there.
+    may_be_query: bool,
     /// What the client is told if we give up.
     obstacle: Failure,
     /// Whether an attempt was left with its outcome unknown.
@@ -82,6 +69,7 @@ enum Phase {
     /// one that seems lost is simply launched again.
     Running {
         first_launch: u16,
+        since: Moment,
         relaunch_at: Moment,
     },
     /// The program is back, dated too far ahead to be voted on yet.
@@ -92,6 +80,11 @@ enum Phase {
     /// The directory is being asked for programs that this node may not have heard of.
     Refreshing,
     Voting(Box<Commit>),
+    InLane {
+        hand_over: HandOverId,
+        lane: NodeId,
+        until: Moment,
+    },
     Answered,
 }
 
@@ -120,13 +113,10 @@ impl Transaction {
             phase: Phase::Resting { until: cx.now },
             launches: 0,
             attempts: 0,
-            losses: 0,
-            lost_to_nobody: false,
             route: Vec::new(),
-            first_loss: Vec::new(),
-            contested: Vec::new(),
-            loan: None,
-            insisted_at: BTreeSet::new(),
+            trip: Duration::ZERO,
+            conflict: None,
+            may_be_query: true,
             // Until something has stood in its way, it has merely run out of time.
             obstacle: Failure::Unknown,
             may_have_committed: false,
@@ -149,8 +139,10 @@ impl Transaction {
     ) -> Option<AttemptId> {
         match &mut self.phase {
             // An earlier life of this node may have used the same serial.
-            _ if self.began != Some(journey.age.began) => return None,
-            Phase::Running { first_launch, .. } if journey.launch >= *first_launch => {}
+            _ if self.began != Some(journey.transaction.began) => return None,
+            Phase::Running { first_launch, since, .. } if journey.launch >= *first_launch => {
+                self.trip = cx.now.since(*since);
+            }
             Phase::Voting(commit) => {
                 commit.close_bookmark(Homecoming { journey, ending }, cx);
                 return None;
@@ -158,18 +150,10 @@ impl Transaction {
             _ => return None,
         }
         cx.trace(self.ticket, || journey.came_home());
-        if let Ending::Finished { invocation, .. } = &ending {
-            self.time = Some(invocation.time);
-        }
         match ending {
-            Ending::Finished { invocation, finished, ahead: Some(attempt) } => {
-                self.route = journey.route();
-                self.dating.note_run(&invocation, &journey, finished.called_now);
-                let plan = Plan::new(cx.me, attempt, invocation, finished, journey);
-                return Some(self.put_to_vote(plan, Commit::take_up, cx));
-            }
-            Ending::Finished { invocation, finished, ahead: None } => {
-                return self.prepare(journey, invocation, finished, cx);
+            Ending::Finished { invocation, finished, ahead } => {
+                (self.time, self.route) = (Some(invocation.time), journey.route());
+                return self.commit(Plan { invocation, finished, journey }, ahead, cx);
             }
             Ending::Receipt(receipt) => self.answer_from(receipt, answers, cx),
             // A later launch may yet find a way.
@@ -201,6 +185,10 @@ impl Transaction {
     pub fn abandon(&mut self, cx: &mut Context) -> Option<Box<Commit>> {
         let commit = match std::mem::replace(&mut self.phase, Phase::Answered) {
             Phase::Voting(commit) => Some(commit),
+            Phase::InLane { .. } => {
+                self.may_have_committed = true;
+                None
+            }
             _ => None,
         };
         self.may_have_committed |= commit.is_some();
@@ -217,10 +205,18 @@ impl Transaction {
             }
             Phase::Early { home, until } if cx.fresh_time().is_none_or(|fresh| fresh >= *until) => {
                 let (first_launch, home) = (home.journey.launch, home.clone());
-                self.phase = Phase::Running { first_launch, relaunch_at: Moment::MAX };
+                self.phase =
+                    Phase::Running { first_launch, since: cx.now, relaunch_at: Moment::MAX };
                 cx.send(cx.me, Message::Home(home));
             }
             Phase::Voting(commit) => commit.tick(cx),
+            &mut Phase::InLane { lane, until, .. }
+                if cx.now >= until || cx.links.is_suspect(lane) =>
+            {
+                cx.count(Counter::HandOverUnanswered);
+                self.look_for_receipt(cx);
+            }
+            Phase::InLane { lane, .. } if *lane != cx.me => cx.links.watch(*lane, cx.now),
             _ => {}
         }
     }
@@ -271,30 +267,28 @@ impl Transaction {
         let (call, now) = (Call::clone(&self.call), now.max(time.next()));
         let invocation = Invocation { call, program, time, now };
         self.launches += 1;
-        let first_launch = match self.phase {
-            Phase::Running { first_launch, .. } => first_launch,
-            _ => self.launches,
+        let (first_launch, since) = match self.phase {
+            Phase::Running { first_launch, since, .. } => (first_launch, since),
+            _ => (self.launches, cx.now),
         };
-        let contested: Vec<_> = self.contested.iter().filter(|c| c.must_queue).cloned().collect();
-        self.insisted_at.extend(contested.iter().map(|contest| cx.topology.owner(&contest.object)));
-        let in_queues = if contested.is_empty() { Duration::ZERO } else { cx.timing.run_patience };
-        let patience =
-            in_queues + cx.timing.relaunch_after * (1 << (self.launches - first_launch).min(4));
-        self.phase = Phase::Running { first_launch, relaunch_at: cx.now + patience };
-        let age =
-            Age { began: *self.began.get_or_insert(self.came.min(fresh)), serial: self.serial };
+        let patience = cx.timing.relaunch_after * (1 << (self.launches - first_launch).min(4));
+        self.phase = Phase::Running { first_launch, since, relaunch_at: cx.now + patience };
+        let transaction = TransactionId {
+            began: *self.began.get_or_insert(self.came.min(fresh)),
+            serial: self.serial,
+        };
         cx.trace(self.ticket, || Event::Launched(self.launches));
         let marks = cx.tracer.follows(self.ticket).then(Vec::new);
         let lead = self.dating.lead(&self.call, cx);
-        let journey = Journey { marks, lead, deployment, ..Journey::new(age, self.launches) };
+        let journey = Journey {
+            marks,
+            lead,
+            deployment,
+            doomed_by: self.conflict.clone(),
+            ..Journey::new(transaction, self.launches)
+        };
         let rank = if self.attempts == 0 { self.rank } else { Rank::FIRST };
-        let keeps_reads = !self.first_loss.is_empty();
-        // Nobody can take a loan's turn away, so it must not be kept while waiting for another.
-        let borrower = self.loan.as_ref().filter(|_| contested.len() == 1).map(|l| l.borrower);
         let run = Run {
-            contested,
-            borrower,
-            keeps_reads,
             undated: self
                 .time
                 .is_none()
@@ -334,118 +328,194 @@ impl Transaction {
         Some((fresh, fresh.min(horizon)))
     }
 
-    /// Puts what the program brought home to the vote.
-    fn prepare(
+    /// Finds the way to commit what the program brought home. Returns the attempt that this begins,
+    /// if any. The last stop may have begun one `ahead`.
+    fn commit(
         &mut self,
-        journey: Journey,
-        invocation: Invocation,
-        finished: Finished,
+        plan: Plan,
+        ahead: Option<AttemptId>,
         cx: &mut Context,
     ) -> Option<AttemptId> {
-        let earlier_route = std::mem::replace(&mut self.route, journey.route());
-        // A decider's run is told another time, and so may never agree with what was voted on.
-        let hot = if finished.called_now && self.lost_to_nobody { &[] } else { &journey.hot[..] };
-        let is_long = journey.fuel_burnt >= LONG_RUN_FUEL && self.call.caller.role == Role::Member;
-        let tactic = match Tactic::choose(&finished.claims, hot, &self.first_loss, cx) {
-            // A decider would run it again out of turn, on the thread that all votes wait for.
-            Tactic::Refer(_) | Tactic::Queue(..) if is_long => Tactic::Vote,
-            tactic => tactic,
-        };
-        let decider = match tactic {
-            Tactic::Queue(objects, loan) => {
-                self.loan = loan;
-                self.queue_for(objects, cx);
-                return None;
-            }
-            Tactic::Refer(decider) => Some(decider),
-            Tactic::Vote | Tactic::Bookmark => None,
-        };
-        // The other tactics run the program again, once its identifier is known.
-        let is_dated = finished.called_now && matches!(tactic, Tactic::Vote);
-        self.dating.note_run(&invocation, &journey, is_dated);
-        match is_dated.then(|| Timeliness::of(&invocation, cx)) {
+        if let (Some(object), None) = (plan.journey.doomed_by.clone(), ahead) {
+            cx.count(Counter::SkippedVote);
+            return self.contend(plan, object, cx);
+        }
+        let Plan { invocation, finished, journey } = &plan;
+        self.dating.note_run(invocation, journey, finished.called_now);
+        if let Some(attempt) = ahead {
+            return Some(self.put_to_vote(plan, attempt, Commit::take_up, cx));
+        }
+        match finished.called_now.then(|| Timeliness::of(invocation, cx)) {
             Some(Timeliness::Early(until)) => {
+                let Plan { invocation, finished, journey } = plan;
                 let ending = Ending::Finished { invocation, finished, ahead: None };
                 let home = Box::new(Homecoming { journey, ending });
                 self.phase = Phase::Early { home, until };
-                return None;
             }
             Some(Timeliness::Late(reached)) => {
                 self.date_again(cx.topology.owner(&self.call.object), reached, cx);
-                return None;
             }
-            Some(Timeliness::Due) | None => {}
+            Some(Timeliness::Due) | None => {
+                match Plan::name_attempt(invocation, finished.called_now, cx) {
+                    Some(attempt) => {
+                        return Some(self.put_to_vote(plan, attempt, Commit::begin, cx));
+                    }
+                    None => self.rest(Failure::NoClock, cx),
+                }
+            }
         }
-        let Some(attempt) = Plan::name_attempt(&invocation, is_dated, cx) else {
-            self.rest(Failure::NoClock, cx);
+        None
+    }
+
+    /// It has met a conflict over `object`. A query goes to a cut, and all else to the lane. Either
+    /// runs the program again, at a time of its own.
+    fn contend(&mut self, plan: Plan, object: ObjectId, cx: &mut Context) -> Option<AttemptId> {
+        self.dating.note_run(&plan.invocation, &plan.journey, false);
+        self.conflict = Some(object.clone());
+        // A bookmark is kept for only so long. In a lane a program does not travel, however slow it is.
+        let is_quick = 2 * self.trip <= cx.timing.close_after;
+        if self.may_be_query && is_quick && plan.is_query() {
+            let Some(attempt) = Plan::name_attempt(&plan.invocation, false, cx) else {
+                self.rest(Failure::NoClock, cx);
+                return None;
+            };
+            let trip = self.trip;
+            let begin = |plan, record, cx: &mut Context| Commit::bookmark(plan, record, trip, cx);
+            return Some(self.put_to_vote(plan, attempt, begin, cx));
+        }
+        if !cx.lanes.throttle.passes(&object, cx.now, &mut cx.random) {
+            cx.count(Counter::Throttled);
+            self.fail(Failure::Contended(object), cx);
             return None;
-        };
-        let insist = self.losses + 1 >= ATTEMPTS_BEFORE_RESERVING;
-        if insist {
-            self.insisted_at.extend(self.route.iter().filter_map(|node| node.controller()));
         }
-        let loan = self.loan.clone().filter(|loan| {
-            let is_lent = |claim: &Claim| claim.object == loan.object && Loan::suits(claim);
-            decider == Some(loan.borrower) && finished.claims.iter().any(is_lent)
-        });
-        let first = Plan::new(cx.me, attempt, invocation, finished, journey);
-        let now_ms = first.now_ms.filter(|_| is_dated);
-        let plan = Plan { now_ms, earlier_route, insist, decider, loan, ..first };
-        let begin = if let Tactic::Bookmark = tactic { Commit::bookmark } else { Commit::begin };
-        Some(self.put_to_vote(plan, begin, cx))
+        let changes =
+            cx.tracer.follows(self.ticket).then(|| Claim::appended(&plan.finished.claims));
+        match hand_over(plan, object.clone(), self.attempts, cx) {
+            Ok((hand_over, lane)) => {
+                let changes = changes.unwrap_or_default();
+                cx.trace(self.ticket, || Event::HandedOver { lane, cause: object, changes });
+                self.phase =
+                    Phase::InLane { hand_over, lane, until: cx.now + cx.timing.lane_timeout };
+            }
+            Err(failure) => self.rest(failure, cx),
+        }
+        None
     }
 
     fn put_to_vote(
         &mut self,
-        mut plan: Plan,
-        begin: fn(Plan, &mut Context) -> Commit,
+        plan: Plan,
+        attempt: AttemptId,
+        begin: impl FnOnce(Plan, Record, &mut Context) -> Commit,
         cx: &mut Context,
     ) -> AttemptId {
         self.attempts += 1;
-        plan.record.attempts = self.attempts;
-        let Plan { decider, ref record, .. } = plan;
-        cx.trace(self.ticket, || Event::Asked { decider, changes: record.appended.clone() });
-        let attempt = record.attempt;
-        self.phase = Phase::Voting(Box::new(begin(plan, cx)));
+        let record = plan.record(attempt, self.attempts);
+        cx.trace(self.ticket, || Event::Asked { changes: record.appended.clone() });
+        self.phase = Phase::Voting(Box::new(begin(plan, record, cx)));
         attempt
     }
 
-    pub fn conclude(&mut self, decision: Decision, answers: &mut Answers, cx: &mut Context) {
+    /// Returns the next attempt, if one begins at once.
+    pub fn conclude(
+        &mut self,
+        decision: Decision,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) -> Option<AttemptId> {
         let resting = Phase::Resting { until: cx.now };
         let Phase::Voting(commit) = std::mem::replace(&mut self.phase, resting) else {
             unreachable!("only a vote is decided");
         };
         match decision {
-            Decision::Committed(receipt) => {
-                cx.count(Counter::Committed);
+            Decision::Committed(history_id) => {
                 self.dating.note_commit(&self.call, cx);
-                let route = std::mem::take(&mut self.route);
-                let id = receipt.history_id;
-                self.settle(Answer::Settled { receipt, route }, id, answers, cx);
+                self.answer_committed(history_id, commit.into_record(), answers, cx);
             }
-            Decision::Aborted { failure, contested } => {
+            Decision::Aborted { objections, silent } => {
                 cx.count(Counter::Retried);
-                self.losses += 1;
-                self.lost_to_nobody = contested.is_empty();
-                if self.losses < ATTEMPTS_BEFORE_RESERVING {
-                    self.first_loss = contested;
-                } else {
-                    self.first_loss.clear();
-                    contested.into_iter().for_each(|contest| self.note_contest(contest));
-                    if self.contested.len() >= LOSSES_BEFORE_RESERVING_ALL {
-                        commit.reserve_everything(cx);
+                self.may_be_query &= !commit.was_no_query();
+                let met = objections.iter().find_map(|objection| objection.object.as_ref());
+                let is_refused = objections.iter().any(|no| no.object.is_none());
+                match met.or(self.conflict.as_ref().filter(|_| commit.was_no_query())) {
+                    Some(object) if !is_refused => {
+                        return self.contend(commit.into_plan(), object.clone(), cx);
+                    }
+                    _ => {
+                        let silent =
+                            silent.first().map(|&controller| Failure::Unreachable(controller));
+                        let contended =
+                            || Failure::Contended(met.unwrap_or(&self.call.object).clone());
+                        self.rest(commit.obstacle().or(silent).unwrap_or_else(contended), cx);
                     }
                 }
-                self.rest(failure, cx);
             }
             Decision::Mistimed(at, reached) => self.date_again(at, reached, cx),
             Decision::Forgotten => {
                 cx.count(Counter::HeardForgotten);
-                self.may_have_committed = true;
-                // Not before the next tick: if our clock is behind, the next will fare the same.
-                self.phase = Phase::Resting { until: cx.now };
+                self.look_for_receipt(cx);
             }
         }
+        None
+    }
+
+    pub fn handle_lane_reply(
+        &mut self,
+        id: HandOverId,
+        reply: Reply,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) {
+        let lane = match self.phase {
+            Phase::InLane { hand_over, lane, .. } if hand_over == id => lane,
+            _ => return,
+        };
+        let reason = match reply {
+            Reply::Committed(history_id, record) => {
+                return self.answer_committed(history_id, *record, answers, cx);
+            }
+            Reply::Unknown => return self.look_for_receipt(cx),
+            Reply::Returned(reason) => reason,
+        };
+        cx.count(Counter::HandOverReturned);
+        match reason {
+            Return::Shed(object) => {
+                cx.count(Counter::LaneShed);
+                cx.lanes.throttle.note_shed(&object, cx.now);
+                self.fail(Failure::Contended(object), cx);
+            }
+            Return::Blocked(object) => self.rest(Failure::Contended(object), cx),
+            Return::Unreachable(controller) if controller.0 < cx.topology.controllers => {
+                self.rest(Failure::Unreachable(controller), cx);
+            }
+            Return::Unreachable(_) => self.rest(self.obstacle.clone(), cx),
+            Return::NoLane(leader) => {
+                note_no_lane(lane, leader, cx);
+                let object = self.conflict.as_ref().unwrap_or(&self.call.object);
+                self.rest(Failure::Contended(object.clone()), cx);
+            }
+        }
+    }
+
+    /// An attempt has ended in a way that this node cannot learn. The next run finds its receipt, or
+    /// else settles the request itself.
+    fn look_for_receipt(&mut self, cx: &Context) {
+        self.may_have_committed = true;
+        // Not before the next tick: if our clock is behind, the next will fare the same.
+        self.phase = Phase::Resting { until: cx.now };
+    }
+
+    fn answer_committed(
+        &mut self,
+        history_id: HistoryId,
+        record: Record,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) {
+        cx.count(Counter::Committed);
+        let (receipt, route) =
+            (Box::new(Receipt { history_id, record }), std::mem::take(&mut self.route));
+        self.settle(Answer::Settled { receipt, route }, history_id, answers, cx);
     }
 
     /// Runs the program again with a better lead. Nobody stood in its way, so it has lost nothing.
@@ -455,23 +525,6 @@ impl Transaction {
             self.launch(cx);
         } else {
             self.rest(Failure::Overloaded(Some(missed_at)), cx);
-        }
-    }
-
-    /// Runs the program again, this time waiting its turn at each of these objects.
-    fn queue_for(&mut self, objects: Vec<Contest>, cx: &mut Context) {
-        cx.count(Counter::Queued);
-        objects.into_iter().for_each(|contest| self.note_contest(contest));
-        self.phase = Phase::Resting { until: cx.now };
-        self.launch(cx);
-    }
-
-    fn note_contest(&mut self, contest: Contest) {
-        match self.contested.iter_mut().find(|known| known.object == contest.object) {
-            Some(known) => {
-                *known = Contest { must_queue: known.must_queue | contest.must_queue, ..contest }
-            }
-            None => self.contested.push(contest),
         }
     }
 
@@ -499,7 +552,12 @@ impl Transaction {
 
     fn answer_from(&mut self, receipt: Receipt, answers: &mut Answers, cx: &mut Context) {
         let id = receipt.history_id;
+        // Every run of one send bears the same time. So does another send, now and then.
+        let may_be_own = self.may_have_committed && Some(receipt.record.time) == self.time;
         let answer = match self.call.is_resend_of(&receipt.record, cx.directory.catalog()) {
+            Some(true) if may_be_own => {
+                return self.answer_committed(id, receipt.record, answers, cx);
+            }
             Some(true) => Answer::Settled { receipt: Box::new(receipt), route: Vec::new() },
             Some(false) => Answer::Failed(Failure::KeyReused),
             None => return self.refresh(cx),
@@ -511,7 +569,7 @@ impl Transaction {
     fn settle(&mut self, answer: Answer, id: HistoryId, answers: &mut Answers, cx: &mut Context) {
         cx.trace(self.ticket, || Event::Settled);
         answers.hold(self.ticket, answer, id, self.deadline);
-        self.finish(cx);
+        self.phase = Phase::Answered;
     }
 
     fn give_up(&mut self, cx: &mut Context) {
@@ -521,15 +579,7 @@ impl Transaction {
     fn fail(&mut self, failure: Failure, cx: &mut Context) {
         let failure = if self.may_have_committed { Failure::Unknown } else { failure };
         cx.answer(self.ticket, Answer::Failed(failure));
-        self.finish(cx);
-    }
-
-    fn finish(&mut self, cx: &mut Context) {
         self.phase = Phase::Answered;
-        let Some(began) = self.began else { return };
-        for &controller in &self.insisted_at {
-            cx.tell_leader(controller, Errand::Release(Age { began, serial: self.serial }));
-        }
     }
 
     pub fn is_answered(&self) -> bool {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use foldhash::HashMap;
+use hopwire_lane::{HandOverId, Reply};
 use hopwire_model::{AttemptId, ControllerId};
 
 use super::answers::Answers;
@@ -56,7 +57,7 @@ impl Transactions {
     }
 
     pub fn handle_homecoming(&mut self, home: Homecoming, answers: &mut Answers, cx: &mut Context) {
-        let serial = home.journey.age.serial;
+        let serial = home.journey.transaction.serial;
         let Some(transaction) = self.open.get_mut(&serial) else { return };
         let is_ahead = matches!(home.ending, Ending::Finished { ahead: Some(_), .. });
         if let Some(attempt) = transaction.handle_homecoming(home, answers, cx) {
@@ -66,6 +67,20 @@ impl Transactions {
             }
         } else if transaction.is_answered() {
             self.open.remove(&serial);
+        }
+    }
+
+    pub fn handle_lane_reply(
+        &mut self,
+        id: HandOverId,
+        reply: Reply,
+        answers: &mut Answers,
+        cx: &mut Context,
+    ) {
+        let Some(transaction) = self.open.get_mut(&id.transaction) else { return };
+        transaction.handle_lane_reply(id, reply, answers, cx);
+        if transaction.is_answered() {
+            self.open.remove(&id.transaction);
         }
     }
 
@@ -103,8 +118,9 @@ impl Transactions {
         let transaction = self.open.get_mut(&serial).expect("an attempt has its transaction");
         let Some(decision) = transaction.count(from, standing, cx) else { return };
         self.by_attempt.remove(&attempt);
-        transaction.conclude(decision, answers, cx);
-        if transaction.is_answered() {
+        if let Some(next) = transaction.conclude(decision, answers, cx) {
+            self.by_attempt.insert(next, serial);
+        } else if transaction.is_answered() {
             self.open.remove(&serial);
         }
     }

@@ -1,9 +1,9 @@
 //! What nodes say to each other. Any message may be lost, delayed, repeated or overtaken.
 //!
-//! A transaction first travels as a [`run`], and is then put to the [`vote`]. If it loses, a
-//! [`contest`] says over what.
+//! A transaction first travels as a [`run`], and is then put to the [`vote`]. If it meets a
+//! conflict, it is handed to a lane, whose messages are in `hopwire_lane`.
 
-mod contest;
+mod fetch;
 mod run;
 mod vote;
 
@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_directory::SettledMark;
+use hopwire_lane::{Grants, HandOver, HandOverId, Reply};
 use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId};
 use serde::{Deserialize, Serialize};
 
-pub use self::contest::{Age, Contest, Mode};
-pub use self::run::{Ending, Homecoming, Journey, Run, Stop};
+pub use self::fetch::{Fetch, FetchId, Fetched, ObjectCopy};
+pub use self::run::{Ending, Homecoming, Journey, Run, Stop, TransactionId};
 pub use self::vote::{
-    Amendment, Asker, Commitment, Errand, Loan, Outcome, Participants, Prepare, Referral, Standing,
+    Asker, Errand, NewReceipt, Objection, Origin, Outcome, Part, Participants, Prepare, Standing,
 };
 use crate::admission::Rank;
 use crate::api::{Found, Query, Status};
@@ -43,6 +44,10 @@ pub enum Message {
         attempt: AttemptId,
         standing: Standing,
     },
+
+    HandOver(Box<HandOver>),
+    Grants(Grants),
+    LaneReply(HandOverId, Reply),
 
     Read(Box<Read>),
     Found {
@@ -105,6 +110,9 @@ pub enum Message {
 
     /// Every controller's, for a replica of the same group that may have lost the directory.
     SettledMarks(Vec<SettledMark>),
+
+    Fetch(Box<Fetch>),
+    Fetched(Box<Fetched>),
 }
 
 impl Message {

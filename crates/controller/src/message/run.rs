@@ -1,17 +1,19 @@
 //! A program on its travels, and what it brings home.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hopwire_directory::{CatalogVersion, Freshness};
+use hopwire_lane::ProgramId;
 use hopwire_model::{AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, Time, Topology};
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
 
-use super::{Age, Contest};
+use super::ObjectCopy;
 use crate::admission::Rank;
 use crate::api::{Failure, Receipt};
 use crate::gateway::Misfit;
-use crate::owner::Warmth;
 use crate::trace::Mark;
 
 /// A program in flight.
@@ -24,19 +26,11 @@ pub struct Run {
     /// Its gateway's catalog and its token's expiry, until a second machine has checked those and
     /// the invocation's time.
     pub undated: Option<(Freshness, Time)>,
-    /// Objects that this transaction has lost before, and must queue for as it reads them.
-    pub contested: Vec<Contest>,
-    /// Its likely decider, if it queues for just one object and would have that one lent.
-    pub borrower: Option<ControllerId>,
-    /// It may finish at an owner even if it meets nothing hot, and so must bring its reads home.
-    pub keeps_reads: bool,
     /// If the call no longer fits its program, it only looks for a receipt, and this is its answer
     /// if there is none.
     pub misfit: Option<Box<Misfit>>,
     /// What the program is waiting to read, and the program itself. `None` before it starts.
     pub suspended: Option<(Need, Continuation)>,
-    /// For a delivery: the caller whose transaction sent the letter, once that has been read.
-    pub poster: Option<Box<Caller>>,
     /// How often it was passed between replicas in search of one that could run it.
     pub detours: u8,
     /// A full leader gave it to a follower. It goes on beside its gateway, where votes are reported.
@@ -44,6 +38,9 @@ pub struct Run {
     /// The object whose pending write it is waiting for here.
     #[serde(skip)]
     pub waited_for: Option<ObjectId>,
+    /// What has been gathered for it here, and it has not yet read.
+    #[serde(skip)]
+    pub copies: HashMap<Need, ObjectCopy>,
 }
 
 impl Run {
@@ -54,59 +51,101 @@ impl Run {
             journey,
             rank,
             undated: None,
-            contested: Vec::new(),
-            borrower: None,
-            keeps_reads: false,
             misfit: None,
             suspended: None,
-            poster: None,
             detours: 0,
             was_passed_on: false,
             waited_for: None,
+            copies: HashMap::default(),
         }
     }
 
     /// Whose turn it takes, and whose fuel it burns.
     pub fn payer(&self) -> &Caller {
-        self.poster.as_deref().unwrap_or(&self.invocation.call.caller)
+        self.journey.poster.as_deref().unwrap_or(&self.invocation.call.caller)
     }
 
     /// The object whose owner it is bound for.
     pub fn next_object(&self) -> &ObjectId {
         self.suspended.as_ref().map_or(&self.invocation.call.object, |(need, _)| &need.object)
     }
+}
 
-    /// Whether only a leader's word on that object will do.
-    pub fn needs_leader(&self) -> bool {
-        self.contested.iter().any(|contest| contest.object == *self.next_object())
-    }
+/// Names a transaction at its gateway, or in its lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionId {
+    /// An earlier life of that node may have used the same serial.
+    pub began: Time,
+    pub serial: u64,
 }
 
 /// Which run this is, and where it has been.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Journey {
-    pub age: Age,
+    pub transaction: TransactionId,
     /// Counts the transaction's launches.
     pub launch: u16,
     /// The last that its gateway had heard of.
     pub deployment: CatalogVersion,
     pub stops: Vec<Stop>,
-    /// The often rewritten objects that it read without a reservation, and how hot each was.
-    pub hot: Vec<(ObjectId, Warmth)>,
+    /// For each controller that it has had copies from: the replica that last sent any.
+    pub fetched_from: Vec<Stop>,
+    /// What those copies cost, in fuel.
+    pub gathered: u64,
+    /// For a delivery: on whose behalf its letter was sent.
+    pub poster: Option<Box<Caller>>,
+    /// By the program itself, at all its stops so far.
+    pub fuel: u64,
+    /// The hot objects that it has read.
+    pub hot: BTreeSet<ObjectId>,
+    /// An object over which a vote of its own would surely be lost.
+    pub doomed_by: Option<ObjectId>,
+    /// It only fetches copies for this program's lane.
+    pub scout_for: Option<ProgramId>,
     /// For a run under a bookmark: the cut that all its reads are pinned to.
     pub cut: Option<HistoryId>,
     /// How far ahead of its host's clock `now()` is.
     pub lead: Duration,
-    /// By the program itself, at all its stops so far.
-    pub fuel_burnt: u64,
     /// Only if the transaction is traced.
     pub marks: Option<Vec<Mark>>,
 }
 
 impl Journey {
-    pub fn new(age: Age, launch: u16) -> Self {
-        let (deployment, stops, hot, cut, lead, fuel_burnt, marks) = Default::default();
-        Self { age, launch, deployment, stops, hot, cut, lead, fuel_burnt, marks }
+    pub fn new(transaction: TransactionId, launch: u16) -> Self {
+        let (deployment, stops, poster, fuel, hot, doomed_by, scout_for, cut, lead, marks) =
+            Default::default();
+        Self {
+            transaction,
+            launch,
+            deployment,
+            stops,
+            fetched_from: Vec::new(),
+            gathered: 0,
+            poster,
+            fuel,
+            hot,
+            doomed_by,
+            scout_for,
+            cut,
+            lead,
+            marks,
+        }
+    }
+
+    /// Every replica that it has read from.
+    pub fn sources(&self) -> impl Iterator<Item = &Stop> {
+        self.stops.iter().chain(&self.fetched_from)
+    }
+
+    pub fn note_fetch(&mut self, from: Stop, cost: u64) {
+        self.fetched_from.retain(|known| known.node.controller() != from.node.controller());
+        self.fetched_from.push(from);
+        self.gathered = self.gathered.saturating_add(cost);
+    }
+
+    /// Whether a lane will run it again, so that it need not be careful what it reads.
+    pub fn is_for_a_lane(&self) -> bool {
+        self.doomed_by.is_some() || self.scout_for.is_some()
     }
 
     pub fn hops(&self) -> u16 {
@@ -142,10 +181,9 @@ impl Homecoming {
     pub fn is_well_formed(&self, topology: Topology) -> bool {
         let exists = |controller: ControllerId| controller.0 < topology.controllers;
         let is_replica = |node: NodeId| node.controller().is_some_and(exists);
-        let stops = &self.journey.stops;
-        stops.iter().all(|stop| is_replica(stop.node) && is_replica(stop.leader))
+        self.journey.sources().all(|stop| is_replica(stop.node) && is_replica(stop.leader))
             && match self.ending {
-                Ending::Finished { .. } => !stops.is_empty(),
+                Ending::Finished { .. } => !self.journey.stops.is_empty(),
                 Ending::Stopped(Failure::Unreachable(controller)) => exists(controller),
                 _ => true,
             }
@@ -164,7 +202,7 @@ pub enum Ending {
     /// The request was settled before.
     Receipt(Receipt),
     Stopped(Failure),
-    /// Trying again would only make matters worse: a node is overloaded, or an object's queue will
-    /// not drain in time. Or it would be of no use: the call does not fit its program.
+    /// Trying again would only make matters worse: a node is overloaded. Or it would be of no use:
+    /// the call does not fit its program.
     TurnedAway(Failure),
 }

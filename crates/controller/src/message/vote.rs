@@ -1,36 +1,33 @@
 //! What a leader is asked about an attempt, and where the attempt then stands.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_directory::CatalogVersion;
+use hopwire_lane::{LaneId, ProgramId, Reserve};
 use hopwire_model::{
     AttemptId, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, RequestKey,
-    Time, Version,
+    Time,
 };
-use hopwire_vm::Need;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-
-use super::{Age, Contest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Errand {
     /// Vote on this.
     Prepare(Box<Prepare>),
     /// From the coordinator, or from a participant that worked it out.
-    Outcome { attempt: AttemptId, outcome: Outcome, asker: Option<Asker> },
+    Outcome(AttemptId, Outcome),
     /// From a coordinator that will never announce a commit: make your vote No unless it is sealed.
     Withdraw(AttemptId),
     /// From a participant in doubt: seal your Yes, or if you have not voted, vote No.
     Inquire(AttemptId),
-    /// A transaction has ended. Drop its reservations, and let no straggler of its make another.
-    Release(Age),
+    /// Commit this bookmark with this record, and tell the asker.
+    CloseBookmark(AttemptId, Box<Record>, Asker),
     /// A reader is waiting for the floor to reach this time.
     RaiseFloor(Time),
     /// Settle no more requests that were launched before their gateways heard of this deployment.
     RequireDeployment(CatalogVersion),
-    /// Keep these for a transaction that is about to try again.
-    Reserve(Age, Vec<Contest>),
+    Reserve(Reserve),
 }
 
 pub type Participants = SmallVec<[ControllerId; 8]>;
@@ -54,88 +51,75 @@ impl Asker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepare {
     pub attempt: AttemptId,
-    pub age: Age,
     pub coordinator: Asker,
     pub participants: Participants,
+    pub origin: Origin,
+    /// The millisecond that `now()` gave, if a program asked. The identifier must lie in it.
+    pub now_ms: Option<u64>,
+    /// In order. Only a lane's batch has more than one.
+    pub parts: SmallVec<[Part; 1]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    Gateway,
+    /// It only keeps a place for a receipt, whose record will come with the commit. That may take
+    /// this much longer than an outcome does.
+    Bookmark(Duration),
+    Lane(ProgramId),
+}
+
+/// What one transaction asks of one participant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// Of the transaction in its attempt.
+    pub place: u16,
     pub request: RequestKey,
     pub claims: Vec<Claim>,
     /// Only for the owner of the addressed object.
-    pub receipt: Option<(ReceiptKey, Box<Record>)>,
+    pub receipt: Option<Box<NewReceipt>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewReceipt {
+    pub key: ReceiptKey,
+    pub record: Record,
+    /// When the request came to its gateway.
+    pub began: Time,
     /// The last that the gateway had heard of when it launched the program.
     pub deployment: CatalogVersion,
-    /// If the vote is No, reserve the objects that were in the way.
-    pub insist: bool,
-    /// Only for the decider, and only once every other participant has voted Yes.
-    pub referral: Option<Box<Referral>>,
-    /// The millisecond that `now()` gave, if the program asked. The identifier must lie in it.
-    pub now_ms: Option<u64>,
-    /// The attempt has a decider, here or elsewhere.
-    pub has_decider: bool,
-    /// It only keeps a place for the receipt, whose record will come with the commit.
-    pub is_bookmark: bool,
-    /// For the object's owner, and for the decider.
-    pub loan: Option<Box<Loan>>,
 }
 
-/// Lets attempts with the same decider hold a rewritten object together: see `owner/loans.rs`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Loan {
-    pub object: ObjectId,
-    /// The decider.
-    pub borrower: ControllerId,
-}
+impl Prepare {
+    pub fn lane(&self) -> Option<LaneId> {
+        let Origin::Lane(program) = self.origin else { return None };
+        Some(LaneId { program, node: self.coordinator.node })
+    }
 
-impl Loan {
-    /// A loan passes on plain fields, and no tallies.
-    pub fn suits(claim: &Claim) -> bool {
-        claim.rewrites() && claim.tallies.is_empty()
+    pub fn claims(&self) -> impl Iterator<Item = &Claim> {
+        self.parts.iter().flat_map(|part| &part.claims)
+    }
+
+    pub fn receipt_keys(&self) -> impl Iterator<Item = ReceiptKey> {
+        self.parts.iter().filter_map(|part| Some(part.receipt.as_ref()?.key))
     }
 }
 
-/// What the owner of a hot object needs to run a program again, and to decide its attempt.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Referral {
-    pub record: Record,
-    pub reads: Vec<(Need, Version)>,
-    /// The claims that the other participants hold.
-    pub voted: Vec<Claim>,
-    pub highest_proposal: Time,
-}
-
-/// How the second run differed from the one that was voted on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Amendment {
-    /// These take the place of the voted claims on the same objects.
-    pub claims: Vec<Claim>,
-    pub record: Record,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Commitment {
-    pub id: HistoryId,
-    pub amendment: Option<Arc<Amendment>>,
-}
-
-impl Commitment {
-    pub fn as_voted(id: HistoryId) -> Self {
-        Self { id, amendment: None }
-    }
-
-    /// What commits in place of a voted claim.
-    pub fn claim<'a>(&'a self, voted: &'a Claim) -> &'a Claim {
-        let mut amended = self.amendment.iter().flat_map(|amendment| &amendment.claims);
-        amended.find(|claim| claim.object == voted.object).unwrap_or(voted)
-    }
-
-    pub fn record<'a>(&'a self, voted: &'a Record) -> &'a Record {
-        self.amendment.as_ref().map_or(voted, |amendment| &amendment.record)
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Outcome {
-    Committed(Commitment),
+    /// With the identifier of its first transaction.
+    Committed(HistoryId),
     Aborted,
+}
+
+/// A reason for a No.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Objection {
+    /// Of the transaction in its attempt.
+    pub place: u16,
+    /// Where it met a conflict. `None` if the request itself was refused: its key is taken, its
+    /// program superseded, or there is no room for its letters.
+    pub object: Option<ObjectId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,10 +129,9 @@ pub enum Standing {
     Yes(Time),
     /// A Yes that can no longer be withdrawn.
     Sealed(Time),
-    Committed(Commitment),
-    /// One No aborts the attempt, so a No and an abort are the same thing. With the objects that
-    /// were in the way, if any.
-    Aborted(Vec<Contest>),
+    Committed(HistoryId),
+    /// One No aborts the attempt, so a No and an abort are the same thing.
+    Aborted(Vec<Objection>),
     /// Too old to get a vote. Either it never had one here, or every participant has its outcome.
     Forgotten,
     /// A No for the time alone: it does not suit a controller that has got to this one.

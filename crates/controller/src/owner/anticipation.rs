@@ -16,9 +16,9 @@ impl<S: Store> Owner<S> {
             match (message, &self.leading) {
                 (Message::Run(run), _) => objects.push(run.next_object()),
                 (Message::ForLeader { errand: Errand::Prepare(prepare), .. }, Some(_)) => {
-                    objects.extend(prepare.claims.iter().map(|claim| &claim.object));
+                    objects.extend(prepare.claims().map(|claim| &claim.object));
                 }
-                (Message::ForLeader { errand: Errand::Outcome { attempt, .. }, .. }, Some(l)) => {
+                (Message::ForLeader { errand: Errand::Outcome(attempt, _), .. }, Some(l)) => {
                     votes.extend(l.desk.vote(*attempt));
                 }
                 _ => {}
@@ -37,8 +37,10 @@ impl<S: Store> Owner<S> {
 
     fn anticipate<'a>(&self, mut objects: Vec<&'a ObjectId>, votes: &[&'a Vote]) {
         // The votes have gone cold too, so all are reached before any of their claims is.
-        let claims = Vec::from_iter(votes.iter().map(|vote| &vote.prepare.claims[..]));
-        let claims = Vec::from_iter(claims.into_iter().flatten().map(|c| (c, c.appends())));
+        let claims = Vec::from_iter(votes.iter().map(|vote| &vote.prepare.parts[..]));
+        let claims = Vec::from_iter(
+            claims.into_iter().flatten().flat_map(|part| &part.claims).map(|c| (c, c.appends())),
+        );
         objects.extend(claims.iter().filter(|(_, appends)| *appends).map(|(c, _)| &c.object));
         self.store.anticipate(&objects);
     }

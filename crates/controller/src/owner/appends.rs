@@ -3,7 +3,7 @@
 //! Adds share an object, so their outcomes can arrive in any order, while a history must follow
 //! the order of identifiers. A committed add therefore gets its sequence number only when no
 //! pending one could still come before it. Its client does not wait for that, and its amount
-//! counts at once. Rewrites that share a loan take the same way.
+//! counts at once.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +31,7 @@ pub struct Appends {
 #[derive(Default)]
 struct Proposals {
     ascending: SmallVec<[Time; 2]>,
-    /// A write is pending, and so no add is.
+    /// A write is pending, and so no other attempt is.
     is_write: bool,
 }
 
@@ -48,7 +48,7 @@ impl Appends {
         let proposals = self.pending.entry(claim.object.clone()).or_default();
         let place = proposals.ascending.partition_point(|&other| other <= proposal);
         proposals.ascending.insert(place, proposal);
-        proposals.is_write = claim.write.is_some();
+        proposals.is_write |= claim.write.is_some();
     }
 
     /// Forgets a proposal, whatever its outcome. Follow with [`Self::sequence`].
@@ -61,6 +61,8 @@ impl Appends {
         }
     }
 
+    /// Follow with [`Self::sequence`], but only after the rest of its batch, which may have more
+    /// to come before an add that is waiting here.
     pub fn commit(
         &mut self,
         claim: &Claim,
@@ -73,11 +75,11 @@ impl Appends {
             self.bytes_stored += append(claim, id, request.clone(), archive)?;
             return Ok(());
         }
-        let latest = after(claim, id, self.latest(object, archive)?, self.last_backlogged(object));
+        let latest = claim.applied_to(&self.latest(object, archive)?);
         let mut adds = self.backlogs.remove(object).map(|backlog| backlog.adds).unwrap_or_default();
         adds.insert(id, (claim.clone(), request.clone()));
         self.backlogs.insert(object.clone(), Backlog { adds, latest });
-        self.sequence(object, archive)
+        Ok(())
     }
 
     /// Appends the backlog's adds that nothing can come before any more. A vote yet to be cast
@@ -119,10 +121,6 @@ impl Appends {
         self.pending.get(object).is_some_and(|proposals| proposals.is_write)
     }
 
-    pub fn last_backlogged(&self, object: &ObjectId) -> Option<HistoryId> {
-        self.backlogs.get(object)?.adds.keys().next_back().copied()
-    }
-
     pub fn backlog(&self, object: &ObjectId) -> usize {
         self.backlogs.get(object).map_or(0, |backlog| backlog.adds.len())
     }
@@ -131,13 +129,6 @@ impl Appends {
         footprint.insert("objects with proposals", self.pending.len());
         footprint.insert("backlogged adds", self.backlogs.values().map(|b| b.adds.len()).sum());
     }
-}
-
-/// `latest` once `claim` has committed too, given the highest identifier that has. Adds commute,
-/// but of the rewrites under a loan only the last one shows.
-pub fn after(claim: &Claim, id: HistoryId, latest: Version, highest: Option<HistoryId>) -> Version {
-    let is_overwritten = claim.write.is_some() && highest > Some(id);
-    if is_overwritten { latest } else { claim.applied_to(&latest) }
 }
 
 /// Returns the size of the object, all of which the entry holds.

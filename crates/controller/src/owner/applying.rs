@@ -79,12 +79,12 @@ impl<S: Store> Owner<S> {
     }
 
     /// Commits that were waiting for an entry go to the next leader, since nobody sends them again.
+    /// A bookmark's is left out: it was decided here, and its coordinator does ask again.
     fn stop_leading(&mut self, cx: &Context) {
         let Some(Leading { mut desk, .. }) = self.leading.take() else { return };
         for ruling in desk.take_rulings() {
-            if let Ruling::Commit { attempt, commitment, asker } = ruling {
-                let outcome = Outcome::Committed(commitment);
-                let errand = Errand::Outcome { attempt, outcome, asker };
+            if let Ruling::Commit { attempt, id, closing: None } = ruling {
+                let errand = Errand::Outcome(attempt, Outcome::Committed(id));
                 self.stranded.push_back((cx.now, cx.me, errand));
             }
         }
@@ -104,13 +104,8 @@ impl<S: Store> Owner<S> {
         if let Some(vote) = resolved.as_ref().filter(|_| !self.lobby.is_empty()) {
             vote.changes().for_each(|subject| self.lobby.rouse(&Obstacle::Subject(subject)));
         }
-        if let (Some(_), Some(vote)) = (ruling.commitment(), &resolved) {
-            let rewrites = vote.prepare.claims.iter().filter(|claim| claim.rewrites());
-            rewrites.for_each(|claim| self.heat.note_rewrite(&claim.object));
-        }
-        if let Ruling::Abort { contested, .. } = &ruling {
-            let writes = contested.iter().filter(|contest| contest.mode.exclusive);
-            writes.for_each(|contest| self.heat.note_rewrite(&contest.object));
+        if let Ruling::Hot(objects) = &ruling {
+            self.marks.mark(objects, cx.now);
         }
         if let Ruling::RequireDeployment(_) = ruling {
             self.lobby.rouse_all();
@@ -126,14 +121,17 @@ impl<S: Store> Owner<S> {
             }
         }
         let Some((asker, attempt)) = ruling.asker() else { return Ok(()) };
-        let is_reporter = asker.reporter.map_or(self.leading.is_some(), |node| node == cx.me);
+        // A lane's reporter is only a guess, and its batches are few, so the leader reports too.
+        let is_batch = matches!(&ruling, Ruling::Yes(vote) if vote.prepare.lane().is_some());
+        let is_reporter = asker.reporter == Some(cx.me)
+            || (self.leading.is_some() && (asker.reporter.is_none() || is_batch));
         // A replica that is replaying its log has no news for anyone.
         if is_reporter && self.group.is_ready() {
             if self.leading.is_none() {
                 cx.count(Counter::FollowerReported);
             }
             let standing = match ruling {
-                Ruling::Abort { contested, .. } => Standing::Aborted(contested),
+                Ruling::Abort { objections, .. } => Standing::Aborted(objections),
                 Ruling::Mistimed { reached, .. } => Standing::Mistimed(reached),
                 _ => self.ledger.standing(attempt).expect("just ruled on"),
             };

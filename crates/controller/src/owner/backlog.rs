@@ -21,7 +21,7 @@ use foldhash::HashMap;
 use hopwire_model::Moment;
 
 /// A caller is heavy if its last run took this much: about a millisecond, or fifteen trades.
-const HEAVY_FUEL: u64 = 500_000;
+pub const HEAVY_FUEL: u64 = 500_000;
 /// Of the program's own running. Bytes are left out, since no one step handles them all.
 pub const LONG_RUN_FUEL: u64 = 4_000_000;
 /// The pause after a long run, in multiples of the time that it took.
@@ -164,9 +164,13 @@ impl<T> Backlog<T> {
         }
     }
 
+    /// Whether heavy work must leave the thread alone.
+    pub fn is_paused(&self, now: Moment) -> bool {
+        !matches!(self.pause, Pause::Until(end) if now >= end)
+    }
+
     fn may_run(&self, caller: &str, now: Moment) -> bool {
-        matches!(self.pause, Pause::Until(end) if now >= end)
-            || self.accounts.get(caller).is_none_or(|account| !account.is_heavy)
+        !self.is_paused(now) || self.accounts.get(caller).is_none_or(|account| !account.is_heavy)
     }
 
     fn queues(&self) -> impl Iterator<Item = &Account<T>> {

@@ -202,6 +202,6 @@ fn first_in(lines: &BTreeMap<Place, ObjectId>, line: Line) -> Option<&ObjectId> 
 fn may_be_overtaken(line: Line, sent: HistoryId, ledger: &Ledger) -> bool {
     let votes = ledger.pending().values().map(|pending| &pending.vote);
     let earlier = votes.filter(|vote| vote.proposal <= sent.time);
-    let sent = earlier.flat_map(|vote| &vote.prepare.claims).filter(|claim| mailbag::sends(claim));
+    let sent = earlier.flat_map(|vote| vote.prepare.claims()).filter(|claim| mailbag::sends(claim));
     sent.filter_map(|claim| claim.object.letter_address()).any(|address| address.line == line)
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_directory::CatalogVersion;
+use hopwire_lane::ProgramId;
 use hopwire_model::encoding::{FORMAT, encode};
 use hopwire_model::{
     AttemptId, Call, Caller, Claim, ControllerId, Digest, HistoryId, Moment, NodeId, Record,
@@ -14,7 +15,7 @@ use super::entries;
 use super::ledger::{Ledger, Ruling, Vote};
 use super::mailbag::{Poster, Waiting};
 use super::retention::Aging;
-use crate::message::{Age, Amendment, Asker, Commitment, Contest, Loan, Prepare};
+use crate::message::{Asker, NewReceipt, Objection, Origin, Part, Prepare};
 
 const ATTEMPT: AttemptId = AttemptId { time: Time(1), serial: 2 };
 const ID: HistoryId = HistoryId { time: Time(3), serial: 4 };
@@ -45,50 +46,47 @@ fn record(verdict: Verdict) -> Record {
         time: Time(11),
         verdict,
         appended: vec![object],
-        amended: vec![ControllerId(12)],
         attempt: ATTEMPT,
         attempts: 13,
         hops: 14,
     }
 }
 
-fn vote() -> Arc<Vote> {
+fn vote(origin: Origin) -> Arc<Vote> {
     let record = record(Verdict::Returned("result".into()));
+    let writes = [None, Some(Write::Put(WRITTEN, "plain".into())), Some(Write::Destroy(WRITTEN))];
+    let receipt = Some(Box::new(NewReceipt {
+        key: record.call.receipt_key(),
+        record,
+        began: Time(29),
+        deployment: CatalogVersion(34),
+    }));
+    let part = Part { place: 15, request: "key".into(), claims: writes.map(claim).into(), receipt };
     let prepare = Prepare {
         attempt: ATTEMPT,
-        age: Age { began: Time(15), serial: 16 },
         coordinator: ASKER,
         participants: [ControllerId(17), ControllerId(18)].into_iter().collect(),
-        request: "key".into(),
-        claims: [None, Some(Write::Put(WRITTEN, "plain".into())), Some(Write::Destroy(WRITTEN))]
-            .map(claim)
-            .into(),
-        receipt: Some((record.call.receipt_key(), Box::new(record))),
-        deployment: CatalogVersion(34),
-        insist: true,
-        referral: None,
+        origin,
         now_ms: Some(30),
-        has_decider: false,
-        is_bookmark: false,
-        loan: Some(Box::new(Loan { object: claim(None).object, borrower: ControllerId(29) })),
+        parts: [part].into(),
     };
     Arc::new(Vote { prepare, proposal: Time(19) })
 }
 
-fn commitment() -> Commitment {
-    let record = record(Verdict::Refused { code: "code".into(), message: "message".into() });
-    let amendment = Amendment { claims: vec![claim(None)], record };
-    Commitment { id: ID, amendment: Some(Arc::new(amendment)) }
-}
-
 fn every_ruling() -> Vec<Ruling> {
-    let (attempt, asker) = (ATTEMPT, Some(ASKER));
+    let (attempt, asker, object) = (ATTEMPT, Some(ASKER), claim(None).object);
+    let refused = record(Verdict::Refused { code: "code".into(), message: "message".into() });
     vec![
-        Ruling::Yes(vote()),
+        Ruling::Yes(vote(Origin::Bookmark(Duration::from_millis(16)))),
+        Ruling::Yes(vote(Origin::Lane(ProgramId::named("program")))),
         Ruling::Seal { attempt, asker: ASKER },
-        Ruling::Abort { attempt, asker, contested: vec![Contest::over(&claim(None), true)] },
-        Ruling::Commit { attempt, commitment: commitment(), asker },
-        Ruling::Decide { vote: vote(), commitment: commitment() },
+        Ruling::Abort {
+            attempt,
+            asker,
+            objections: vec![Objection { place: 12, object: Some(object.clone()) }],
+        },
+        Ruling::Commit { attempt, id: ID, closing: Some((Box::new(refused), ASKER)) },
+        Ruling::Hot(vec![object]),
         Ruling::Floor(Time(20)),
         Ruling::Close(Time(21)),
         Ruling::Mistimed { attempt, asker: ASKER, reached: Time(31) },
@@ -100,8 +98,8 @@ fn every_ruling() -> Vec<Ruling> {
 /// Spelled out part by part, with something in each of the ledger's tables.
 fn checkpoint() -> Vec<u8> {
     let (floor, closed) = (Time(22), Time(23));
-    let pending = vec![(ATTEMPT, (vote(), true))];
-    let committed = (ATTEMPT, 0_u8, commitment(), vec![ControllerId(24)]);
+    let pending = vec![(ATTEMPT, (vote(Origin::Gateway), true))];
+    let committed = (ATTEMPT, 0_u8, ID, vec![ControllerId(24)]);
     let aborted = (AttemptId { serial: 25, ..ATTEMPT }, 1_u8);
     let decided = (2_u8, committed, aborted);
     let state = State { plain: "plain".into(), tallies: [26].into_iter().collect() };
@@ -130,7 +128,7 @@ fn rulings_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_ruling(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (6, "bebd67e53e7114dcf2e01d2f92b01019956382cc6a9c715ce3d487240513a9ef"),
+        (7, "3497af301eb100056511f8eaa49dbc4417e4d776478e2dadbdfe3a5013f30648"),
         "{advice}"
     );
 }

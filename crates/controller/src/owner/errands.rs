@@ -51,19 +51,22 @@ impl<S: Store> Owner<S> {
     fn answer_from_ledger(&self, sender: NodeId, errand: &Errand, cx: &mut Context) -> bool {
         let attempt = match errand {
             Errand::Prepare(prepare) => prepare.attempt,
-            Errand::Outcome { attempt, .. }
+            Errand::Outcome(attempt, _)
+            | Errand::CloseBookmark(attempt, ..)
             | Errand::Withdraw(attempt)
             | Errand::Inquire(attempt) => *attempt,
-            Errand::Reserve(..)
-            | Errand::Release(..)
-            | Errand::RaiseFloor(_)
-            | Errand::RequireDeployment(_) => return false,
+            Errand::Reserve(_) | Errand::RaiseFloor(_) | Errand::RequireDeployment(_) => {
+                return false;
+            }
         };
         match (errand, self.ledger.standing(attempt)) {
             (_, None)
-            | (Errand::Outcome { .. }, Some(Standing::Yes(_) | Standing::Sealed(_)))
+            | (
+                Errand::Outcome(..) | Errand::CloseBookmark(..),
+                Some(Standing::Yes(_) | Standing::Sealed(_)),
+            )
             | (Errand::Withdraw(_) | Errand::Inquire(_), Some(Standing::Yes(_))) => return false,
-            (Errand::Outcome { asker: None, .. }, Some(_)) => {}
+            (Errand::Outcome(..), Some(_)) => {}
             (_, Some(standing)) => {
                 if let (Errand::Prepare(_), Standing::Aborted(_)) = (errand, &standing) {
                     cx.count(Counter::LatePrepareFenced);
@@ -79,13 +82,18 @@ impl<S: Store> Owner<S> {
         let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
         match errand {
             Errand::Prepare(prepare) => desk.handle_prepare(*prepare, books, cx)?,
-            Errand::Outcome { attempt, outcome, asker } => {
-                desk.handle_outcome(attempt, outcome, asker, books, cx)?;
+            Errand::Outcome(attempt, outcome) => {
+                desk.handle_outcome(attempt, outcome, books, cx)?
+            }
+            Errand::CloseBookmark(attempt, record, asker) => {
+                desk.close_bookmark(attempt, record, asker, books)?
             }
             Errand::Withdraw(attempt) => desk.handle_withdraw(attempt, Asker::via_leader(sender)),
+            Errand::Inquire(attempt) if self.lanes.is_coordinating(attempt) => {
+                cx.count(Counter::SealWithheld)
+            }
             Errand::Inquire(attempt) => desk.handle_inquiry(attempt, Asker::via_leader(sender), cx),
-            Errand::Reserve(age, wanted) => desk.reserve_ahead(age, wanted, books, cx)?,
-            Errand::Release(age) => desk.table.end(age, cx.now + 2 * cx.timing.run_patience),
+            Errand::Reserve(reserve) => desk.handle_reserve(reserve, cx),
             Errand::RaiseFloor(time) => desk.want_floor(time),
             Errand::RequireDeployment(deployment) => desk.require_deployment(deployment),
         }

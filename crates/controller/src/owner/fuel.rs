@@ -10,13 +10,19 @@ use hopwire_directory::Catalog;
 use hopwire_model::{Call, Caller, Moment, Record, Role, Verdict, Write};
 use hopwire_vm::{Finished, Step};
 
+use crate::message::ObjectCopy;
+
 /// Finding an object, and later sending, judging and logging the claim on it.
 const FUEL_PER_OBJECT: u64 = 2_000;
+/// Finding an object, and sending a copy of it.
+const FUEL_PER_COPY: u64 = 500;
 const FUEL_PER_BYTE_SENT: u64 = 2;
 /// It is hashed and written three times over, and kept for ever.
 const FUEL_PER_BYTE_STORED: u64 = 32;
 /// Smaller objects are paid for by [`FUEL_PER_OBJECT`].
 const LARGE_OBJECT_BYTES: usize = 1 << 10;
+/// About what it takes to name an object.
+const NEED_BYTES: usize = 64;
 
 /// What a step costs besides running the program.
 pub fn for_data(call: &Call, step: &Step) -> u64 {
@@ -24,13 +30,21 @@ pub fn for_data(call: &Call, step: &Step) -> u64 {
         Step::Suspended { continuation, .. } => {
             // It may yet add to them, and end where their owner could not make it pay.
             let large = continuation.object_sizes().filter(|&bytes| bytes > LARGE_OBJECT_BYTES);
-            (continuation.object_sizes().len(), continuation.program_bytes(), large.sum())
+            let named = NEED_BYTES * continuation.prefetched().len();
+            (continuation.object_sizes().len(), continuation.program_bytes() + named, large.sum())
         }
         Step::Finished(finished) => (finished.reads.len(), 0, bytes_stored(call, finished)),
     };
     FUEL_PER_OBJECT * objects as u64
         + FUEL_PER_BYTE_SENT * (call.arguments.len() + sent) as u64
         + FUEL_PER_BYTE_STORED * stored as u64
+}
+
+/// What it costs to give or to take `copies`, when so many were `asked` for.
+pub fn for_copies(asked: usize, copies: &[ObjectCopy]) -> u64 {
+    let states = copies.iter().filter_map(|copy| copy.version.state.as_ref());
+    let bytes: usize = states.map(|state| state.plain.len()).sum();
+    FUEL_PER_COPY * asked as u64 + FUEL_PER_BYTE_SENT * bytes as u64
 }
 
 /// What it costs to answer a resend.
@@ -47,17 +61,16 @@ fn record_bytes(call: &Call, verdict: &Verdict) -> usize {
 }
 
 /// Every entry holds its whole object, so the smallest add to a large one stores all of it.
-fn bytes_stored(call: &Call, Finished { verdict, claims, reads, .. }: &Finished) -> usize {
-    let written = claims.iter().map(|claim| match &claim.write {
+fn bytes_stored(call: &Call, finished: &Finished) -> usize {
+    let written = finished.claims.iter().map(|claim| match &claim.write {
         Some(Write::Put(_, plain)) => plain.len(),
         _ => 0,
     });
-    let copied = reads.iter().filter_map(|(need, version)| {
+    let copied = finished.claims_with_reads().filter_map(|(claim, version)| {
         let bytes = version.state.as_ref()?.plain.len();
-        let mut adds = claims.iter().filter(|claim| claim.appends() && claim.write.is_none());
-        (bytes > LARGE_OBJECT_BYTES && adds.any(|add| add.object == need.object)).then_some(bytes)
+        (bytes > LARGE_OBJECT_BYTES && claim.appends() && claim.write.is_none()).then_some(bytes)
     });
-    record_bytes(call, verdict) + written.chain(copied).sum::<usize>()
+    record_bytes(call, &finished.verdict) + written.chain(copied).sum::<usize>()
 }
 
 /// A leaky bucket for each member, which holds a second's worth. A run's cost is known only

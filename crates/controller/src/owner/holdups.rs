@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use hopwire_model::{ObjectId, RequestKey, Store};
+use hopwire_lane::Lane;
+use hopwire_model::{NodeId, ObjectId, RequestKey, Store};
 use serde::{Deserialize, Serialize};
 
 use super::Owner;
@@ -16,7 +17,6 @@ const NAMED_MAX: usize = 4;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holdup {
     pub object: ObjectId,
-    /// Empty if the object is reserved for a transaction that is on its way to a vote.
     pub holders: Requests,
     pub waiters: Requests,
 }
@@ -30,11 +30,13 @@ pub struct Requests {
 
 impl<S: Store> Owner<S> {
     /// The longest queues first.
-    pub fn holdups(&self) -> Vec<Holdup> {
+    pub fn holdups(&self, me: NodeId) -> Vec<Holdup> {
         let mut queues: BTreeMap<&ObjectId, (Requests, Requests)> = BTreeMap::new();
         let desk = self.leading.as_ref().map(|leading| &leading.desk);
-        let prepares = desk.into_iter().flat_map(|desk| desk.waiters());
-        for (object, key) in self.lobby.waiters().chain(prepares) {
+        let in_lanes = || self.lanes.iter().flat_map(Lane::transactions);
+        let unvoted =
+            in_lanes().filter(|(.., is_voting)| !is_voting).map(|(object, key, _)| (object, key));
+        for (object, key) in self.lobby.waiters().chain(unvoted) {
             queues.entry(object).or_default().1.add(key);
         }
         let mut holders: Vec<&Prepare> = match desk {
@@ -43,11 +45,17 @@ impl<S: Store> Owner<S> {
             None => self.ledger.pending().values().map(|pending| &pending.vote.prepare).collect(),
         };
         holders.sort_unstable_by_key(|prepare| prepare.attempt);
-        for prepare in holders {
-            for claim in &prepare.claims {
-                if let Some((holders, _)) = queues.get_mut(&claim.object) {
-                    holders.add(&prepare.request);
-                }
+        let parts = holders
+            .iter()
+            .filter(|prepare| prepare.lane().is_none_or(|lane| lane.node != me))
+            .flat_map(|prepare| &prepare.parts);
+        let held =
+            parts.flat_map(|part| part.claims.iter().map(|claim| (&claim.object, &part.request)));
+        let voting =
+            in_lanes().filter(|(.., is_voting)| *is_voting).map(|(object, key, _)| (object, key));
+        for (object, key) in held.chain(voting) {
+            if let Some((holders, _)) = queues.get_mut(object) {
+                holders.add(key);
             }
         }
         let mut holdups: Vec<_> = (queues.into_iter())

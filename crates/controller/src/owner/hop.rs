@@ -4,22 +4,29 @@
 //! its client's region. What it reads is then one replication delay old, however far it travels.
 //! It takes no holds, and may see a stale or torn state. The vote finds that out.
 
+use hopwire_lane::Reservation;
 use hopwire_model::letter::Letter;
-use hopwire_model::{Digest, NodeId, REPLICAS, Role, Store, StoreError, StoreResult, Time};
-use hopwire_vm::{Machine, Step};
+use hopwire_model::{
+    Digest, NodeId, REPLICAS, Role, Store, StoreError, StoreResult, Subject, Time,
+};
+use hopwire_vm::{Finished, Machine, Step};
 use rand::seq::IndexedRandom;
 
 use super::backlog::LONG_RUN_FUEL;
-use super::ledger::{Books, Subject};
+use super::gather::Gatherings;
+use super::ledger::Books;
 use super::lobby::{Obstacle, Stay, Visit, Visitor};
-use super::objects::{Halt, Objects};
+use super::objects::{Halt, Objects, View};
 use super::{Owner, fuel};
 use crate::admission::Rank;
 use crate::api::{Counter, Failure, Receipt};
 use crate::context::Context;
 use crate::gateway::send_ahead;
-use crate::message::{Ending, Homecoming, Message, Run, Stop};
+use crate::message::{Ending, Homecoming, Journey, Message, Run, Stop};
 use crate::second_clock;
+
+/// A program that takes only a few from a long list should not be brought all of it.
+const HOPS_BEFORE_READING_AHEAD: u16 = 8;
 
 impl<S: Store> Owner<S> {
     pub fn handle_run(
@@ -28,9 +35,6 @@ impl<S: Store> Owner<S> {
         from: NodeId,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        if let Some(leader) = self.leader(cx).filter(|&l| l != cx.me && run.needs_leader()) {
-            cx.send(from, Message::LeaderIs(leader));
-        }
         // Its own gateway has admitted it already, and one that is catching up only passes it on.
         if from != cx.me && self.group.is_current() {
             cx.tell_bar(run.gateway);
@@ -40,7 +44,7 @@ impl<S: Store> Owner<S> {
             }
         }
         // A leader alone judges every vote, so it is the first to be full.
-        let is_plain = run.journey.launch == 1 && run.detours == 0 && run.contested.is_empty();
+        let is_plain = run.journey.launch == 1 && run.detours == 0;
         if self.leading.is_some()
             && is_plain
             && let Some(&follower) = cx.relief.choose(&mut cx.random)
@@ -50,54 +54,71 @@ impl<S: Store> Owner<S> {
             detour(run, Some(follower), cx);
             return Ok(());
         }
-        self.host_in_turn(run, Stay { began: cx.now }, cx)
+        self.attend(Visit::Run(run), Stay { began: cx.now }, cx)
     }
 
-    pub(super) fn host_in_turn(
+    /// Programs, and the copies that are fetched for them, take their payers' turns.
+    pub(super) fn attend(
         &mut self,
-        mut run: Box<Run>,
+        mut visit: Visit,
         stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        let addressed = &run.invocation.call.object;
-        if addressed.is_letter() && run.poster.is_none() && cx.owns(addressed) {
-            // The program is about to read it too, and deals with any failure.
-            let state = self.store.version(addressed).ok().and_then(|version| version.state);
-            let letter = state.and_then(|state| Letter::decode(&state.plain));
-            run.poster = letter.map(|letter| Box::new(letter.caller));
-        }
-        let caller = &run.payer().name;
+        let caller = match &mut visit {
+            Visit::Run(run) => {
+                self.find_poster(run, cx);
+                &run.payer().name
+            }
+            Visit::Fetch(fetch) => &fetch.payer.name,
+            Visit::Read(_) => return self.serve(visit, stay, cx),
+        };
         if self.backlog.has_room(caller, cx.now) {
-            return self.host(run, stay, cx);
+            return self.serve(visit, stay, cx);
         }
         cx.count(Counter::RunBacklogged);
-        self.backlog.push(caller.clone(), (run, stay), cx.now);
+        self.backlog.push(caller.clone(), Visitor { visit, stay }, cx.now);
         Ok(())
     }
 
+    fn find_poster(&mut self, run: &mut Run, cx: &Context) {
+        let addressed = &run.invocation.call.object;
+        if addressed.is_letter() && run.journey.poster.is_none() && cx.owns(addressed) {
+            // The program is about to read it too, and deals with any failure.
+            let state = self.store.version(addressed).ok().and_then(|version| version.state);
+            let letter = state.and_then(|state| Letter::decode(&state.plain));
+            run.journey.poster = letter.map(|letter| Box::new(letter.caller));
+        }
+    }
+
     pub(super) fn work_off_backlog(&mut self, cx: &mut Context) -> StoreResult<()> {
-        while let Some((run, stay)) = self.backlog.pop(cx.now) {
-            if is_relaunched(&run, stay, cx) {
-                go_home(*run, Ending::Stopped(cx.overloaded()), cx);
-            } else {
-                self.host(run, stay, cx)?;
+        while let Some(Visitor { visit, stay }) = self.backlog.pop(cx.now) {
+            match (visit, is_relaunched(stay, cx)) {
+                (visit, false) => self.serve(visit, stay, cx)?,
+                (Visit::Run(run), true) => go_home(*run, Ending::Stopped(cx.overloaded()), cx),
+                // Another replica has been asked by now.
+                (_, true) => {}
             }
         }
         Ok(())
+    }
+
+    fn serve(&mut self, visit: Visit, stay: Stay, cx: &mut Context) -> StoreResult<()> {
+        match visit {
+            Visit::Run(run) => self.host(run, stay, cx),
+            Visit::Fetch(fetch) => self.serve_fetch(fetch, stay, cx),
+            Visit::Read(read) => self.serve_read(read, stay, cx),
+        }
+    }
+
+    pub(super) fn expects_a_leader(&self, cx: &Context) -> bool {
+        self.group.is_current() && cx.now < self.last_led + cx.timing.election_patience
     }
 
     fn host(&mut self, mut run: Box<Run>, stay: Stay, cx: &mut Context) -> StoreResult<()> {
         run.journey.mark(None, cx);
         match self.leader(cx).filter(|_| self.group.is_current()) {
-            Some(leader) if !run.needs_leader() || self.leading.is_some() => {
-                return self.start_or_resume(run, leader, stay, cx);
-            }
-            Some(leader) if leader != cx.me => detour(run, Some(leader), cx),
-            _ if self.group.is_current()
-                && cx.now < self.last_led + cx.timing.election_patience =>
-            {
-                self.delay(run, Obstacle::NotReady, stay, cx);
-            }
+            Some(leader) => return self.start_or_resume(run, leader, stay, cx),
+            _ if self.expects_a_leader(cx) => self.delay(run, Obstacle::NotReady, stay, cx),
             _ => detour(run, cx.links.alive_after(cx.me), cx),
         }
         Ok(())
@@ -111,11 +132,6 @@ impl<S: Store> Owner<S> {
         stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        if run.needs_leader() && has_missed_its_turn(&run, cx) {
-            let failure = Failure::Contended(run.next_object().clone());
-            go_home(*run, Ending::Stopped(failure), cx);
-            return Ok(());
-        }
         if !second_clock::date(&mut run, cx) {
             go_home(*run, Ending::Stopped(Failure::NoClock), cx);
             return Ok(());
@@ -195,12 +211,11 @@ impl<S: Store> Owner<S> {
             Some(&last) if cx.is_neighbour(last.node) => cx.funnel.note_stop(last, cx.now),
             _ => {}
         }
-        run.journey.stops.push(Stop {
-            node: cx.me,
-            leader,
-            load: self.pending(),
-            is_behind: cx.is_behind,
-        });
+        run.journey.stops.push(self.stop(leader, cx));
+    }
+
+    pub(super) fn stop(&self, leader: NodeId, cx: &Context) -> Stop {
+        Stop { node: cx.me, leader, load: self.pending(), is_behind: cx.is_behind }
     }
 
     fn execute(&mut self, mut run: Box<Run>, stay: Stay, cx: &mut Context) -> StoreResult<()> {
@@ -212,53 +227,56 @@ impl<S: Store> Owner<S> {
             Counter::ProgramStarted
         });
         let revision = cx.draw_revision(run.invocation.time);
-        let mut objects = Objects {
-            age: run.journey.age,
-            cut: run.journey.cut,
-            contested: &run.contested,
-            borrower: run.borrower,
-            waited_for: &mut run.waited_for,
-            heat: &self.heat,
-            hot: &mut run.journey.hot,
+        let objects = Objects {
+            marks: &self.marks,
             desk: self.leading.as_mut().map(|leading| &mut leading.desk),
             books: Books { ledger: &self.ledger, archive: &mut self.store },
             cx,
+        };
+        let mut view = View {
+            objects,
+            journey: &mut run.journey,
+            copies: &mut run.copies,
+            waited_for: &mut run.waited_for,
             halt: Halt::Elsewhere,
         };
         let step = match suspended {
-            None => Ok(self.machine.start(&run.invocation, revision, &mut objects)),
+            None => Ok(self.machine.start(&run.invocation, revision, &mut view)),
             Some((_, program)) => {
-                self.machine.resume(&run.invocation, program, revision, &mut objects)
+                self.machine.resume(&run.invocation, program, revision, &mut view)
             }
         };
-        let (halt, call) = (objects.halt, &run.invocation.call);
+        let (halt, call) = (view.halt, &run.invocation.call);
         let for_data = step.as_ref().map_or(0, |step| fuel::for_data(call, step));
         let burnt = self.machine.take_fuel_burnt();
-        run.journey.fuel_burnt = run.journey.fuel_burnt.saturating_add(burnt);
         if burnt >= LONG_RUN_FUEL && run.payer().role == Role::Member {
             self.backlog.note_long_run(cx.now);
         }
+        run.journey.fuel = run.journey.fuel.saturating_add(burnt);
         let cost = burnt + for_data;
         self.backlog.charge(&run.payer().name, cost, cx.now);
         self.spending.charge(run.payer(), cost, cx.directory.catalog(), cx.now);
         match step {
-            Ok(Step::Suspended { need, continuation }) => {
+            Ok(Step::Suspended { need, mut continuation }) => {
+                if run.journey.hops() >= HOPS_BEFORE_READING_AHEAD {
+                    continuation.read_ahead(&run.invocation);
+                }
                 run.suspended = Some((need, continuation));
                 match halt {
+                    Halt::Elsewhere | Halt::Wait(_) if Gatherings::is_worthwhile(&run) => {
+                        self.gatherings.begin(run, for_data, cx);
+                    }
                     Halt::Elsewhere => hop(run, cx),
                     Halt::Wait(obstacle) => self.delay(run, obstacle, stay, cx),
-                    Halt::QueueFull => {
-                        cx.count(Counter::TurnedAway);
-                        let object = run.next_object().clone();
-                        go_home(*run, Ending::TurnedAway(Failure::Contended(object)), cx);
-                    }
                     Halt::Failed(error) => self.await_repair(run, error, stay, cx)?,
                 }
             }
             Ok(Step::Finished(mut finished)) => {
-                if run.journey.hot.is_empty() && !run.keeps_reads {
-                    // It will not be run again.
-                    finished.reads = Vec::new();
+                foresee_conflict(&mut run.journey, &finished);
+                let Journey { hot, doomed_by, scout_for, .. } = &run.journey;
+                // Only a lane has any use for them. Its grants bring all but those at a cut.
+                if hot.is_empty() && doomed_by.is_none() && scout_for.is_none() {
+                    finished.reads.retain(|(need, _)| need.at.is_some());
                 }
                 let ahead = send_ahead(&run, &finished, cx);
                 let Run { gateway, invocation, journey, .. } = *run;
@@ -309,16 +327,22 @@ fn set_now(run: &mut Run, cx: &Context) {
     }
 }
 
-/// Whether it has waited here until its gateway launched another, as it does unless it expects the
-/// program to queue. Its age is no guide: in a slow cluster all are old, and none would be run.
-fn is_relaunched(run: &Run, stay: Stay, cx: &Context) -> bool {
-    run.contested.is_empty() && cx.now >= stay.began + cx.timing.relaunch_after
+/// A program that needs a hot object for itself would lose its vote. Others take their chance.
+fn foresee_conflict(journey: &mut Journey, finished: &Finished) {
+    let mut claims =
+        finished.claims_with_reads().filter(|(claim, _)| journey.hot.contains(&claim.object));
+    if !journey.hot.is_empty()
+        && let Some((claim, _)) =
+            claims.find(|(claim, read)| Reservation::of(claim).is_possessive(read))
+    {
+        journey.doomed_by = Some(claim.object.clone());
+    }
 }
 
-/// One that a cut held back would keep a hot object's turn with nobody left to use it. It has only
-/// just arrived, so nothing but its age can tell.
-fn has_missed_its_turn(run: &Run, cx: &Context) -> bool {
-    cx.passed_time().is_some_and(|now| now > run.invocation.now + cx.timing.last_turn)
+/// Whether it has waited here until its gateway launched another. Its age is no guide: in a slow
+/// cluster all are old, and none would be run.
+fn is_relaunched(stay: Stay, cx: &Context) -> bool {
+    cx.now >= stay.began + cx.timing.relaunch_after
 }
 
 /// Returns whether the machine now has it. This node's catalog may be a moment behind.
@@ -328,7 +352,7 @@ pub fn load_program(machine: &mut Machine, program: Digest, cx: &Context) -> boo
 }
 
 /// Sends a program to the owner of the next object it needs.
-fn hop(mut run: Box<Run>, cx: &mut Context) {
+pub fn hop(mut run: Box<Run>, cx: &mut Context) {
     if let Some(failure) = cx.foresee_refusal(&run) {
         return go_home(*run, Ending::TurnedAway(failure), cx);
     }
@@ -345,7 +369,8 @@ fn detour(mut run: Box<Run>, to: Option<NodeId>, cx: &mut Context) {
     send_on(run, to, cx);
 }
 
-fn send_on(run: Box<Run>, to: Option<NodeId>, cx: &mut Context) {
+fn send_on(mut run: Box<Run>, to: Option<NodeId>, cx: &mut Context) {
+    run.copies = Default::default();
     match to {
         Some(to) => cx.send_watched(to, Message::Run(run)),
         None => {
@@ -355,6 +380,6 @@ fn send_on(run: Box<Run>, to: Option<NodeId>, cx: &mut Context) {
     }
 }
 
-fn go_home(run: Run, ending: Ending, cx: &mut Context) {
+pub(super) fn go_home(run: Run, ending: Ending, cx: &mut Context) {
     cx.send(run.gateway, Message::Home(Box::new(Homecoming { journey: run.journey, ending })));
 }

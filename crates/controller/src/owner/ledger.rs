@@ -10,8 +10,8 @@ use foldhash::HashMap;
 use hopwire_directory::{CatalogVersion, SettledMark};
 use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Archive, AttemptId, Claim, ControllerId, Moment, ObjectId, ReceiptKey, StoreResult, Time,
-    Version, decode_stored,
+    Archive, AttemptId, Claim, ControllerId, HistoryId, Moment, ObjectId, ReceiptKey, Record,
+    StoreResult, Subject, Time, Version, decode_stored,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ use super::appends::Appends;
 use super::mailbag::{Mailbag, Waiting};
 use super::retention::{Aging, Retention};
 use crate::limits::Footprint;
-use crate::message::{Asker, Commitment, Contest, Participants, Prepare, Standing};
+use crate::message::{Asker, Objection, Participants, Prepare, Standing};
 
 /// What a leader writes in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,17 +33,13 @@ pub enum Ruling {
     Abort {
         attempt: AttemptId,
         asker: Option<Asker>,
-        contested: Vec<Contest>,
+        objections: Vec<Objection>,
     },
     Commit {
         attempt: AttemptId,
-        commitment: Commitment,
-        asker: Option<Asker>,
-    },
-    /// The last vote of an attempt, which is a Yes and a commit at once.
-    Decide {
-        vote: Arc<Vote>,
-        commitment: Commitment,
+        id: HistoryId,
+        /// For a bookmark: the record of its run at the cut, and who waits to hear of this.
+        closing: Option<(Box<Record>, Asker)>,
     },
     /// Every later proposal is above this time.
     Floor(Time),
@@ -59,29 +55,25 @@ pub enum Ruling {
     RequireDeployment(CatalogVersion),
     /// Time has passed, and receipts may expire.
     Age(Aging),
+    /// A lane has found these objects hot. The ledger takes no notice.
+    Hot(Vec<ObjectId>),
 }
 
 impl Ruling {
-    pub fn commitment(&self) -> Option<&Commitment> {
-        match self {
-            Self::Commit { commitment, .. } | Self::Decide { commitment, .. } => Some(commitment),
-            _ => None,
-        }
-    }
-
     /// Who is waiting to hear of this ruling, and about which attempt.
     pub fn asker(&self) -> Option<(Asker, AttemptId)> {
         match self {
-            Self::Yes(vote) | Self::Decide { vote, .. } => {
-                Some((vote.prepare.coordinator, vote.prepare.attempt))
-            }
+            Self::Yes(vote) => Some((vote.prepare.coordinator, vote.prepare.attempt)),
             Self::Seal { attempt, asker } | Self::Mistimed { attempt, asker, .. } => {
                 Some((*asker, *attempt))
             }
-            Self::Abort { attempt, asker, .. } | Self::Commit { attempt, asker, .. } => {
-                asker.zip(Some(*attempt))
-            }
-            Self::Floor(_) | Self::Close(_) | Self::RequireDeployment(_) | Self::Age(_) => None,
+            Self::Abort { attempt, asker, .. } => asker.zip(Some(*attempt)),
+            Self::Commit { attempt, closing, .. } => Some((closing.as_ref()?.1, *attempt)),
+            Self::Floor(_)
+            | Self::Close(_)
+            | Self::RequireDeployment(_)
+            | Self::Age(_)
+            | Self::Hot(_) => None,
         }
     }
 }
@@ -93,34 +85,15 @@ pub struct Vote {
     pub proposal: Time,
 }
 
-/// Something that a transaction can change, and a reader can wait for.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Subject {
-    Object(ObjectId),
-    Receipt(ReceiptKey),
-}
-
 impl Vote {
     /// What committing it would change.
     pub fn changes(&self) -> impl Iterator<Item = Subject> {
         let objects = self.appends().map(|claim| Subject::Object(claim.object.clone()));
-        objects.chain(self.receipt_key().map(Subject::Receipt))
+        objects.chain(self.prepare.receipt_keys().map(Subject::Receipt))
     }
 
     pub fn appends(&self) -> impl Iterator<Item = &Claim> {
-        self.prepare.claims.iter().filter(|claim| claim.appends())
-    }
-
-    /// What it appends in the end.
-    pub fn appends_under<'a>(
-        &'a self,
-        commitment: &'a Commitment,
-    ) -> impl Iterator<Item = &'a Claim> {
-        self.appends().map(|voted| commitment.claim(voted)).filter(|claim| claim.appends())
-    }
-
-    pub fn receipt_key(&self) -> Option<ReceiptKey> {
-        self.prepare.receipt.as_ref().map(|(key, _)| *key)
+        self.prepare.claims().filter(|claim| claim.appends())
     }
 }
 
@@ -136,7 +109,7 @@ pub struct Pending {
 
 #[derive(Serialize, Deserialize)]
 enum Decided {
-    Committed(Commitment, Participants),
+    Committed(HistoryId, Participants),
     Aborted,
 }
 
@@ -203,15 +176,12 @@ impl Ledger {
                 }
                 return Ok(vote);
             }
-            Ruling::Commit { attempt, commitment, .. } => {
+            Ruling::Commit { attempt, id, closing } => {
                 let vote = self.remove_pending(*attempt).expect("only a Yes is committed");
-                self.commit(&vote, commitment, archive)?;
+                self.commit(&vote, *id, closing.as_ref().map(|(record, _)| &**record), archive)?;
                 return Ok(Some(vote));
             }
-            Ruling::Decide { vote, commitment } => {
-                self.commit(vote, commitment, archive)?;
-                return Ok(Some(vote.clone()));
-            }
+            Ruling::Hot(_) => {}
             Ruling::Floor(time) => self.floor = self.floor.max(*time),
             Ruling::Close(time) => self.closed = self.closed.max(*time),
             Ruling::RequireDeployment(deployment) => self.deployment = *deployment,
@@ -226,30 +196,31 @@ impl Ledger {
     fn commit(
         &mut self,
         vote: &Vote,
-        commitment: &Commitment,
+        first: HistoryId,
+        closing: Option<&Record>,
         archive: &mut impl Archive,
     ) -> StoreResult<()> {
-        let (prepare, id) = (&vote.prepare, commitment.id);
-        self.floor = self.floor.max(id.time);
-        let decided = Decided::Committed(commitment.clone(), prepare.participants.clone());
-        self.decided.insert(prepare.attempt, decided);
-        for claim in vote.appends().map(|voted| commitment.claim(voted)) {
-            self.mailbag.commit(claim, id);
-            match claim.appends() {
-                true => self.appends.commit(claim, id, &prepare.request, archive)?,
-                false => self.appends.sequence(&claim.object, archive)?,
+        let prepare = &vote.prepare;
+        self.floor = self.floor.max(first.time);
+        self.decided
+            .insert(prepare.attempt, Decided::Committed(first, prepare.participants.clone()));
+        for part in &prepare.parts {
+            let id = first.of_place(part.place);
+            for claim in part.claims.iter().filter(|claim| claim.appends()) {
+                self.mailbag.commit(claim, id);
+                self.appends.commit(claim, id, &part.request, archive)?;
+            }
+            if let Some(receipt) = &part.receipt {
+                archive.record(receipt.key, id, closing.unwrap_or(&receipt.record))?;
             }
         }
-        match &prepare.receipt {
-            Some((key, record)) => archive.record(*key, id, commitment.record(record)),
-            None => Ok(()),
-        }
+        vote.appends().try_for_each(|claim| self.appends.sequence(&claim.object, archive))
     }
 
     fn add_pending(&mut self, pending: Pending) {
         let vote = pending.vote.clone();
         vote.appends().for_each(|claim| self.appends.propose(claim, vote.proposal));
-        self.receipts.extend(vote.receipt_key().map(|key| (key, vote.proposal)));
+        self.receipts.extend(vote.prepare.receipt_keys().map(|key| (key, vote.proposal)));
         let earlier = self.pending.insert(vote.prepare.attempt, pending);
         assert!(earlier.is_none(), "an attempt gets one vote");
     }
@@ -257,7 +228,7 @@ impl Ledger {
     fn remove_pending(&mut self, attempt: AttemptId) -> Option<Arc<Vote>> {
         let Pending { vote, .. } = self.pending.remove(&attempt)?;
         vote.appends().for_each(|claim| self.appends.resolve(&claim.object, vote.proposal));
-        if let Some(key) = vote.receipt_key() {
+        for key in vote.prepare.receipt_keys() {
             self.receipts.remove(&key);
         }
         Some(vote)
@@ -269,9 +240,7 @@ impl Ledger {
             return Some(if *sealed { Standing::Sealed } else { Standing::Yes }(vote.proposal));
         }
         match self.decided.get(&attempt) {
-            Some(Decided::Committed(commitment, _)) => {
-                Some(Standing::Committed(commitment.clone()))
-            }
+            Some(Decided::Committed(id, _)) => Some(Standing::Committed(*id)),
             Some(Decided::Aborted) => Some(Standing::Aborted(Vec::new())),
             None => (attempt.time < self.closed).then_some(Standing::Forgotten),
         }
@@ -331,7 +300,10 @@ impl Ledger {
 
     /// No identifier is below its attempt's time, so every receipt from before this is here.
     fn receipts_complete_before(&self) -> Time {
-        let oldest = self.pending.iter().find(|(_, pending)| pending.vote.receipt_key().is_some());
+        let oldest = self
+            .pending
+            .iter()
+            .find(|(_, pending)| pending.vote.prepare.receipt_keys().next().is_some());
         oldest.map_or(self.closed, |(attempt, _)| attempt.time.min(self.closed))
     }
 

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Moment, ObjectId, RequestKey, Time};
+use hopwire_model::{Moment, ObjectId, RequestKey, Subject, Time};
 
-use super::ledger::Subject;
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Errand, Read, Run};
+use crate::message::{Errand, Fetch, Read, Run};
 
 pub enum Visit {
     Run(Box<Run>),
+    Fetch(Box<Fetch>),
     Read(Box<Read>),
 }
 

@@ -17,52 +17,55 @@ mod encodings;
 mod entries;
 mod errands;
 mod escrow;
+mod fetch;
 mod fuel;
-mod heat;
+mod gather;
 mod holders;
 mod holds;
 mod holdups;
 mod hop;
+mod lanes;
 mod ledger;
-mod loans;
 mod lobby;
 mod mailbag;
+mod marks;
 mod objects;
 mod pin;
-mod queue;
 mod recover;
-mod rerun;
 mod retention;
 mod scan;
 mod table;
+mod uses;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hopwire_consensus::Group;
+use hopwire_lane::Lane;
 use hopwire_model::{
     AttemptId, Checkpoint, ControllerId, Moment, NodeId, REPLICAS, SavedLog, Store, StoreResult,
+    Subject,
 };
 use hopwire_vm::Machine;
 
 use self::backlog::Backlog;
-pub use self::backlog::LONG_RUN_FUEL;
 use self::courier::Courier;
 use self::desk::Desk;
 pub use self::entries::replay;
 use self::fuel::Spending;
-use self::heat::Heat;
-pub use self::heat::Warmth;
+use self::gather::Gatherings;
 pub use self::holdups::Holdup;
-use self::ledger::{Books, Ledger, Ruling, Subject};
-use self::lobby::{Lobby, Obstacle, Stay, Visit, Visitor};
+use self::lanes::Lanes;
+use self::ledger::{Books, Ledger, Ruling};
+use self::lobby::{Lobby, Obstacle, Visitor};
+use self::marks::Marks;
 use self::recover::Recovery;
 use self::retention::Stopwatch;
 use self::scan::Stretches;
 use crate::api::{InDoubt, Letters, Request, Ticket};
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Errand, Message, Run, Standing};
+use crate::message::{Errand, Message, Standing};
 use crate::timing::{BEATS_FOR_OUTCOMES, FUTURE_SLACK, Timing};
 use crate::traffic::Thrift;
 
@@ -71,10 +74,12 @@ pub struct Owner<S> {
     store: S,
     ledger: Ledger,
     leading: Option<Leading>,
-    heat: Heat,
+    lanes: Lanes,
+    marks: Marks,
     machine: Machine,
     lobby: Lobby,
-    backlog: Backlog<(Box<Run>, Stay)>,
+    gatherings: Gatherings,
+    backlog: Backlog<Visitor>,
     spending: Spending,
     applied_this_turn: u64,
     stretches: Stretches,
@@ -101,7 +106,7 @@ impl Leading {
     /// syncs and four packets however small it is, so a busy leader makes one a beat.
     fn next_entry(&self, cx: &Context) -> Option<Moment> {
         let rulings = self.desk.rulings();
-        let can_wait = |ruling: &Ruling| matches!(ruling, Ruling::Commit { asker: None, .. });
+        let can_wait = |ruling: &Ruling| matches!(ruling, Ruling::Commit { closing: None, .. });
         let gap = cx.beat * if rulings.iter().all(can_wait) { BEATS_FOR_OUTCOMES } else { 1 };
         (!rulings.is_empty()).then(|| self.proposed_at + gap)
     }
@@ -126,9 +131,11 @@ impl<S: Store> Owner<S> {
             store,
             ledger,
             leading: None,
-            heat: Heat::default(),
+            lanes: Lanes::default(),
+            marks: Marks::default(),
             machine: Machine::new(),
             lobby: Lobby::default(),
+            gatherings: Gatherings::default(),
             backlog: Backlog::new(thrift.fuel_per_turn),
             spending: Spending::default(),
             applied_this_turn: 0,
@@ -202,14 +209,12 @@ impl<S: Store> Owner<S> {
         standing: &Standing,
         cx: &mut Context,
     ) -> StoreResult<()> {
+        self.lanes.handle_report(from, attempt, standing);
         let recovery = self.leading.as_mut().map(|leading| &mut leading.recovery);
         match recovery.and_then(|recovery| recovery.count(from, attempt, standing, cx)) {
-            Some(outcome) => self.handle_errand(
-                cx.me,
-                Errand::Outcome { attempt, outcome, asker: None },
-                cx.me,
-                cx,
-            ),
+            Some(outcome) => {
+                self.handle_errand(cx.me, Errand::Outcome(attempt, outcome), cx.me, cx)
+            }
             None => Ok(()),
         }
     }
@@ -221,19 +226,23 @@ impl<S: Store> Owner<S> {
         self.lobby.wait(obstacle, visitor, cx);
     }
 
-    pub fn backlog(&self) -> &Backlog<(Box<Run>, Stay)> {
+    pub fn backlog(&self) -> &Backlog<Visitor> {
         &self.backlog
+    }
+
+    pub fn lanes(&self) -> impl Iterator<Item = &Lane> {
+        self.lanes.iter()
     }
 
     pub fn end_turn(&mut self) {
         self.backlog.end_turn();
         self.applied_this_turn = 0;
-        if let Some(leading) = &mut self.leading {
-            leading.desk.end_turn();
-        }
+        self.lanes.end_turn();
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> StoreResult<()> {
+        // First, or heavy programs that are passing would take the end of every pause.
+        self.advance_lanes(cx);
         self.work_off_backlog(cx)?;
         loop {
             self.advance_desk(cx)?;
@@ -245,10 +254,7 @@ impl<S: Store> Owner<S> {
                 break;
             }
             for Visitor { visit, stay } in roused {
-                match visit {
-                    Visit::Run(run) => self.host_in_turn(run, stay, cx)?,
-                    Visit::Read(read) => self.serve_read(read, stay, cx)?,
-                }
+                self.attend(visit, stay, cx)?;
             }
         }
         if let Some(leader) = self.leader(cx) {
@@ -273,10 +279,10 @@ impl<S: Store> Owner<S> {
         let books = &mut Books { ledger: &self.ledger, archive: &mut self.store };
         let passed = cx.passed_time();
         if let Some(passed) = passed {
-            desk.commit_passed(passed, books, cx)?;
+            desk.commit_passed(passed, books)?;
         }
-        while let Some(object) = desk.table.pop_stirred() {
-            desk.judge_waiters(&object, books, cx)?;
+        desk.grant(books, cx)?;
+        while let Some(object) = desk.table.pop_freed() {
             self.lobby.rouse(&Obstacle::Subject(Subject::Object(object)));
         }
         if let Some(passed) = passed {
@@ -299,17 +305,19 @@ impl<S: Store> Owner<S> {
         cx.funnel.review(self.pending(), &cx.thrift, cx.now, &mut cx.random);
         // Their senders have sent them again by now, or no longer care. An outcome is sent once.
         self.stranded.retain(|(since, _, errand)| match errand {
-            Errand::Outcome { .. } => cx.now < *since + cx.timing.inquire_after,
+            Errand::Outcome(..) => cx.now < *since + cx.timing.inquire_after,
             _ => cx.now < *since + 2 * cx.timing.resend_after,
         });
         if let Some(Leading { desk, recovery, .. }) = &mut self.leading {
-            desk.tick(&mut Books { ledger: &self.ledger, archive: &mut self.store }, cx)?;
+            desk.tick(cx.now);
             recovery.tick(&self.ledger, cx);
         }
+        self.lanes.tick(cx);
+        self.tick_gatherings(cx)?;
         if cx.now >= self.forget_at {
             self.forget_at = cx.now + cx.timing.forget_every;
             self.forget(cx);
-            self.heat.cool();
+            self.marks.expire(cx.now);
             self.backlog.forget_idle_callers(cx.now);
         }
         Ok(())
@@ -351,8 +359,10 @@ impl<S: Store> Owner<S> {
 
     pub fn is_idle(&self) -> bool {
         self.lobby.is_empty()
+            && self.gatherings.is_empty()
             && self.backlog.is_empty()
             && self.stranded.is_empty()
+            && self.lanes.is_empty()
             && (self.leading.as_ref())
                 .is_none_or(|leading| leading.desk.is_idle() && self.ledger.pending().is_empty())
     }
@@ -369,6 +379,7 @@ impl<S: Store> Owner<S> {
             deliver_at,
             propose_at,
             self.backlog.next_wakeup(cx.now),
+            self.lanes.next_wakeup(cx, self.leading.is_some()),
             self.stretches.next_wakeup(cx.now),
         ];
         times.into_iter().flatten().fold(self.group.next_wakeup(), Moment::min)
@@ -381,8 +392,10 @@ impl<S: Store> Owner<S> {
             ("stranded errands", self.stranded.len()),
         ]);
         self.ledger.measure(footprint);
-        self.heat.measure(footprint);
+        self.marks.measure(footprint);
+        self.lanes.measure(footprint);
         self.lobby.measure(footprint);
+        self.gatherings.measure(footprint);
         self.stretches.measure(footprint);
         if let Some(Leading { desk, recovery, courier, proposed, .. }) = &self.leading {
             footprint.insert("proposed entries", proposed.len());

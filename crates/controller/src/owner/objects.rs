@@ -1,31 +1,31 @@
-//! This controller's objects, as one travelling program sees them.
+//! This controller's objects, as programs see them.
 
-use std::time::Duration;
-
-use hopwire_model::{Archive, ControllerId, HistoryId, ObjectId, StoreError, Version};
+use foldhash::HashMap;
+use hopwire_model::{Archive, HistoryId, ObjectId, StoreError, Subject, Version};
 use hopwire_vm::{Need, World};
 
 use super::desk::Desk;
-use super::heat::{Heat, Warmth};
-use super::ledger::{Books, Subject};
+use super::ledger::Books;
 use super::lobby::Obstacle;
+use super::marks::Marks;
 use super::pin;
-use super::queue::{Purpose, Turn};
 use crate::context::Context;
-use crate::message::{Age, Contest};
+use crate::message::{Journey, ObjectCopy};
 
 pub struct Objects<'a, A> {
-    pub age: Age,
-    pub cut: Option<HistoryId>,
-    pub contested: &'a [Contest],
-    pub borrower: Option<ControllerId>,
-    pub waited_for: &'a mut Option<ObjectId>,
-    pub heat: &'a Heat,
-    pub hot: &'a mut Vec<(ObjectId, Warmth)>,
+    pub marks: &'a Marks,
     /// On a leader.
     pub desk: Option<&'a mut Desk>,
     pub books: Books<'a, A>,
     pub cx: &'a Context,
+}
+
+/// What one travelling program can read here.
+pub struct View<'a, A> {
+    pub objects: Objects<'a, A>,
+    pub journey: &'a mut Journey,
+    pub copies: &'a mut HashMap<Need, ObjectCopy>,
+    pub waited_for: &'a mut Option<ObjectId>,
     /// Why the program was last refused an object.
     pub halt: Halt,
 }
@@ -34,7 +34,6 @@ pub enum Halt {
     /// Another node must supply it.
     Elsewhere,
     Wait(Obstacle),
-    QueueFull,
     Failed(StoreError),
 }
 
@@ -44,18 +43,63 @@ impl From<StoreError> for Halt {
     }
 }
 
-impl<A: Archive> World for Objects<'_, A> {
-    fn read(&mut self, Need { object, at }: &Need) -> Option<Version> {
-        let found = match at.or(self.cut) {
-            _ if !self.cx.owns(object) => Err(Halt::Elsewhere),
-            Some(cut) => self.read_at(object, cut),
-            None => self.read_latest(object),
-        };
-        found.map_err(|halt| self.halt = halt).ok()
+impl<A: Archive> World for View<'_, A> {
+    fn read(&mut self, need: &Need) -> Option<Version> {
+        let gathered = if self.copies.is_empty() { None } else { self.copies.remove(need) };
+        let copy = gathered.map_or_else(|| self.read_here(need), Ok);
+        let ObjectCopy { version, is_hot, is_doomed } =
+            copy.map_err(|halt| self.halt = halt).ok()?;
+        if is_hot {
+            self.journey.hot.insert(need.object.clone());
+        }
+        if is_doomed {
+            self.journey.doomed_by.get_or_insert_with(|| need.object.clone());
+        }
+        Some(version)
+    }
+}
+
+impl<A: Archive> View<'_, A> {
+    /// It waits for an object only once: a stream of writers is a conflict.
+    fn read_here(&mut self, Need { object, at }: &Need) -> Result<ObjectCopy, Halt> {
+        let cut = at.or(self.journey.cut);
+        let may_wait = !self.journey.is_for_a_lane() && self.waited_for.as_ref() != Some(object);
+        let copy = self.objects.copy(object, cut, may_wait);
+        if let (Err(Halt::Wait(_)), None) = (&copy, cut) {
+            *self.waited_for = Some(object.clone());
+        }
+        copy
     }
 }
 
 impl<A: Archive> Objects<'_, A> {
+    /// A value with a write pending is doomed, so a program that is to be voted on as it is
+    /// `may_wait` for the next. That is sooner than by way of a lane.
+    pub fn copy(
+        &mut self,
+        object: &ObjectId,
+        cut: Option<HistoryId>,
+        may_wait: bool,
+    ) -> Result<ObjectCopy, Halt> {
+        if !self.cx.owns(object) {
+            return Err(Halt::Elsewhere);
+        }
+        if let Some(cut) = cut {
+            let version = self.read_at(object, cut)?;
+            return Ok(ObjectCopy { version, is_hot: false, is_doomed: false });
+        }
+        let is_hot = self.marks.is_hot(object);
+        if !is_hot && may_wait && self.await_writer(object) {
+            return Err(Halt::Wait(Obstacle::Subject(Subject::Object(object.clone()))));
+        }
+        let is_doomed = is_hot && self.books.ledger.appends().has_writer(object);
+        let version = match &self.desk {
+            Some(desk) => desk.table.latest(object, &mut self.books)?,
+            None => self.books.latest(object)?,
+        };
+        Ok(ObjectCopy { version, is_hot, is_doomed })
+    }
+
     fn read_at(&mut self, object: &ObjectId, cut: HistoryId) -> Result<Version, Halt> {
         match pin::obstacle(self.books.ledger, Subject::Object(object.clone()), cut) {
             Some(obstacle) => Err(Halt::Wait(obstacle)),
@@ -65,67 +109,11 @@ impl<A: Archive> Objects<'_, A> {
         }
     }
 
-    fn read_latest(&mut self, object: &ObjectId) -> Result<Version, Halt> {
-        let must_wait = match self.contested.iter().find(|contest| contest.object == *object) {
-            Some(contest) => !self.reserve(contest)?,
-            None => !self.note_heat(object) && self.meets_write(object),
-        };
-        if must_wait {
-            return Err(Halt::Wait(Obstacle::Subject(Subject::Object(object.clone()))));
+    /// Whether there is one. If so, the lobby will hear when it has gone.
+    fn await_writer(&mut self, object: &ObjectId) -> bool {
+        match &mut self.desk {
+            Some(desk) => desk.table.await_writer(object),
+            None => self.books.ledger.appends().has_writer(object),
         }
-        Ok(match &self.desk {
-            Some(desk) => desk.table.latest(object, &mut self.books)?,
-            None => self.books.latest(object)?,
-        })
-    }
-
-    /// Returns whether the holders have drained.
-    fn reserve(&mut self, contest: &Contest) -> Result<bool, Halt> {
-        let desk = self.desk.as_mut().ok_or(Halt::Elsewhere)?;
-        if desk.table.has_ended(self.age) {
-            return Ok(true);
-        }
-        let latest = desk.table.latest(&contest.object, &mut self.books)?;
-        let contest = Contest { mode: contest.mode.moved_to(&latest), ..contest.clone() };
-        let timing = &self.cx.timing;
-        let purpose = self.borrower.map_or(Purpose::Vote, Purpose::Loan);
-        desk.reserve_for(purpose, self.age, std::slice::from_ref(&contest), self.cx);
-        let waited = self.cx.fresh_time().map_or(Duration::ZERO, |time| time.since(self.age.began));
-        let turn = match self.borrower {
-            Some(_) if waited >= timing.last_loan => Turn::In(Duration::MAX),
-            _ => desk.table.take_turn(&contest, self.age, &latest, self.cx),
-        };
-        match turn {
-            Turn::Now => Ok(true),
-            Turn::In(wait)
-                if wait.is_zero() || waited.saturating_add(wait) < timing.queue_patience =>
-            {
-                Ok(false)
-            }
-            Turn::In(_) => {
-                desk.table.cancel_reservation(&contest.object, self.age);
-                Err(Halt::QueueFull)
-            }
-        }
-    }
-
-    /// Returns whether the object is hot. If so, this value will be stale before it can be voted
-    /// on, whether or not a write is pending. It only shows where the program goes next.
-    fn note_heat(&mut self, object: &ObjectId) -> bool {
-        self.heat.of(object).map(|heat| self.hot.push((object.clone(), heat))).is_some()
-    }
-
-    /// A value with a write pending is doomed, so it is better to wait for the next. But only
-    /// once: behind a stream of writers, it is by losing a vote that a program earns its turn.
-    fn meets_write(&mut self, object: &ObjectId) -> bool {
-        let meets_write = self.waited_for.as_ref() != Some(object)
-            && match &mut self.desk {
-                Some(desk) => desk.table.await_writer(object),
-                None => self.books.ledger.appends().has_writer(object),
-            };
-        if meets_write {
-            *self.waited_for = Some(object.clone());
-        }
-        meets_write
     }
 }

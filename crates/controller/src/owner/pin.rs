@@ -1,9 +1,9 @@
 //! Reads pinned to a cut. Any replica answers one, from its ledger alone, once nothing at or
 //! below the cut can still change.
 
-use hopwire_model::{Entry, HistoryId, NodeId, Seq, Store, StoreResult};
+use hopwire_model::{Entry, HistoryId, NodeId, Seq, Store, StoreResult, Subject};
 
-use super::ledger::{Ledger, Subject};
+use super::ledger::Ledger;
 use super::lobby::{Obstacle, Stay, Visit, Visitor};
 use super::{Owner, scan};
 use crate::api::{Counter, Found, Query, Receipt, Scan};

@@ -2,18 +2,18 @@
 //!
 //! A leader whose Yes has waited too long asks every participant, itself included. One that has
 //! not voted durably votes No. One that has voted Yes durably seals it against withdrawal. Any No
-//! aborts; all sealed commits, at the identifier the coordinator would have found. A decider
-//! is never found with a mere Yes: it has committed, or now it never will. A bookmark aborts.
+//! aborts; all sealed commits, at the identifier the coordinator would have found. A bookmark aborts.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use hopwire_model::{AttemptId, ControllerId, Moment, Time};
+use hopwire_model::{AttemptId, ControllerId, Moment, Subject, Time};
 
-use super::ledger::{Ledger, Subject};
+use super::ledger::Ledger;
 use crate::api::{Counter, InDoubt};
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Commitment, Errand, Outcome, Participants, Standing};
+use crate::message::{Errand, Origin, Outcome, Participants, Standing};
 
 const IN_DOUBT_LISTED_MAX: usize = 100;
 
@@ -35,7 +35,11 @@ impl Recovery {
         self.inquiries.retain(|attempt, _| ledger.pending().contains_key(attempt));
         let mut due = Vec::new();
         for (&attempt, pending) in ledger.pending() {
-            if cx.now < pending.since + cx.timing.inquire_after {
+            let extra = match pending.vote.prepare.origin {
+                Origin::Bookmark(patience) => patience.min(cx.timing.close_after),
+                _ => Duration::ZERO,
+            };
+            if cx.now < pending.since + cx.timing.inquire_after + extra {
                 continue;
             }
             let inquiry = self.inquiries.entry(attempt).or_insert_with(|| Inquiry {
@@ -78,11 +82,9 @@ impl Recovery {
                 if !inquiry.unsealed.is_empty() {
                     return None;
                 }
-                Outcome::Committed(Commitment::as_voted(
-                    attempt.committed_at(inquiry.highest_proposal),
-                ))
+                Outcome::Committed(attempt.committed_at(inquiry.highest_proposal))
             }
-            Standing::Committed(commitment) => Outcome::Committed(commitment.clone()),
+            Standing::Committed(id) => Outcome::Committed(*id),
             // A commit is not forgotten while we are in doubt, so this one never had the vote.
             Standing::Aborted(_) | Standing::Mistimed(_) | Standing::Forgotten => Outcome::Aborted,
         };
@@ -109,7 +111,7 @@ impl Recovery {
             Some(InDoubt {
                 attempt: *attempt,
                 waited: now.since(pending.since),
-                holds: pending.vote.prepare.claims.iter().map(|c| c.object.clone()).collect(),
+                holds: pending.vote.prepare.claims().map(|c| c.object.clone()).collect(),
                 waiting_for: inquiry.unsealed.to_vec(),
             })
         };

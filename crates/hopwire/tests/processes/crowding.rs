@@ -245,7 +245,7 @@ async fn programs_that_burn_much_fuel_unseat_no_leader_and_starve_no_firm() {
 }
 
 #[tokio::test]
-async fn heavy_programs_that_run_again_at_the_owner_do_neither() {
+async fn heavy_programs_that_run_again_in_a_lane_do_neither() {
     check_heavy_sends(start_with_mills().await, "turn", json!({"rounds": 1_000_000})).await;
 }
 

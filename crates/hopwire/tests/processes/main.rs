@@ -31,6 +31,7 @@ mod members;
 mod now;
 mod objects;
 mod payments;
+mod payroll;
 mod quotas;
 mod races;
 mod resends;

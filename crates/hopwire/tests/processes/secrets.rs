@@ -69,32 +69,35 @@ async fn a_firm_cannot_arrange_to_be_refused_because_a_levy_fitted_a_rivals_escr
 async fn a_firm_cannot_tell_from_attempts_whether_a_levy_fitted_a_rivals_escrow() {
     let cluster = TestCluster::start().await;
     let member = scene(&cluster).await;
-    let (tide, tiny) = ("escrow:tide@m", "escrow:tiny@m");
-    cluster.commit(tide, "open", json!({"cap": 2 * CAP, "firm": "m"})).await;
+    let tiny = "escrow:tiny@m";
     cluster.commit(tiny, "open", json!({"cap": 1, "firm": "m"})).await;
-    let fill = json!({"escrow": tide, "amount": 2 * CAP});
-    let empty = json!({"to": ACCOUNT, "amount": 2 * CAP});
-    let fill_and_empty = async {
-        loop {
-            committed(member.send(ACCOUNT, "deposit", &fill).await);
-            committed(member.send(tide, "release", &empty).await);
-        }
-    };
-    let is_ever_run_again = async |levy: i64| {
-        let terms = json!({"order": "order:o@m", "quantity": 1, "price": 10 * levy,
-                           "broker": ACCOUNT, "escrows": [RIVALS_ESCROW, tide, tiny]});
-        for _ in 0..500 {
-            match member.send(ACCOUNT, "offer", &terms).await {
-                Outcome::Refused(refusal) if refusal.attempts > 1 => return true,
-                outcome => assert_eq!(outcome.code(), Some("escrow_full")),
+    // Each levy has an escrow of its own, since one that has been found hot costs no second attempt.
+    for levy in [CAP, CAP + 1] {
+        let tide = &format!("escrow:tide-{levy}@m");
+        cluster.commit(tide, "open", json!({"cap": 2 * CAP, "firm": "m"})).await;
+        let fill = json!({"escrow": tide, "amount": 2 * CAP});
+        let empty = json!({"to": ACCOUNT, "amount": 2 * CAP});
+        let fill_and_empty = async {
+            loop {
+                committed(member.send(ACCOUNT, "deposit", &fill).await);
+                committed(member.send(tide, "release", &empty).await);
             }
+        };
+        let is_ever_run_again = async {
+            let terms = json!({"order": "order:o@m", "quantity": 1, "price": 10 * levy,
+                               "broker": ACCOUNT, "escrows": [RIVALS_ESCROW, tide, tiny]});
+            for _ in 0..500 {
+                match member.send(ACCOUNT, "offer", &terms).await {
+                    Outcome::Refused(refusal) if refusal.attempts > 1 => return true,
+                    outcome => assert_eq!(outcome.code(), Some("escrow_full")),
+                }
+            }
+            false
+        };
+        tokio::select! {
+            told = is_ever_run_again => assert!(told, "a levy of {levy} was never run again"),
+            _ = fill_and_empty => {}
         }
-        false
-    };
-    let ask = async { [is_ever_run_again(CAP).await, is_ever_run_again(CAP + 1).await] };
-    tokio::select! {
-        told = ask => assert_eq!(told, [true, true]),
-        _ = fill_and_empty => {}
     }
 }
 

@@ -63,7 +63,7 @@ async fn under_load_each_transaction_runs_one_version_on_all_its_controllers() {
     assert_eq!(hot, others);
     let by = |marks| hot.iter().filter(|(_, step)| *step == marks).count();
     assert!(by(0) > 0 && by(1) > 0 && by(0) + by(1) == 300, "{hot:?}");
-    assert!(cluster.counter("FinishedAtOwner").await.values().sum::<u64>() > 0);
+    assert!(cluster.counter("BatchCommitted").await.values().sum::<u64>() > 0);
     audit(&cluster, &[]);
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
-use hopwire_model::schema::{ARGUMENT_BYTES_MAX, ArgumentError};
 use hopwire_model::value::DEPTH_MAX;
 use hopwire_model::{HistoryId, ObjectId, RequestKey};
 use http::HeaderMap;
@@ -17,7 +16,8 @@ use super::Api;
 use super::places::Place;
 use super::problem::{Code, Problem};
 
-pub const JSON_BYTES_MAX: usize = 256 << 10;
+pub const JSON_BYTES_MAX: usize = 512 << 10;
+const JSON_VALUES_MAX: usize = 1 << 16;
 const KEY_BYTES_MAX: usize = 128;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
@@ -111,10 +111,10 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     })
 }
 
-/// A parsed `[` takes over a hundred times its size. So a body is parsed only if it is no deeper,
-/// and has no more values, than arguments can have.
+/// A parsed `[` takes over a hundred times its size. So a body is parsed only if it is no deeper
+/// than arguments can be, and has not too many values.
 fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
-    let (mut depth, mut encoded_bytes_min) = (0_usize, 0);
+    let (mut depth, mut values) = (0_usize, 0);
     let (mut is_in_string, mut is_escaped) = (false, false);
     for &byte in bytes {
         match byte {
@@ -122,9 +122,9 @@ fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
             b'\\' => is_escaped = true,
             b'"' => is_in_string = !is_in_string,
             _ if is_in_string => {}
-            b'[' | b'{' => (depth, encoded_bytes_min) = (depth + 1, encoded_bytes_min + 1),
+            b'[' | b'{' => (depth, values) = (depth + 1, values + 1),
             b']' | b'}' => depth = depth.saturating_sub(1),
-            b',' => encoded_bytes_min += 1,
+            b',' => values += 1,
             _ => {}
         }
         if depth > 1 + DEPTH_MAX {
@@ -132,8 +132,8 @@ fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
             return Err(Code::MalformedJson.because(advice));
         }
     }
-    let fits = encoded_bytes_min <= ARGUMENT_BYTES_MAX;
-    fits.then_some(()).ok_or_else(|| Code::TooLarge.because(ArgumentError::TooLarge))
+    let advice = format_args!("the body has more than {JSON_VALUES_MAX} values; send less at once");
+    (values <= JSON_VALUES_MAX).then_some(()).ok_or_else(|| Code::TooLarge.because(advice))
 }
 
 pub async fn body(

@@ -92,8 +92,6 @@ struct Builder {
     open: Option<usize>,
     /// The span of each launch.
     runs: Vec<(u16, usize)>,
-    decider: Option<ControllerId>,
-    last_vote_us: u64,
     attempts: u16,
     changes: Vec<String>,
 }
@@ -136,8 +134,8 @@ impl Trace {
 impl Builder {
     fn new(me: NodeId, topology: Topology) -> Self {
         let (spans, runs, changes) = Default::default();
-        let (open, decider, last_vote_us, attempts) = Default::default();
-        Self { me, topology, spans, open, runs, decider, last_vote_us, attempts, changes }
+        let (open, attempts) = Default::default();
+        Self { me, topology, spans, open, runs, attempts, changes }
     }
 
     fn add(&mut self, now: u64, event: &Event) {
@@ -149,10 +147,15 @@ impl Builder {
                 self.runs.push((*launch, run));
             }
             Event::CameHome { launch, marks } => self.add_journey(*launch, marks, now),
-            Event::Asked { decider, changes } => {
+            Event::Asked { changes } => {
                 self.attempts += 1;
                 self.begin(Step::Attempt, format!("attempt {}", self.attempts), now);
-                (self.decider, self.last_vote_us) = (*decider, now);
+                self.changes = changes.iter().take(CHANGES_MAX).map(ObjectId::to_string).collect();
+            }
+            Event::HandedOver { lane, cause, changes } => {
+                self.attempts += 1;
+                let span = self.begin(Step::Attempt, format!("in the lane on {lane}"), now);
+                self.spans[span].object = Some(cause.to_string());
                 self.changes = changes.iter().take(CHANGES_MAX).map(ObjectId::to_string).collect();
             }
             Event::Heard(controller, vote) => self.add_vote(*controller, vote, now),
@@ -195,11 +198,8 @@ impl Builder {
 
     fn add_vote(&mut self, from: ControllerId, vote: &Vote, now: u64) {
         let Some(attempt) = self.open else { return };
-        // A decider is asked only when the others have voted.
-        let decides = self.decider == Some(from);
-        let asked = if decides { self.last_vote_us } else { self.spans[attempt].start_us };
+        let asked = self.spans[attempt].start_us;
         let (name, lost) = match vote {
-            Vote::Yes if decides => (format!("c{} runs it again and decides", from.0), None),
             Vote::Yes => (format!("c{} votes Yes", from.0), None),
             Vote::No(lost) => (format!("c{} votes No", from.0), lost.as_ref()),
         };
@@ -207,7 +207,6 @@ impl Builder {
         let span = self.push(Step::Vote, name, Some(attempt), (asked, now));
         (span.failed, span.object) = (failed, lost.map(ObjectId::to_string));
         self.spans[attempt].failed |= failed;
-        self.last_vote_us = now;
     }
 
     fn add_journey(&mut self, launch: u16, marks: &[Mark], now: u64) {

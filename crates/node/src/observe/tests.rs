@@ -50,17 +50,16 @@ fn marks_that_claim_more_time_than_the_run_took_stay_inside_it() {
 }
 
 #[test]
-fn a_lost_run_a_lost_vote_and_a_decider_are_told_as_such() {
+fn a_lost_run_a_lost_vote_and_a_hand_over_are_told_as_such() {
     let (c1, c2) = (ControllerId(1), ControllerId(2));
-    let asked = |decider| Event::Asked { decider, changes: Vec::new() };
+    let handed_over =
+        Event::HandedOver { lane: c2.replicas()[0], cause: book(), changes: Vec::new() };
     let events = vec![
         (0, Event::Launched(1)),
-        (10, asked(None)),
+        (10, Event::Asked { changes: Vec::new() }),
         (20, Event::Heard(c1, Vote::No(Some(book())))),
         (20, Event::Rested(Failure::Contended(book()))),
-        (30, asked(Some(c2))),
-        (40, Event::Heard(c1, Vote::Yes)),
-        (50, Event::Heard(c2, Vote::Yes)),
+        (30, handed_over),
         (50, Event::Settled),
     ];
     let expected = [
@@ -68,9 +67,7 @@ fn a_lost_run_a_lost_vote_and_a_decider_are_told_as_such() {
         "attempt 1! 10-20",
         "c1 votes No! 10-20",
         "pause: contended 20-30",
-        "attempt 2 30-50",
-        "c1 votes Yes 30-40",
-        "c2 runs it again and decides 40-50",
+        "in the lane on c2-a 30-50",
         "hold the answer 50-60",
     ];
     assert_eq!(spans(events, 60), expected);

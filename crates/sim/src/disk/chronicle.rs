@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hopwire_model::{Change, NodeId, ReceiptKey};
+use hopwire_model::{Change, NodeId};
 
 use super::MemoryStore;
 use super::archive::{Addition, Contents};
@@ -53,10 +53,6 @@ impl Chronicle {
         assert_eq!(stray, None, "this is in a record or in a history, and not in both");
         let distinct: BTreeSet<_> = attempts.values().collect();
         assert_eq!(distinct.len(), attempts.len(), "ASSUMED: an attempt commits once");
-    }
-
-    pub fn has_receipt(&self, key: ReceiptKey) -> bool {
-        self.0.records.contains_key(&key)
     }
 
     /// For a store that has been absorbed.

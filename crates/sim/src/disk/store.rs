@@ -12,7 +12,7 @@ use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
     Archive, Checkpoint, Checkpoints, Chunk, Damage, Entry, Gathering, Health, HistoryId,
     LogPosition, ObjectId, Part, REPLICAS, ReceiptKey, Record, Repairs, Seq, StoreResult, Stretch,
-    Time,
+    Time, Version,
 };
 
 use super::archive::{Addition, Contents};
@@ -52,6 +52,11 @@ impl MemoryStore {
 
     pub(super) fn contents(&self) -> Ref<'_, Contents> {
         Ref::map(self.0.borrow(), |inner| &inner.contents)
+    }
+
+    /// The object as it was `age` entries before its last.
+    pub fn past_version(&self, object: &ObjectId, age: usize) -> Option<Version> {
+        Some(self.contents().history(object).iter().nth_back(age)?.version.clone())
     }
 
     pub fn has_receipt(&self, key: ReceiptKey) -> bool {

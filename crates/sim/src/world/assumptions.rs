@@ -7,8 +7,10 @@
 use std::collections::HashMap;
 use std::fmt::Debug;
 use std::hash::Hash;
+use std::mem::{Discriminant, discriminant};
 
 use hopwire_controller::{Errand, Message, Output, Standing};
+use hopwire_lane::Reply;
 use hopwire_model::encoding::encode;
 use hopwire_model::{AttemptId, ControllerId, HistoryId, NodeId, ObjectId, Plain, Revision, Time};
 use xxhash_rust::xxh3::xxh3_128;
@@ -18,8 +20,12 @@ use xxhash_rust::xxh3::xxh3_128;
 pub struct Assumptions {
     /// What each revision of an object holds. `None` for a destruction.
     writes: HashMap<(ObjectId, Revision), Option<Plain>>,
-    /// Each attempt's coordinator, request and participants.
+    /// Each attempt's coordinator, origin and participants.
     attempts: HashMap<AttemptId, String>,
+    /// The attempt whose transaction bears each serial.
+    serials: HashMap<u64, AttemptId>,
+    /// The sort of reply that each hand-over got, by its encoded id.
+    replies: HashMap<Vec<u8>, Discriminant<Reply>>,
     /// A hash of the claims that each participant was asked to vote on.
     shares: HashMap<(AttemptId, ControllerId), u128>,
     proposals: HashMap<(AttemptId, ControllerId), Time>,
@@ -59,6 +65,10 @@ impl Assumptions {
             (Message::ForLeader { errand, .. } | Message::Relay(errand), _, Some(participant)) => {
                 self.hear_errand(participant, errand);
             }
+            (Message::LaneReply(id, reply), ..) => {
+                let sort = discriminant(reply);
+                hold(&mut self.replies, encode(id), sort, "a hand-over has one reply");
+            }
             (Message::Report { attempt, standing }, Some(participant), _) => {
                 self.hear_report(participant, *attempt, standing);
             }
@@ -69,11 +79,15 @@ impl Assumptions {
     fn hear_errand(&mut self, participant: ControllerId, errand: &Errand) {
         let Errand::Prepare(prepare) = errand else { return };
         let (attempt, coordinator) = (prepare.attempt, prepare.coordinator.node);
-        let whose = format!("{coordinator} for {} at {:?}", prepare.request, prepare.participants);
+        let whose = format!("{coordinator} as {:?} at {:?}", prepare.origin, prepare.participants);
         hold(&mut self.attempts, attempt, whose, "no two attempts share an id");
-        let claims = xxh3_128(&encode(&prepare.claims));
+        for part in &prepare.parts {
+            let serial = attempt.serial + u64::from(part.place);
+            hold(&mut self.serials, serial, attempt, "a batch has a block of serials to itself");
+        }
+        let claims = xxh3_128(&encode(&prepare.parts));
         hold(&mut self.shares, (attempt, participant), claims, "an attempt never changes");
-        for claim in &prepare.claims {
+        for claim in prepare.claims() {
             if let Some(write) = &claim.write {
                 let (revision, plain) = (write.revision(), write.plain().cloned());
                 let name = (claim.object.clone(), revision);
@@ -89,7 +103,7 @@ impl Assumptions {
                 let vote = (attempt, participant);
                 return hold(&mut self.proposals, vote, *time, "a participant votes once");
             }
-            Standing::Committed(commitment) => Some(commitment.id),
+            Standing::Committed(id) => Some(*id),
             Standing::Aborted(_) | Standing::Mistimed(_) => None,
             Standing::Forgotten => return,
         };

@@ -88,7 +88,7 @@ impl World {
     pub fn heal(&mut self) -> Duration {
         self.trace(format_args!("FAULT no more"));
         self.network.heal();
-        self.ambush = None;
+        (self.ambush, self.false_hints) = (None, 0.0);
         let mut end = self.last_arrival;
         for node in self.topology().nodes() {
             let machine = self.machine_mut(node);

@@ -7,6 +7,7 @@ mod assumptions;
 mod clocks;
 mod durability;
 mod harm;
+mod hints;
 mod machine;
 mod network;
 mod receipts;
@@ -58,6 +59,8 @@ pub struct World {
     last_arrival: Duration,
     /// Stops a node in the middle of its turn, just after it shows this sign so many more times.
     pub ambush: Option<(Sign, u32)>,
+    /// The share of requests for reservations that get a false answer.
+    pub false_hints: f64,
     notices: VecDeque<Notice>,
     tickets_issued: u64,
     chronicles: BTreeMap<Option<ControllerId>, Chronicle>,
@@ -103,6 +106,7 @@ impl World {
             traffic: None,
             last_arrival: Duration::ZERO,
             ambush: None,
+            false_hints: 0.0,
             notices: VecDeque::new(),
             tickets_issued: 0,
             chronicles: BTreeMap::new(),

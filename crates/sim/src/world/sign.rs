@@ -1,16 +1,19 @@
 //! The steps of the protocol that can be seen from outside a node, so that faults can be aimed.
 
-use hopwire_controller::{Answer, Errand, Message, Output, Standing};
+use hopwire_controller::{Answer, Errand, Message, Output};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sign {
     Hop,
     Prepare,
-    /// The last prepare of an attempt, which asks the owner of a hot object to decide it.
-    Referral,
+    HandOver,
+    /// A request for reservations, or their release.
+    Reserve,
+    Grant,
+    /// The prepare of a lane's batch.
+    Batch,
+    LaneReply,
     Report,
-    /// A report of a commit, as a decider makes.
-    Decision,
     Outcome,
     Withdrawal,
     Inquiry,
@@ -21,12 +24,15 @@ pub enum Sign {
 }
 
 impl Sign {
-    pub const MESSAGES: [Self; 8] = [
+    pub const MESSAGES: [Self; 11] = [
         Self::Hop,
         Self::Prepare,
-        Self::Referral,
+        Self::HandOver,
+        Self::Reserve,
+        Self::Grant,
+        Self::Batch,
+        Self::LaneReply,
         Self::Report,
-        Self::Decision,
         Self::Outcome,
         Self::Withdrawal,
         Self::Inquiry,
@@ -45,20 +51,26 @@ impl Sign {
         Some(match message {
             Message::Parcel(parcel) => return Self::of_message(parcel.peek()?),
             Message::Run(_) | Message::Home(_) => Self::Hop,
-            Message::Report { standing: Standing::Committed(_), .. } => Self::Decision,
+            Message::Fetch(_) | Message::Fetched(_) => Self::Hop,
             Message::Report { .. } => Self::Report,
             Message::ForLeader { errand: Errand::Prepare(prepare), .. }
             | Message::Relay(Errand::Prepare(prepare)) => {
-                if prepare.referral.is_some() {
-                    Self::Referral
+                if prepare.lane().is_some() {
+                    Self::Batch
                 } else {
                     Self::Prepare
                 }
             }
-            Message::ForLeader { errand: Errand::Outcome { .. }, .. }
-            | Message::Relay(Errand::Outcome { .. }) => Self::Outcome,
+            Message::ForLeader {
+                errand: Errand::Outcome(..) | Errand::CloseBookmark(..), ..
+            }
+            | Message::Relay(Errand::Outcome(..)) => Self::Outcome,
             Message::ForLeader { errand: Errand::Withdraw(_), .. } => Self::Withdrawal,
             Message::ForLeader { errand: Errand::Inquire(_), .. } => Self::Inquiry,
+            Message::ForLeader { errand: Errand::Reserve(_), .. } => Self::Reserve,
+            Message::HandOver(_) => Self::HandOver,
+            Message::Grants(_) => Self::Grant,
+            Message::LaneReply(..) => Self::LaneReply,
             _ => return None,
         })
     }

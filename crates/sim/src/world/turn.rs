@@ -150,6 +150,10 @@ impl World {
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, message: &Message, sign: Option<Sign>) {
+        if let Some((lane, grants)) = self.false_grants(to, message) {
+            self.trace(format_args!("FAULT {to} never hears that, and seems to say {grants:?}"));
+            return self.send(to, lane, &grants, Some(Sign::Grant));
+        }
         let bytes: Rc<[u8]> = encode(message).into();
         self.fingerprint.update(&self.now.as_nanos().to_le_bytes());
         self.fingerprint.update(&bytes);

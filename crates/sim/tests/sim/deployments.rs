@@ -1,7 +1,7 @@
 //! A deployment comes between a request and its resend, or between two runs of one request.
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Failure, NamedCall, Rank, Request, Ticket};
+use hopwire_controller::{Answer, Counter, Failure, NamedCall, Rank, Request, Ticket};
 use hopwire_model::{Caller, ControllerId, NodeId, Role};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 
@@ -66,6 +66,25 @@ fn once_a_resend_is_rejected_its_first_send_cannot_commit_even_under_another_lea
         assert!(matches!(first, Answer::Failed(Failure::Contended(_))), "{first:?}");
         assert_eq!(history(&mut world, &cell), ["open"]);
     }
+}
+
+#[test]
+fn once_a_resend_is_rejected_its_first_send_cannot_commit_by_way_of_a_lane() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    for key in 0..3 {
+        world.request(GATEWAY, append(&[&cell], &key.to_string()));
+    }
+    world.run_for(ms(500));
+    let gateway = bystander(&world);
+    let ticket = world.request(gateway, append(&[&cell], "k")).unwrap();
+    run_until_shown(&mut world, Sign::Hop, 1);
+    world.pause(gateway, ms(2_500));
+    world.deploy(renamed());
+    assert!(is_rejected(&world.ask(GATEWAY, append(&[&cell], "k"))));
+    assert!(!is_committed(&answer_to(ticket, world.run_for(ms(5_000)))));
+    assert_eq!(history(&mut world, &cell).len(), 4);
+    assert_eq!(world.coverage().times(Counter::BatchFell), 1);
 }
 
 #[test]

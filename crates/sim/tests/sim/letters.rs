@@ -2,7 +2,7 @@
 
 use hopwire_check::probe;
 use hopwire_controller::{Counter, Letters, Request};
-use hopwire_model::{Caller, Placement, Role, Topology};
+use hopwire_model::{Caller, NodeId, Placement, Role, Topology};
 use hopwire_sim::world::{Death, Notice, World};
 use hopwire_sim::{Plan, await_drained};
 use serde_json::json;
@@ -52,6 +52,20 @@ fn a_firm_that_sets_all_the_timers_it_can_at_once_leaves_room_for_others() {
     assert!(world.coverage().times(Counter::LettersTurnedAway) > 0);
 }
 
+/// The first makes the others conflict, and they then come in one batch.
+#[test]
+fn the_transactions_of_one_batch_share_the_room_for_letters() {
+    let mut world = stage_planned(Plan { letters_max: 10, ..Plan::ordinary(1, 3) });
+    let [cell, ..] = open_cells(&mut world);
+    let steps = [format!("append {cell}"), format!("post {cell} 3600000 read {cell}")];
+    for key in 0..40 {
+        world.request(GATEWAY, send(&cell, probe::RUN, &steps, &key.to_string()));
+    }
+    world.run_for(ms(3_000));
+    assert!(world.coverage().times(Counter::BatchCommitted) > 0);
+    assert_eq!(world.status(leader(&world, 0)).unwrap().letters.waiting, 8);
+}
+
 #[test]
 fn a_timer_does_not_wait_behind_all_that_another_firm_has_due() {
     let mut world = stage();
@@ -84,4 +98,23 @@ fn a_letter_whose_handler_takes_seconds_arrives_and_shows_as_blocked_meanwhile()
     world.run_for(ms(40_000));
     assert_eq!([0, 199].map(|number| history(&mut world, &purses[number]).len()), [3, 2]);
     assert_eq!((letters(&world).waiting, letters(&world).blocked), (0, 0));
+}
+
+/// Whatever it has read is out of date when it comes home, so no vote of its own can pass.
+#[test]
+fn a_letter_whose_handler_takes_seconds_arrives_while_what_it_reads_is_rewritten() {
+    let topology = Topology { controllers: 3, placement: Placement::Homed };
+    let mut world = stage_auction(Plan { topology, ..Plan::ordinary(1, 3) });
+    let (lots, purses) = (open(&mut world, "lot", 1), open(&mut world, "purse", 100));
+    let later = call(&lots[0], "touchLater", json!({"purses": purses}), "slow");
+    assert!(is_committed(&world.ask(GATEWAY, later)));
+    let mut notices = Vec::new();
+    for number in 0..120 {
+        let rewrite = call(&lots[0], "touch", json!({"purses": []}), &number.to_string());
+        world.request(NodeId::DIRECTORY[number % 3], rewrite);
+        notices.extend(world.run_for(ms(100)));
+    }
+    assert_eq!(world.status(leader(&world, 0)).unwrap().letters.waiting, 0);
+    assert_eq!([0, 99].map(|number| history(&mut world, &purses[number]).len()), [2, 2]);
+    assert!(notices.iter().all(|n| matches!(n, Notice::Answered(_, a) if is_committed(a))));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopwire_controller::{Answer, Counter, Failure, Receipt, Request};
+use hopwire_controller::{Answer, Counter, Receipt, Request};
 use hopwire_model::{NodeId, Placement, Topology, Verdict, value};
 use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
@@ -84,14 +84,15 @@ fn it_takes_about_one_attempt_with_any_placement_and_links_and_beside_readers() 
 #[test]
 fn it_holds_and_they_settle_on_objects_that_are_hot() {
     for placement in [Placement::Spread, Placement::Homed] {
-        for (message, gap_ms, way, least) in [
-            ("touch", 5, Counter::FinishedAtOwner, 60),
-            ("count", 20, Counter::Bookmarked, 60),
-            ("accrue", 250, Counter::RerunDiverged, 60),
-            ("bid", 250, Counter::FinishedAtOwner, 60),
-            // These must queue, and some are turned away, with `now()` or without.
-            ("touchBoth", 20, Counter::LoanShared, 45),
-            ("bid", 100, Counter::RunWaited, 30),
+        for (message, gap_ms, way) in [
+            ("touch", 5, Counter::BatchCommitted),
+            ("count", 20, Counter::Bookmarked),
+            ("accrue", 250, Counter::Committed),
+            ("accrue", 20, Counter::BatchCommitted),
+            ("bid", 250, Counter::Committed),
+            ("touchBoth", 20, Counter::BatchCommitted),
+            ("bid", 100, Counter::BatchCommitted),
+            ("bid", 5, Counter::Speculated),
         ] {
             let mut world = stage_auction(plan(placement, 30));
             let (lots, purses) = (open(&mut world, "lot", 2), open(&mut world, "purse", 5));
@@ -114,9 +115,7 @@ fn it_holds_and_they_settle_on_objects_that_are_hot() {
             // Two runs differ only across the end of a millisecond, so the requests sweep one.
             let gap = ms(gap_ms) + ms(1) / 60;
             let answers = play(&mut world, (60, gap), timed, others);
-            let is_settled = |a: &&Answer| !matches!(a, Answer::Failed(Failure::Contended(_)));
-            let settled = answers.iter().filter(is_settled).map(check).count();
-            assert!(settled >= least, "{placement:?}: {settled} of 60 {message} settled");
+            answers.iter().for_each(|answer| _ = check(answer));
             assert!(world.coverage().times(way) > 0, "{placement:?}: {message} never met {way:?}");
         }
     }

@@ -37,9 +37,17 @@ pub fn stage_planned(plan: Plan) -> World {
 
 /// Names of cells that `controller` owns.
 pub fn cells(world: &World, controller: u16) -> impl Iterator<Item = String> + use<> {
+    owned(world, controller, "cell")
+}
+
+pub fn owned(
+    world: &World,
+    controller: u16,
+    kind: &'static str,
+) -> impl Iterator<Item = String> + use<> {
     let topology = world.topology();
     let is_owned = move |id: &String| topology.owner(&id.parse().unwrap()).0 == controller;
-    (0..).map(|number| format!("cell:{number}")).filter(is_owned)
+    (0..).map(move |number| format!("{kind}:{number}")).filter(is_owned)
 }
 
 /// Opens one cell on each controller.

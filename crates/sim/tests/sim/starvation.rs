@@ -1,7 +1,7 @@
 //! Transactions that a stream of others could starve. Each must settle within two seconds, time
 //! after time, and the stream must outlive it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use hopwire_check::probe;
@@ -26,16 +26,14 @@ struct Busy {
     sent: usize,
     next_at: Duration,
     open: HashMap<Ticket, Duration>,
-    /// These need only be answered in time.
-    may_fail: HashSet<Ticket>,
 }
 
 impl Busy {
     fn new(world: World, stream: &[&[String]]) -> Self {
         let stream = stream.iter().map(|steps| steps.to_vec()).collect();
         let next_at = world.now();
-        let (open, may_fail) = Default::default();
-        let mut busy = Self { world, stream, sent: 0, next_at, open, may_fail };
+        let open = HashMap::new();
+        let mut busy = Self { world, stream, sent: 0, next_at, open };
         busy.run_for(ms(500));
         busy
     }
@@ -55,11 +53,7 @@ impl Busy {
             Some(Notice::Answered(ticket, answer)) => {
                 let waited = self.world.now() - self.open.remove(&ticket).unwrap();
                 let is_settled = matches!(answer, Answer::Settled { .. });
-                let is_excused = self.may_fail.contains(&ticket);
-                assert!(
-                    (is_settled || is_excused) && waited <= DEADLINE,
-                    "{answer:?} after {waited:?}"
-                );
+                assert!(is_settled && waited <= DEADLINE, "{answer:?} after {waited:?}");
                 Some((ticket, answer))
             }
             Some(other) => panic!("{other:?}"),
@@ -134,33 +128,39 @@ fn frequent_exact_reads_of_busy_cells_on_two_controllers_hold_up_no_add() {
     let world = settles_amid_adds_at_the_second_attempt(|[busy, payer, _]| {
         vec![format!("balance {busy}"), format!("balance {payer}")]
     });
-    assert_eq!(world.coverage().times(Counter::PrepareWaited), 0);
+    assert_eq!(world.coverage().times(Counter::HandedOver), 0);
 }
 
+/// The adds meet the sweeps' reservation, and so go through the lane too.
 #[test]
-fn frequent_sweeps_of_a_busy_cell_cost_no_add_a_vote_and_each_runs_again_only_once() {
-    let world = settles_amid_adds_at_the_second_attempt(|[busy, _, heir]| {
-        vec![format!("balance {busy}"), format!("force {busy} {heir} 1")]
-    });
-    let times = |counter| world.coverage().times(counter);
-    assert!(times(Counter::DeciderWaited) > 50);
-    assert_eq!(times(Counter::RanAgain), times(Counter::FinishedAtOwner));
+fn frequent_sweeps_of_a_busy_cell_and_its_adds_all_settle() {
+    let (world, [busy, payer, heir]) = opened();
+    let add = [format!("force {payer} {busy} 1")];
+    let sweep = [format!("balance {busy}"), format!("force {busy} {heir} 1")];
+    let mut stream = [&add[..]; 13];
+    stream[12] = &sweep;
+    let mut busy = Busy::new(world, &stream);
+    while busy.sent < 1_500 {
+        if let Some((_, Answer::Settled { receipt, .. })) = busy.step() {
+            assert!(receipt.record.attempts <= 2, "{receipt:?}");
+        }
+    }
+    assert_eq!(busy.world.coverage().times(Counter::BatchFell), 0);
 }
 
-/// Each needs two controllers' cells quiet at once, and they come faster than that can be had.
+/// Each needs two controllers' cells quiet at once.
 #[test]
-fn sweeps_that_cannot_all_have_a_turn_are_turned_away_and_not_the_adds() {
+fn sweeps_of_busy_cells_on_two_controllers_all_settle_and_so_do_the_adds() {
     let (world, [busy, payer, heir]) = opened();
     let mut stream = Busy::new(world, &[&[format!("force {payer} {busy} 1")]]);
     let steps =
         [format!("balance {busy}"), format!("balance {payer}"), format!("force {busy} {heir} 1")];
     for round in 0..30 {
-        let sweep = stream.send(round, &steps);
-        stream.may_fail.insert(sweep);
+        stream.send(round, &steps);
         stream.run_for(ms(170));
     }
-    assert!(stream.world.coverage().times(Counter::TurnedAway) > 0);
-    assert!(history(&mut stream.world, &heir).len() > 5);
+    stream.run_for(ms(500));
+    assert_eq!(history(&mut stream.world, &heir).len(), 31);
 }
 
 #[test]

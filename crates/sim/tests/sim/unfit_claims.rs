@@ -10,7 +10,7 @@ use hopwire_sim::world::{Sign, World};
 use crate::stage::*;
 
 /// A claim that only reads the cell as it is now.
-fn read(world: &mut World, cell: &str) -> Claim {
+pub fn read(world: &mut World, cell: &str) -> Claim {
     let Answer::Found { found: Found::Object(entry), .. } = world.ask(GATEWAY, get(cell)) else {
         panic!("{cell} was not read");
     };
@@ -23,14 +23,13 @@ fn adding(claim: &Claim, adds: &[(i64, i64)]) -> Claim {
     Claim { tallies: adds.iter().map(add).collect(), ..claim.clone() }
 }
 
-fn writing(claim: &Claim, write: Write) -> Claim {
+pub fn writing(claim: &Claim, write: Write) -> Claim {
     Claim { write: Some(write), ..claim.clone() }
 }
 
-/// Has controller 0 vote on `claims` alone, under the key of an honest transaction that opens
-/// `decoy`. Nobody announces the
-/// outcome, so it commits a Yes by itself.
-fn put_to_vote(world: &mut World, decoy: &str, claims: Vec<Claim>) {
+/// Has controller 0 vote on one attempt with these transactions, under the key of an honest one that
+/// opens `decoy`. Nobody announces the outcome, so it commits a Yes by itself, most of a second later.
+pub fn forge_attempt(world: &mut World, decoy: &str, transactions: Vec<Vec<Claim>>, keyed: bool) {
     world.request(GATEWAY, send(decoy, probe::OPEN, &[], "decoy"));
     run_until_shown(world, Sign::Prepare, 1);
     let honest = world.in_flight().find_map(|(.., bytes)| match decode(bytes) {
@@ -38,11 +37,20 @@ fn put_to_vote(world: &mut World, decoy: &str, claims: Vec<Claim>) {
         _ => None,
     });
     let mut prepare = honest.expect("it is on its way");
-    (prepare.claims, prepare.receipt) = (claims, None);
+    let honest = prepare.parts.remove(0);
+    for (place, claims) in (0..).zip(transactions) {
+        let mut part = honest.clone();
+        (part.place, part.claims, part.receipt) = (place, claims, part.receipt.filter(|_| keyed));
+        prepare.parts.push(part);
+    }
     prepare.attempt.serial += 1 << 20;
-    prepare.age.serial += 1 << 20;
     let forged = Message::ForLeader { sender: GATEWAY, errand: Errand::Prepare(prepare) };
     world.forge(GATEWAY, leader(world, 0), &encode(&forged));
+    world.run_for(ms(150));
+}
+
+fn put_to_vote(world: &mut World, decoy: &str, claims: Vec<Claim>) {
+    forge_attempt(world, decoy, vec![claims], false);
     world.run_for(ms(2_000));
     assert_eq!(pending(world, 0), 0);
 }
@@ -72,6 +80,7 @@ fn a_claim_that_cannot_be_applied_gets_no_whatever_its_revision() {
         vec![adding(&alive, &[(1, i64::MAX)])],
         vec![adding(&alive, &[(1, i64::MAX - 1), (1, 1)])],
         vec![writing(&alive, Write::Destroy(new)), adding(&alive, &[(1, 1)])],
+        vec![adding(&alive, &[(9, 1)]), adding(&alive, &[(9, 1)])],
     ];
     for (claims, decoy) in unfit.into_iter().zip(names) {
         put_to_vote(&mut world, &decoy, claims);

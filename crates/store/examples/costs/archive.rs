@@ -45,7 +45,6 @@ fn record() -> Record {
         time: Time(0),
         verdict: Verdict::Returned(vec![1; 4].into()),
         appended: vec![object("account", 123_456); 4],
-        amended: Vec::new(),
         attempt: AttemptId::default(),
         attempts: 1,
         hops: 3,

@@ -45,7 +45,6 @@ fn record(number: u64, time: u64) -> Record {
         time: Time(time),
         verdict: Verdict::Returned(vec![1].into()),
         appended: vec![object(1)],
-        amended: Vec::new(),
         attempt: AttemptId::default(),
         attempts: 1,
         hops: 2,

@@ -64,6 +64,17 @@ fn a_need_that_is_still_not_met_gives_the_continuation_back() {
 }
 
 #[test]
+fn a_suspended_program_lists_what_it_has_prefetched_and_claims_only_what_it_reads() {
+    let mut ledger = Ledger::with_accounts();
+    let staff = json!({"staff": ["account:b", "account:a", "account:c", "account:c"]});
+    let payroll = invocation("account:a", "payAll", staff.clone());
+    let waiting = continuation(machine().start(&payroll, REVISION, &mut ledger.visit(1)));
+    let listed = Vec::from_iter(waiting.prefetched().iter().map(|need| need.object.as_str()));
+    assert_eq!(listed, ["account:unread", "account:b", "account:c"]);
+    assert_eq!(ledger.send("account:a", "payAll", staff).claims.len(), 3);
+}
+
+#[test]
 fn a_payment_travels_in_a_few_hundred_bytes() {
     let ledger = Ledger::with_accounts();
     let invocation = invocation("account:a", "pay", json!({"to": "account:b", "amount": 1}));

@@ -54,6 +54,19 @@ fn a_program_may_touch_so_many_objects_and_no_more() {
 }
 
 #[test]
+fn ten_thousand_objects_fit_in_the_fuel_and_the_memory() {
+    let mut ledger = Ledger::with_accounts();
+    let staff = Vec::from_iter((0..10_000).map(|number| format!("account:{number:040}")));
+    for account in &staff {
+        *ledger.version(account) = ledger.version("account:b").clone();
+    }
+    let payroll = invocation("account:a", "payAll", json!({ "staff": staff }));
+    let finished = ledger.run(&payroll, [usize::MAX]);
+    assert_eq!(outcome(&finished), Ok(json!(10_000)));
+    assert_eq!(ledger.run(&payroll, [1, 5_000, usize::MAX]), finished);
+}
+
+#[test]
 fn a_list_can_grow_until_its_object_is_too_large() {
     let mut ledger = Ledger::with_accounts();
     // 50,000 bytes at a time, in the small strings that cost a program most.

@@ -7,10 +7,9 @@ import { Wire } from "./wire";
 
 const ADDRESSED = 0;
 
+/** It lies just before its object, so that each is found from the other. */
 @final @unmanaged class Held {
-  next: Held | null;
   handle: i32;
-  object: usize;
   /** The table index of the function that encodes it. */
   encoder: u32;
   /** Stored fields that only a later version of the program knows. They are kept as they are. */
@@ -19,10 +18,19 @@ const ADDRESSED = 0;
   asRead: Blob | null;
   /** The size of the copy of it that follows it in memory, or 0 if there is none to go by. */
   copyBytes: usize;
+
+  @inline get object(): usize {
+    return changetype<usize>(this) + heldBytes();
+  }
 }
 
-let newest: Held | null = null;
-let highestHandle = -1;
+@inline function heldBytes(): usize {
+  return (offsetof<Held>() + 7) & ~7;
+}
+
+/** A `Held`, or null, for each handle below `tableLength`. */
+let table: usize = 0;
+let tableLength = 0;
 
 export namespace Heap {
   /** The object that the message was sent to. The host has made sure that it exists. */
@@ -45,9 +53,10 @@ export namespace Heap {
   }
 
   export function handleOf(object: usize): i32 {
-    let held = newest;
-    while (held && held.object != object) held = held.next;
-    if (!held) throw new Error("an object made with `new` has no id; make it with Ref.create");
+    const held = changetype<Held>(object - heldBytes());
+    if (object < heldBytes() || byHandle(held.handle) != held) {
+      throw new Error("an object made with `new` has no id; make it with Ref.create");
+    }
     return held.handle;
   }
 
@@ -59,19 +68,31 @@ export namespace Heap {
   }
 
   export function saveAll(): void {
-    let held = newest;
-    while (held) {
-      save(held);
-      held = held.next;
+    for (let handle = tableLength - 1; handle >= 0; handle--) {
+      const held = byHandle(handle);
+      if (held) save(held);
     }
   }
 }
 
 function byHandle(handle: i32): Held | null {
-  if (handle > highestHandle) return null;
-  let held = newest;
-  while (held && held.handle != handle) held = held.next;
-  return held;
+  return <u32>handle < <u32>tableLength ? load<Held | null>(slot(handle)) : null;
+}
+
+@inline function slot(handle: i32): usize {
+  return table + <usize>handle * sizeof<usize>();
+}
+
+function enter(held: Held): void {
+  if (held.handle >= tableLength) {
+    const length = max(2 * held.handle, 8);
+    const larger = heap.alloc(length * sizeof<usize>());
+    memory.fill(larger, 0, length * sizeof<usize>());
+    memory.copy(larger, table, tableLength * sizeof<usize>());
+    table = larger;
+    tableLength = length;
+  }
+  store<Held>(slot(held.handle), held);
 }
 
 // The transform gives each @object class its `__decode`, `__encode` and `__hasArray`.
@@ -79,7 +100,7 @@ function decode<T>(handle: i32, created: bool): T {
   const bytes: usize = (offsetof<T>() + 7) & ~7;
   // Only an array can change behind its field. Without one, equal bytes are equal fields.
   const copyBytes: usize = created || changetype<T>(0).__hasArray() ? 0 : bytes;
-  const address = heap.alloc(bytes + copyBytes);
+  const address = heap.alloc(heldBytes() + bytes + copyBytes) + heldBytes();
   const object = changetype<T>(address);
   const isComplete = object.__decode(handle);
   const encoder = (object: usize): void => changetype<T>(object).__encode();
@@ -89,16 +110,13 @@ function decode<T>(handle: i32, created: bool): T {
 }
 
 function hold(handle: i32, object: usize, copyBytes: usize, encoder: u32, isOld: bool): void {
-  const held = changetype<Held>(heap.alloc(offsetof<Held>()));
-  held.next = newest;
+  const held = changetype<Held>(object - heldBytes());
   held.handle = handle;
-  held.object = object;
   held.encoder = encoder;
   held.unknownFields = Wire.hasMore() ? Wire.rest() : null;
   held.asRead = null;
   held.copyBytes = copyBytes;
-  newest = held;
-  highestHandle = max(highestHandle, handle);
+  enter(held);
   if (isOld) {
     encode(held);
     held.asRead = Blob.copyOf(Wire.start(), Wire.written());

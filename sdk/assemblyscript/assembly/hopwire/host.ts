@@ -11,6 +11,8 @@ export declare function now(): i64;
 
 @external("hopwire", "open")
 export declare function open(id: usize, idLength: i32, at: usize, atLength: i32): i32;
+@external("hopwire", "prefetch")
+export declare function prefetch(id: usize, idLength: i32, at: usize, atLength: i32): void;
 @external("hopwire", "id")
 export declare function id(handle: i32, buffer: usize, room: i32): i32;
 @external("hopwire", "fields")

@@ -34,6 +34,14 @@ const AT_SIGN: u8 = 0x40;
     return changetype<Ref<T>>(id);
   }
 
+  /** As `get` on each, but their controllers are asked all at once, and the program stays put. */
+  static getAll<T>(refs: Ref<T>[]): T[] {
+    for (let i = 0; i < refs.length; i++) refs[i].prefetch();
+    const objects = new Array<T>(refs.length);
+    for (let i = 0; i < refs.length; i++) objects[i] = refs[i].get();
+    return objects;
+  }
+
   /** `kind:name`, or "" for the null reference. */
   get id(): string {
     return spell(this.blob);
@@ -86,6 +94,16 @@ const AT_SIGN: u8 = 0x40;
     const at = heap.alloc(historyId.length);
     narrow(historyId, at);
     return Heap.get<T>(host.open(this.blob.bytes, this.blob.length, at, historyId.length));
+  }
+
+  /**
+   * Says that the object is about to be read, as it is or at a history identifier. The first read
+   * of any that were named so brings them all. It changes no answer.
+   */
+  prefetch(historyId: string = ""): void {
+    const at = historyId.length ? heap.alloc(historyId.length) : 0;
+    narrow(historyId, at);
+    host.prefetch(this.blob.bytes, this.blob.length, at, historyId.length);
   }
 
   @operator("==") equals(other: Ref<T> | null): bool {

@@ -26,6 +26,14 @@ impl Purse {
     }
 
     #[message(owner)]
+    fn pay_each(&self, to: Vec<Ref<Purse>>, coins: i64) {
+        for purse in Ref::get_all(&to) {
+            self.spend(coins);
+            purse.coins.add(coins);
+        }
+    }
+
+    #[message(owner)]
     fn coins_at(&self, history_id: String) -> i64 {
         Ref::to(self).at(&history_id).map_or(0, |then| then.coins.value())
     }

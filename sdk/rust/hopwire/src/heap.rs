@@ -5,8 +5,7 @@
 //! is in a `RefCell`.
 
 use std::any::Any;
-use std::cell::{self, Cell, RefCell};
-use std::iter::successors;
+use std::cell::{self, RefCell};
 
 use crate::host::{self, Handle};
 use crate::object::{Fields, Object};
@@ -18,7 +17,6 @@ pub type Held<T> = cell::Ref<'static, T>;
 pub type HeldMut<T> = cell::RefMut<'static, T>;
 
 struct Entry {
-    next: Option<&'static Entry>,
     handle: Handle,
     /// A `RefCell<T>`.
     object: &'static dyn Any,
@@ -31,30 +29,40 @@ struct Entry {
 }
 
 thread_local! {
-    static NEWEST: Cell<Option<&'static Entry>> = const { Cell::new(None) };
+    static BY_HANDLE: RefCell<Vec<Option<&'static Entry>>> = const { RefCell::new(Vec::new()) };
+    static BY_ADDRESS: RefCell<Vec<&'static Entry>> = const { RefCell::new(Vec::new()) };
 }
 
-fn entries() -> impl Iterator<Item = &'static Entry> {
-    successors(NEWEST.get(), |entry| entry.next)
+fn by_handle(handle: Handle) -> Option<&'static Entry> {
+    BY_HANDLE.with_borrow(|entries| *entries.get(handle as usize)?)
+}
+
+fn enter(entry: &'static Entry) {
+    BY_HANDLE.with_borrow_mut(|entries| {
+        entries.resize(entries.len().max(entry.handle as usize + 1), None);
+        entries[entry.handle as usize] = Some(entry);
+    });
+    BY_ADDRESS.with_borrow_mut(|entries| {
+        entries.insert(entries.partition_point(|other| other.address < entry.address), entry);
+    });
 }
 
 /// `None` if the object does not exist.
 pub fn get<T: Object>(handle: Handle, created: bool) -> Option<&'static RefCell<T>> {
-    if let Some(entry) = entries().find(|entry| entry.handle == handle) {
+    if let Some(entry) = by_handle(handle) {
         return entry.object.downcast_ref().filter(|_| host::exists(handle));
     }
     let stored = host::fields(handle)?;
     let mut fields = Fields { handle, plain: Reader(&stored), tallies: 0, stopped_early: false };
     let object: &RefCell<T> = Box::leak(Box::new(RefCell::new(T::decode(&mut fields))));
-    NEWEST.set(Some(Box::leak(Box::new(Entry {
-        next: NEWEST.get(),
+    enter(Box::leak(Box::new(Entry {
         handle,
         object,
         address: object.as_ptr().addr(),
         encode: encode::<T>,
         unknown_fields: fields.plain.0.to_vec(),
         as_read: (fields.stopped_early && !created).then(|| encode::<T>(object)),
-    }))));
+    })));
     Some(object)
 }
 
@@ -66,17 +74,19 @@ fn encode<T: Object>(object: &dyn Any) -> Vec<u8> {
 }
 
 pub fn is_held(handle: Handle) -> bool {
-    entries().any(|entry| entry.handle == handle)
+    by_handle(handle).is_some()
 }
 
 pub fn handle_of<T: Object>(object: &T) -> Option<Handle> {
     let address = std::ptr::from_ref(object).addr();
-    let is_it = |entry: &&Entry| entry.address == address && entry.object.is::<RefCell<T>>();
-    entries().find(is_it).map(|entry| entry.handle)
+    let entry = BY_ADDRESS.with_borrow(|entries| {
+        Some(entries[entries.binary_search_by_key(&address, |entry| entry.address).ok()?])
+    });
+    entry.filter(|entry| entry.object.is::<RefCell<T>>()).map(|entry| entry.handle)
 }
 
 pub fn save_all() {
-    for entry in entries().filter(|entry| host::exists(entry.handle)) {
+    for entry in BY_ADDRESS.take().into_iter().filter(|entry| host::exists(entry.handle)) {
         let mut bytes = (entry.encode)(entry.object);
         if entry.as_read.as_ref() != Some(&bytes) {
             bytes.extend_from_slice(&entry.unknown_fields);

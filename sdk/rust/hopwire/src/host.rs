@@ -17,6 +17,7 @@ unsafe extern "C" {
     pub safe fn now() -> i64;
 
     pub safe fn open(id: *const u8, id_length: usize, at: *const u8, at_length: usize) -> Handle;
+    pub safe fn prefetch(id: *const u8, id_length: usize, at: *const u8, at_length: usize);
     #[link_name = "id"]
     fn write_id(handle: Handle, buffer: *mut u8, room: usize) -> usize;
     #[link_name = "fields"]

@@ -39,6 +39,24 @@ impl<T: Object> Ref<T> {
         self.find().unwrap_or_else(|| self.refuse_absent())
     }
 
+    /// As [`Self::get`] on each, but their controllers are asked all at once, and the program
+    /// stays where it is.
+    pub fn get_all(refs: &[Self]) -> Vec<Held<T>> {
+        refs.iter().for_each(Self::prefetch);
+        refs.iter().map(Self::get).collect()
+    }
+
+    /// Says that the object is about to be read. The first read of any that were named so brings
+    /// them all. It changes no answer.
+    pub fn prefetch(&self) {
+        self.prefetch_at("");
+    }
+
+    /// The same, ahead of [`Self::at`].
+    pub fn prefetch_at(&self, history_id: &str) {
+        host::prefetch(self.id.as_ptr(), self.id.len(), history_id.as_ptr(), history_id.len());
+    }
+
     /// The object, to change its plain fields.
     pub fn get_mut(&self) -> HeldMut<T> {
         let object = self.cell("").unwrap_or_else(|| self.refuse_absent());

@@ -74,7 +74,8 @@ impl Step<'_> {
                 self.transfer(me, id("seller"), price)?;
                 return Ok(price.into());
             }
-            "allot" => return self.give_units(ids("traders")).map(Value::from),
+            "payAll" => ids("staff").try_for_each(|to| self.transfer(me, to, number("wage")))?,
+            "allot" | "allotAll" => return self.give_units(ids("traders")).map(Value::from),
             "survey" => {
                 let last = ids("traders").next_back().unwrap_or_default();
                 self.transfer(me, last, self.number(id("tariff"), "fee")?)?;

@@ -45,7 +45,13 @@ impl Evidence {
         let source = |(seed, stream)| Calls::new(objects.clone(), stream, name.clone(), seed);
         let mut sources = Vec::from_iter((0..).zip(streams).map(source));
         for index in 0..CALLS_OF_EACH_SHAPE * shapes.len() as u32 {
-            this.send(&mut sources[index as usize % shapes.len()], RequestNo { lane: 0, index });
+            let turn = index as usize % shapes.len();
+            // One of these leaves more entries than all the rest.
+            let is_wide = matches!(shapes[turn], Shape::Payroll | Shape::Bonus);
+            if !is_wide || turn == index as usize {
+                let index = this.run.lanes[0].records.len() as u32;
+                this.send(&mut sources[turn], RequestNo { lane: 0, index });
+            }
         }
         this
     }

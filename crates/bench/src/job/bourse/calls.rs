@@ -17,6 +17,7 @@ use crate::job::traffic::{ORDER_RESTS_FOR, log_normal_amount, zipf};
 use crate::job::{FirmNo, Population, RequestNo, RunName, Source, Transaction};
 
 const SURVEYED: u32 = 24;
+const STAFF: u32 = 10_000;
 
 /// A message to one of the Bourse's objects.
 #[derive(Clone, Debug)]
@@ -143,8 +144,7 @@ impl Calls {
             Shape::Sum => (objects.busy(0), "total", json!({"traders": self.busy(BUSY_TRADERS)})),
             Shape::SlowReads => {
                 let first = self.random.random_range(MAKERS..objects.trader_count() - SURVEYED);
-                let traders = (first..first + SURVEYED).map(|n| objects.numbered("trader", n));
-                let traders = Vec::from_iter(traders);
+                let traders = self.traders(first, SURVEYED);
                 (sender, "survey", json!({"tariff": objects.tariff(), "traders": traders}))
             }
             Shape::RareWrite => (objects.tariff(), "amend", json!({"fee": amount})),
@@ -163,6 +163,11 @@ impl Calls {
                 let tills = [0, 1].map(|place| objects.till(place));
                 (objects.collector(), "collect", json!({ "tills": tills }))
             }
+            Shape::Payroll => {
+                let first = self.random.random_range(0..=objects.trader_count() - STAFF);
+                (sender, "payAll", json!({"staff": self.traders(first, STAFF), "wage": amount}))
+            }
+            Shape::Bonus => (sender, "allotAll", json!({"traders": self.traders(0, MAKERS)})),
         }
     }
 
@@ -245,6 +250,11 @@ impl Calls {
 
     fn pool(&mut self) -> String {
         self.objects.numbered("pool", self.random.random_range(0..self.objects.pool_count()))
+    }
+
+    /// Each is on another controller than the last.
+    fn traders(&self, first: u32, count: u32) -> Vec<String> {
+        (first..first + count).map(|number| self.objects.numbered("trader", number)).collect()
     }
 
     fn busy(&self, count: u16) -> Vec<String> {

@@ -125,6 +125,7 @@ impl Objects {
         };
         match shape {
             Shape::Zipf | Shape::Deals | Shape::Crossed | Shape::NowCold => Vec::new(),
+            Shape::Payroll | Shape::Bonus => Vec::new(),
             Shape::Dry => vec![trader(self.dry(), 0)],
             Shape::Queue | Shape::Fills => {
                 (0..queues).map(|rank| bare(self.queue(shape, rank))).collect()

@@ -45,6 +45,10 @@ pub enum Shape {
     Sweep,
     /// Empties both tills
     WideSweep,
+    /// Pays 10,000 traders, on every controller
+    Payroll,
+    /// Rewrites all 10,000 makers
+    Bonus,
 }
 
 impl Shape {

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use super::families::{Family, pick};
 use super::patterns::{Author, Pattern};
 use super::{Program, Programs};
+use crate::probe::is_scripted;
 use crate::workload::letters::DISTANT_MS;
 
 /// Apart from the workload's own stream, which has the same seed.
@@ -79,6 +80,9 @@ impl Author {
         if self.random.random_bool(0.3) && self.text_bytes == 0 {
             script = format!("{script}; {}", self.write(second));
         }
+        if self.random.random_bool(0.4) {
+            script = format!("{}{script}", self.prefetches(&script));
+        }
         let script = format!("do {script}{}", self.ending());
         let steps = match self.random.random_range(0..12) {
             0 => self.post(&script),
@@ -103,6 +107,21 @@ impl Author {
                 .checked_div(self.text_bytes)
                 .map_or(letters, |uses| uses.min(letters)),
         }
+    }
+
+    /// Names most of what `script` may touch. Some of that it will not, and some names come out
+    /// wrong, since no register has its value yet.
+    fn prefetches(&mut self, script: &str) -> String {
+        let mut prefetches = String::new();
+        for instruction in script.split("; ") {
+            let mut words = instruction.split(' ');
+            let object = words.find(|word| is_scripted(word));
+            if let Some(object) = object.filter(|_| self.random.random_bool(0.9)) {
+                let cut = words.find(|&word| word == "{cut}").map_or("", |_| " {cut}");
+                prefetches += &format!("fetch {object}{cut}; ");
+            }
+        }
+        prefetches
     }
 
     /// After all its writes, a script may fail, by what it has read.

@@ -7,18 +7,18 @@
 //!
 //! If the homecoming is lost, the holds stay until their owners inquire, as if a gateway had died.
 
-use hopwire_model::AttemptId;
+use hopwire_model::{AttemptId, Record};
 use hopwire_vm::Finished;
 
-use super::{Commit, Plan, Share};
+use super::{Commit, Plan};
 use crate::api::Counter;
 use crate::context::Context;
-use crate::message::Run;
+use crate::message::{Prepare, Run};
 
 /// Returns the attempt, if it was worth beginning one here.
 pub fn send_ahead(run: &Run, finished: &Finished, cx: &mut Context) -> Option<AttemptId> {
     let is_near = |node| cx.topology.region(node) == cx.topology.region(run.gateway);
-    let is_plain = run.journey.launch == 1 && run.journey.hot.is_empty();
+    let is_plain = run.journey.launch == 1 && run.journey.doomed_by.is_none();
     if is_near(cx.me) || !is_plain || !run.journey.stops.iter().any(|stop| is_near(stop.node)) {
         return None;
     }
@@ -28,25 +28,21 @@ pub fn send_ahead(run: &Run, finished: &Finished, cx: &mut Context) -> Option<At
     let attempt = Plan::name_attempt(&run.invocation, finished.called_now, cx)?;
     cx.count(Counter::PreparedAhead);
     let (invocation, journey) = (run.invocation.clone(), run.journey.clone());
-    let plan = Plan::new(run.gateway, attempt, invocation, finished.clone(), journey);
-    plan.learn_leaders(cx);
-    let (_, shares) = plan.divide(cx);
-    shares.iter().filter(|share| !share.is_near()).for_each(|share| share.ask(cx));
+    let mut plan = Plan { invocation, finished: finished.clone(), journey };
+    let record = plan.record(attempt, 1);
+    plan.divide(&record, run.gateway, cx).ask(|prepare| !is_near_gateway(prepare), cx);
     Some(attempt)
 }
 
 impl Commit {
     /// Completes an attempt that the last stop began.
-    pub fn take_up(plan: Plan, cx: &mut Context) -> Self {
-        plan.learn_leaders(cx);
-        let (record, shares) = plan.divide(cx);
-        shares.iter().filter(|share| share.is_near()).for_each(|share| share.ask(cx));
-        Self::voting(record, shares, cx)
+    pub fn take_up(mut plan: Plan, record: Record, cx: &mut Context) -> Self {
+        let coordinator = plan.divide(&record, cx.me, cx);
+        coordinator.ask(is_near_gateway, cx);
+        Self { plan, record, coordinator, bookmark: None }
     }
 }
 
-impl Share {
-    fn is_near(&self) -> bool {
-        self.prepare.coordinator.reporter.is_some()
-    }
+fn is_near_gateway(prepare: &Prepare) -> bool {
+    prepare.coordinator.reporter.is_some()
 }

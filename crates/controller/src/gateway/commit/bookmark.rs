@@ -8,41 +8,62 @@
 //! Nobody but the coordinator has that record. So a bookmark is never sealed: an inquiry aborts
 //! it, and the coordinator believes in its commit only when the owner reports it.
 
-use std::sync::Arc;
+use std::time::Duration;
 
-use hopwire_model::{Claim, HistoryId, Record};
+use hopwire_model::{Claim, HistoryId, Moment, Record};
 use hopwire_vm::Invocation;
 
-use super::{Commit, Plan, Stage};
+use super::{Commit, Plan};
 use crate::admission::Rank;
 use crate::api::{Counter, Failure};
 use crate::context::Context;
-use crate::message::{
-    Amendment, Commitment, Ending, Errand, Homecoming, Journey, Message, Outcome, Participants, Run,
-};
+use crate::coordinator::Attempt;
+use crate::message::{Asker, Ending, Errand, Homecoming, Journey, Message, Origin, Run};
+
+pub enum Bookmark {
+    /// With the time that the run at the cut will get, besides what a vote does.
+    Placing(Duration),
+    Reading {
+        cut: HistoryId,
+        withdraw_at: Moment,
+    },
+    /// The owner has been asked to commit it, which an inquiry may yet forestall.
+    Closing {
+        resend_at: Moment,
+    },
+    /// With what stopped the run at the cut, if anything did.
+    Withdrawn(Option<Failure>),
+    /// At the cut, the program wanted to write after all.
+    NoQuery,
+}
 
 impl Commit {
-    /// `plan` is from an ordinary run, which shows where the pinned one is likely to go.
-    pub fn bookmark(plan: Plan, cx: &mut Context) -> Self {
+    /// `plan` is from an ordinary run, which shows where the pinned one is likely to go. It `took`
+    /// this long.
+    pub fn bookmark(plan: Plan, record: Record, took: Duration, cx: &mut Context) -> Self {
         cx.count(Counter::Bookmarked);
-        plan.learn_leaders(cx);
-        let home = cx.topology.owner(&plan.record.call.object);
-        let mut share = plan.share(home, &Participants::from_slice(&[home]), cx);
-        (share.prepare.is_bookmark, share.prepare.insist) = (true, false);
-        share.ask(cx);
-        let sources = plan.participants();
-        Self { sources, ..Self::voting(plan.record, vec![share], cx) }
+        let patience = 2 * took;
+        let mut attempt =
+            Attempt::new(record.attempt, Origin::Bookmark(patience), None, cx.topology);
+        attempt.push(&record, Vec::new(), plan.journey.transaction.began, plan.journey.deployment);
+        let coordinator = plan.coordinate(attempt, cx.me, cx);
+        coordinator.ask(|_| true, cx);
+        Self { plan, record, coordinator, bookmark: Some(Bookmark::Placing(patience)) }
     }
 
     pub(super) fn read_at(&mut self, cut: HistoryId, cx: &mut Context) {
-        self.stage = Stage::Reading { cut, withdraw_at: cx.now + cx.timing.withdraw_after };
+        let Some(Bookmark::Placing(patience)) = self.bookmark else { return };
+        let withdraw_at = cx.now + cx.timing.withdraw_after + patience;
+        self.bookmark = Some(Bookmark::Reading { cut, withdraw_at });
         // Otherwise the program would wait for one floor after another.
-        for &source in &self.sources {
+        let mut sources = Vec::from_iter(self.plan.sources());
+        sources.sort_unstable();
+        sources.dedup();
+        for source in sources {
             cx.tell_leader(source, Errand::RaiseFloor(cut.time));
         }
-        let Record { call, program, time, .. } = self.record.clone();
-        let journey = Journey { cut: Some(cut), ..Journey::new(self.shares[0].prepare.age, 0) };
-        let invocation = Invocation { call, program, time, now: cut.time };
+        let journey = Journey { cut: Some(cut), ..Journey::new(self.plan.journey.transaction, 0) };
+        let invocation = Invocation { now: cut.time, ..self.plan.invocation.clone() };
         let run = Run::new(cx.me, invocation, journey, Rank::FIRST);
         if let Some(first_stop) = cx.next_stop(&run) {
             cx.send_watched(first_stop, Message::Run(Box::new(run)));
@@ -51,26 +72,66 @@ impl Commit {
 
     /// Takes what a pinned run brought home.
     pub fn close_bookmark(&mut self, Homecoming { journey, ending }: Homecoming, cx: &mut Context) {
-        let id = match self.stage {
-            Stage::Reading { cut, .. } if journey.cut == Some(cut) => cut,
-            _ => return,
-        };
+        if !matches!(self.bookmark, Some(Bookmark::Reading { cut, .. }) if journey.cut == Some(cut))
+        {
+            return;
+        }
         match ending {
-            Ending::Finished { finished, .. } if !finished.claims.iter().any(Claim::appends) => {
-                let (verdict, hops) = (finished.verdict, journey.hops());
-                let record = Record { verdict, hops, ..self.record.clone() };
-                let amendment = Some(Arc::new(Amendment { claims: Vec::new(), record }));
-                let commitment = Commitment { id, amendment };
-                let home = self.shares[0].controller;
-                self.announce(&Outcome::Committed(commitment.clone()), &[home], cx);
-                self.stage = Stage::Closing(commitment);
-                self.shares[0].resend_at = cx.now + cx.timing.resend_after;
+            Ending::Finished { invocation, finished, .. }
+                if !finished.claims.iter().any(Claim::appends) =>
+            {
+                self.record.call = finished.call_to_keep(&invocation);
+                (self.record.verdict, self.record.hops) = (finished.verdict, journey.hops());
+                self.bookmark =
+                    Some(Bookmark::Closing { resend_at: cx.now + cx.timing.resend_after });
+                let home = cx.topology.owner(&self.record.call.object);
+                let stop = journey.stops.first().map(|stop| stop.node);
+                let reporter =
+                    stop.filter(|&node| cx.topology.region(node) == cx.topology.region(cx.me));
+                cx.tell_leader(home, self.closing(Asker { node: cx.me, reporter }));
             }
-            Ending::Stopped(failure) | Ending::TurnedAway(failure) => self.withdraw(failure, cx),
+            Ending::Stopped(failure) | Ending::TurnedAway(failure) => {
+                self.drop_bookmark(Bookmark::Withdrawn(Some(failure)), cx);
+            }
             _ => {
                 cx.count(Counter::BookmarkDropped);
-                self.withdraw(Failure::Contended(self.record.call.object.clone()), cx);
+                self.drop_bookmark(Bookmark::NoQuery, cx);
             }
         }
+    }
+
+    pub(super) fn tick_bookmark(&mut self, cx: &mut Context) {
+        match &mut self.bookmark {
+            Some(Bookmark::Reading { withdraw_at, .. }) if cx.now >= *withdraw_at => {
+                self.drop_bookmark(Bookmark::Withdrawn(None), cx);
+            }
+            Some(Bookmark::Closing { resend_at }) if cx.now >= *resend_at => {
+                *resend_at = cx.now + cx.timing.resend_after;
+                let home = cx.topology.owner(&self.record.call.object);
+                cx.press_leader(home, self.closing(Asker::via_leader(cx.me)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether it was a bookmark whose program turned out to write.
+    pub fn was_no_query(&self) -> bool {
+        matches!(self.bookmark, Some(Bookmark::NoQuery))
+    }
+
+    /// What stopped a bookmark's run.
+    pub fn obstacle(&self) -> Option<Failure> {
+        let Some(Bookmark::Withdrawn(failure)) = &self.bookmark else { return None };
+        failure.clone()
+    }
+
+    fn closing(&self, asker: Asker) -> Errand {
+        Errand::CloseBookmark(self.attempt(), Box::new(self.record.clone()), asker)
+    }
+
+    fn drop_bookmark(&mut self, reason: Bookmark, cx: &mut Context) {
+        self.bookmark = Some(reason);
+        self.coordinator.withdraw(cx);
+        self.coordinator.tick(cx);
     }
 }

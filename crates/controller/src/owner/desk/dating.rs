@@ -3,12 +3,12 @@
 //! An identifier is the highest proposal. None is below the attempt's time, which lies in that
 //! millisecond, and whoever would propose above it votes No.
 
-use hopwire_model::{Archive, AttemptId, StoreResult, Time};
+use hopwire_model::{Archive, AttemptId, HistoryId, StoreResult, Time};
 
 use super::Desk;
 use crate::api::Counter;
 use crate::context::Context;
-use crate::message::{Commitment, Outcome, Prepare};
+use crate::message::Prepare;
 use crate::owner::ledger::{Books, Ruling};
 use crate::timing::DATED_AHEAD_MAX;
 
@@ -24,38 +24,33 @@ impl Desk {
 
     pub(super) fn vote_mistimed(&mut self, prepare: &Prepare, reached: Time, cx: &mut Context) {
         cx.count(Counter::Mistimed);
-        self.stand_down(prepare);
         let (attempt, asker) = (prepare.attempt, prepare.coordinator);
         self.deciding.insert(attempt);
         self.rulings.push(Ruling::Mistimed { attempt, asker, reached });
     }
 
     /// A commit raises the floor. One that is dated ahead would push every later identifier into
-    /// the future too, so it waits here, whether it came from its coordinator or from recovery.
-    pub(super) fn is_early(
-        &self,
-        attempt: AttemptId,
-        commitment: &Commitment,
-        cx: &Context,
-    ) -> bool {
-        self.vote(attempt).is_some_and(|vote| vote.prepare.now_ms.is_some())
-            && cx.passed_time() < Some(commitment.id.time)
+    /// the future too, so it waits here, whether it came from its coordinator or from recovery. A
+    /// lane has done that waiting itself, since its next batch must find this one gone.
+    pub(super) fn is_early(&self, attempt: AttemptId, id: HistoryId, cx: &Context) -> bool {
+        let is_dated = |prepare: &Prepare| prepare.now_ms.is_some() && prepare.lane().is_none();
+        self.vote(attempt).is_some_and(|vote| is_dated(&vote.prepare))
+            && cx.passed_time() < Some(id.time)
     }
 
     /// The time that must pass before the next of those is entered.
     pub fn next_early_commit(&self) -> Option<Time> {
-        self.early.keys().next().map(|&(time, _)| time)
+        self.early.first().map(|(id, _)| id.time)
     }
 
     pub fn commit_passed(
         &mut self,
         passed: Time,
         books: &mut Books<impl Archive>,
-        cx: &mut Context,
     ) -> StoreResult<()> {
-        while let Some(first) = self.early.first_entry().filter(|first| first.key().0 <= passed) {
-            let ((_, attempt), (commitment, asker)) = first.remove_entry();
-            self.handle_outcome(attempt, Outcome::Committed(commitment), asker, books, cx)?;
+        while let Some(&(id, attempt)) = self.early.first().filter(|(id, _)| id.time <= passed) {
+            self.early.pop_first();
+            self.commit(attempt, id, None, books)?;
         }
         Ok(())
     }

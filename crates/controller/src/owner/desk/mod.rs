@@ -1,43 +1,37 @@
 //! Where a leader judges: the ledger, plus every ruling it has made since, committed or not.
 //!
 //! A desk lives for one spell of leadership, and starts only when the ledger has applied all that
-//! the leader inherited. Nothing on it is ever told to anyone. What it rules goes into the log,
+//! the leader inherited. Nothing on it is ever told to anyone as a fact. What it rules goes into the log,
 //! and is reported from the ledger if it commits. So a deposed leader's desk does no harm.
 
 mod dating;
-mod deciding;
 mod floor;
+mod reservations;
 mod room;
-mod waiting;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Archive, AttemptId, Claim, Moment, ReceiptKey, StoreResult, Time};
-use hopwire_vm::Machine;
-use smallvec::SmallVec;
+use hopwire_model::{Archive, AttemptId, HistoryId, Moment, ReceiptKey, Record, StoreResult, Time};
 
+use self::reservations::Reservations;
 use self::room::Room;
-use super::holds::{Access, Claimant};
 use super::ledger::{Books, Ledger, Pending, Ruling, Vote};
-use super::loans::Borrowed;
 use super::retention::{self, Aging};
 use super::table::Table;
+use super::uses::{Use, Uses};
 use crate::api::Counter;
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Age, Asker, Commitment, Contest, Outcome, Prepare};
+use crate::message::{Asker, NewReceipt, Objection, Origin, Outcome, Part, Prepare};
 use crate::timing::FUTURE_SLACK;
 
 #[derive(Default)]
 pub struct Desk {
     pub table: Table,
-    borrowed: Borrowed,
-    machine: Machine,
-    /// By the second runs of referrals.
-    burnt_this_turn: u64,
+    reservations: Reservations,
     floor: Time,
     closed: Time,
     deployment: CatalogVersion,
@@ -47,10 +41,8 @@ pub struct Desk {
     /// Receipts that a Yes would create, and that the archive does not have yet.
     receipts: HashSet<ReceiptKey>,
     room: Room,
-    /// Prepares waiting for younger holders, each with the end of its patience.
-    waiting: BTreeMap<Age, (Prepare, Moment)>,
-    /// Commits whose identifiers have yet to pass, with whoever wants to hear of each.
-    early: BTreeMap<(Time, AttemptId), (Commitment, Option<Asker>)>,
+    /// Commits whose identifiers have yet to pass.
+    early: BTreeSet<(HistoryId, AttemptId)>,
     /// The lowest and highest times that readers want the floor to reach.
     floor_wanted: Option<(Time, Time)>,
     /// Raisings of the floor that are in the log, but not yet in the ledger.
@@ -63,10 +55,13 @@ pub struct Desk {
 
 impl Desk {
     pub fn new(ledger: &Ledger) -> Self {
-        let (floor, closed) = (ledger.floor(), ledger.closed());
-        let mut desk = Self { floor, closed, borrowed: Borrowed::new(floor), ..Self::default() };
-        desk.deployment = ledger.deployment();
-        ledger.pending().values().for_each(|pending| desk.hold(pending.clone()));
+        let (floor, closed, deployment) = (ledger.floor(), ledger.closed(), ledger.deployment());
+        let mut desk = Self { floor, closed, deployment, ..Self::default() };
+        for pending in ledger.pending().values() {
+            let Prepare { attempt, parts, .. } = &pending.vote.prepare;
+            parts.iter().for_each(|part| desk.room.promise(*attempt, &part.claims));
+            desk.hold(pending.clone());
+        }
         desk
     }
 
@@ -76,10 +71,6 @@ impl Desk {
             && self.deciding.is_empty()
             && self.receipts.is_empty()
             && self.room.is_clear()
-    }
-
-    pub fn end_turn(&mut self) {
-        self.burnt_this_turn = 0;
     }
 
     pub fn rulings(&self) -> &[Ruling] {
@@ -97,186 +88,181 @@ impl Desk {
             || self.deciding.contains(&attempt)
     }
 
-    /// For an attempt that has no standing in the ledger.
+    /// For an attempt that has no standing in the ledger. The vote is cast at once.
     pub fn handle_prepare(
         &mut self,
         prepare: Prepare,
         books: &mut Books<impl Archive>,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        if let Some((waiter, _)) = self.waiting.get(&prepare.age)
-            && waiter.attempt >= prepare.attempt
-        {
+        let attempt = prepare.attempt;
+        if self.has_ruled(attempt) {
             return Ok(());
         }
-        // A transaction has one live attempt, so an earlier one that still waits was aborted.
-        self.stop_waiting(prepare.age);
-        let patience = if prepare.referral.is_some() {
-            cx.timing.decider_patience
-        } else {
-            cx.timing.prepare_patience
+        let objections = self.judge(&prepare, books, cx)?;
+        let fresh = cx.fresh_time();
+        self.votes_without_time = fresh.map_or(self.votes_without_time + 1, |_| 0);
+        let is_unbelievable = match fresh {
+            Some(fresh) => attempt.time > fresh + FUTURE_SLACK,
+            None => self.votes_without_time > cx.limits.votes_without_time,
         };
-        self.judge(prepare, cx.now + patience, books, cx)
-    }
-
-    fn judge(
-        &mut self,
-        prepare: Prepare,
-        patience: Moment,
-        books: &mut Books<impl Archive>,
-        cx: &mut Context,
-    ) -> StoreResult<()> {
-        if self.has_ruled(prepare.attempt) {
-            self.cancel_reservations(&prepare);
-            return Ok(());
-        }
-        if prepare.referral.is_some() {
-            return self.judge_referral(prepare, patience, books, cx);
-        }
-        let (access, contested) = self.judge_claims(&prepare, &prepare.claims, books, cx)?;
-        if access <= Access::Wait
-            && let Some(reached) = self.mistiming(&prepare, cx)
-        {
+        if is_unbelievable || !objections.is_empty() {
+            cx.count(Counter::VotedNo);
+            self.room.settle(attempt);
+            self.abort(attempt, Some(prepare.coordinator), objections);
+        } else if let Some(reached) = self.mistiming(&prepare, cx) {
+            self.room.settle(attempt);
             self.vote_mistimed(&prepare, reached, cx);
-            return Ok(());
-        }
-        match (access, contested) {
-            (Access::Granted, _) => self.vote_yes(prepare, cx),
-            // Any add that it waited for would leave it stale, and it has better ways to try.
-            (Access::Wait, contested)
-                if prepare.insist || !contested.iter().any(|c| c.mode.needs_exact_value()) =>
-            {
-                self.wait(prepare, contested, patience, cx);
-            }
-            (_, contested) => self.vote_no(&prepare, contested, cx),
+        } else {
+            cx.count(Counter::VotedYes);
+            let vote = Arc::new(Vote { proposal: self.proposal(&prepare), prepare });
+            self.rulings.push(Ruling::Yes(vote.clone()));
+            self.hold(Pending { vote, sealed: false, since: cx.now });
         }
         Ok(())
     }
 
-    /// The worst that the request or any of `claims` meets, and the objects that are in the way.
-    fn judge_claims(
+    /// Promises its letters their room, since each transaction must reckon with those before it.
+    fn judge(
         &mut self,
         prepare: &Prepare,
-        claims: &[Claim],
         books: &mut Books<impl Archive>,
         cx: &mut Context,
-    ) -> StoreResult<(Access, Vec<Contest>)> {
-        let (mut access, mut contested) = (self.judge_request(prepare, books, cx)?, Vec::new());
-        if !self.room.admits(claims, books.ledger.mailbag(), cx.letters_max) {
-            cx.count(Counter::LettersTurnedAway);
-            access = access.max(Access::Denied);
-        }
-        if names_an_object_twice(claims) {
-            access = access.max(Access::Denied);
-        }
-        for claim in claims {
-            let claim_access = self.table.judge(claim, Claimant::of(claim, prepare), books, cx)?;
-            if claim_access != Access::Granted {
-                let must_queue =
-                    claim_access == Access::Stale || self.table.meets_exact_read(claim);
-                contested.push(Contest::over(claim, must_queue));
+    ) -> StoreResult<Vec<Objection>> {
+        let mut objections = Vec::new();
+        for used in Uses::of(prepare).iter() {
+            if !self.admits_use(used, prepare, books, cx)? {
+                objections
+                    .push(Objection { place: used.place(), object: Some(used.object().clone()) });
             }
-            access = access.max(claim_access);
         }
-        Ok((access, contested))
+        let mut keys = HashSet::default();
+        for part in &prepare.parts {
+            let key = part.receipt.as_ref().map(|receipt| receipt.key);
+            let is_twin = prepare.parts.len() > 1 && key.is_some_and(|key| !keys.insert(key));
+            if is_twin || !self.admits_request(part, prepare, books, cx)? {
+                objections.push(Objection { place: part.place, object: None });
+            } else if self.room.admits(&part.claims, books.ledger.mailbag(), cx.letters_max) {
+                self.room.promise(prepare.attempt, &part.claims);
+            } else {
+                cx.count(Counter::LettersTurnedAway);
+                objections.push(Objection { place: part.place, object: None });
+            }
+        }
+        Ok(objections)
     }
 
-    /// Judges all but the claims: a request is settled once, and its time must be believable.
-    fn judge_request(
-        &mut self,
+    /// Whether what was read is still true, and nobody holds or has reserved anything in its way.
+    fn admits_use(
+        &self,
+        used: Use,
         prepare: &Prepare,
         books: &mut Books<impl Archive>,
         cx: &Context,
-    ) -> StoreResult<Access> {
-        let fresh = cx.fresh_time();
-        self.votes_without_time = fresh.map_or(self.votes_without_time + 1, |_| 0);
-        let is_unbelievable = match fresh {
-            Some(fresh) => prepare.attempt.time > fresh + FUTURE_SLACK,
-            None => self.votes_without_time > cx.limits.votes_without_time,
-        };
-        let may_be_repeat = match &prepare.receipt {
-            Some((key, record)) => {
-                self.receipts.contains(key)
-                    || books.archive.receipt(*key)?.is_some()
-                    // A delivery needs no receipt, since it destroys its letter.
- || (!record.call.object.is_letter() && self.may_have_outlived_its_receipt(prepare.age, books.ledger, cx))
-            }
-            None => false,
-        };
-        let is_superseded = prepare.receipt.is_some() && prepare.deployment < self.deployment;
-        Ok(if is_unbelievable || may_be_repeat || is_superseded {
-            Access::Denied
-        } else {
-            Access::Granted
-        })
+    ) -> StoreResult<bool> {
+        let object = used.object();
+        let latest = self.table.latest(object, books)?;
+        let reserved = self.reservations.barring(object, prepare.lane());
+        Ok(used.is_valid(&latest)
+            && self.table.holds(object).admit(&used.mode(), reserved.as_ref(), &latest)
+            && !(used.appends()
+                && books.ledger.appends().backlog(object) >= cx.limits.backlogged_adds))
     }
 
-    /// By its age, since its time may be from a first stop that it was long in reaching.
-    fn may_have_outlived_its_receipt(&self, age: Age, ledger: &Ledger, cx: &Context) -> bool {
-        ledger.expired_before() > Time(0) && age.began + retention::grace(cx) < self.floor
+    /// A request is settled once, and not by a version of its program that has been shut out.
+    fn admits_request(
+        &self,
+        part: &Part,
+        prepare: &Prepare,
+        books: &mut Books<impl Archive>,
+        cx: &Context,
+    ) -> StoreResult<bool> {
+        let Some(receipt) = &part.receipt else { return Ok(true) };
+        let NewReceipt { key, deployment, .. } = **receipt;
+        Ok(deployment >= self.deployment
+            && !self.receipts.contains(&key)
+            && !self.reservations.bars_key(key, prepare.lane())
+            && books.archive.receipt(key)?.is_none()
+            && !self.may_have_outlived_its_receipt(receipt, books.ledger, cx))
+    }
+
+    /// By when it began, since its time may be from a first stop that it was long in reaching. A
+    /// delivery needs no receipt, since it destroys its letter.
+    fn may_have_outlived_its_receipt(
+        &self,
+        request: &NewReceipt,
+        ledger: &Ledger,
+        cx: &Context,
+    ) -> bool {
+        ledger.expired_before() > Time(0)
+            && request.began + retention::grace(cx) < self.floor
+            && !request.record.call.object.is_letter()
     }
 
     fn proposal(&self, prepare: &Prepare) -> Time {
-        let others = prepare.referral.as_ref().map(|referral| referral.highest_proposal);
-        prepare.attempt.time.max(self.floor.next()).max(others.unwrap_or_default())
-    }
-
-    fn vote_yes(&mut self, prepare: Prepare, cx: &mut Context) {
-        cx.count(Counter::VotedYes);
-        let proposal = self.proposal(&prepare);
-        let vote = Arc::new(Vote { prepare, proposal });
-        self.rulings.push(Ruling::Yes(vote.clone()));
-        self.hold(Pending { vote, sealed: false, since: cx.now });
-    }
-
-    fn commit(
-        &mut self,
-        vote: &Vote,
-        commitment: &Commitment,
-        books: &mut Books<impl Archive>,
-    ) -> StoreResult<()> {
-        self.floor = self.floor.max(commitment.id.time);
-        self.deciding.insert(vote.prepare.attempt);
-        let mut appends = vote.appends_under(commitment);
-        appends.try_for_each(|claim| self.table.commit(claim, commitment.id, books))
+        prepare.attempt.time.max(self.floor.next())
     }
 
     fn hold(&mut self, pending: Pending) {
         let prepare = &pending.vote.prepare;
-        self.table.take(prepare);
-        self.receipts.extend(prepare.receipt.as_ref().map(|(key, _)| *key));
-        self.room.promise(prepare.attempt, &prepare.claims);
+        let lane =
+            prepare.lane().inspect(|&lane| self.reservations.note_batch(lane, prepare.attempt));
+        for used in Uses::of(prepare).iter() {
+            let mode = used.mode();
+            self.table.take(prepare.attempt, used.object(), &mode);
+            if lane.is_some() {
+                self.reservations.spend(used.object(), &mode);
+            }
+        }
+        self.receipts.extend(prepare.receipt_keys());
         self.pending.insert(prepare.attempt, pending);
     }
 
-    fn vote_no(&mut self, prepare: &Prepare, contested: Vec<Contest>, cx: &mut Context) {
-        cx.count(Counter::VotedNo);
-        self.stand_down(prepare);
-        if prepare.insist {
-            self.reserve(prepare.age, &contested, cx);
-        }
-        self.abort(prepare.attempt, Some(prepare.coordinator), contested);
+    fn release(&mut self, attempt: AttemptId, used: Use) {
+        self.table.release(attempt, used.object(), &used.mode());
+        self.reservations.stir_object(used.object());
     }
 
-    fn abort(&mut self, attempt: AttemptId, asker: Option<Asker>, contested: Vec<Contest>) {
-        if let Some(Pending { vote, .. }) = self.pending.remove(&attempt) {
-            let prepare = &vote.prepare;
-            self.table.release(prepare);
-            if let Some((key, _)) = &prepare.receipt {
-                self.receipts.remove(key);
+    fn release_keys(&mut self, prepare: &Prepare) {
+        for key in prepare.receipt_keys() {
+            self.receipts.remove(&key);
+            self.reservations.stir_key(key);
+        }
+    }
+
+    /// Does nothing unless the attempt is pending. Its keys are held until the archive has them.
+    fn commit(
+        &mut self,
+        attempt: AttemptId,
+        id: HistoryId,
+        closing: Option<(Box<Record>, Asker)>,
+        books: &mut Books<impl Archive>,
+    ) -> StoreResult<()> {
+        let Some(Pending { vote, .. }) = self.pending.remove(&attempt) else { return Ok(()) };
+        self.floor = self.floor.max(id.time);
+        for used in Uses::of(&vote.prepare).iter() {
+            if used.appends() {
+                self.table.commit(used, books)?;
             }
+            self.release(attempt, used);
         }
         self.deciding.insert(attempt);
-        self.rulings.push(Ruling::Abort { attempt, asker, contested });
+        self.rulings.push(Ruling::Commit { attempt, id, closing });
+        Ok(())
+    }
+
+    fn abort(&mut self, attempt: AttemptId, asker: Option<Asker>, objections: Vec<Objection>) {
+        if let Some(Pending { vote, .. }) = self.pending.remove(&attempt) {
+            Uses::of(&vote.prepare).iter().for_each(|used| self.release(attempt, used));
+            self.release_keys(&vote.prepare);
+        }
+        self.deciding.insert(attempt);
+        self.rulings.push(Ruling::Abort { attempt, asker, objections });
     }
 
     /// Makes sure that an attempt with no vote here never gets a Yes.
     fn fence(&mut self, attempt: AttemptId, asker: Option<Asker>) {
         if !self.has_ruled(attempt) {
-            let waiter = self.waiting.iter().find(|(_, (waiter, _))| waiter.attempt == attempt);
-            if let Some((&age, _)) = waiter {
-                self.stop_waiting(age);
-            }
             self.abort(attempt, asker, Vec::new());
         }
     }
@@ -286,26 +272,33 @@ impl Desk {
         &mut self,
         attempt: AttemptId,
         outcome: Outcome,
-        asker: Option<Asker>,
         books: &mut Books<impl Archive>,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        match (outcome, self.pending.contains_key(&attempt)) {
-            (Outcome::Aborted, true) => self.abort(attempt, None, Vec::new()),
-            (Outcome::Aborted, false) => self.fence(attempt, None),
-            (Outcome::Committed(_), false) => {}
-            (Outcome::Committed(commitment), true) if self.is_early(attempt, &commitment, cx) => {
+        match outcome {
+            Outcome::Aborted if self.pending.contains_key(&attempt) => {
+                self.abort(attempt, None, Vec::new())
+            }
+            Outcome::Aborted => self.fence(attempt, None),
+            Outcome::Committed(id) if self.is_early(attempt, id, cx) => {
                 cx.count(Counter::CommitAwaitedItsTime);
-                self.early.insert((commitment.id.time, attempt), (commitment, asker));
+                self.early.insert((id, attempt));
             }
-            (Outcome::Committed(commitment), true) => {
-                let Pending { vote, .. } = self.pending.remove(&attempt).expect("just seen");
-                self.commit(&vote, &commitment, books)?;
-                self.table.release(&vote.prepare);
-                self.rulings.push(Ruling::Commit { attempt, commitment, asker });
-            }
+            Outcome::Committed(id) => self.commit(attempt, id, None, books)?,
         }
         Ok(())
+    }
+
+    /// A bookmark has no other participant, so its proposal is its identifier.
+    pub fn close_bookmark(
+        &mut self,
+        attempt: AttemptId,
+        record: Box<Record>,
+        asker: Asker,
+        books: &mut Books<impl Archive>,
+    ) -> StoreResult<()> {
+        let Some(vote) = self.vote(attempt) else { return Ok(()) };
+        self.commit(attempt, attempt.committed_at(vote.proposal), Some((record, asker)), books)
     }
 
     /// For an attempt that the ledger has neither decided nor sealed.
@@ -320,7 +313,7 @@ impl Desk {
     /// For an attempt that the ledger has neither decided nor sealed.
     pub fn handle_inquiry(&mut self, attempt: AttemptId, asker: Asker, cx: &mut Context) {
         match self.pending.get_mut(&attempt) {
-            Some(pending) if pending.vote.prepare.is_bookmark => {
+            Some(pending) if matches!(pending.vote.prepare.origin, Origin::Bookmark(_)) => {
                 cx.count(Counter::BookmarkInquired);
                 self.abort(attempt, Some(asker), Vec::new());
             }
@@ -344,12 +337,13 @@ impl Desk {
         if let Ruling::Abort { attempt, .. } | Ruling::Mistimed { attempt, .. } = ruling {
             self.deciding.remove(attempt);
         }
-        if let (Some(commitment), Some(vote)) = (ruling.commitment(), vote) {
-            self.deciding.remove(&vote.prepare.attempt);
-            vote.appends_under(commitment).for_each(|claim| self.table.applied(claim));
-            if let Some(key) = vote.receipt_key() {
-                self.receipts.remove(&key);
-            }
+        if let (Ruling::Commit { attempt, .. }, Some(vote)) = (ruling, vote) {
+            self.deciding.remove(attempt);
+            let uses = Uses::of(&vote.prepare);
+            uses.iter()
+                .filter(|used| used.appends())
+                .for_each(|used| self.table.applied(used.object()));
+            self.release_keys(&vote.prepare);
         }
     }
 
@@ -375,8 +369,12 @@ impl Desk {
         self.receipts.contains(&key)
     }
 
+    pub fn tick(&mut self, now: Moment) {
+        self.reservations.expire(now);
+    }
+
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && !self.table.has_reservations()
+        self.reservations.is_empty()
     }
 
     /// The floor goes first, since the age of a request is judged by it.
@@ -388,7 +386,6 @@ impl Desk {
     pub fn close_old_attempts(&mut self, before: Time) {
         if before > self.closed {
             self.closed = before;
-            self.borrowed.forget(before);
             self.rulings.push(Ruling::Close(before));
         }
     }
@@ -398,19 +395,11 @@ impl Desk {
             ("leader's votes", self.pending.len()),
             ("leader's outcomes", self.deciding.len()),
             ("leader's receipts", self.receipts.len()),
-            ("waiting prepares", self.waiting.len()),
             ("rulings", self.rulings.len()),
         ]);
         self.table.measure(footprint);
-        self.borrowed.measure(footprint);
+        self.reservations.measure(footprint);
         footprint.insert("early commits", self.early.len());
         self.room.measure(footprint);
     }
-}
-
-/// No program does. Each claim is judged alone, so two could fit that cannot both be applied.
-fn names_an_object_twice(claims: &[Claim]) -> bool {
-    let mut objects: SmallVec<[_; 8]> = claims.iter().map(|claim| &claim.object).collect();
-    objects.sort_unstable();
-    objects.windows(2).any(|pair| pair[0] == pair[1])
 }

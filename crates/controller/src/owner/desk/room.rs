@@ -19,7 +19,7 @@ const LETTERS_PER_FREE_PLACE: usize = 4;
 /// can have under way would be enough to fill it many times.
 #[derive(Default)]
 pub struct Room {
-    attempts: HashMap<AttemptId, (Poster, usize)>,
+    attempts: HashMap<AttemptId, Vec<(Poster, usize)>>,
     promised: Shares,
 }
 
@@ -38,13 +38,13 @@ impl Room {
     pub fn promise(&mut self, attempt: AttemptId, claims: &[Claim]) {
         if let Some((poster, sent)) = posting(claims) {
             self.promised.add(poster, sent);
-            self.attempts.insert(attempt, (poster, sent));
+            self.attempts.entry(attempt).or_default().push((poster, sent));
         }
     }
 
-    /// The ledger has the attempt's outcome.
+    /// The ledger has the attempt's outcome, or the vote is No after all.
     pub fn settle(&mut self, attempt: AttemptId) {
-        if let Some((poster, sent)) = self.attempts.remove(&attempt) {
+        for (poster, sent) in self.attempts.remove(&attempt).unwrap_or_default() {
             self.promised.remove(poster, sent);
         }
     }

@@ -1,0 +1,105 @@
+//! Handing a transaction that has met a conflict to its program's lane.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hopwire_lane::{Ask, HandOver, HandOverId, LaneId, ProgramId, Reservation, Reserve};
+use hopwire_model::{Claim, ControllerId, Moment, NodeId, ObjectId, Subject};
+
+use super::commit::Plan;
+use super::throttle::Throttle;
+use crate::api::{Counter, Failure};
+use crate::context::Context;
+use crate::message::{Errand, Message};
+
+/// How long a controller is passed over after it had no lane.
+const AVOID_FOR: Duration = Duration::from_millis(300);
+
+/// What a gateway has heard of lanes. A wrong hint costs only time.
+#[derive(Default)]
+pub struct LaneHints {
+    avoided_until: BTreeMap<ControllerId, Moment>,
+    pub throttle: Throttle,
+}
+
+/// `node` has no lane, and names `leader`, if it knows one.
+pub fn note_no_lane(node: NodeId, leader: Option<NodeId>, cx: &mut Context) {
+    let leader = leader.filter(|&leader| cx.links.knows(leader));
+    leader.inspect(|&leader| cx.links.learn_leader(leader));
+    if leader.is_none_or(|leader| leader == node || cx.links.is_suspect(leader)) {
+        cx.lanes.avoided_until.extend(node.controller().map(|host| (host, cx.now + AVOID_FOR)));
+    }
+}
+
+/// Returns the hand-over, and the node that it was sent to.
+pub fn hand_over(
+    plan: Plan,
+    cause: ObjectId,
+    attempts: u16,
+    cx: &mut Context,
+) -> Result<(HandOverId, NodeId), Failure> {
+    plan.learn_leaders(cx);
+    let Plan { invocation, finished, journey } = plan;
+    let (sent, time) = cx.passed_time().zip(cx.attempt_time()).ok_or(Failure::NoClock)?;
+    let deployed = cx.directory.catalog().program(invocation.program).ok_or(Failure::OutOfDate)?;
+    let program = ProgramId::named(&deployed.schema.name);
+    let lane = find_lane(program, cx).ok_or_else(|| Failure::Contended(cause.clone()))?;
+    let need = |claim: &Claim| (Subject::Object(claim.object.clone()), Reservation::of(claim));
+    let key = (Subject::Receipt(invocation.call.receipt_key()), Reservation::Exclusive);
+    let needs: Vec<_> = finished.claims.iter().map(need).chain([key]).collect();
+    // What is reserved for a transaction that is then shed would only get in others' way.
+    if !cx.lanes.throttle.is_active() {
+        reserve(lane, &needs, cx.topology.owner(&invocation.call.object), cx);
+    }
+    let id = HandOverId {
+        deadline: time.max(invocation.time) + cx.timing.lane_timeout,
+        gateway: cx.me,
+        transaction: journey.transaction.serial,
+        launch: journey.launch,
+    };
+    let hand_over = HandOver {
+        id,
+        sent,
+        program,
+        payer: journey.poster.as_deref().unwrap_or(&invocation.call.caller).clone(),
+        invocation,
+        cause,
+        needs,
+        copies: finished.reads,
+        fuel: journey.fuel,
+        began: journey.transaction.began,
+        deployment: journey.deployment,
+        attempts,
+        hops: journey.hops(),
+    };
+    cx.count(Counter::HandedOver);
+    cx.send_watched(lane.node, Message::HandOver(Box::new(hand_over)));
+    Ok((id, lane.node))
+}
+
+/// If a host's leader seems dead, another of its replicas is tried, which can name the next.
+fn find_lane(program: ProgramId, cx: &Context) -> Option<LaneId> {
+    let is_avoided =
+        |host: &ControllerId| cx.lanes.avoided_until.get(host).is_some_and(|&until| cx.now < until);
+    let alive = |host| cx.links.alive_from(cx.links.leader(host));
+    let preferred = program.hosts(cx.topology).filter(|host| !is_avoided(host));
+    let node = preferred.chain(program.hosts(cx.topology)).find_map(alive)?;
+    Some(LaneId { program, node })
+}
+
+/// The grants go to the lane, and reach it half a round trip sooner than if it had asked.
+fn reserve(lane: LaneId, needs: &[(Subject, Reservation)], home: ControllerId, cx: &mut Context) {
+    let mut asks = BTreeMap::<_, Vec<_>>::new();
+    for (subject, need) in needs {
+        let ask = Ask { subject: subject.clone(), wanted: Some(need.clone()), is_renewal: false };
+        asks.entry(subject.object().map_or(home, |object| cx.topology.owner(object)))
+            .or_default()
+            .push(ask);
+    }
+    for (owner, asks) in asks {
+        cx.tell_leader(
+            owner,
+            Errand::Reserve(Reserve { lane, number: None, asks, hot: Vec::new() }),
+        );
+    }
+}

@@ -1,0 +1,67 @@
+//! Transactions that are voted on together, as one attempt.
+
+use hopwire_directory::CatalogVersion;
+use hopwire_model::{Claim, ControllerId, Time, Verdict, Write};
+use hopwire_vm::Invocation;
+
+use crate::Limits;
+
+/// An add is small in the log, but its entry in the history holds the whole object, and a replica
+/// cannot pause in the middle of a batch. So that counts too, at this discount.
+const COPIED_BYTES_PER_BYTE: usize = 8;
+
+/// Its transactions commit in this order, at one time, or none of them does.
+#[derive(Debug, Default)]
+pub struct Batch {
+    pub transactions: Vec<Executed>,
+    /// The time that its programs were told, if any of them asked. It must commit at that time.
+    pub now: Option<Time>,
+    /// The latest time of its requests. It must be dated above.
+    pub requested: Time,
+    /// The owners of what it read at a cut, which no claim names.
+    pub sources: Vec<ControllerId>,
+    bytes: usize,
+}
+
+/// A transaction, run on what those before it left.
+#[derive(Debug)]
+pub struct Executed {
+    pub invocation: Invocation,
+    pub verdict: Verdict,
+    pub claims: Vec<Claim>,
+    pub began: Time,
+    pub deployment: CatalogVersion,
+    pub attempts: u16,
+    pub hops: u16,
+}
+
+impl Batch {
+    /// Its last transaction may take it over the limits, so that any one can be voted on.
+    pub(crate) fn is_full(&self, limits: &Limits) -> bool {
+        self.transactions.len() >= limits.batch_transactions.into()
+            || self.bytes >= limits.batch_bytes
+    }
+
+    /// It adds to objects of `copied` bytes in all.
+    pub(crate) fn push(&mut self, transaction: Executed, copied: usize) {
+        self.requested = self.requested.max(transaction.invocation.time);
+        self.bytes += transaction.bytes() + copied / COPIED_BYTES_PER_BYTE;
+        self.transactions.push(transaction);
+    }
+}
+
+impl Executed {
+    /// About what it adds to the messages and the logs.
+    fn bytes(&self) -> usize {
+        let written =
+            |claim: &Claim| claim.write.as_ref().and_then(Write::plain).map_or(0, |p| p.len());
+        let claims = self.claims.iter().map(|claim| {
+            24 * (1 + claim.tallies.len()) + claim.object.as_str().len() + written(claim)
+        });
+        let answer = match &self.verdict {
+            Verdict::Returned(result) => result.len(),
+            Verdict::Refused { message, .. } => message.len(),
+        };
+        claims.sum::<usize>() + self.invocation.call.arguments.len() + answer
+    }
+}

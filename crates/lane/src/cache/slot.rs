@@ -1,0 +1,178 @@
+//! What a lane knows of one object or key, what it holds of it, and who needs it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hopwire_model::{ControllerId, Moment, Version};
+
+use super::versions::Versions;
+use crate::Reservation;
+use crate::lane::Ticket;
+
+pub struct Slot {
+    pub owner: ControllerId,
+    pub versions: Option<Versions>,
+    pub held: Option<Reservation>,
+    asked: Option<Asked>,
+    /// The number of the last message that gave something up. A grant made before the leader heard
+    /// that is void.
+    lowered_in: u64,
+    /// The transactions that need it and are not yet decided, in order.
+    users: VecDeque<(Ticket, Reservation)>,
+    /// Those of them that wait for a grant of it.
+    pub waiters: Vec<Ticket>,
+    /// Some user has found `held` too weak.
+    pub is_short: bool,
+    pub is_changed: bool,
+    /// When it is to be renewed or, if nobody needs it, forgotten.
+    pub due: Moment,
+    /// Until then a replica's copy is probably older than what is here.
+    pub trusted_until: Moment,
+    pub next_mark: Moment,
+    /// How many users it has had, and since when it has had none.
+    uses: u32,
+    idle_since: Option<Moment>,
+}
+
+struct Asked {
+    wanted: Reservation,
+    number: u64,
+    is_answered: bool,
+}
+
+/// What the leader must be told.
+pub enum News {
+    Ask { wanted: Reservation, is_renewal: bool },
+    Release,
+}
+
+impl Slot {
+    pub fn new(owner: ControllerId) -> Self {
+        Self {
+            owner,
+            versions: None,
+            held: None,
+            asked: None,
+            lowered_in: 0,
+            users: VecDeque::new(),
+            waiters: Vec::new(),
+            is_short: false,
+            is_changed: false,
+            due: Moment::default(),
+            trusted_until: Moment::default(),
+            next_mark: Moment::default(),
+            uses: 0,
+            idle_since: None,
+        }
+    }
+
+    pub fn covers(&self, need: &Reservation) -> bool {
+        self.held.as_ref().is_some_and(|held| held.covers(need))
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.users.is_empty() && self.held.is_none() && self.asked.is_none()
+    }
+
+    /// Returns whether `ticket` is new here.
+    pub fn add_user(&mut self, ticket: Ticket, need: Reservation) -> bool {
+        match self.users.binary_search_by_key(&ticket, |(user, _)| *user) {
+            Ok(place) => {
+                self.users[place].1 = need;
+                false
+            }
+            Err(place) => {
+                self.users.insert(place, (ticket, need));
+                (self.uses, self.idle_since) = (self.uses.saturating_add(1), None);
+                true
+            }
+        }
+    }
+
+    pub fn remove_user(&mut self, ticket: Ticket) {
+        let place = self.users.binary_search_by_key(&ticket, |(user, _)| *user);
+        self.users.remove(place.expect("only a user leaves"));
+    }
+
+    pub fn is_possessive(&self, need: &Reservation) -> bool {
+        let is_possessive = |versions: &Versions| need.is_possessive(&versions.latest);
+        self.versions.as_ref().map_or(*need == Reservation::Exclusive, is_possessive)
+    }
+
+    /// Whether two users each need it for themselves.
+    pub fn is_hot(&self) -> bool {
+        self.users.iter().filter(|(_, need)| self.is_possessive(need)).nth(1).is_some()
+    }
+
+    fn wanted(&self) -> Option<Reservation> {
+        let mut needs = self.users.iter().map(|(_, need)| need);
+        let mut wanted = needs.next()?.clone();
+        while wanted != Reservation::Exclusive
+            && let Some(need) = needs.next()
+        {
+            wanted.merge(need);
+        }
+        let is_tight = self.versions.as_ref().is_some_and(|v| !wanted.is_comfortable(&v.latest));
+        Some(if is_tight { Reservation::Exclusive } else { wanted })
+    }
+
+    /// An object that is read again and again stays reserved in between. A release would often cross
+    /// the next gateway's request on its way, which costs that transaction half a round trip.
+    fn lingering(&mut self, linger: Duration, now: Moment) -> Option<Reservation> {
+        let is_recent = now < *self.idle_since.get_or_insert(now) + linger;
+        self.held.clone().filter(|held| *held == Reservation::READ && self.uses > 1 && is_recent)
+    }
+
+    /// What message `number` must say of it, if anything.
+    pub fn review(&mut self, number: u64, linger: Duration, now: Moment) -> Option<News> {
+        let is_due = now >= self.due;
+        let is_short = std::mem::take(&mut self.is_short);
+        let Some(wanted) = self.wanted().or_else(|| self.lingering(linger, now)) else {
+            let was_reserved = self.held.take().is_some() | self.asked.take().is_some();
+            self.lowered_in = if was_reserved { number } else { self.lowered_in };
+            return was_reserved.then_some(News::Release);
+        };
+        let asked = self.asked.as_mut().map(|asked| &mut asked.wanted);
+        let lower = |reservation: &mut Reservation| reservation.limit_to(&wanted);
+        let is_lowered = self.held.as_mut().is_some_and(lower) | asked.is_some_and(lower);
+        let is_on_its_way = self
+            .asked
+            .as_ref()
+            .is_some_and(|asked| !asked.is_answered && asked.wanted.covers(&wanted));
+        if !is_lowered && !is_due && (!is_short || is_on_its_way) {
+            return None;
+        }
+        self.lowered_in = if is_lowered { number } else { self.lowered_in };
+        // An allowance gets used up, so it is granted afresh each time.
+        let is_renewal = wanted.allowances().is_empty() && self.covers(&wanted);
+        self.asked = Some(Asked { wanted: wanted.clone(), number, is_answered: is_renewal });
+        Some(News::Ask { wanted, is_renewal })
+    }
+
+    /// Returns whether the grant counts.
+    pub fn take_grant(&mut self, mut granted: Reservation, version: Version, heard: u64) -> bool {
+        if heard < self.lowered_in {
+            return false;
+        }
+        if let Some(asked) = &mut self.asked {
+            asked.is_answered |= heard >= asked.number || granted.covers(&asked.wanted);
+        }
+        match &mut self.versions {
+            Some(versions) => {
+                versions.rebase(version);
+                versions.undecided_adds().for_each(|(index, delta)| granted.spend(index, delta));
+            }
+            None => self.versions = Some(Versions::new(version)),
+        }
+        self.held = Some(granted);
+        true
+    }
+
+    /// The leader does not have the reservation that the lane believed in.
+    pub fn void(&mut self) {
+        if self.held.take().is_some() {
+            let wanted = Reservation::READ;
+            self.asked = Some(Asked { wanted, number: 0, is_answered: true });
+        }
+    }
+}

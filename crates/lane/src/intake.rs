@@ -1,0 +1,54 @@
+//! Takes each hand-over at most once.
+//!
+//! A gateway tells its client `aborted` when a hand-over is returned. So a duplicate of the message
+//! must not be run afterwards, and one that was run must not be returned afterwards. A hand-over
+//! names a node and is never forwarded, so it is enough that the node's process remembers. It
+//! ignores those that an earlier process may have seen.
+
+use std::collections::BTreeSet;
+
+use hopwire_model::Time;
+
+use crate::{HandOver, HandOverId};
+
+#[derive(Default)]
+pub struct Intake {
+    /// A time that had not passed when this process started.
+    started: Option<Time>,
+    /// Hand-overs with deadlines up to here are forgotten.
+    forgotten: Time,
+    has_time: bool,
+    seen: BTreeSet<HandOverId>,
+}
+
+impl Intake {
+    /// Takes the lower and upper bounds of the cluster's clock, if this node has them.
+    pub fn tell_time(&mut self, bounds: Option<(Time, Time)>) {
+        self.has_time = bounds.is_some();
+        if let Some((passed, upper)) = bounds {
+            self.started = Some(self.started.map_or(upper, |started| started.min(upper)));
+            self.forget(passed);
+        }
+    }
+
+    fn forget(&mut self, passed: Time) {
+        self.forgotten = self.forgotten.max(passed);
+        while self.seen.first().is_some_and(|first| first.deadline <= self.forgotten) {
+            self.seen.pop_first();
+        }
+    }
+
+    /// Whether this node has surely never seen it before. If not, it must not even be answered.
+    pub fn admits(&mut self, hand_over: &HandOver) -> bool {
+        if !self.has_time {
+            self.forget(hand_over.sent);
+        }
+        self.started.is_some_and(|started| started < hand_over.sent)
+            && self.forgotten < hand_over.id.deadline
+            && self.seen.insert(hand_over.id)
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.seen.len()
+    }
+}

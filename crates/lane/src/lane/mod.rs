@@ -1,0 +1,321 @@
+//! A lane's transactions, from their hand-over to their reply.
+
+mod queues;
+mod running;
+mod scouting;
+mod speculating;
+mod voting;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use compact_str::CompactString;
+use foldhash::HashMap;
+use hopwire_model::{ControllerId, Moment, ObjectId, RequestKey, Subject, Time, Topology, Version};
+use hopwire_vm::Need;
+
+use self::queues::Queues;
+pub use self::running::Runner;
+pub use self::scouting::Scout;
+use self::speculating::Speculation;
+pub use self::voting::Setback;
+use self::voting::Votes;
+use crate::cache::Cache;
+use crate::load::Load;
+use crate::{
+    Grants, HandOver, HandOverId, LaneId, Limits, Reply, Reservation, Reserve, Return, Timing,
+};
+
+/// Names a transaction in its lane. Older ones have lower tickets.
+pub type Ticket = u64;
+
+#[derive(Debug)]
+pub enum Output {
+    Reply(HandOverId, Reply),
+    /// For this controller's leader.
+    Reserve(ControllerId, Reserve),
+    /// Send this program on its way, and give what it reads to [`Lane::handle_copies`].
+    Scout(Box<Scout>),
+    Note(Note),
+}
+
+/// Something worth counting.
+#[derive(Debug)]
+pub enum Note {
+    Speculated,
+    /// In its turn, a transaction touched what its speculation had not.
+    Misspeculated,
+    AbandonedSpeculation,
+    /// A request came after the time of the open batch.
+    Deferred,
+}
+
+pub struct Lane {
+    topology: Topology,
+    timing: Timing,
+    limits: Limits,
+    cache: Cache,
+    queues: Queues,
+    load: Load,
+    /// Those that are not in a batch.
+    waiting: BTreeMap<Ticket, Box<Member>>,
+    /// Those of them that are worth a look.
+    ready: VecDeque<Ticket>,
+    /// Those that were ready, but for which the node had no time.
+    postponed: VecDeque<Ticket>,
+    /// Who has each key, in a batch or out of one.
+    keys: HashMap<Subject, Ticket>,
+    /// Who is fetching each missing object.
+    scouts: HashMap<Need, Ticket>,
+    /// When each speculation was made, oldest first.
+    speculations: VecDeque<(Moment, Ticket)>,
+    votes: Votes,
+    next_ticket: Ticket,
+    outputs: VecDeque<Output>,
+}
+
+/// A transaction in the lane.
+struct Member {
+    request: HandOver,
+    key: Subject,
+    joined: Moment,
+    /// What it waits for: what its latest run touched.
+    needs: Vec<(Subject, Reservation)>,
+    /// What any of its runs touched. All of it stays reserved until one counts.
+    pins: Vec<Subject>,
+    /// Its reads at a cut, which never change.
+    past: BTreeMap<Need, Version>,
+    speculation: Option<Speculation>,
+    /// It runs without waiting for grants, since it will only be a speculation.
+    must_speculate: bool,
+    has_run: bool,
+    /// It was in the last batch, which fell.
+    has_fallen: bool,
+    /// It is in `ready`, or scouting, or behind a scout, or waits for the next batch.
+    is_busy: bool,
+    /// What it is fetching.
+    scouting: Option<Need>,
+    /// Those that lacked the same.
+    behind: VecDeque<Ticket>,
+}
+
+impl Lane {
+    /// `time` is the cluster's, or later.
+    pub fn new(id: LaneId, topology: Topology, timing: Timing, limits: Limits, time: Time) -> Self {
+        Self {
+            topology,
+            timing,
+            limits,
+            cache: Cache::new(id, topology, timing, time.0),
+            queues: Queues::default(),
+            load: Load::new(limits.capacity),
+            waiting: BTreeMap::new(),
+            ready: VecDeque::new(),
+            postponed: VecDeque::new(),
+            keys: HashMap::default(),
+            scouts: HashMap::default(),
+            speculations: VecDeque::new(),
+            votes: Votes::default(),
+            next_ticket: time.0,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// For a hand-over that the node's [`Intake`](crate::Intake) has admitted.
+    pub fn handle_hand_over(&mut self, mut request: HandOver, now: Moment) {
+        let call = &request.invocation.call;
+        let key = Subject::Receipt(call.receipt_key());
+        if self.keys.contains_key(&key) {
+            return self.reply(request.id, Reply::Returned(Return::Blocked(call.object.clone())));
+        }
+        if !self.load.admits(&request) {
+            return self.reply(request.id, Reply::Returned(Return::Shed(request.cause)));
+        }
+        let (ticket, copies) = (self.next_ticket, std::mem::take(&mut request.copies));
+        self.next_ticket += 1;
+        self.keys.insert(key.clone(), ticket);
+        self.load.add(&request);
+        let must_speculate = copies.iter().any(|(need, _)| self.queues.has_queue(&need.object));
+        let needs = request.needs.clone();
+        let (pins, past, speculation, scouting, behind) = Default::default();
+        let member = Member {
+            request,
+            key,
+            joined: now,
+            needs: Vec::new(),
+            pins,
+            past,
+            speculation,
+            must_speculate,
+            has_run: false,
+            has_fallen: false,
+            is_busy: false,
+            scouting,
+            behind,
+        };
+        self.waiting.insert(ticket, Box::new(member));
+        self.take_copies(ticket, copies, now);
+        self.need(ticket, needs, now);
+        self.consider(ticket);
+    }
+
+    pub fn handle_grants(
+        &mut self,
+        from: ControllerId,
+        Grants { heard, grants, settled, .. }: Grants,
+        now: Moment,
+    ) {
+        let granted =
+            grants.into_iter().flat_map(|grant| self.cache.take_grant(from, grant, heard, now));
+        granted.collect::<Vec<_>>().into_iter().for_each(|ticket| self.consider(ticket));
+        for key in settled {
+            if let Some(&ticket) = self.keys.get(&Subject::Receipt(key))
+                && let Some(member) = self.waiting.get(&ticket)
+            {
+                let object = member.request.invocation.call.object.clone();
+                self.send_back(ticket, Return::Blocked(object));
+            }
+        }
+    }
+
+    /// Does what the passing of time demands, and tells the leaders what has changed.
+    pub fn advance(&mut self, now: Moment) {
+        self.abandon_stalled_speculations(now);
+        self.send_back_overdue(now);
+        let news = self.cache.take_news(now);
+        self.outputs.extend(news.into_iter().map(|(to, reserve)| Output::Reserve(to, reserve)));
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// When [`Self::advance`] is next wanted. While a transaction waits, its objects are renewed, so
+    /// that is never far off.
+    pub fn next_wakeup(&self) -> Moment {
+        self.cache.next_news()
+    }
+
+    /// Whether it has nothing at all, and so may be dropped.
+    pub fn is_empty(&self) -> bool {
+        self.cache.len() == 0 && self.outputs.is_empty()
+    }
+
+    /// The entries in each of its tables, by name.
+    pub fn footprint(&self) -> [(&'static str, usize); 4] {
+        [
+            ("lane transactions", self.keys.len()),
+            ("lane objects", self.cache.len()),
+            ("lane queues", self.queues.len()),
+            ("lane scouts", self.scouts.len()),
+        ]
+    }
+
+    /// Each transaction by the object that sent it here, its key, and whether it is being voted on.
+    pub fn transactions(&self) -> impl Iterator<Item = (&ObjectId, &RequestKey, bool)> {
+        let waiting = self.waiting.values().map(|member| (&**member, false));
+        let all = self.votes.members().chain(waiting);
+        all.map(|(Member { request, .. }, is_voting)| {
+            (&request.cause, &request.invocation.call.key, is_voting)
+        })
+    }
+
+    fn member(&mut self, ticket: Ticket) -> &mut Member {
+        self.waiting.get_mut(&ticket).expect("it is waiting")
+    }
+
+    /// Reserves what a run touched.
+    fn need(&mut self, ticket: Ticket, needs: Vec<(Subject, Reservation)>, now: Moment) {
+        let member = self.waiting.get_mut(&ticket).expect("it is waiting");
+        let home = self.topology.owner(&member.request.invocation.call.object);
+        for (subject, need) in &needs {
+            if self.cache.pin(ticket, subject, need, home, now) {
+                member.pins.push(subject.clone());
+            }
+        }
+        member.needs = needs;
+    }
+
+    /// Makes it ready, if it has all that it waits for.
+    fn consider(&mut self, ticket: Ticket) {
+        if self.waiting.get(&ticket).is_some_and(|member| !member.is_busy) && self.may_run(ticket) {
+            self.member(ticket).is_busy = true;
+            self.ready.push_back(ticket);
+        }
+    }
+
+    /// If not, it will be considered again when that may have changed.
+    fn may_run(&mut self, ticket: Ticket) -> bool {
+        let member = &self.waiting[&ticket];
+        if member.must_speculate {
+            return true;
+        }
+        let mut queued = member.speculation.iter().flat_map(|speculation| &speculation.queued);
+        if queued.any(|object| self.queues.first(object) != Some(ticket)) {
+            return false;
+        }
+        let lacking = member.lacking(&self.cache);
+        lacking.map(|subject| self.cache.await_grant(ticket, subject)).is_none()
+    }
+
+    fn send_back_overdue(&mut self, now: Moment) {
+        let patience = self.timing.patience;
+        let old = self.waiting.iter().take_while(|(_, member)| now >= member.joined + patience);
+        let overdue =
+            old.filter(|(_, member)| !member.has_run || now >= member.joined + 2 * patience);
+        let reason = |member: &Member| match member.lacking(&self.cache) {
+            Some(Subject::Object(object)) if !member.must_speculate => {
+                Return::Blocked(object.clone())
+            }
+            None | Some(Subject::Object(_)) if !member.has_run => {
+                Return::Shed(member.request.cause.clone())
+            }
+            _ => Return::Blocked(member.request.cause.clone()),
+        };
+        let overdue: Vec<_> = overdue.map(|(&ticket, member)| (ticket, reason(member))).collect();
+        overdue.into_iter().for_each(|(ticket, reason)| self.send_back(ticket, reason));
+    }
+
+    fn send_back(&mut self, ticket: Ticket, reason: Return) {
+        let member = self.stop_waiting(ticket);
+        self.dismiss(ticket, &member, Reply::Returned(reason));
+    }
+
+    fn stop_waiting(&mut self, ticket: Ticket) -> Box<Member> {
+        self.leave_queues(ticket);
+        self.stop_scouting(ticket);
+        let member = self.waiting.remove(&ticket).expect("it is waiting");
+        self.load.remove(&member.request);
+        member
+    }
+
+    /// The last of a transaction, which is neither waiting nor in a batch any more.
+    fn dismiss(&mut self, ticket: Ticket, member: &Member, reply: Reply) {
+        member.pins.iter().for_each(|subject| self.cache.unpin(ticket, subject));
+        self.keys.remove(&member.key);
+        self.reply(member.request.id, reply);
+    }
+
+    fn note(&mut self, note: Note) {
+        self.outputs.push_back(Output::Note(note));
+    }
+
+    fn reply(&mut self, to: HandOverId, reply: Reply) {
+        self.outputs.push_back(Output::Reply(to, reply));
+    }
+}
+
+impl Member {
+    /// Whose letters it may send, if it has touched any but the one that it delivers.
+    fn poster(&self) -> Option<&CompactString> {
+        let HandOver { invocation, payer, .. } = &self.request;
+        let mut objects = self.pins.iter().filter_map(Subject::object);
+        objects.any(|id| id.is_letter() && *id != invocation.call.object).then_some(&payer.name)
+    }
+
+    fn lacking(&self, cache: &Cache) -> Option<&Subject> {
+        self.needs
+            .iter()
+            .find(|(subject, need)| !cache.covers(subject, need))
+            .map(|(subject, _)| subject)
+    }
+}

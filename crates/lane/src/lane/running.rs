@@ -1,0 +1,171 @@
+//! Running the transactions that are ready, one at a time.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use hopwire_model::{Claim, Moment, ObjectId, Subject, Time, Version};
+use hopwire_vm::{Finished, Need, Step, World};
+
+use super::queues::Queues;
+use super::{Lane, Note, Ticket};
+use crate::cache::Cache;
+use crate::{HandOver, Reservation};
+
+/// Whatever runs programs for a lane.
+pub trait Runner {
+    /// Whether there is time for another before the node must attend to something else.
+    fn has_time(&self) -> bool;
+
+    /// If not, this one waits a while, and others go ahead.
+    fn has_time_for(&self, request: &HandOver) -> bool;
+
+    /// Starts a program, whose writes get a revision of their own.
+    fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step;
+}
+
+impl Lane {
+    /// How many transactions could be run now.
+    pub fn backlog(&self) -> usize {
+        if self.votes.is_closed(&self.limits) { 0 } else { self.ready.len() }
+    }
+
+    /// `time` is the cluster's, or a little later.
+    pub fn run(&mut self, runner: &mut impl Runner, time: Time, now: Moment) {
+        let has_time = |ticket: &mut Ticket| {
+            self.waiting.get(ticket).is_none_or(|member| runner.has_time_for(&member.request))
+        };
+        if let Some(ticket) = self.postponed.pop_front_if(has_time) {
+            self.ready.push_front(ticket);
+        }
+        while self.backlog() > 0 && runner.has_time() {
+            let ticket = self.ready.pop_front().expect("there is work");
+            let Some(member) = self.waiting.get_mut(&ticket) else { continue };
+            if !self.votes.takes_newcomers() && !member.has_fallen {
+                self.ready.push_front(ticket);
+                return self.votes.close_early();
+            }
+            if !runner.has_time_for(&member.request) {
+                self.postponed.push_back(ticket);
+                continue;
+            }
+            if self.votes.is_too_early_for(member.request.invocation.time) {
+                self.votes.defer(ticket);
+                self.note(Note::Deferred);
+                continue;
+            }
+            member.is_busy = false;
+            member.request.invocation.now =
+                self.votes.time_to_tell(member.request.invocation.time, time, now);
+            match (self.may_run(ticket), self.waiting[&ticket].speculation.is_some()) {
+                (false, _) => self.stop_scouting(ticket),
+                (true, true) => self.run_in_turn(ticket, runner, now),
+                (true, false) => self.run_afresh(ticket, runner, now),
+            }
+        }
+    }
+
+    /// Runs it behind every speculation. The run counts at once if it met none, and touched only
+    /// what is reserved.
+    fn run_afresh(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
+        let finished = match self.run_guessing(ticket, runner, now) {
+            Step::Finished(finished) => finished,
+            Step::Suspended { need, continuation } => {
+                return self.scout(ticket, need, continuation);
+            }
+        };
+        self.stop_scouting(ticket);
+        self.reserve_for_run(ticket, &finished, now);
+        let meets_a_queue =
+            finished.claims.iter().any(|claim| self.queues.has_queue(&claim.object));
+        if meets_a_queue || self.waiting[&ticket].lacking(&self.cache).is_some() {
+            self.speculate(ticket, finished, now);
+        } else {
+            self.join_batch(ticket, finished);
+        }
+    }
+
+    /// It is first in all its queues, and has all the grants that its speculation asked for.
+    fn run_in_turn(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
+        if let Some(finished) = self.take_speculation_if_true(ticket) {
+            return self.join_batch(ticket, finished);
+        }
+        let member = &self.waiting[&ticket];
+        let view = &mut View::new(&self.cache, None, &member.past);
+        if let Step::Finished(finished) = runner.run(&member.request, view) {
+            self.reserve_for_run(ticket, &finished, now);
+            if self.waiting[&ticket].lacking(&self.cache).is_none() {
+                return self.join_batch(ticket, finished);
+            }
+        }
+        self.note(Note::Misspeculated);
+        self.speculate_again(vec![ticket]);
+    }
+
+    /// An object of which the lane has no copy is first taken not to exist. If the program creates
+    /// it, that was very likely right, and nobody need go and look.
+    fn run_guessing(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) -> Step {
+        let member = &self.waiting[&ticket];
+        let is_sought = |need: &Need| self.scouts.contains_key(need);
+        let mut view = View::new(&self.cache, Some(&self.queues), &member.past);
+        view.may_guess = Some(&is_sought);
+        let step = runner.run(&member.request, &mut view);
+        let guessed = std::mem::take(&mut view.guessed);
+        let created: HashSet<_> = match &step {
+            Step::Finished(run) if !guessed.is_empty() => run.tried_to_create().collect(),
+            _ => HashSet::default(),
+        };
+        if !guessed.iter().all(|object| created.contains(object)) {
+            view.may_guess = None;
+            return runner.run(&member.request, &mut view);
+        }
+        guessed.into_iter().for_each(|object| self.cache.offer(object, Version::default(), now));
+        step
+    }
+
+    fn reserve_for_run(&mut self, ticket: Ticket, run: &Finished, now: Moment) {
+        let need = |claim: &Claim| (Subject::Object(claim.object.clone()), Reservation::of(claim));
+        let key = (self.waiting[&ticket].key.clone(), Reservation::Exclusive);
+        self.need(ticket, run.claims.iter().map(need).chain([key]).collect(), now);
+        // An id made from the time is another in every run, so its grant would always come too late.
+        if run.called_now {
+            let mut claims = run.claims.iter();
+            self.member(ticket).needs.retain(|_| !claims.next().is_some_and(Claim::creates));
+        }
+    }
+}
+
+/// The objects as one run sees them.
+struct View<'a> {
+    cache: &'a Cache,
+    /// If it runs behind the speculations.
+    queues: Option<&'a Queues>,
+    past: &'a BTreeMap<Need, Version>,
+    /// Says what is being fetched, and so is known to be worth fetching.
+    may_guess: Option<&'a dyn Fn(&Need) -> bool>,
+    guessed: Vec<ObjectId>,
+}
+
+impl<'a> View<'a> {
+    fn new(
+        cache: &'a Cache,
+        queues: Option<&'a Queues>,
+        past: &'a BTreeMap<Need, Version>,
+    ) -> Self {
+        Self { cache, queues, past, may_guess: None, guessed: Vec::new() }
+    }
+}
+
+impl World for View<'_> {
+    fn read(&mut self, need: &Need) -> Option<Version> {
+        if need.at.is_some() {
+            return self.past.get(need).cloned();
+        }
+        let expected = self.queues.and_then(|queues| queues.expected(&need.object));
+        if let Some(known) = expected.or_else(|| self.cache.latest(&need.object)) {
+            return Some(known.clone());
+        }
+        self.may_guess.filter(|is_sought| !is_sought(need))?;
+        self.guessed.push(need.object.clone());
+        Some(Version::default())
+    }
+}

@@ -1,0 +1,92 @@
+//! Fetching what the lane has no copy of. The program itself goes, hopping over the nearest
+//! replicas, so one trip brings all that it lacks.
+
+use hopwire_model::{ControllerId, Moment, Version};
+use hopwire_vm::{Continuation, Invocation, Need};
+
+use super::{Lane, Output, Ticket};
+use crate::Return;
+
+#[derive(Debug)]
+pub struct Scout {
+    pub ticket: Ticket,
+    pub invocation: Invocation,
+    pub need: Need,
+    pub continuation: Continuation,
+}
+
+impl Lane {
+    /// What a scout read, or else the controller that it could not reach, if that was why.
+    pub fn handle_copies(
+        &mut self,
+        ticket: Ticket,
+        copies: Result<Vec<(Need, Version)>, Option<ControllerId>>,
+        now: Moment,
+    ) {
+        let Some(sought) = self.waiting.get_mut(&ticket).and_then(|member| member.scouting.take())
+        else {
+            return;
+        };
+        self.scouts.remove(&sought);
+        match copies {
+            Ok(copies) => {
+                self.take_copies(ticket, copies, now);
+                self.ready.push_front(ticket);
+            }
+            Err(Some(controller)) => self.send_back(ticket, Return::Unreachable(controller)),
+            Err(None) => self.send_back(ticket, Return::Blocked(sought.object)),
+        }
+    }
+
+    pub(super) fn take_copies(
+        &mut self,
+        ticket: Ticket,
+        copies: Vec<(Need, Version)>,
+        now: Moment,
+    ) {
+        for (need, copy) in copies {
+            match need.at {
+                Some(_) => _ = self.member(ticket).past.insert(need, copy),
+                // It may have brought back what the lane told it, which need never commit.
+                None if self.queues.has_queue(&need.object) => {}
+                None => self.cache.offer(need.object, copy, now),
+            }
+        }
+    }
+
+    /// Sends the transaction for `need`, unless another has gone for it already.
+    pub(super) fn scout(&mut self, ticket: Ticket, need: Need, continuation: Continuation) {
+        let leader = self.scouts.get(&need).copied().filter(|_| need.at.is_none());
+        let member = self.member(ticket);
+        (member.is_busy, member.must_speculate, member.has_fallen) = (true, true, false);
+        if let Some(leader) = leader {
+            let behind = std::mem::take(&mut member.behind);
+            return self.member(leader).behind.extend([ticket].into_iter().chain(behind));
+        }
+        member.scouting = Some(need.clone());
+        let invocation = member.request.invocation.clone();
+        self.scouts.insert(need.clone(), ticket);
+        self.outputs.push_back(Output::Scout(Box::new(Scout {
+            ticket,
+            invocation,
+            need,
+            continuation,
+        })));
+    }
+
+    /// Wakes only the first of those behind it. If that must scout too, the rest are spared a run
+    /// that would find the same.
+    pub(super) fn stop_scouting(&mut self, ticket: Ticket) {
+        let member = self.member(ticket);
+        let mut behind = std::mem::take(&mut member.behind);
+        if let Some(sought) = member.scouting.take() {
+            self.scouts.remove(&sought);
+        }
+        while let Some(first) = behind.pop_front() {
+            if let Some(member) = self.waiting.get_mut(&first) {
+                member.behind.append(&mut behind);
+                self.ready.push_front(first);
+            }
+        }
+    }
+}

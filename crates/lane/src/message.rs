@@ -1,0 +1,141 @@
+//! What gateways, lanes and leaders say to each other. Any of it may be lost, late or repeated.
+
+use hopwire_directory::CatalogVersion;
+use hopwire_model::{
+    AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Subject,
+    Time, Topology, Version,
+};
+use hopwire_vm::{Invocation, Need};
+use serde::{Deserialize, Serialize};
+
+use crate::Reservation;
+
+/// Stands for all versions of a program. Two that collide merely share a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProgramId(u32);
+
+impl ProgramId {
+    pub fn named(name: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32)
+    }
+
+    /// The controllers whose leaders may run its lane. Gateways use the first that they can reach.
+    pub fn hosts(self, topology: Topology) -> impl Iterator<Item = ControllerId> {
+        let count = u32::from(topology.controllers);
+        (0..count).map(move |step| ControllerId(((self.0 % count + step) % count) as u16))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LaneId {
+    pub program: ProgramId,
+    pub node: NodeId,
+}
+
+impl LaneId {
+    /// Whether its controller comes earlier among the program's hosts. Two lanes serve one program
+    /// only around a fault, and leaders then grant to the earlier.
+    pub fn precedes(self, other: Self, topology: Topology) -> bool {
+        let place = |lane: Self| {
+            self.program.hosts(topology).position(|host| Some(host) == lane.node.controller())
+        };
+        place(self) < place(other)
+    }
+}
+
+/// One hand-over of one transaction. A gateway may make several, to the same lane or to others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HandOverId {
+    /// No batch that has it is dated later. It also tells the lives of a gateway apart.
+    pub deadline: Time,
+    pub gateway: NodeId,
+    /// Names the transaction at its gateway.
+    pub transaction: u64,
+    /// Counts that transaction's launches.
+    pub launch: u16,
+}
+
+/// A transaction, with what its gateway learned from running it once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOver {
+    pub id: HandOverId,
+    /// A time that had passed when it was sent.
+    pub sent: Time,
+    pub program: ProgramId,
+    pub invocation: Invocation,
+    /// Whose work it is: its caller, or the sender of the letter that it delivers.
+    pub payer: Caller,
+    /// The object that it contends for.
+    pub cause: ObjectId,
+    /// Its key, and every object that it claimed.
+    pub needs: Vec<(Subject, Reservation)>,
+    /// What it read, if the gateway has that.
+    pub copies: Vec<(Need, Version)>,
+    pub fuel: u64,
+    /// The lane only passes these on.
+    pub began: Time,
+    pub deployment: CatalogVersion,
+    pub attempts: u16,
+    pub hops: u16,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Committed(HistoryId, Box<Record>),
+    /// This hand-over changed nothing, and never will.
+    Returned(Return),
+    /// It was in a batch whose outcome the lane cannot learn.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Return {
+    /// Too much is waiting, so that trying again would only make it worse.
+    Shed(ObjectId),
+    /// It could not have this object, or its key. That is rare, and worth another try.
+    Blocked(ObjectId),
+    Unreachable(ControllerId),
+    /// This node has no lane, or not yet. With the leader of its controller, if it knows one.
+    NoLane(Option<NodeId>),
+}
+
+/// To a leader: all that has changed in what a lane wants there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve {
+    pub lane: LaneId,
+    /// Rises from one message to the next. `None` from a gateway, which asks on the lane's behalf
+    /// as it hands over, to save half a round trip.
+    pub number: Option<u64>,
+    pub asks: Vec<Ask>,
+    /// Objects that several transactions each need for themselves.
+    pub hot: Vec<ObjectId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub subject: Subject,
+    /// `None` releases it.
+    pub wanted: Option<Reservation>,
+    /// The lane has a grant for this, and needs no answer if the leader agrees.
+    pub is_renewal: bool,
+}
+
+/// From a leader to a lane.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grants {
+    pub program: ProgramId,
+    /// The number of the last [`Reserve`] that the leader had heard.
+    pub heard: u64,
+    pub grants: Vec<Grant>,
+    /// Keys that cannot be granted, because they have their receipts.
+    pub settled: Vec<ReceiptKey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub subject: Subject,
+    pub reservation: Reservation,
+    pub version: Version,
+    /// If one of the lane's own batches is pending on the object: the version should that commit.
+    pub after: Option<Box<(AttemptId, Version)>>,
+}

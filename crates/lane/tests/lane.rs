@@ -1,0 +1,217 @@
+//! A lane by itself, with the test for its gateways, its leaders and its clock.
+
+use std::time::Duration;
+
+use hopwire_lane::{
+    Grant, Grants, HandOver, HandOverId, Intake, Lane, LaneId, Limits, Output, ProgramId, Reply,
+    Reservation, Return, Runner, Timing,
+};
+use hopwire_model::{
+    Call, Caller, Claim, ControllerId, Moment, NodeId, ObjectId, Placement, Revision, Role, State,
+    Subject, TallyClaim, Time, Topology, Verdict, Version,
+};
+use hopwire_vm::{Finished, Invocation, Need, Step, World};
+
+const NOW: Moment = Moment(0);
+
+fn at(milliseconds: u64) -> Time {
+    Time::from_millisecond(milliseconds)
+}
+
+fn lane() -> Lane {
+    let id = LaneId { program: ProgramId::named("test"), node: NodeId(3) };
+    let topology = Topology { controllers: 1, placement: Placement::Spread };
+    Lane::new(id, topology, Timing::default(), Limits::default(), at(0))
+}
+
+/// It was sent at `time`, and adds to the object that it addresses.
+fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
+    let caller = Caller { role: Role::Member, name: firm.into() };
+    let object: ObjectId = object.parse().unwrap();
+    let call = Call {
+        object: object.clone(),
+        message: "add".into(),
+        arguments: Default::default(),
+        caller: caller.clone(),
+        key: number.to_string().into(),
+    };
+    let subjects = [Subject::Object(object.clone()), Subject::Receipt(call.receipt_key())];
+    let deadline = time + Duration::from_secs(2);
+    HandOver {
+        id: HandOverId { deadline, gateway: NodeId(0), transaction: number, launch: 1 },
+        sent: time,
+        program: ProgramId::named("test"),
+        invocation: Invocation { call, program: Default::default(), time, now: time },
+        payer: caller,
+        cause: object,
+        needs: subjects.map(|subject| (subject, Reservation::Exclusive)).into(),
+        copies: Vec::new(),
+        fuel: 50_000,
+        began: time,
+        deployment: Default::default(),
+        attempts: 0,
+        hops: 0,
+    }
+}
+
+/// Its program adds one to a tally, and calls `now()` if it has arguments.
+struct Adder;
+
+impl Runner for Adder {
+    fn has_time(&self) -> bool {
+        true
+    }
+
+    fn has_time_for(&self, _: &HandOver) -> bool {
+        true
+    }
+
+    fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step {
+        let Call { object, arguments, .. } = &request.invocation.call;
+        let need = Need { object: object.clone(), at: None };
+        let version = world.read(&need).expect("it was granted");
+        let tallies = [TallyClaim { index: 0, min: 0, max: i64::MAX - 1, delta: 1 }].into();
+        let claim =
+            Claim { object: object.clone(), revision: version.revision, tallies, write: None };
+        Step::Finished(Finished {
+            verdict: Verdict::Returned(Default::default()),
+            claims: vec![claim],
+            unmade: Vec::new(),
+            reads: vec![(need, version)],
+            called_now: !arguments.is_empty(),
+            ignored_arguments: false,
+        })
+    }
+}
+
+fn grants_for(request: &HandOver, object_bytes: usize) -> Grants {
+    let state = State { plain: vec![0; object_bytes].as_slice().into(), ..State::default() };
+    let version = Version { revision: Revision::new(Time(1), 1), state: Some(state) };
+    let grant = |(subject, reservation)| Grant {
+        subject,
+        reservation,
+        version: version.clone(),
+        after: None,
+    };
+    let (program, grants) = (request.program, request.needs.iter().cloned().map(grant).collect());
+    Grants { program, heard: 0, grants, settled: Vec::new() }
+}
+
+/// Hands it over with all its grants, for an object of this size, and runs what can be run at `time`.
+fn run(lane: &mut Lane, request: HandOver, object_bytes: usize, time: Time) {
+    let grants = grants_for(&request, object_bytes);
+    lane.handle_hand_over(request, NOW);
+    lane.handle_grants(ControllerId(0), grants, NOW);
+    lane.run(&mut Adder, time, NOW);
+}
+
+fn asking_the_time(mut request: HandOver) -> HandOver {
+    request.invocation.call.arguments = "now".into();
+    request
+}
+
+fn returned(lane: &mut Lane) -> Vec<(u64, Return)> {
+    let returned = std::iter::from_fn(|| lane.poll_output()).filter_map(|output| match output {
+        Output::Reply(id, Reply::Returned(reason)) => Some((id.transaction, reason)),
+        _ => None,
+    });
+    returned.collect()
+}
+
+#[test]
+fn one_firms_heaviest_programs_leave_room_for_another_firms_rush() {
+    let mut lane = lane();
+    for number in 0..10 {
+        let heavy = request(number, "greedy", &format!("cell:{number}"), at(1));
+        lane.handle_hand_over(HandOver { fuel: hopwire_vm::limits::FUEL_MAX, ..heavy }, NOW);
+    }
+    assert!(returned(&mut lane).len() < 10);
+    for number in 10..110 {
+        lane.handle_hand_over(request(number, "modest", "cell:hot", at(1)), NOW);
+    }
+    assert_eq!(returned(&mut lane), []);
+}
+
+/// Each add copies its object into the history, and a replica applies a batch in one turn.
+#[test]
+fn a_batch_of_adds_to_a_large_object_stores_only_so_much() {
+    const OBJECT_BYTES: usize = hopwire_vm::limits::OBJECT_BYTES_MAX;
+    let mut lane = lane();
+    for number in 0..500 {
+        run(&mut lane, request(number, "firm", "cell:large", at(1)), OBJECT_BYTES, at(1));
+    }
+    let (batch, _) = lane.next_batch(at(2), NOW).unwrap();
+    let stored = batch.transactions.len() * OBJECT_BYTES;
+    assert!(stored <= 17 << 20, "it stores {stored} bytes");
+}
+
+#[test]
+fn a_transaction_whose_deadline_passes_in_the_open_batch_is_returned_and_left_out() {
+    let mut lane = lane();
+    run(&mut lane, request(1, "firm", "cell:hot", at(1)), 0, at(1));
+    run(&mut lane, request(2, "firm", "cell:hot", at(900)), 0, at(900));
+    assert!(lane.next_batch(at(2_500), NOW).is_none());
+    assert!(matches!(returned(&mut lane)[..], [(1, Return::Blocked(_))]));
+    lane.run(&mut Adder, at(2_500), NOW);
+    let (batch, _) = lane.next_batch(at(2_500), NOW).unwrap();
+    assert!(matches!(&batch.transactions[..], [only] if only.invocation.call.key == "2"));
+}
+
+/// As when the lane's clock has stood still.
+#[test]
+fn a_batch_is_dated_above_its_requests_whatever_the_lanes_clock_says() {
+    let late = || request(1, "firm", "cell:hot", at(700));
+    for request in [late(), asking_the_time(late())] {
+        let mut lane = lane();
+        run(&mut lane, request, 0, at(1));
+        assert!(lane.next_batch(at(2), NOW).unwrap().1 > at(700));
+    }
+}
+
+#[test]
+fn a_batch_has_one_time_and_no_request_from_after_it() {
+    let mut lane = lane();
+    run(&mut lane, asking_the_time(request(1, "firm", "cell:hot", at(1))), 0, at(5));
+    run(&mut lane, asking_the_time(request(2, "firm", "cell:hot", at(2))), 0, at(9));
+    run(&mut lane, request(3, "firm", "cell:hot", at(8)), 0, at(9));
+    let (batch, date) = lane.next_batch(at(10), NOW).unwrap();
+    let told = Vec::from_iter(batch.transactions.iter().map(|run| run.invocation.now));
+    assert_eq!((told, batch.now, date), (vec![at(5); 2], Some(at(5)), at(5)));
+}
+
+#[test]
+fn a_lane_that_ends_returns_only_what_was_never_put_to_the_vote() {
+    let mut lane = lane();
+    run(&mut lane, request(1, "firm", "cell:hot", at(1)), 0, at(1));
+    lane.next_batch(at(2), NOW).unwrap();
+    run(&mut lane, request(2, "firm", "cell:hot", at(1)), 0, at(3));
+    let replies = Vec::from_iter(lane.end(None, NOW).filter_map(|output| match output {
+        Output::Reply(id, reply) => Some((id.transaction, reply)),
+        _ => None,
+    }));
+    assert!(matches!(replies[..], [(1, Reply::Unknown), (2, Reply::Returned(_))]), "{replies:?}");
+}
+
+#[test]
+fn a_node_that_has_lost_the_time_still_forgets_hand_overs_and_takes_none_twice() {
+    let mut intake = Intake::default();
+    intake.tell_time(Some((at(0), at(0))));
+    intake.tell_time(None);
+    let hand_over = |second| request(second, "firm", "cell:hot", at(1_000 * second));
+    assert!((1..100).all(|second| intake.admits(&hand_over(second))));
+    assert!(intake.remembered() <= 3, "it remembers {}", intake.remembered());
+    assert!((1..100).all(|second| !intake.admits(&hand_over(second))));
+}
+
+#[test]
+fn a_transaction_that_was_returned_does_not_run_when_its_grants_come() {
+    let (mut lane, request) = (lane(), request(1, "firm", "cell:hot", at(1)));
+    let grants = grants_for(&request, 0);
+    lane.handle_hand_over(request, NOW);
+    let later = NOW + Timing::default().patience;
+    lane.advance(later);
+    assert!(matches!(returned(&mut lane)[..], [(1, Return::Blocked(_))]));
+    lane.handle_grants(ControllerId(0), Grants { heard: u64::MAX, ..grants }, later);
+    lane.run(&mut Adder, at(501), later);
+    assert!(lane.next_batch(at(501), later).is_none());
+}
