@@ -10,7 +10,7 @@ from .load import PROCESSES, clients_of_this_process
 from .readers import Follower
 from .stage import request
 
-THREADS_PER_PROCESS = 12
+THREADS_PER_PROCESS = 48  # With slow links, reading waits for round trips.
 
 
 def collect(stage, client, processes):
@@ -33,7 +33,9 @@ def collect(stage, client, processes):
         client.recorder.write({"op": "awaited_letters", "began": began})
         cut = insist(client.now)["body"]["history_id"]
         share(read_receipt, requests_in(record.load(folder)))
-        share(read_history, [(object, cut) for object in objects + letters_in(record.load(folder))])
+        ended = record.load(folder)
+        made = letters_in(ended) + links(stage, client, ended, cut)
+        share(read_history, [(object, cut) for object in objects + made])
         share(read_again, past_reads(stage, client, sends, cut))
         # From here the record can be judged, even if the feed never answers.
         client.recorder.write({"op": "last_cut", "cut": cut})
@@ -56,8 +58,21 @@ def unanswered_posts(sends):
 
 def named(send):
     arguments = send["arguments"]
-    single = [arguments[name] for name in ("child", "to") if name in arguments]
-    return [send["object"], *arguments.get("cells", []), *single]
+    single = [arguments[name] for name in ("child", "to", "line") if name in arguments]
+    return [send["object"], *arguments.get("cells", []), *arguments.get("knobs", []), *single]
+
+
+def links(stage, client, events, cut):
+    """All that a counter or a time has named, and a few that the counter has not reached."""
+    names = set()
+    for line, naming in stage.lines.items():
+        pushed = insist(lambda: client.get(line, cut))["body"]["fields"]["pushed"]
+        names |= {f"link:{naming['prefix']}{number}{naming['suffix']}" for number in range(pushed + 10)}
+    stamps = {send["key"] for send in events if send["op"] == "send" and send["message"] == "stamp"}
+    for event in events:
+        if event["op"] == "receipt" and event["key"] in stamps and event["status"] == 200:
+            names.add(stage.id(f"at-{event['body']['result'][0]}", "link"))
+    return sorted(names)
 
 
 def letters_in(events):
@@ -110,7 +125,7 @@ def past_reads(stage, client, sends, cut):
     """Every node is asked about the past, including those that have since lost their disks."""
     past = [send["body"]["history_id"] for send in sends if send["status"] == 200]
     cuts = [cut, *client.random.sample(past, 5)]
-    hot = stage.pots + stage.tills + stage.dials
+    hot = stage.pots + stage.tills + stage.dials + stage.knobs
     return [(url, object, at) for url in client.nodes.urls for object in hot for at in cuts]
 
 

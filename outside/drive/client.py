@@ -4,11 +4,12 @@ import http.client
 import json
 import threading
 import time
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import quote, urlencode, urlsplit
 
 NEVER_SENT, NO_ANSWER = -1, 0
 PATIENCE_SECONDS = 120
 OPEN_CONNECTIONS = 24
+KINDS = ("cell:", "knob:", "line:", "letter:")  # Those that transactions are addressed to.
 
 
 class Unanswered(Exception):
@@ -60,7 +61,7 @@ def with_query(path, **query):
 def abridge(page):
     """Of another program's transactions, which may be millions, the record keeps only identifiers and a count."""
     items = page["transactions"]
-    ours = [item for item in items if item["object"].startswith(("cell:", "letter:"))]
+    ours = [item for item in items if item["object"].startswith(KINDS)]
     if len(ours) < len(items):
         entries = sum(len(item["entries"]) for item in items) - sum(len(item["entries"]) for item in ours)
         others = {"transactions": len(items) - len(ours), "entries": entries}
@@ -118,8 +119,8 @@ class Client:
             self.recorder.write(event)
         return event
 
-    def send(self, request, deadline_ms=2000, **options):
-        headers = {"Idempotency-Key": request["key"], "Hopwire-Timeout-Ms": str(deadline_ms)}
+    def send(self, request, deadline_ms=2000, blanks="", **options):
+        headers = {"Idempotency-Key": request["key"] + blanks, "Hopwire-Timeout-Ms": str(deadline_ms)}
         path = f"/v1/objects/{request['object']}/{request['message']}"
         event = {"op": "send", **request, "deadline_ms": deadline_ms}
         return self.call(event, "POST", path, request["arguments"], headers, **options)
@@ -135,9 +136,9 @@ class Client:
         query = {"after": after, "limit": limit, "at": at}
         return self.read("history", f"/v1/objects/{object}/history", query=query, object=object, **options)
 
-    def receipt(self, request, **options):
+    def receipt(self, request, blanks="", **options):
         object, key = request["object"], request["key"]
-        path = f"/v1/objects/{object}/requests/{key}"
+        path = f"/v1/objects/{object}/requests/{quote(key + blanks)}"
         return self.read("receipt", path, request["caller"], object=object, key=key, **options)
 
     def now(self, **options):

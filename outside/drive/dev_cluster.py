@@ -2,21 +2,25 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
 from pathlib import Path
 
 from .client import PATIENCE_SECONDS, Unanswered, ask_once
+from .clocks import Clocks
+
+SCRUB_MIB_PER_SECOND = "32"  # Faults wait for whole passes.
 
 
 class Node:
-    def __init__(self, description, token, logs):
+    def __init__(self, description, token, logs, environment):
         self.name, self.url, self.region = description["name"], description["url"], description["region"]
         self.group, self.disk = description["controller"], Path(description["data_dir"])
         self._pid, self._command = description["pid"], description["command"]
         self._token, self._log, self._child = token, logs / f"{self.name}.log", None
-        self._cores = None
+        self._cores, self._environment = None, environment
 
     def alive(self):
         if self._child:
@@ -42,10 +46,11 @@ class Node:
     def resume(self):
         self.signal(signal.SIGCONT)
 
-    def start(self):
+    def start(self, *flags):
         with self._log.open("a") as log:
             confinement = ["taskset", "--cpu-list", self._cores] if self._cores else []
-            self._child = subprocess.Popen(confinement + self._command, stdout=log, stderr=log)
+            command = [*confinement, *self._command, *flags]
+            self._child = subprocess.Popen(command, stdout=log, stderr=log, env=self._environment)
         self._pid = self._child.pid
 
     def confine(self, cores):
@@ -59,6 +64,14 @@ class Node:
 
     def leads(self):
         return ask_once(self.url, "GET", "/v1/node", self._token)[1].get("leader", False)
+
+    def disk_report(self):
+        return ask_once(self.url, "GET", "/v1/node", self._token)[1].get("disk")
+
+    def count(self, event):
+        """Since it started."""
+        metrics = ask_once(self.url, "GET", "/metrics", self._token)[1].get("text", "")
+        return sum(map(int, re.findall(rf'events_total{{event="{event}"}} (\d+)', metrics)))
 
     def drop_messages_to(self, others):
         cuts = {"nodes": [other.name for other in others]}
@@ -86,8 +99,10 @@ class DevCluster:
         self._command += ["--link-delay", link_delay] if link_delay else []
 
     def __enter__(self):
+        self.clocks = Clocks(self.folder.with_name("clocks"))
+        environment = {**os.environ, **self.clocks.environment, "HOPWIRE_SCRUB_MIB_PER_SECOND": SCRUB_MIB_PER_SECOND}
         with self.folder.with_suffix(".log").open("w") as log:
-            self._dev = subprocess.Popen(self._command, stdout=log, stderr=log)
+            self._dev = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
         described, deadline = self.folder / "dev.json", time.monotonic() + PATIENCE_SECONDS
         while not described.exists():
             if self._dev.poll() is not None or time.monotonic() > deadline:
@@ -96,7 +111,7 @@ class DevCluster:
             time.sleep(0.1)
         description = json.loads(described.read_text())
         self.token = description["token"]
-        self.nodes = [Node(node, self.token, self.folder / "logs") for node in description["nodes"]]
+        self.nodes = [Node(node, self.token, self.folder / "logs", environment) for node in description["nodes"]]
         return self
 
     def __exit__(self, *_):
@@ -108,6 +123,13 @@ class DevCluster:
     def group(self, group):
         """The leader first. The directory is the group None."""
         return sorted((node for node in self.nodes if node.group == group), key=lambda node: not node.leads())
+
+    def lanes(self):
+        """The nodes that are committing batches just now."""
+        leaders = [self.group(controller)[0] for controller in self.controllers()]
+        before = [leader.count("batch_committed") for leader in leaders]
+        time.sleep(0.4)
+        return [leader for leader, count in zip(leaders, before) if leader.count("batch_committed") > count]
 
     def controllers(self):
         return sorted({node.group for node in self.nodes} - {None})

@@ -5,17 +5,22 @@ disks at once. Faults are dealt from a shuffled deck, so a long run meets them a
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+from . import rot
 from .client import PATIENCE_SECONDS, Unanswered
 from .disks import Disks
+
+DAY = 86_400
+BETWEEN_FREEZES = 16  # The assumptions ask for 15 s.
 
 
 class Faults:
     def __init__(self, cluster, recorder, random):
         self.cluster, self.recorder, self.random = cluster, recorder, random
         self.disks = Disks(cluster.folder, random)
-        self._notes = []
+        self._notes, self._repairs, self._thawed = [], [], 0
         self.deck = {
             fault.__name__: fault
             for fault in [
@@ -24,8 +29,13 @@ class Faults:
                 self.kill_region, self.kill_majority, self.kill_gateways_and_controller, self.kill_everything,
                 self.pause_directory, self.empty_disks, self.old_disks, self.damaged_disks,
                 self.lose_the_only_other_copy,
+                self.kill_lane, self.pause_lane, self.mute_lane, self.kill_lane_and_controller, self.chase_lane,
+                self.rot_running, self.rot_stopped, self.rot_beside_empty_disk, self.rot_every_copy,
+                self.delete_under_running_node, self.fill_disk, self.step_wall_clocks, self.leap_two_days,
             ]
         }  # fmt: skip
+        self.quick = list(self.deck)
+        self.deck |= {fault.__name__: fault for fault in [self.freeze_leader, self.freeze_directory_replica]}
         self.usual = list(self.deck)
         self.deck["fall_far_behind"] = self.fall_far_behind  # It is slow, so it is dealt only if named.
 
@@ -40,12 +50,16 @@ class Faults:
             time.sleep(self.random.uniform(0.5, 2))
 
     def inflict(self, name):
-        self._notes, began = [], time.monotonic()
+        self._notes, self._repairs, began = [], [], time.monotonic()
+        handed_over = sum(node.count("handed_over") for node in self.cluster.nodes)
         self.deck[name]()
         mended = time.monotonic()
         event = {"op": "fault", "fault": name, "notes": self._notes, "began": began, "mended": mended}
         exits, unready = self.wait_until_ready()
-        self.recorder.write({**event, "exits": exits, "unready": unready})
+        with ThreadPoolExecutor(3) as threads:
+            repairs = [] if unready else list(threads.map(lambda each: self.await_repair(*each), self._repairs))
+        event |= {"exits": exits, "unready": unready, "repairs": repairs, "handed_over": handed_over}
+        self.recorder.write(event)
         print(f"  {name}: {'; '.join(self._notes)}; ready {time.monotonic() - mended:.1f} s later", flush=True)
         if unready:
             raise Unanswered(f"{', '.join(unready)} not ready {PATIENCE_SECONDS} s after {name} was mended")
@@ -60,6 +74,19 @@ class Faults:
                     node.start()
             time.sleep(0.2)
         return exits, [node.name for node in unready]
+
+    def await_repair(self, node, harms):
+        """The second pass began after the damage."""
+        deadline, scrubs = time.monotonic() + PATIENCE_SECONDS, None
+        while True:
+            if report := node.disk_report():
+                scrubs = min(report["scrubs"], report["scrubs"] if scrubs is None else scrubs)
+            scrubbed = bool(report) and report["scrubs"] >= scrubs + 2 and not report["damage"]
+            restored = all(harm.undone() for harm in harms)
+            if (scrubbed and restored) or not node.alive() or time.monotonic() > deadline:
+                found = {"scrubbed": scrubbed, "restored": restored, "disk": report}
+                return {"node": node.name, "harms": len(harms), **found}
+            time.sleep(0.2)
 
     def kill_leader(self):
         with self.killed([self.any_group()[0]]):
@@ -140,6 +167,103 @@ class Faults:
                     self.spoil([forgetful], self.any_disk_fault())
                 time.sleep(3.5)
 
+    def kill_lane(self):
+        with self.killed([self.any_lane()]):
+            self.linger()
+
+    def pause_lane(self):
+        with self.paused([self.any_lane()]):
+            self.linger()
+
+    def mute_lane(self):
+        """Its own group still hears it, so it goes on leading. Other controllers get part of what it sends."""
+        lane = self.any_lane()
+        strangers = [node for node in self.cluster.nodes if node.group not in (None, lane.group)]
+        deaf = self.random.sample(strangers, self.random.randint(len(strangers) // 2, len(strangers)))
+        with self.cut({lane: deaf}, f"{names(deaf)} do not hear {lane.name}"):
+            self.linger()
+
+    def kill_lane_and_controller(self):
+        """Nobody is left who can tell whether the last batch committed."""
+        with self.killed({self.any_lane(), *self.any_controller()}):
+            self.linger()
+
+    def chase_lane(self):
+        """Each node that takes the lane over is paused in turn, as the one before wakes up."""
+        for _ in range(4):
+            with self.paused([self.any_lane()]):
+                time.sleep(self.random.uniform(0.3, 2))
+
+    def rot_running(self):
+        for node in self.sound_group():
+            with self.paused([node]):  # Or the flip could undo a write.
+                time.sleep(0.05)
+                self.flip_bits(node)
+
+    def rot_stopped(self):
+        with self.killed(group := self.sound_group()):
+            for node in group:
+                self.flip_bits(node)
+
+    def rot_beside_empty_disk(self):
+        emptied, *others = self.random.sample(self.sound_group(), 3)
+        with self.killed([emptied, *self.random.choice([[], others])]):
+            self.spoil([emptied], self.disks.empty)
+            with self.paused(others):
+                time.sleep(0.05)
+                for node in others:
+                    self.flip_bits(node)
+
+    def rot_every_copy(self):
+        group = self.sound_group(self.any_controller())
+        with self.random.choice([self.paused, self.killed])(group):
+            time.sleep(0.05)
+            for node, flip in zip(group, rot.in_one_entry(group, self.random)):
+                self.note_flips(node, [flip])
+
+    def delete_under_running_node(self):
+        node = self.random.choice(self.sound_group())
+        with self.paused([node]):
+            time.sleep(0.05)
+            deletion = rot.delete_a_file(node, self.random)
+        self._notes.append(f"{node.name}: deleted {deletion.path.name}")
+        self._repairs.append((node, [deletion]))
+
+    def fill_disk(self):
+        """A reserve that no disk could keep stands in for a full one."""
+        node = self.any_controller()[self.random.choice([0, 1])]
+        self._notes.append(f"{node.name} is short of space")
+        node.kill()
+        node.start("--disk-reserve", "1000TiB")
+        time.sleep(4)
+        node.kill()
+        node.start()
+
+    def step_wall_clocks(self):
+        steps = {node: self.random.uniform(-40, 40) * DAY for node in self.random.sample(self.cluster.nodes, 5)}
+        self._notes.append(f"stepped the wall clocks of {names(steps)}")
+        for sign in (1, -1):
+            for node, seconds in steps.items():
+                self.cluster.clocks.step_wall(node, sign * seconds)
+            self.linger()
+
+    def leap_two_days(self):
+        """Further than keys are remembered. The cluster follows at once if it restarts, and otherwise in 21 s."""
+        self._notes.append("every wall clock leapt")
+        for node in self.cluster.nodes:
+            self.cluster.clocks.step_wall(node, 2 * DAY)
+        if self.random.random() < 0.3:
+            self.kill_everything()
+
+    def freeze_leader(self):
+        self.freeze(self.random.choice([self.any_lane(), self.any_controller()[0]]))
+
+    def freeze_directory_replica(self):
+        """The other two must agree on the time, and must not restart for a while."""
+        time.sleep(3)
+        self.freeze(self.random.choice(self.cluster.group(None)))
+        time.sleep(BETWEEN_FREEZES)
+
     def fall_far_behind(self):
         """Under a crowd of 8,000 on three controllers, their leaders' logs no longer reach back to these."""
         controllers = self.random.sample(self.cluster.controllers(), 3)
@@ -153,6 +277,30 @@ class Faults:
         with self.killed(victims):
             self.spoil(victims, harm)
             time.sleep(self.random.choice([0, 1.5]))
+
+    def freeze(self, node):
+        time.sleep(max(0, self._thawed + BETWEEN_FREEZES - time.monotonic()))
+        self._notes.append(f"froze {node.name} and its clock")
+        with self.cluster.clocks.frozen(node):
+            self.linger(self.random.uniform(1, 6))
+        self._thawed = time.monotonic()
+
+    def flip_bits(self, node):
+        self.note_flips(node, rot.in_many_files(node, self.random))
+
+    def note_flips(self, node, flips):
+        places = ", ".join(f"{flip.path.name[:12]} at {flip.place}" for flip in flips)
+        self._notes.append(f"{node.name}: flipped {places}")
+        self._repairs.append((node, flips))
+
+    def sound_group(self, group=None):
+        """What an earlier fault did to one of its stopped disks has been found and repaired."""
+        group, deadline = group or self.any_group(), time.monotonic() + PATIENCE_SECONDS
+        while not all((report := node.disk_report()) and report["scrubs"] and not report["damage"] for node in group):
+            if time.monotonic() > deadline:
+                raise Unanswered(f"{names(group)} did not finish a scrub and its repairs")
+            time.sleep(0.2)
+        return group
 
     def spoil(self, nodes, harm):
         self._notes += [f"{node.name}: {harm(node)}" for node in nodes]
@@ -203,6 +351,9 @@ class Faults:
 
     def any_controller(self):
         return self.cluster.group(self.random.choice(self.cluster.controllers()))
+
+    def any_lane(self):
+        return self.random.choice(self.cluster.lanes() or self.any_controller()[:1])
 
     def any_region(self):
         region = self.random.randrange(3)

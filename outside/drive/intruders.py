@@ -34,7 +34,7 @@ class Intruder:
 
 
 class Revoker:
-    """Issues a token, shows it to some nodes so that they know it, and revokes it."""
+    """Issues a token, shows it to some nodes so that they know it, revokes it, and gives a command with it at once."""
 
     def __init__(self, stage, client, revoked):
         self.client, self.revoked = client, revoked
@@ -47,11 +47,13 @@ class Revoker:
         name, path = self._issued["name"], f"/v1/tokens/{self._issued['id']}"
         if self.client.call({"op": "revoke", "caller": "operator", "name": name}, "DELETE", path)["status"] == 200:
             self.revoked.append((time.monotonic(), name))
+            command = {"op": "late_command", "caller": name, "misuse": "revoked"}
+            self.client.call(command, "PUT", f"/v1/quotas/{name}", {}, timeout=1.0)
             self._issued = None
         time.sleep(0.1)
 
     def issue(self):
-        application = {"role": "auditor", "names": [next(self._names)]}
+        application = {"role": self.client.random.choice(["auditor", "operator"]), "names": [next(self._names)]}
         event = self.client.call({"caller": "operator"}, "POST", "/v1/tokens", application)
         if event["status"] == 200:
             (self._issued,) = event["body"]["tokens"]

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from .client import Client, Nodes
+from .contenders import Contender, Glutton, Toucher, Weigher
 from .intruders import Intruder, Leaver, Revoker
 from .readers import Follower, Reader
 from .record import Recorder
@@ -14,6 +15,7 @@ from .versions import Deployer
 
 SENDERS_PER_PROCESS = 12
 SPECIALISTS = ["shift"] * 4 + ["survey"] * 2 + ["tangle"]
+CONTENDERS = ["turn", "turn", "queue", "queue", "use_pots", "tell_time", "sweep", "write_to_dials"]
 READERS_PER_PROCESS = 3
 PROCESSES = multiprocessing.get_context("spawn")
 
@@ -51,6 +53,10 @@ def members(name, stage, client):
     senders = [Sender(f"{name}s{n}", stage, client(f"s{n}"), cuts, answered) for n in range(SENDERS_PER_PROCESS)]
     for n, trade in enumerate(SPECIALISTS):
         senders.append(Specialist(trade, f"{name}t{n}", stage, client(f"t{n}"), cuts, []))
+    for n, trade in enumerate(CONTENDERS):
+        senders.append(Contender(trade, f"{name}c{n}", stage, client(f"c{n}"), cuts, []))
+    senders.append(Toucher(f"{name}k", stage, client("k"), cuts, []))
+    senders.append(Weigher(f"{name}w", stage, client("w"), cuts, []))
     return senders + [Reader(stage, client(f"r{n}"), cuts) for n in range(READERS_PER_PROCESS)]
 
 
@@ -59,7 +65,8 @@ def watchers(_name, stage, client):
     return [
         Follower(client("follower"), stage.first_cut),
         Intruder(stage, client("intruder")),
-        Deployer(client("deployer")),
+        Glutton(stage, client("glutton")),
+        Deployer(client("deployer"), done=1),
         Revoker(stage, client("revoker"), revoked),
         Leaver(client("leaver"), revoked),
     ]

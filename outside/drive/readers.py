@@ -17,6 +17,7 @@ class Reader:
 
     def any_object(self):
         hot = [*self.stage.pots, *self.stage.tills, *self.stage.dials, self.stage.slip(self.random)]
+        hot += [*self.stage.knobs, *self.stage.lines]
         return self.random.choice(hot if self.random.random() < 0.7 else list(self.stage.purses))
 
     def any_cut(self):

@@ -38,7 +38,8 @@ def drive_own_cluster(options, recorder):
     shape = options.controllers, options.link_delay, options.placement
     with DevCluster(options.hopwire, options.record / "cluster", *shape) as cluster:
         faults = Faults(cluster, recorder, Random(options.seed))
-        names = options.faults.split(",") if options.faults else faults.usual
+        usual = faults.usual if options.seconds >= 60 else faults.quick
+        names = options.faults.split(",") if options.faults else usual
         if unknown := set(names) - set(faults.deck):
             raise SystemExit(f"no such fault: {', '.join(unknown)}. Choose from {', '.join(faults.deck)}")
 

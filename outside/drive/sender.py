@@ -63,7 +63,7 @@ class Sender:
         if "child" in arguments:
             self.client.get(arguments["child"])
         elif manner < 0.2:
-            self.client.get(self.random.choice(arguments.get("cells", [sent["object"]])))
+            self.client.get(self.random.choice(arguments.get("cells") or [sent["object"]]))
         elif manner < 0.3:
             self.client.get(sent["object"], caller=sent["caller"])
         elif manner < 0.35:

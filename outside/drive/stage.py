@@ -12,11 +12,14 @@ FIRMS = 4
 PURSES_PER_FIRM = 12
 HOT_OBJECTS = 3
 SLIPS_PER_SECOND = 6
+GRAINS = 300  # A list of 256 is fetched together even if the program does not ask.
+GLUTTONS_FUEL = 100_000
 
 
 @dataclass
 class Stage:
     """Purses are cold. Pots are tallies that stay near both bounds, and tills far from them. Dials are rewritten.
+    So are knobs, which have three states, and grains, which are knobs that are read by the hundred.
 
     Every name holds the run's, so that one cluster can be checked many times.
     """
@@ -29,11 +32,19 @@ class Stage:
     pots: list = field(default_factory=list)
     tills: list = field(default_factory=list)
     dials: list = field(default_factory=list)
+    knobs: list = field(default_factory=list)
+    grains: list = field(default_factory=list)
+    lines: dict = field(default_factory=dict)  # What comes before and after the number in its links' names.
     first_cut: str = ""
     began: float = 0.0
 
-    def id(self, name):
-        return f"cell:{self.run}-{name}"
+    def id(self, name, kind="cell"):
+        return f"{kind}:{self.run}-{name}"
+
+    @property
+    def glutton(self):
+        """A firm with a small quota."""
+        return f"{self.run}-glutton"
 
     def slip(self, random):
         """A short-lived object. All clients draw from the same few ids, so they race for them."""
@@ -57,16 +68,20 @@ def prepare(stage, client):
     wait_until_nodes_know_the_cast(stage, client)
     stage.first_cut = insist(client.now)["body"]["history_id"]
     money = open_objects(stage, client)
+    open_contended_objects(stage, client)
     shape = operate(client, "GET", "/v1/cluster")
     stage.began = time.monotonic()
     cast = {"prefix": stage.id(""), "firms": stage.firms, "money": money, "first_cut": stage.first_cut}
+    cast |= {"run": stage.run, "glutton": stage.glutton}
     client.recorder.write({"op": "stage", **cast, **{name: shape[name] for name in ("controllers", "placement")}})
 
 
 def issue_tokens(stage, client):
     stage.firms = [f"{stage.run}-firm{number}" for number in range(FIRMS)]
-    for issued in operate(client, "POST", "/v1/tokens", {"role": "member", "names": stage.firms})["tokens"]:
+    members = {"role": "member", "names": [*stage.firms, stage.glutton]}
+    for issued in operate(client, "POST", "/v1/tokens", members)["tokens"]:
         stage.tokens[issued["name"]] = issued["token"]
+    operate(client, "PUT", f"/v1/quotas/{stage.glutton}", {"fuel_per_second": GLUTTONS_FUEL})
     auditors = operate(client, "POST", "/v1/tokens", {"role": "auditor", "names": ["auditor"]})
     stage.tokens["auditor"] = auditors["tokens"][0]["token"]
     stage.tokens["forger"] = "hopwire_" + secrets.token_hex(24)
@@ -91,19 +106,34 @@ def open_objects(stage, client):
     openings = [(purse, firm, 10**9, 30) for purse, firm in stage.purses.items()]
     openings += [(hot, "house", 16, 8) for hot in stage.pots + stage.dials]
     openings += [(till, "house", 10**9, 10**6) for till in stage.tills]
+    openings += [(stage.id("trough"), stage.glutton, 0, 0)]
     for object, firm, cap, balance in openings:
         opening = request("operator", object, "open", "open", firm=firm, cap=cap, balance=balance)
         insist(lambda: client.send(opening))
     return sum(balance for *_, balance in openings)
 
 
-def on_different_controllers(stage, client, name):
+def open_contended_objects(stage, client):
+    """One line keeps its links with it. The other's are on every controller."""
+    stage.knobs = on_different_controllers(stage, client, "knob", "knob")
+    stage.grains = [stage.id(f"g{number}", "knob") for number in range(GRAINS)]
+    stage.lines = {
+        stage.id("near@queue", "line"): {"prefix": f"{stage.run}-near-", "suffix": "@queue"},
+        stage.id("far", "line"): {"prefix": f"{stage.run}-far-", "suffix": ""},
+    }
+    openings = [request("operator", line, "open", "open") for line in stage.lines]
+    openings.append(request("operator", stage.pots[0], "sow", "sow", knobs=stage.knobs + stage.grains))
+    for opening in openings:
+        insist(lambda: client.send(opening, deadline_ms=10_000, timeout=12))
+
+
+def on_different_controllers(stage, client, name, kind="cell"):
     """The first is where a crowd is thickest."""
     by_controller = {}
     for number in range(40):
-        object = stage.id(f"{name}-{number}" if number else f"{name}@{LARGEST_FIRM}")
+        object = stage.id(f"{name}-{number}" if number else f"{name}@{LARGEST_FIRM}", kind)
         by_controller.setdefault(operate(client, "GET", f"/v1/objects/{object}/owner")["controller"], object)
         if len(by_controller) == HOT_OBJECTS:
             break
     chosen = list(by_controller.values())
-    return chosen + [stage.id(f"{name}-spare-{number}") for number in range(HOT_OBJECTS - len(chosen))]
+    return chosen + [stage.id(f"{name}-spare-{number}", kind) for number in range(HOT_OBJECTS - len(chosen))]

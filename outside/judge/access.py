@@ -25,7 +25,7 @@ def firms_apart(evidence):
     for send in evidence.all("send"):
         if send["caller"] in evidence.stage["firms"] and send["status"] > 0:
             body = send["body"]
-            told = body.get("route") or (body.get("code") == "contended" and "cell:" in json.dumps(body))
+            told = body.get("route") or (body.get("code") == "contended" and evidence.stage["run"] in json.dumps(body))
             yield not told, "a firm was told a route, or a contended object", send
             if send["message"] == "move" and send["status"] == 200:
                 yield body["result"] == send["caller"], "the program was told another caller", send
@@ -42,3 +42,9 @@ def revocation(evidence):
     for call in evidence.all("leaver"):
         if call["status"] > 0 and call["began"] > revoked[call["caller"]] + REVOCATION_SECONDS:
             yield call["status"] in (401, 503), "a revoked token still works", call, revoked[call["caller"]]
+
+
+def late_commands(evidence):
+    for call in evidence.all("late_command"):
+        if call["status"] > 0:
+            yield call["status"] != 200, "a command was carried out for a revoked token", call

@@ -3,7 +3,7 @@
 import gc
 import pickle
 
-from . import access, letters, reads, service, transactions
+from . import access, contention, deployments, letters, model, reads, service, transactions
 from .evidence import Evidence
 from .promises import PROMISES, judge
 
@@ -129,6 +129,49 @@ def one_of_two_hot_objects_keeps_its_value(record):
     record.appends[request.history_id][dial]["fields"]["value"] = earlier["fields"]["value"]
 
 
+@breaks(contention.small_objects)
+def two_rewrites_of_a_small_object_see_one_state(record):
+    touches = (each for each in record.transactions if each.object.startswith("knob:") and "result" in each.answer)
+    request = last(touches)
+    rewrite_answers(request, result=(request.answer["result"] - 1) % 3)
+
+
+@breaks(contention.linked_queues)
+def a_counter_gives_one_name_twice(record):
+    request = acknowledged(record, "push")
+    rewrite_answers(request, result=request.answer["result"] - 1)
+
+
+@breaks(contention.linked_queues)
+def a_link_is_taken_and_stays(record):
+    erase(record, [entry for entry in entries_of(record, acknowledged(record, "take")) if not entry["fields"]])
+
+
+@breaks(contention.tallies_at_bounds)
+def a_tally_passes_its_bound(record):
+    request = last(record.transactions, lambda each: contention.is_squeeze(each) and "code" in each.answer)
+    rewrite_answers(request, outcome="committed", result=request.caller)
+
+
+@breaks(contention.many_objects)
+def one_of_many_objects_is_stale(record):
+    request = acknowledged(record, "sweep")
+    fields = record.histories[request.arguments["knobs"][-1]].entry_before(request.history_id)["fields"]
+    fields["value"] = (fields["value"] + 1) % 3
+
+
+@breaks(contention.time_is_the_identifiers)
+def now_is_a_millisecond_early(record):
+    request = last(record.transactions, lambda each: contention.tells_time(each) and "result" in each.answer)
+    time, *seen = request.answer["result"]
+    rewrite_answers(request, result=[time - 1, *seen])
+
+
+@breaks(contention.time_is_the_identifiers)
+def a_timer_is_due_by_another_time(record):
+    last(record.deliveries.values(), lambda letter: letter.post.arguments["delay"]).post.arguments["delay"] += 1
+
+
 @breaks(transactions.real_time_order)
 def an_early_transaction_was_sent_late(record):
     for send in record.transactions[0].sends:
@@ -204,6 +247,18 @@ def a_request_is_applied_twice(record):
 @breaks(transactions.exactly_once)
 def a_reused_key_is_accepted(record):
     misused(record, "reused_key", "send", 409)["status"] = 200
+
+
+@breaks(transactions.receipts_are_of_other_sends)
+def an_only_send_is_called_a_resend(record):
+    only = last(record.transactions, lambda each: each.acknowledgments and len(each.sends) == 1)
+    only.sends[0]["body"]["from_receipt"] = True
+
+
+@breaks(transactions.receipts_are_of_other_sends)
+def a_resend_is_called_the_first(record):
+    request = acknowledged(record, "move")
+    add_send(record, request, 200, **{**request.answer, "from_receipt": False})
 
 
 @breaks(transactions.true_refusals)
@@ -287,6 +342,71 @@ def an_older_version_delivers_a_letter(record):
     item["program"] = record.proper("deploy")[0]["body"]["hash"]
 
 
+def weighed(record):
+    return acknowledged(record, "weigh")
+
+
+def add_send(record, request, status, **body):
+    """A resend after everything else, since not every run has the one that a lie needs."""
+    moment = record.events[-1]["ended"] + 1
+    send = {**request.sends[0], "began": moment, "ended": moment, "status": status, "body": body}
+    record.events.append(send)
+    return send
+
+
+def add_deployment(record, version, moment):
+    deployment = {"op": "deploy", "version": version, "began": moment, "ended": moment}
+    record.events.append({**deployment, "status": 200, "body": {"hash": "another"}})
+
+
+@breaks(deployments.arguments_keep_their_names)
+def arguments_are_given_by_position(record):
+    version, north, south = weighed(record).answer["result"]
+    rewrite_answers(weighed(record), result=[version, south, north])
+
+
+@breaks(deployments.arguments_keep_their_names)
+def a_version_runs_a_request_that_lacks_its_parameter(record):
+    weighings = (each for each in record.transactions if each.message == "weigh" and "result" in each.answer)
+    request = last(weighings, lambda each: model.edition(each.answer["result"][0]) == "plain")
+    rewrite_answers(request, result=[model.EDITIONS.index("invalid_arguments"), *request.answer["result"][1:]])
+
+
+@breaks(deployments.resends_outlive_versions)
+def a_resend_is_rejected_by_a_new_version(record):
+    add_send(record, weighed(record), 404, outcome="rejected", code="unknown_message")
+
+
+@breaks(deployments.resends_outlive_versions)
+def a_resend_is_called_a_reused_key(record):
+    add_send(record, weighed(record), 409, outcome="rejected", code="key_reused")
+
+
+@breaks(deployments.rejections_are_true)
+def a_request_is_rejected_by_no_version(record):
+    send = add_send(record, weighed(record), 403, outcome="rejected", code="forbidden")
+    send.update(began=0, ended=0)
+
+
+@breaks(deployments.rejections_are_true)
+def a_rejected_request_was_run_by_an_earlier_version(record):
+    send = add_send(record, weighed(record), 403, outcome="rejected", code="forbidden")
+    newest = max(deploy["version"] for deploy in record.all("deploy"))
+    version = last(range(newest + 1, newest + 6), lambda version: model.edition(version) == "forbidden")
+    add_deployment(record, version, send["began"] - 9)
+
+
+@breaks(deployments.old_versions_stop)
+def a_version_runs_nine_seconds_after_it_was_replaced(record):
+    request = weighed(record)
+    add_deployment(record, request.answer["result"][0] + 1, min(send["began"] for send in request.sends) - 9)
+
+
+@breaks(access.late_commands)
+def a_revoked_token_sets_a_quota(record):
+    last(record.all("late_command"))["status"] = 200
+
+
 @breaks(access.firms_apart)
 def a_rival_reads_an_object(record):
     misused(record, "rival", "get", 404).update(status=200, body={"fields": {}})
@@ -357,6 +477,28 @@ def a_lone_request_is_called_overload(record):
     record.run.update(own_cluster=True, crowd=None, starve=False)
     abort_last_send(record, "overloaded", "1", controller=0)
     last(record.all("send")).update(node="an idle one", deadline_ms=0)
+
+
+@breaks(service.limits_are_true)
+def another_firm_pays_for_the_glutton(record):
+    weighed(record).sends[0].update(status=429, body={"outcome": "aborted", "limit": "fuel_quota"})
+
+
+@breaks(service.limits_are_true)
+def a_disk_with_room_is_called_full(record):
+    record.run.update(own_cluster=True)
+    weighed(record).sends[0].update(began=0, ended=0, status=429, body={"outcome": "aborted", "limit": "disk_space"})
+
+
+@breaks(service.limits_are_true)
+def a_quota_holds_back_a_resend(record):
+    request = last(record.transactions, lambda each: each.caller == record.stage["glutton"] and each.acknowledgments)
+    add_send(record, request, 429, outcome="aborted", code="overloaded", limit="fuel_quota")
+
+
+@breaks(service.good_requests_are_not_rejected)
+def a_message_that_no_version_changes_is_unknown(record):
+    add_send(record, acknowledged(record, "move"), 404, outcome="rejected", code="unknown_message")
 
 
 @breaks(service.good_requests_are_not_rejected)
@@ -438,6 +580,16 @@ def the_feed_alone_has_a_transaction_that_nobody_sent(record):
 @breaks(service.crowd_balances)
 def the_benchmark_finds_something_wrong(record):
     record.events.append({"op": "crowd", "exit": 1, "figures": {"wrong": 1}})
+
+
+@breaks(service.damage_is_repaired)
+def damage_stays_outstanding(record):
+    last(record.all("fault"))["repairs"].append({"scrubbed": False, "restored": True})
+
+
+@breaks(service.damage_is_repaired)
+def a_scrub_misses_a_flipped_bit(record):
+    last(record.all("fault"))["repairs"].append({"scrubbed": True, "restored": False})
 
 
 @breaks(service.recovery)

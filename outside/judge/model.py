@@ -2,9 +2,11 @@
 
 import json
 from dataclasses import dataclass, field
+from functools import reduce
 from itertools import chain, repeat
 
 MODULUS = 1_000_000_007
+EDITIONS = ("plain", "swapped", "invalid_arguments", "unknown_message", "forbidden")
 
 
 @dataclass
@@ -33,12 +35,21 @@ def mix(value, other):
     return (value * 31 + other + 1) % MODULUS
 
 
+def edition(version):
+    """How the version declares `weigh`, or the code with which it rejects a member's."""
+    return EDITIONS[version % len(EDITIONS)]
+
+
+def milliseconds(history_id):
+    return int(history_id[:16], 16) // 1_000_000
+
+
 def run(request, history_id, histories):
     """Runs the request against the state just before `history_id`."""
     transaction = Transaction(request.object, request, history_id, histories)
     try:
         if request.message != "open":
-            firm = transaction.get(request.object)["firm"]
+            firm = transaction.get(request.object).get("firm")
             if request.caller not in ("operator", firm):
                 raise Refusal("not_found", None)
         result = getattr(transaction, request.message)(**request.arguments)
@@ -71,8 +82,11 @@ class Transaction:
         self.reported = request.answer.get("result")  # For letters' ids and versions, which are the host's choice.
         self.history_id, self.histories, self.writes = history_id, histories, {}
 
-    def open(self, firm, cap, balance):
-        self.create(self.this, firm, cap, balance)
+    def open(self, **cell):
+        if cell:
+            self.create(self.this, **cell)
+        else:
+            self.make(self.this, pushed=0, touches=0, head=None, tail=None)
 
     def move(self, cells, amounts):
         for cell, amount in zip(cells, amounts):
@@ -117,8 +131,9 @@ class Transaction:
     def post(self, to, salts, delay):
         self.write_or_refuse(salts[0])
         letters = [letter for _, letter in zip(salts, chain(self.reported or [], repeat("letter:missing")))]
+        member = "" if self.caller == "operator" else self.caller
         for letter, salt in zip(letters, salts):
-            fields = {"member": self.caller, "sender": self.this, "target": to, "refused": "", "salt": salt}
+            fields = {"member": member, "sender": self.this, "target": to, "refused": "", "salt": salt}
             self.writes[letter] = fields
             if delay:
                 self.change(self.this, timer=letter)
@@ -138,15 +153,92 @@ class Transaction:
         if value % 11 == 0:
             raise Refusal("unlucky", str(value))
 
+    def turn(self, knobs, salt):
+        seen, carried = [], salt
+        for knob in knobs:
+            seen.append(self.turn_knob(knob, carried))
+            carried = mix(carried, seen[-1])
+        return self.keep(seen)
+
+    def turn_knob(self, knob, by):
+        before = self.get(knob)["value"]
+        if by % 3:
+            self.change(knob, value=(before + by) % 3)
+        return before
+
+    def sweep(self, knobs, together, stride):
+        carried = 0
+        for index, knob in enumerate(knobs):
+            carried = mix(carried, self.turn_knob(knob, carried if stride and index % stride == 0 else 0))
+        return carried
+
+    def resweep(self, knobs, at):
+        states = (self.histories[knob].fields_at(at) for knob in knobs)
+        return reduce(mix, (fields["value"] if fields else -1 for fields in states), 0)
+
+    def sow(self, knobs):
+        for knob in knobs:
+            self.make(knob, value=0)
+
+    def push(self, line, prefix, suffix, salt):
+        queue = self.get(line)
+        newest = f"link:{prefix}{queue['pushed']}{suffix}"
+        self.make(newest, salt=salt, payee=self.this, next=None)
+        if queue["tail"]:
+            self.change(queue["tail"], next=newest)
+        self.change(line, head=queue["head"] or newest, tail=newest, pushed=queue["pushed"] + 1)
+        return queue["pushed"]
+
+    def take(self, line, most):
+        salts = []
+        if not self.get(line)["head"]:
+            raise Refusal("empty", None)
+        while len(salts) < most and (oldest := self.get(line)["head"]):
+            link = self.get(oldest)
+            self.keep([link["salt"]], link["payee"])
+            salts.append(link["salt"])
+            self.change(line, head=link["next"], tail=link["next"] and self.get(line)["tail"])
+            self.writes[oldest] = None
+        return salts
+
+    def walk(self, line, most):
+        salts, link = [], self.get(line)["head"]
+        while len(salts) < most and link:
+            salts.append(self.get(link)["salt"])
+            link = self.get(link)["next"]
+        return salts
+
+    def stamp(self, cells, prefix):
+        seen = self.peek(cells)
+        if prefix:
+            self.make(f"link:{prefix}{seen[0]}", salt=seen[0], payee=self.this, next=None)
+        for cell in cells:
+            self.keep(seen, cell)
+        if seen[0] % 11 == 0:
+            raise Refusal("unlucky", str(seen[0]))
+        return self.keep(seen)
+
+    def peek(self, cells):
+        return [milliseconds(self.history_id), *self.look(cells)]
+
+    def weigh(self, north, south, cells):
+        version = self.reported[0] if self.reported else 0
+        seen = [south, north] if edition(version) == "swapped" else [north, south]
+        for cell in cells:
+            self.keep(seen, cell)
+        return [version, *self.keep(seen)]
+
     def touch(self):
+        if self.this.startswith("knob:"):
+            return self.turn_knob(self.this, 1)
+        if self.this.startswith("line:"):
+            return self.change(self.this, touches=self.get(self.this)["touches"] + 1)
         self.write(self.this, self.get(self.this)["value"])
         return self.caller
 
-    def keep(self, seen):
-        value = self.get(self.this)["value"]
-        for other in seen:
-            value = mix(value, other)
-        self.write(self.this, value)
+    def keep(self, seen, cell=None):
+        cell = cell or self.this
+        self.write(cell, reduce(mix, seen, self.get(cell)["value"]))
         return seen
 
     def find(self, cell):
@@ -161,9 +253,12 @@ class Transaction:
         return fields
 
     def create(self, cell, firm, cap, balance):
-        if entry := self.histories[cell].entry_before(self.history_id):
+        self.make(cell, firm=firm, cap=cap, value=0, writes=0, balance=balance, timer=None)
+
+    def make(self, object, **fields):
+        if entry := self.histories[object].entry_before(self.history_id):
             raise Refusal("already_exists" if entry["fields"] else "destroyed", None)
-        self.writes[cell] = {"firm": firm, "cap": cap, "value": 0, "writes": 0, "balance": balance, "timer": None}
+        self.writes[object] = fields
 
     def change(self, cell, **fields):
         self.writes[cell] = {**self.get(cell), **fields}

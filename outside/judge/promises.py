@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Callable
 
-from . import access, letters, reads, service, transactions
+from . import access, contention, deployments, letters, reads, service, transactions
 
 
 @dataclass(frozen=True)
@@ -54,6 +54,31 @@ PROMISES = [
         transactions.tangles,
     ),
     Promise(
+        "No update to a small object is lost", "promise 3, contention.md",
+        "Objects of three states, on different controllers, are rewritten alone and together as the model does",
+        contention.small_objects,
+    ),
+    Promise(
+        "A linked queue stays whole", "promise 3, contention.md",
+        "A counter names each link. Takers follow links, destroy them and rewrite whom they name, as the model does",
+        contention.linked_queues,
+    ),
+    Promise(
+        "A tally keeps its bounds", "promises 3 and 7",
+        "Adds to three tallies of 0 to 16 fit, or are refused, exactly where the model says",
+        contention.tallies_at_bounds,
+    ),
+    Promise(
+        "Many objects are read as one", "promises 3 and 5, guest-abi.md",
+        "300 are read together, with and without the hint, now and at a cut, while others rewrite them",
+        contention.many_objects,
+    ),
+    Promise(
+        "`now()` is the identifier's time", "promise 3",
+        "In commits, refusals, reads, names of new objects and timers, on hot objects too. It never runs backwards",
+        contention.time_is_the_identifiers,
+    ),
+    Promise(
         "In real-time order", "promise 3",
         "Each identifier is above all that any client had been given before the request was sent",
         transactions.real_time_order,
@@ -84,6 +109,16 @@ PROMISES = [
         transactions.exactly_once,
     ),
     Promise(
+        "`from_receipt` is true", "openapi.json",
+        "It is said only if another send could have settled the request, and always once one has been answered",
+        transactions.receipts_are_of_other_sends,
+    ),
+    Promise(
+        "A resend outlives its version", "promise 6",
+        "It gets the first answer once its message is changed, removed or closed, and with blanks after its key",
+        deployments.resends_outlive_versions,
+    ),
+    Promise(
         "Refusals are true", "promise 7",
         "The model, run at the identifier of each refusal or trap, refuses for the same reason. Nothing is written",
         transactions.true_refusals,
@@ -110,6 +145,16 @@ PROMISES = [
         letters.one_version,
     ),
     Promise(
+        "Arguments keep their names", "promise 9",
+        "Versions swap two parameters. Each request means what the version that ran it should make of it",
+        deployments.arguments_keep_their_names,
+    ),
+    Promise(
+        "An old version stops within 8 s", "promise 9",
+        "No request is run by a version that was replaced 8 s before it was sent",
+        deployments.old_versions_stop,
+    ),
+    Promise(
         "Firms are kept apart", "promise 10, threat model",
         "Rivals get what an unused id gets. Wrong roles and forged tokens are turned away. `caller()` is true",
         access.firms_apart,
@@ -118,6 +163,16 @@ PROMISES = [
         "A revoked token stops within 10 s", "promise 10",
         "Tokens are revoked throughout, and tried on every node, cut off or restored, from 10 s later",
         access.revocation,
+    ),
+    Promise(
+        "A revoked token gives no command", "threat model",
+        "One is tried as soon as each revocation is answered",
+        access.late_commands,
+    ),
+    Promise(
+        "A rejection by a new version is true", "table of outcomes",
+        "A version in force cannot take the request, and no earlier send settles except under a later one",
+        deployments.rejections_are_true,
     ),
     Promise(
         "Aborted and rejected change nothing", "table of outcomes",
@@ -139,6 +194,11 @@ PROMISES = [
         "`overloaded` means too much work", "errors.md",
         "Without the benchmark, a caller's only request at a node is not told `overloaded` when its deadline passes",
         service.overload_is_true,
+    ),
+    Promise(
+        "A limit stops only whom it should", "what faults cost, operating.md",
+        "Only a small quota gives `fuel_quota`, and only a full disk `disk_space`. Neither stops a resend",
+        service.limits_are_true,
     ),
     Promise(
         "Only bad requests are rejected", "table of outcomes",
@@ -165,6 +225,12 @@ PROMISES = [
         "The benchmark's books balance", "benchmark.md",
         "Its own check of the traffic that it sent beside these clients, through the same faults, finds nothing wrong",
         service.crowd_balances,
+    ),
+    Promise(
+        "Damage is repaired", "damage",
+        "Bits flip on all replicas of a group, running or stopped, or a file is deleted under one. "
+        "Each ends a scrub with nothing outstanding, and has its files and its history's old bits again",
+        service.damage_is_repaired,
     ),
     Promise(
         "Nodes catch up, and holds drain", "README, operating.md",

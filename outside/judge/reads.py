@@ -87,7 +87,8 @@ def feed(evidence):
     if evidence.others("transactions"):
         for earlier, later in pairwise(chain.from_iterable(map(identifiers, evidence.feed_pages))):
             yield earlier < later, "a repeat, or out of order, among all programs' transactions", earlier, later
-    prefix, letters = evidence.stage["prefix"], {letter.id for letter in evidence.letters}
+    prefix = tuple(f"{kind}:{evidence.stage['run']}-" for kind in ("cell", "knob", "line"))
+    letters = {letter.id for letter in evidence.letters}
     ours = {it["history_id"]: it for it in evidence.feed if it["object"].startswith(prefix) or it["object"] in letters}
     for history_id, letter in evidence.deliveries.items():
         item = ours.pop(history_id, None)

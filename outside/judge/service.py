@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 
+from .deployments import is_misfit
+
 OUTCOMES = {200: "committed", 422: "refused", 429: "aborted", 503: "aborted", 504: "unknown"}
 OUTCOMES |= dict.fromkeys([400, 401, 403, 404, 409, 413], "rejected")
 ABORT_CODES = ("contended", "unreachable", "overloaded", "not_ready")
@@ -45,10 +47,34 @@ def overload_is_true(evidence):
     for own in sends.values():
         for send in own:
             late = send["ended"] - send["began"] >= send["deadline_ms"] / 1000
-            if late and send["body"].get("outcome") == "aborted":
+            # An answer with a `limit` does not blame load, and `limits_are_true` judges it.
+            if late and send["body"].get("outcome") == "aborted" and "limit" not in send["body"]:
                 alone = sum(other["began"] < send["ended"] and send["began"] < other["ended"] for other in own) == 1
                 if alone:
                     yield send["body"].get("code") != "overloaded", "a deadline that passed is called overload", send
+
+
+def limits_are_true(evidence):
+    """A disk is short of space only in one fault, and only one firm has a quota within reach."""
+    full = [(fault["began"], fault["ended"] + 10) for fault in evidence.all("fault") if fault["fault"] == "fill_disk"]
+    for request in evidence.requests.values():
+        for send in request.sends:
+            if not (limit := send["body"].get("limit")):
+                continue
+            if limit == "disk_space":
+                true = not evidence.run["own_cluster"] or any(a < send["ended"] and send["began"] < b for a, b in full)
+            else:
+                true = (send["caller"], limit) == (evidence.stage["glutton"], "fuel_quota")
+            yield true, "it names a limit that was not reached", send
+            resent = request.acknowledgments and request.acknowledgments[0]["ended"] < send["began"]
+            yield not resent, "a resend was held back by a limit", send, request
+
+
+def damage_is_repaired(evidence):
+    for fault in evidence.all("fault"):
+        for repair in fault["repairs"]:
+            yield repair["scrubbed"], "damage is outstanding, or the disk is not scrubbed", repair, fault["notes"]
+            yield repair["restored"], "a bit of history is still flipped, or a file missing", repair, fault["notes"]
 
 
 def crowd_balances(evidence):
@@ -63,7 +89,7 @@ def good_requests_are_not_rejected(evidence):
         if call["status"] > 0 and "misuse" not in call:
             code = call["body"].get("code")
             absent = code == "not_found" and call["op"] in ("get", "receipt")
-            excused = absent or (code == "future_identifier" and call.get("made_up", False))
+            excused = absent or (code == "future_identifier" and call.get("made_up", False)) or is_misfit(call)
             yield call["status"] in OUTCOMES and (OUTCOMES[call["status"]] != "rejected" or excused), "rejected", call
 
 

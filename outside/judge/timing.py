@@ -3,6 +3,8 @@
 from collections import Counter, defaultdict
 from itertools import pairwise
 
+from .model import milliseconds
+
 
 def observations(evidence):
     sends = [send for send in evidence.all("send") if "misuse" not in send and not send.get("final")]
@@ -23,6 +25,14 @@ def observations(evidence):
     revoked = {event["name"]: event["ended"] for event in evidence.proper("revoke")}
     lags = [call["began"] - revoked[call["caller"]] for call in evidence.all("leaver") if call["status"] == 200]
     yield f"a revoked token last worked {max(lags, default=0):.1f} s after its revocation"
+    counts = [0, *(fault["handed_over"] for fault in evidence.all("fault"))]
+    handed_over = sum(max(0, later - earlier) for earlier, later in pairwise(counts))
+    yield f"at least {handed_over:,} sends were handed to a lane"  # A node that restarts forgets its count.
+    repairs = [repair for fault in evidence.all("fault") for repair in fault["repairs"]]
+    finders = sum(bool(repair["disk"] and repair["disk"]["found"]) for repair in repairs)
+    yield f"{sum(each['harms'] for each in repairs)} bits or files lost on {len(repairs)} disks; {finders} reported it"
+    times = sorted(milliseconds(send["body"]["history_id"]) for send in commits)
+    yield f"cluster time leapt by over a day {sum(b - a > 86_400_000 for a, b in pairwise(times))} times"
     yield from costs_of_faults(evidence, [send["ended"] for send in commits])
 
 

@@ -21,7 +21,9 @@ def saved(evidence):
 
 
 def changes_nothing(request, answer):
-    return request.message in ("look", "sign") or (request.message == "cancel" and not answer["result"])
+    """Whether a sweep does depends on what it found, which `all_or_nothing` knows."""
+    reads = ("look", "sign", "walk", "peek", "sweep", "resweep")
+    return request.message in reads or (request.message == "cancel" and not answer["result"])
 
 
 def all_or_nothing(evidence):
@@ -103,6 +105,17 @@ def exactly_once(evidence):
     for send in evidence.all("send"):
         if send.get("misuse") == "reused_key" and 200 <= send["status"] < 500 and send["status"] != 429:
             yield send["status"] == 409, "a reused key was not rejected", send, evidence.requests[identity(send)]
+
+
+def receipts_are_of_other_sends(evidence):
+    for request in evidence.requests.values():
+        for send in request.acknowledgments:
+            if send["body"]["from_receipt"]:
+                other = any(live is not send and live["began"] < send["ended"] for live in request.live_sends)
+                yield other, "the only send is told that an earlier one settled it", send
+            else:
+                late = request.answers[0]["ended"] < send["began"]
+                yield not late, "a resend of a settled request is told that it settled it", send, request.answer
 
 
 def aborts_change_nothing(evidence):

@@ -12,6 +12,42 @@ function mix(value: i64, other: i64): i64 {
   return (value * 31 + other + 1) % MODULUS;
 }
 
+// So small that it keeps returning to states that it has had before.
+@object class Knob {
+  value: i32 = 0;
+
+  @message touch(): i32 {
+    return this.turn(1);
+  }
+
+  // Gives the old value. A multiple of three changes nothing.
+  turn(by: i64): i32 {
+    const before = this.value;
+    this.value = <i32>((before + by) % 3);
+    return before;
+  }
+}
+
+// A linked queue, whose counter names its links.
+@object class Line {
+  pushed: i64 = 0;
+  touches: i64 = 0;
+  head: Ref<Link> = new Ref<Link>();
+  tail: Ref<Link> = new Ref<Link>();
+
+  @create open(): void {}
+
+  @message touch(): void {
+    this.touches++;
+  }
+}
+
+@object class Link {
+  salt: i64 = 0;
+  payee: Ref<Cell> = new Ref<Cell>();
+  next: Ref<Link> = new Ref<Link>();
+}
+
 @object class Cell {
   @owner firm: string = "";
   cap: i64 = 0;
@@ -114,6 +150,98 @@ function mix(value: i64, other: i64): i64 {
     return caller().name;
   }
 
+  // Turns each knob by what those before it showed.
+  @message("owner") turn(knobs: Ref<Knob>[], salt: i64): i64[] {
+    const seen: i64[] = [];
+    let carried = salt;
+    for (let index = 0; index < knobs.length; index++) {
+      seen.push(knobs[index].get().turn(carried));
+      carried = mix(carried, seen[index]);
+    }
+    return this.keep(seen);
+  }
+
+  // Reads hundreds, with or without asking for them together, and turns one in each `stride`.
+  @message("owner") sweep(knobs: Ref<Knob>[], together: bool, stride: i32): i64 {
+    if (together) Ref.getAll(knobs);
+    let carried: i64 = 0;
+    for (let index = 0; index < knobs.length; index++) {
+      const knob = knobs[index].get();
+      carried = mix(carried, stride && index % stride == 0 ? knob.turn(carried) : knob.value);
+    }
+    return carried;
+  }
+
+  @message("owner") resweep(knobs: Ref<Knob>[], at: string): i64 {
+    for (let index = 0; index < knobs.length; index++) knobs[index].prefetch(at);
+    let carried: i64 = 0;
+    for (let index = 0; index < knobs.length; index++) {
+      const knob = knobs[index].at(at);
+      carried = mix(carried, knob ? knob.value : -1);
+    }
+    return carried;
+  }
+
+  @message("owner") push(line: Ref<Line>, prefix: string, suffix: string, salt: i64): i64 {
+    const queue = line.get();
+    const newest = Ref.named<Link>(prefix + queue.pushed.toString() + suffix);
+    this.link(newest, salt);
+    if (queue.tail.isNull) queue.head = newest;
+    else queue.tail.get().next = newest;
+    queue.tail = newest;
+    return queue.pushed++;
+  }
+
+  // Each link names a cell to rewrite, and the next link.
+  @message("owner") take(line: Ref<Line>, most: i32): i64[] {
+    const queue = line.get();
+    const salts: i64[] = [];
+    if (queue.head.isNull) refuse("empty");
+    while (salts.length < most && !queue.head.isNull) {
+      const oldest = queue.head;
+      const link = oldest.get();
+      const payee = link.payee.get();
+      payee.write(mix(payee.value, link.salt));
+      salts.push(link.salt);
+      queue.head = link.next;
+      oldest.destroy();
+    }
+    if (queue.head.isNull) queue.tail = queue.head;
+    return salts;
+  }
+
+  @message("owner") walk(line: Ref<Line>, most: i32): i64[] {
+    const salts: i64[] = [];
+    for (let at = line.get().head; salts.length < most && !at.isNull; at = at.get().next) salts.push(at.get().salt);
+    return salts;
+  }
+
+  // Writes the time into each cell, and may name a new object by it. Some times refuse.
+  @message("owner") stamp(cells: Ref<Cell>[], prefix: string): i64[] {
+    const seen = this.peek(cells);
+    if (prefix) this.link(Ref.named<Link>(prefix + now().toString()), seen[0]);
+    for (let index = 0; index < cells.length; index++) cells[index].get().keep(seen);
+    if (now() % 11 == 0) refuse("unlucky", now().toString());
+    return this.keep(seen);
+  }
+
+  @message("owner") peek(cells: Ref<Cell>[]): i64[] {
+    const time = now();
+    return [time].concat(this.look(cells));
+  }
+
+  // Some versions swap these parameters' names, or cannot take the message: see drive/versions.py.
+  @message("owner") weigh(north: i64, south: i64, cells: Ref<Cell>[]): i64[] {
+    const seen = [north, south];
+    for (let index = 0; index < cells.length; index++) cells[index].get().keep(seen);
+    return [this.sign([])[0]].concat(this.keep(seen));
+  }
+
+  @message sow(knobs: Ref<Knob>[]): void {
+    for (let index = 0; index < knobs.length; index++) knobs[index].prefetch();
+    for (let index = 0; index < knobs.length; index++) knobs[index].create();
+  }
+
   // For operators only.
   @message touch(): string {
     this.write(this.value);
@@ -123,6 +251,12 @@ function mix(value: i64, other: i64): i64 {
   write(value: i64): void {
     this.value = value;
     this.writes++;
+  }
+
+  link(id: Ref<Link>, salt: i64): void {
+    const link = id.create();
+    link.salt = salt;
+    link.payee = Ref.to(this);
   }
 
   keep(seen: i64[]): i64[] {
