@@ -53,7 +53,7 @@ Read these in order.
 | Entry | Decided | What failed |
 |---|---|---|
 | [The simulator](the-simulator.md) | Run the real replicas from a seed, and demand that they heal | Clients did not notice an acknowledgement sent before its sync, so the world checks that itself |
-| [The model check](the-model-check.md) | Six small models, with each rule taken out in turn | No hole, but a limit: two old disks in one group can lose a commit |
+| [The model check](the-model-check.md) | Seven small models, with each rule taken out in turn, and a lane that may run on anything | A bug in the order of a batch's adds, and a limit: two old disks in one group can lose a commit |
 | [The checker](the-checker.md) | Verify the order that identifiers claim, with none of the server's code | Its first 193 violations were a bug in AssemblyScript's `join` |
 | [Tests on real processes](tests-on-real-processes.md) | Wait for states, never for times, and plant bugs to see the tests fail | With reads not validated at all, money was still conserved |
 | [Faults on real machines](faults-on-real-machines.md) | Cut power, step clocks and fill disks on 18 machines | Admission control turned failovers into overloads |
@@ -81,9 +81,12 @@ Read these in order.
 | [`now()` is the identifier's time](now-is-the-identifiers-time.md) | Commit in the millisecond that the program was told, and learn how far ahead to tell it | Without learning, homed placement took 2.5 attempts. No check had ever compared two readings |
 | [Retention](retention.md) | Count a controller's own logged uptime, from when it knew the outcome | With no expiry during an import, index runs piled up |
 | [Forgetting past a doubt](forgetting-past-a-doubt.md) | A settled mark lists its doubts, in a few spans of time | Every check healed the cluster before it looked at memory |
-| [Slow letters](slow-letters.md) | Double a delivery's time at each timeout, and list what is blocked | A slow handler that is also contended still never arrives |
+| [Slow letters](slow-letters.md) | Double a delivery's time at each timeout, and list what is blocked | A slow handler that was also contended never arrived, until the lane |
 | [Two deciders](two-deciders.md) | The younger of two that wait for each other gives up first | The first cure for this cycle covered only a voter and a decider |
 | [Damage](damage.md) | Repair the damaged part in place, from both peers' unchecked bytes, and scrub in the background | Starting empty turned one bit into a lost disk. A test demanded exactly that |
 | [Workloads that depend on what they find](workloads-that-depend-on-what-they-find.md) | A second program, checked by replay in the order of identifiers | A check that predicts each request alone had kept queues and counters out of the benchmark |
 | [Limits and timeouts at random](limits-and-timeouts-at-random.md) | Draw them for each seed, let receipts expire, and resend up to the edge of the promise | The simulator's store never forgot a receipt, so the rule of expiry had never run in it |
+| [One lane for each program](one-lane.md) | Whoever meets a conflict is run in order on one machine, and committed in batches by the ordinary vote | A batch's adds were sequenced in the wrong order. One object's ceiling for rewrites fell by over a third |
+| [Planted bugs in the lane](planted-bugs-in-the-lane.md) | Lie to lanes in the simulator, and give each rare rule a scenario | A lane with true hints never tests the vote. One firm could starve the others in two ways |
+| [Ten thousand objects](ten-thousand-objects.md) | Prefetching is only a hint, and the host brings copies from every owner at once | At first a controller that was only hinted at could fail the program. Rewriting 10,000 busy objects can still swamp the lane |
 | [A second hostile review](a-second-hostile-review.md) | Attack each fix, and prove every finding by a reproduction | `attempts` gave away the same secret that fuel had. A key still paid twice, from a gateway that froze before its launch |

@@ -135,7 +135,6 @@ propose. `an_outcome_that_finds_no_leader_waits_for_the_next` lost 7 of 600 befo
   aborts the sends that are under way, and the answer says `contended`. My first fix also aborted those
   that came while the clock was leaping, which seed 1776 showed. So a bulletin now tells of a leap that is due.
 - A wrong majority of wall clocks moves time by up to 30 days, and can do so again. It ends tokens and fires timers.
-- By reading only: a send that hears `Forgotten` and then finds its own receipt is told `from_receipt`.
 
 ### Fault tests that had been changed
 | Change | Verdict |
@@ -151,3 +150,37 @@ propose. `an_outcome_that_finds_no_leader_waits_for_the_next` lost 7 of 600 befo
 | A page of history may be short at 1 MiB | As strict for the probe, which has no such pages. The server cuts at 4 |
 | Half of the seeds share their calls with generated programs, which send 50 letters each at most | Fewer calls of the probe, and fewer letters. Every rare path must still be reached |
 | Seeds that once failed | They draw other plans now, so only their scenarios guard those bugs |
+
+## Reading many objects, and the lane's last changes
+
+| Finding | Seen | Fix | Not chosen |
+|---|---|---|---|
+| A program that prefetched wrote to a controller whose disk was nearly full | The same payment was refused when it hopped there, and committed when it gathered | The replica that is asked for copies turns new work away, as a stop does | Vote No: that would also fell work that has begun, and whole batches |
+| A lane whose numbers began below its predecessor's was never heard | Invoices named by a counter settled at 0 of 50 a second, for as long as they were sent | A leader forgets a number after a reservation's life, whatever gateways ask meanwhile. Then 42 in the first second, and about 50 after | Let the whole contact lapse: a grant that is under way would be wasted |
+
+**The disk.** Only a stop looked at the disk, since every controller that a program read from used to be a stop.
+Gathering copied the check of the bars and missed this one. The simulator has no full disks, and the test on real processes does not prefetch.
+
+**The numbers.** They start from the time, which a blurred clock can put a second ahead. So the lead must be lost and
+regained within that second, and the test forges the earlier lane's last message. Plain appends hid the stall, since their gateways reserve all that they need.
+
+### Read, and found sound
+- **Verdicts and fuel.** `prefetch` costs the same wherever it runs, and nothing that a program sees depends on it.
+- **Copies at a cut** come only from a current replica whose floor has reached the cut. Each controller that gave any takes part in the vote, or in the lane's batch.
+- **The merges** kept every check of retention, deployments, tokens, the second clock and `now()`.
+- **A batch sealed while its lane's node was not leading.** Nobody inquires sooner than such a lane ends.
+
+### Left as it is, by reading only
+- Copies count against a replica's 256 MiB only while their gathering is open. While their program then waits for its turn, only timeouts bound them.
+- An object that is in doubt holds up a fetch that names it, even if the program never reads it. At a cut, the run ends `contended`.
+- A lane's second run is not checked against full disks, since it counts as work that has begun.
+- Two sends of one key may bear the same time. If one of them also misses its outcome, neither may be told `from_receipt`.
+
+### Tests that had been changed
+| Change | Verdict |
+|---|---|
+| The test of `attempts` has an escrow for each levy | As strict: it fails if `payGuarantors` stops at the first refusal again |
+| The test of upgrades counts batches | As strict: a batch is what now runs a program a second time |
+| A fallen batch counts as an abort, and excuses a lane's objects | Counting it is right, since it leaves an outcome. The limit on a lane's objects is looser than before, by one for each abort of the last 7.5 s. Seeds 1000 to 2499 pass without that |
+| The tightenings in the two sections above | Stricter, but for the first chaos test. It is back to its four original faults, so only the second meets rot, deployments and tokens |
+| The simulator's audit had 30 s, however few could read at once | Seed 4171590943472 ran out of them with six readers and no fault. Each new read now adds its share of 400 ms, and nothing with all 200 readers |

@@ -1,5 +1,7 @@
 # Adds share an object, and nobody starves
 
+> The rule for adds stands. Barriers, ages and second runs at the owner gave way to [one lane for each program](one-lane.md).
+
 ## The problem
 
 With commits down to [one round trip](one-round-trip.md), over 90% of `skewed`'s hot requests still

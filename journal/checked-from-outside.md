@@ -22,7 +22,7 @@ behind. So half the requests are sent once only, and their fate is read from rec
 
 ## Can it fail?
 
-`--self-test` makes a real record tell each of 59 lies, and the promise concerned must catch each. But
+`--self-test` makes a real record tell each of 83 lies, and the promise concerned must catch each. But
 those lies come from the judge's own author. So the real server was also made to lose commits. In a
 scratch copy of the check, nodes were restarted with `--trust-disk-and-risk-losing-commits`, and
 `lose_the_only_other_copy` always restored an old disk. With two such faults and 3,347 transactions,
@@ -33,10 +33,47 @@ The first try at this found a flaw in the check. The feed rightly refused to pas
 the check gave up on it, and so reported only that the cluster had not come back. Histories are now
 judged even if the feed never finishes.
 
+## What it missed, and the second version
+
+The first version passed on commits that [give wrong answers](../README.md#do-not-use-these-commits). Its one
+kind of object never returned to an earlier state, its versions differed only in a number, it compared `now()`
+with nothing but a timer, it damaged one stopped replica at a time, and it left monotonic clocks alone. A judge
+can only be as good as what the clients provoke. So a second author, who had not seen the implementation either,
+added programs that contend, versions that change a message, and faults for the lane, for bits and for clocks.
+
+| To harm a clock | |
+|---|---|
+| Separate machines | Real, and already used for wall clocks. Not in CI, and a monotonic clock cannot be set |
+| Time namespaces | Their offsets are fixed once a process has entered. Not tried |
+| **A preloaded library** | Both clocks, on any machine with `cc`. It must also shift the deadlines of futex waits |
+
+The new check was then run against `ed27496`, from a scratch copy without `prefetch` and quotas, which that
+commit lacks. In 45 s it reported `now()` wrong 764 times, and after a leap of two days 23,611 lost receipts and 315
+violations of "Exactly once". Other runs showed receipts that a trailing blank hid, and its refusals to deploy a moved parameter.
+
+**It did not find that commit's lost updates to small objects**, in that run or in six more of 20 s that did little
+else, with objects of 3, 61 and a million states. Nor did its two frozen clocks show a stale read. So that these
+rules hold now is weak evidence about those two defects. Bits were not flipped on that commit.
+
+**One rule became looser in its own place.** "`overloaded` means too much work" now passes over an answer that
+names a `limit`, since a full disk may rightly turn away a lone request. A new rule takes all such answers, and
+demands that the limit was reached. "Only bad requests are rejected" likewise hands one message's rejections to a
+rule that demands a version which cannot take it. Corruptions pin both.
+
+The second version found two things, neither of which left a wrong state:
+
+- **`from_receipt` was false.** A request's only send, if a fault hid its outcome until its receipt gave it, was told
+  that an earlier send had settled it and that it had changed nothing. It showed first as a rival's answer that
+  differed from an unused id's. The first guess was that the rule was too strict, until the field's description was read.
+  The system was fixed, and a new rule pins it.
+- **The scrubber leaves out the stamp.** Every other sort of file came back after it was deleted under a running node.
+  The first response was to narrow the promise, and the check with it. A review refused that. Both stand as they
+  were, and a running node now checks its stamps every second.
+
 ## Results
 
-[The table](../docs/checked-from-outside.md) has the latest runs, in which no promise was violated. They say
-nothing of speed. Three things turned up on the way, the first at 9230d24 and the others at b05b22c:
+[The table](../docs/checked-from-outside.md) has the latest runs. They say
+nothing of speed. With the first version, three things turned up, the first at 9230d24 and the others at b05b22c:
 
 - **An idle cluster said `overloaded`.** A send whose own short deadline passed was told so, naming its
   gateway's group, even if it was the only request there and was waiting for a dead controller. Nothing
@@ -108,6 +145,9 @@ Each was the check's own mistake.
   the module, and the compiler had already encoded that number into the letter's arguments.
 - A 404 for a delivered letter was called stale, because the judge knew of no request that destroyed
   it. It now takes the request that posted the letter.
+- An operator's letter has no `member`, and the model gave it one, 109 times. Only firms had posted before.
+- "A node exited by itself", once. It was stopped at the time, and the shell that had started the check in the background
+  ended just then, which hangs up on stopped processes. Keep that shell alive.
 - The refused `deliver` above was called a transaction that nobody sent. The judge now allows one
   only if it has no entries and the letter had ended before it, and a corruption pins that.
 - The first run of `fall_far_behind` (seed 36, on 331a3a3) gave up because c0-b "would not take its cuts". The
@@ -118,6 +158,6 @@ Each was the check's own mistake.
 
 ## What is weak
 
-The modelled clients wait for their answers, so their load falls just when a fault bites, and is 40 to 170
+The modelled clients wait for their answers, so their load falls just when a fault bites, and is 200 to 900
 transactions a second. Only the crowd is open loop. Faults come one round at a time, so recovery from one is
 seldom interrupted by the next. Runs last minutes, and so histories stay small.

@@ -1,5 +1,8 @@
 # Finishing at the owner
 
+> All of this was deleted in favour of [one lane for each program](one-lane.md). The files and the model that it
+> names are at `ed27496`.
+
 ## The problem
 
 [Shared adds](adds-share-an-object.md) do nothing for a book, whose plain fields are read and rewritten.

@@ -23,11 +23,12 @@ The leader lists its 20 oldest blocked letters, each with how many wait behind i
 timeout, a contended object, an unreachable controller, or a vote in doubt that may have sent an earlier letter. None of
 this is durable, so a new leader starts again from 5 s.
 
-## What is left
+## When it is also contended
 
-A handler that runs for seconds *and* reads something that is rewritten more often than that loses every vote.
-Reservations last half a second, which is no help to it. Such a letter is listed, with the object, but does not arrive until the
-object is quiet.
+A handler that runs for seconds *and* reads something that is rewritten more often than that loses every vote of its own. At
+first such a letter did not arrive until the object was quiet. Now it loses one vote and goes to its program's lane, which
+reserves all that it touched and runs it without a hop. In the simulator, one of a hundred hops arrives within 12 s, while its
+object is rewritten ten times a second.
 
 ## How it got past the checks
 

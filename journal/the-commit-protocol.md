@@ -65,4 +65,4 @@ the gateway runs the request again and finds the receipt or not.
 heard from. That is the "recently confirmed leader" a prepare needs, with no idle traffic.
 
 **Hops have no limit of their own.** A hop count depends on placement, so a refusal for too many hops
-could not be reproduced by an auditor. Each hop is for a new read, and reads are limited to 1,024.
+could not be reproduced by an auditor. Each hop is for a new read, and reads are limited to 10,240.

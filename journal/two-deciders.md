@@ -1,5 +1,7 @@
 # Two deciders that wait for each other
 
+> Deciders were deleted in favour of [one lane for each program](one-lane.md), in which no such cycle can form.
+
 **Decision.** A decider gives up early if it waits for the hold of an older attempt that has a decider of
 its own, and that hold is 300 ms old.
 
