@@ -131,7 +131,8 @@ impl Simulation {
         self.storm.strike_lastingly(span, &mut self.world);
         let aborts = |world: &World| {
             let coverage = world.coverage();
-            coverage.times(Counter::Retried) + coverage.times(Counter::BatchFell)
+            let kinds = [Counter::Retried, Counter::BatchFell, Counter::HandOverReturned];
+            kinds.map(|kind| coverage.times(kind)).iter().sum::<u64>()
         };
         let [(first, _), (second, recent_aborts)] =
             [began + ms(3_000), end - PAUSE].map(|pause_at| {
