@@ -14,8 +14,6 @@ const LIMITED_DURING_A_FAULT: [&str; 3] = ["letters in lines", "letters tried", 
 const ENTRIES_PER_DELIVERY: usize = 2;
 /// In entries of the log.
 const LAG_MAX: u64 = 20;
-/// These have an entry for some seconds after each such try.
-const KEPT_AFTER_AN_ABORT: [&str; 2] = ["outcomes", "hand-overs"];
 
 /// A table that should be empty by now.
 pub fn leftover(world: &World, node: NodeId) -> Option<String> {
@@ -46,7 +44,7 @@ impl Census {
     }
 
     /// For two pauses in the load, during one fault.
-    pub fn demand_no_growth_since(&self, earlier: &Self, recent_aborts: usize) {
+    pub fn demand_no_growth_since(&self, earlier: &Self, aborts: usize, returns: usize) {
         let deliveries = self.0.iter().filter_map(|(_, footprint)| footprint.get("deliveries"));
         let slack = 8 + ENTRIES_PER_DELIVERY * deliveries.sum::<usize>();
         for (node, footprint) in &self.0 {
@@ -56,8 +54,12 @@ impl Census {
             for (table, &entries) in footprint {
                 let before = before.get(table).unwrap_or(&0);
                 let is_limited = LIMITED.contains(table) || LIMITED_DURING_A_FAULT.contains(table);
-                let slack =
-                    slack + if KEPT_AFTER_AN_ABORT.contains(table) { recent_aborts } else { 0 };
+                // Each recent try that failed leaves an entry for some seconds.
+                let slack = match *table {
+                    "outcomes" => slack + aborts,
+                    "hand-overs" => slack + aborts + returns,
+                    _ => slack,
+                };
                 assert!(
                     is_limited || entries <= before + slack,
                     "during a long fault, {node} went from {before} {table} to {entries}"

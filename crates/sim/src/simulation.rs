@@ -129,12 +129,11 @@ impl Simulation {
         self.begin_burst(30);
         let (began, end) = (self.world.now(), self.world.now() + span);
         self.storm.strike_lastingly(span, &mut self.world);
-        let aborts = |world: &World| {
-            let coverage = world.coverage();
-            let kinds = [Counter::Retried, Counter::BatchFell, Counter::HandOverReturned];
-            kinds.map(|kind| coverage.times(kind)).iter().sum::<u64>()
+        let failures = |world: &World| {
+            let times = |counter| world.coverage().times(counter) as usize;
+            (times(Counter::Retried) + times(Counter::BatchFell), times(Counter::HandOverReturned))
         };
-        let [(first, _), (second, recent_aborts)] =
+        let [(first, ..), (second, recent_aborts, recent_returns)] =
             [began + ms(3_000), end - PAUSE].map(|pause_at| {
                 while self.world.now() + ms(1_000) < pause_at {
                     self.begin_burst(4);
@@ -142,11 +141,12 @@ impl Simulation {
                 }
                 self.arrivals.clear();
                 self.listen_until(pause_at + PAUSE / 2);
-                let before = aborts(&self.world);
+                let before = failures(&self.world);
                 self.listen_until(pause_at + PAUSE - ms(1));
-                (Census::take(&self.world), aborts(&self.world) - before)
+                let after = failures(&self.world);
+                (Census::take(&self.world), after.0 - before.0, after.1 - before.1)
             });
-        second.demand_no_growth_since(&first, recent_aborts as usize);
+        second.demand_no_growth_since(&first, recent_aborts, recent_returns);
     }
 
     /// Takes answers, and makes no calls.
