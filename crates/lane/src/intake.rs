@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use hopwire_model::Time;
+use hopwire_model::{Moment, Time};
 
 use crate::{HandOver, HandOverId};
 
@@ -19,15 +19,20 @@ pub struct Intake {
     forgotten: Time,
     has_time: bool,
     seen: BTreeSet<HandOverId>,
+    /// When, by this node's own clock, all their deadlines will have passed.
+    overdue: Moment,
 }
 
 impl Intake {
     /// Takes the lower and upper bounds of the cluster's clock, if this node has them.
-    pub fn tell_time(&mut self, bounds: Option<(Time, Time)>) {
+    pub fn tell_time(&mut self, bounds: Option<(Time, Time)>, now: Moment) {
         self.has_time = bounds.is_some();
         if let Some((passed, upper)) = bounds {
             self.started = Some(self.started.map_or(upper, |started| started.min(upper)));
             self.forget(passed);
+        } else if let Some(last) = self.seen.last().filter(|_| now >= self.overdue) {
+            // To forget too soon is safe, since whatever is forgotten is ignored.
+            self.forget(last.deadline);
         }
     }
 
@@ -39,10 +44,11 @@ impl Intake {
     }
 
     /// Whether this node has surely never seen it before. If not, it must not even be answered.
-    pub fn admits(&mut self, hand_over: &HandOver) -> bool {
+    pub fn admits(&mut self, hand_over: &HandOver, now: Moment) -> bool {
         if !self.has_time {
             self.forget(hand_over.sent);
         }
+        self.overdue = self.overdue.max(now + hand_over.id.deadline.since(hand_over.sent));
         self.started.is_some_and(|started| started < hand_over.sent)
             && self.forgotten < hand_over.id.deadline
             && self.seen.insert(hand_over.id)

@@ -195,12 +195,14 @@ fn a_lane_that_ends_returns_only_what_was_never_put_to_the_vote() {
 #[test]
 fn a_node_that_has_lost_the_time_still_forgets_hand_overs_and_takes_none_twice() {
     let mut intake = Intake::default();
-    intake.tell_time(Some((at(0), at(0))));
-    intake.tell_time(None);
+    intake.tell_time(Some((at(0), at(0))), NOW);
+    intake.tell_time(None, NOW);
     let hand_over = |second| request(second, "firm", "cell:hot", at(1_000 * second));
-    assert!((1..100).all(|second| intake.admits(&hand_over(second))));
+    assert!((1..100).all(|second| intake.admits(&hand_over(second), NOW)));
     assert!(intake.remembered() <= 3, "it remembers {}", intake.remembered());
-    assert!((1..100).all(|second| !intake.admits(&hand_over(second))));
+    intake.tell_time(None, NOW + Duration::from_secs(10));
+    assert_eq!(intake.remembered(), 0);
+    assert!((1..100).all(|second| !intake.admits(&hand_over(second), NOW)));
 }
 
 #[test]

@@ -122,7 +122,7 @@ impl Lanes {
 
 impl<S: Store> Owner<S> {
     pub fn handle_hand_over(&mut self, request: HandOver, cx: &mut Context) {
-        if !self.lanes.intake.admits(&request) {
+        if !self.lanes.intake.admits(&request, cx.now) {
             return cx.count(Counter::HandOverIgnored);
         }
         let is_able = self.leading.is_some()
@@ -160,7 +160,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn advance_lanes(&mut self, cx: &mut Context) {
-        self.lanes.intake.tell_time(cx.passed_time().zip(cx.fresh_time()));
+        self.lanes.intake.tell_time(cx.passed_time().zip(cx.fresh_time()), cx.now);
         let (is_leading, leader) = (self.leading.is_some(), self.leader(cx));
         let Lanes { hosted, burnt_this_turn, .. } = &mut self.lanes;
         for (&program, hosted) in hosted.iter_mut() {
