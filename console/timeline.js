@@ -95,5 +95,5 @@ function row({ step, name, parent, start_us, end_us, object, failed }, whole) {
   );
 }
 
-const runsOf = (trace) => trace.spans.filter((span) => span.step === "run").length;
+const runsOf = (trace) => trace.spans.filter(({ step, name }) => step === "run" || name.startsWith("in the lane")).length;
 const toneOf = ({ outcome }) => ({ committed: "good", refused: "warn" })[outcome] ?? "bad";

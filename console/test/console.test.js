@@ -98,7 +98,7 @@ test("the demo's address signs in, and shows a living cluster", async (context) 
   await sees(page, "#hot tr:nth-child(2)", "escrow:guarantee@ember");
   await sees(page, "#holdups .item", /waits? for/);
   await page.selectOption("#transactions select", "retried");
-  await sees(page, "#timeline [data-step=run]", "run 2");
+  await sees(page, "#timeline [data-step=attempt]", "in the lane on c");
   await page.selectOption("#transactions select", "newest");
   await sees(page, "#timeline [data-step=hop]", "hop to c");
   await sees(page, "#timeline [data-step=vote]", "votes Yes");
