@@ -67,37 +67,45 @@ async fn a_firm_cannot_arrange_to_be_refused_because_a_levy_fitted_a_rivals_escr
 /// whether the escrow after the rival's had been asked.
 #[tokio::test]
 async fn a_firm_cannot_tell_from_attempts_whether_a_levy_fitted_a_rivals_escrow() {
+    // Objects that have been found hot cost no second attempt, so each round has a new cluster.
+    'levies: for levy in [CAP, CAP + 1] {
+        for _ in 0..10 {
+            if is_ever_run_again(levy).await {
+                continue 'levies;
+            }
+        }
+        panic!("a levy of {levy} was never run again");
+    }
+}
+
+async fn is_ever_run_again(levy: i64) -> bool {
     let cluster = TestCluster::start().await;
     let member = scene(&cluster).await;
-    let tiny = "escrow:tiny@m";
+    let (tiny, tide) = ("escrow:tiny@m", "escrow:tide@m");
     cluster.commit(tiny, "open", json!({"cap": 1, "firm": "m"})).await;
-    // Each levy has an escrow of its own, since one that has been found hot costs no second attempt.
-    for levy in [CAP, CAP + 1] {
-        let tide = &format!("escrow:tide-{levy}@m");
-        cluster.commit(tide, "open", json!({"cap": 2 * CAP, "firm": "m"})).await;
-        let fill = json!({"escrow": tide, "amount": 2 * CAP});
-        let empty = json!({"to": ACCOUNT, "amount": 2 * CAP});
-        let fill_and_empty = async {
-            loop {
-                committed(member.send(ACCOUNT, "deposit", &fill).await);
-                committed(member.send(tide, "release", &empty).await);
-            }
-        };
-        let is_ever_run_again = async {
-            let terms = json!({"order": "order:o@m", "quantity": 1, "price": 10 * levy,
-                               "broker": ACCOUNT, "escrows": [RIVALS_ESCROW, tide, tiny]});
-            for _ in 0..500 {
-                match member.send(ACCOUNT, "offer", &terms).await {
-                    Outcome::Refused(refusal) if refusal.attempts > 1 => return true,
-                    outcome => assert_eq!(outcome.code(), Some("escrow_full")),
-                }
-            }
-            false
-        };
-        tokio::select! {
-            told = is_ever_run_again => assert!(told, "a levy of {levy} was never run again"),
-            _ = fill_and_empty => {}
+    cluster.commit(tide, "open", json!({"cap": 2 * CAP, "firm": "m"})).await;
+    let fill = json!({"escrow": tide, "amount": 2 * CAP});
+    let empty = json!({"to": ACCOUNT, "amount": 2 * CAP});
+    let fill_and_empty = async {
+        loop {
+            committed(member.send(ACCOUNT, "deposit", &fill).await);
+            committed(member.send(tide, "release", &empty).await);
         }
+    };
+    let offer = async {
+        let terms = json!({"order": "order:o@m", "quantity": 1, "price": 10 * levy,
+                           "broker": ACCOUNT, "escrows": [RIVALS_ESCROW, tide, tiny]});
+        for _ in 0..100 {
+            match member.send(ACCOUNT, "offer", &terms).await {
+                Outcome::Refused(refusal) if refusal.attempts > 1 => return true,
+                outcome => assert_eq!(outcome.code(), Some("escrow_full")),
+            }
+        }
+        false
+    };
+    tokio::select! {
+        was_run_again = offer => was_run_again,
+        never = fill_and_empty => never,
     }
 }
 
