@@ -20,7 +20,7 @@ from openapi_spec_validator import validate
 
 SEND = "POST /v1/objects/{id}/{message}"
 RECEIPT = "GET /v1/objects/{id}/requests/{key}"
-BODY_BYTES_MAX = 256 << 10
+BODY_BYTES_MAX = 512 << 10
 
 
 class Api:
