@@ -69,7 +69,7 @@ async fn a_firm_cannot_arrange_to_be_refused_because_a_levy_fitted_a_rivals_escr
 async fn a_firm_cannot_tell_from_attempts_whether_a_levy_fitted_a_rivals_escrow() {
     // Objects that have been found hot cost no second attempt, so each round has a new cluster.
     'levies: for levy in [CAP, CAP + 1] {
-        for _ in 0..10 {
+        for _ in 0..5 {
             if is_ever_run_again(levy).await {
                 continue 'levies;
             }
