@@ -56,7 +56,7 @@ impl Census {
                 let is_limited = LIMITED.contains(table) || LIMITED_DURING_A_FAULT.contains(table);
                 // Each recent try that failed leaves an entry for some seconds.
                 let slack = match *table {
-                    "outcomes" => slack + aborts,
+                    "outcomes" | "lane objects" => slack + aborts,
                     "hand-overs" => slack + aborts + returns,
                     _ => slack,
                 };
