@@ -50,3 +50,9 @@ rate rose sixfold as the busy machine freed up. We did not run it for longer.
 The model had one attempt, so no attempt could stand behind another. The simulator demanded that
 all is forgotten, but only after healing, when no doubt is left. The tests of a lost controller lasted
 seconds, and looked at answers and not at memory. There was no metric either. Now there is `remembered_outcomes`.
+
+## Still open
+
+Seed 3217419450331 fails the simulator's memory check. Two leaders cannot reach each other for over three minutes,
+though other replicas reach both. Their inquiries take no detour, so the attempts that they share stay in doubt, and
+one controller gathers 58 pending votes.
