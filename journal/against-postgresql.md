@@ -2,10 +2,10 @@
 
 Somebody who needs Tallyhall today would shard PostgreSQL and commit in two phases. Beating a
 careless version of that would prove nothing, so the aim was the version that its own experts would
-write. It is in [comparisons/postgres](../comparisons/postgres), and one script runs both systems:
+write. It is in [lab/postgres](../lab/postgres), and one script runs both systems:
 
 ```sh
-comparisons/postgres/compare
+lab/postgres/compare
 ```
 
 ## Results

@@ -11,7 +11,7 @@ Each of the three directory replicas is a witness with a time of its own. Every 
 three, four times a second, and bounds each from the round trips. `crates/clock/src/lib.rs` has the
 argument. It rests on one assumption: **every monotonic clock runs within 200 ppm of true time**.
 Two later entries change what follows: [Paused clocks](paused-clocks.md) allows for one that stands still, and
-[Wall clocks](wall-clocks.md) decides how far those are followed.
+[Wall clocks](wall-clocks.md) decides how far those are followed. There are now [five seats](five-seats.md), which move.
 
 - **One rule instead of two.** The starting design had a lifetime for readings and, apart from it, a
   ceiling in the log. Here a reading expires when its upper bound reaches the ceiling, so the
@@ -28,10 +28,10 @@ Not tried: reading the time from the directory's leader for each transaction (ev
 would pass through one node), and hybrid logical clocks (they do not order unrelated transactions).
 
 ## Numbers
-All from the seeded world in `crates/directory/tests/simulated`, none from real machines. It runs the
+All from a seeded world (the tests are now in `lab/sim/tests/sim/directory`), none from real machines. It runs the
 real Raft group, with each clock at -200, 0 or +200 ppm, and 50 µs added to every trip. The worst
 wait on any node at any instant, over 24 seeds
-(`cargo test -p hopwire-directory --test simulated wait -- --nocapture`):
+(`cargo test -p hopwire-sim directory::wait -- --nocapture`):
 
 | | No link delay | 30 ms links |
 |---|---|---|

@@ -36,7 +36,8 @@ at a V8 flag it does not know.
 
 ## A trap's line
 
-wasmi does not say which instruction trapped, so a source map beside the module would be of no use.
+Not every engine says which instruction trapped, and a verdict must be the same on all, so a source map
+beside the module would be of no use.
 The program has to keep its place in a global, and the question was where to set it.
 
 - Before each statement, in the syntax tree. In `a / f(b)` the call overwrites it, and the division

@@ -18,7 +18,7 @@ def collect(stage, client, processes):
     folder = client.recorder.folder
     events = record.load(folder)
     sends = [event for event in events if event["op"] == "send"]
-    objects = sorted({*stage.purses, *stage.pots, *stage.tills, *stage.dials, *chain(*map(named, sends))})
+    objects = sorted({*stage.purses, *stage.pots, *stage.tills, *stage.dials, *stage.desks, *chain(*map(named, sends))})
     with ProcessPoolExecutor(processes, PROCESSES) as pool:
 
         def share(task, items):

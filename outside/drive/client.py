@@ -87,6 +87,9 @@ class Nodes:
         _, view = ask_once(url, "GET", "/v1/cluster", token)
         self.urls = sorted({*self.urls, *(node["url"] for node in view.get("nodes", []))})
 
+    def forget_the_retired(self, view):
+        self.urls = sorted(node["url"] for node in view["nodes"])
+
     def follow_moves(self, token, random):
         def follow():
             while True:

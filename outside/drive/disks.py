@@ -17,6 +17,8 @@ class Disks:
         node.resume()
 
     def old(self, node):
+        if not (self._backups / node.name).exists():  # It joined since.
+            return self.empty(node)
         shutil.rmtree(node.disk)
         shutil.copytree(self._backups / node.name, node.disk)
         return "restored from a backup"

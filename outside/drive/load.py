@@ -10,6 +10,7 @@ from .contenders import Contender, Glutton, Toucher, Weigher
 from .intruders import Intruder, Leaver, Revoker
 from .readers import Follower, Reader
 from .record import Recorder
+from .regulars import TRADES, Regular
 from .sender import Sender, Specialist
 from .versions import Deployer
 
@@ -55,6 +56,8 @@ def members(name, stage, client):
         senders.append(Specialist(trade, f"{name}t{n}", stage, client(f"t{n}"), cuts, []))
     for n, trade in enumerate(CONTENDERS):
         senders.append(Contender(trade, f"{name}c{n}", stage, client(f"c{n}"), cuts, []))
+    for n, trade in enumerate(TRADES if stage.rulebooks else []):
+        senders.append(Regular(trade, f"{name}g{n}", stage, client(f"g{n}"), cuts, []))
     senders.append(Toucher(f"{name}k", stage, client("k"), cuts, []))
     senders.append(Weigher(f"{name}w", stage, client("w"), cuts, []))
     return senders + [Reader(stage, client(f"r{n}"), cuts) for n in range(READERS_PER_PROCESS)]

@@ -17,7 +17,7 @@ class Reader:
 
     def any_object(self):
         hot = [*self.stage.pots, *self.stage.tills, *self.stage.dials, self.stage.slip(self.random)]
-        hot += [*self.stage.knobs, *self.stage.lines]
+        hot += [*self.stage.knobs, *self.stage.lines, *self.stage.rulebooks]
         return self.random.choice(hot if self.random.random() < 0.7 else list(self.stage.purses))
 
     def any_cut(self):
@@ -43,8 +43,11 @@ class Reader:
             self.cuts.append(event["body"]["history_id"])
 
     def listing(self):
-        at = self.random.choice([None, self.any_cut()])
-        self.client.read("list", "/v1/kinds/cell/objects", query={"after": self.stage.id(""), "limit": 1000, "at": at})
+        """Over many controllers a page may be short, and then the next is read too."""
+        after, at = self.stage.id(""), self.random.choice([None, self.any_cut()])
+        while self.stage.run in (after or ""):
+            page = self.client.read("list", "/v1/kinds/cell/objects", query={"after": after, "limit": 1000, "at": at})
+            after, at = page["body"].get("next"), page["body"].get("at")
 
     def ahead(self):
         """A made-up cut, just ahead of the present, may be rejected. If it is answered, it must hold."""

@@ -1,10 +1,10 @@
-"""Flips bits and deletes files, on running and stopped replicas, within the table of docs/promises.md#damage."""
+"""Flips bits and deletes files, on running and stopped nodes, within the table of docs/promises.md#damage."""
 
 import os
 from dataclasses import dataclass
 from pathlib import Path
 
-HISTORY = "replica/data/archive/history"
+HISTORY = "segment-*"
 
 
 @dataclass
@@ -15,7 +15,7 @@ class Flip:
 
     def undone(self):
         """Only history is known to keep its place on the disk."""
-        return not self.path.match(HISTORY) or byte_at(self.path, self.place) == self.sound
+        return not self.path.match(HISTORY) or byte_at(successor(self.path), self.place) == self.sound
 
 
 @dataclass
@@ -23,8 +23,14 @@ class Deletion:
     path: Path
 
     def undone(self):
-        """A file with a number in its name may have been retired meanwhile."""
-        return self.path.exists() or "-" in self.path.name
+        """But for history, a file with a number in its name may have been retired meanwhile."""
+        return successor(self.path).exists() or ("-" in self.path.name and not self.path.match(HISTORY))
+
+
+def successor(path):
+    """A segment that is written again gets a higher number after its dot."""
+    copies = path.parent.glob(f"{path.stem}.*") if path.match(HISTORY) else []
+    return max(copies, key=lambda copy: (len(copy.name), copy.name), default=path)
 
 
 def byte_at(path, place):
@@ -62,7 +68,7 @@ def sort_of(path):
 
 
 def in_many_files(node, random):
-    """One bit in its history, and one in each of half its other files. The node must be paused or down."""
+    """One bit in each file of its history, and one in each of half its other files. The node must be paused or down."""
     flips = []
     for path in files_in_use(node):
         if path.match(HISTORY) or random.random() < 0.5:
@@ -71,12 +77,12 @@ def in_many_files(node, random):
     return flips
 
 
-def in_one_entry(nodes, random):
+def in_one_entry(nodes, controller, random):
     """Another bit of the same byte of history on each, so that no sound copy is left.
 
     It is in the older half, because a node that restarts makes the newest part again from its log.
     """
-    paths = [node.disk / HISTORY for node in nodes]
-    shared = min(path.stat().st_size for path in paths)
+    paths = [min((node.disk / "data" / f"controller-{controller}").glob(HISTORY), default=None) for node in nodes]
+    shared = min(path.stat().st_size if path else 0 for path in paths)
     place, bits = random.randrange(shared // 2 + 1), random.sample(range(8), len(paths))
     return [flip(path, place, bit) for path, bit in zip(paths, bits) if shared]

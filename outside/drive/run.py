@@ -4,10 +4,12 @@ import os
 import shutil
 import time
 from contextlib import contextmanager, nullcontext
+from functools import partial
 from random import Random
 
 from . import aftermath
 from .audits import Auditor
+from .changing_cluster import ChangingCluster
 from .client import Client, Nodes, Unanswered, ask_once, insist
 from .crowd import LARGEST_FIRM, crowd
 from .dev_cluster import DevCluster
@@ -15,13 +17,15 @@ from .faults import Faults
 from .hoard import hoard
 from .load import Load
 from .record import Recorder
+from .reshaping import Reshaping
 from .stage import Stage, prepare
 
 
 def record_run(options, commit):
     recorder = Recorder(options.record)
-    names = ("seed", "seconds", "link_delay", "starve", "crowd", "crowd_flags")
+    names = ("seed", "seconds", "link_delay", "starve", "crowd", "crowd_flags", "reshape")
     settings = {name: getattr(options, name) for name in names}
+    settings["window_ms"] = 1000 * window(options)
     recorder.write({"op": "run", "commit": commit, "own_cluster": not options.url, **settings})
     try:
         if options.url:
@@ -32,12 +36,19 @@ def record_run(options, commit):
         recorder.write({"op": "gave_up", "reason": str(failure)})
 
 
+def window(options):
+    """For dated ids, in seconds. It must outlast a crowd's resends, or its orders are rightly refused."""
+    return 10 if options.reshape and not options.crowd else 3600
+
+
 def drive_own_cluster(options, recorder):
     # A build that finishes in the middle of the run must not change what restarted nodes run.
     options.hopwire = shutil.copy(options.hopwire, options.record / "hopwire")
-    shape = options.controllers, options.link_delay, options.placement
-    with DevCluster(options.hopwire, options.record / "cluster", *shape) as cluster:
-        faults = Faults(cluster, recorder, Random(options.seed))
+    shape = options.nodes, options.controllers, options.link_delay, options.placement
+    changing = partial(ChangingCluster, window=window(options)), Reshaping
+    make_cluster, make_faults = changing if options.reshape else (DevCluster, Faults)
+    with make_cluster(options.hopwire, options.record / "cluster", *shape) as cluster:
+        faults = make_faults(cluster, recorder, Random(options.seed))
         usual = faults.usual if options.seconds >= 60 else faults.quick
         names = options.faults.split(",") if options.faults else usual
         if unknown := set(names) - set(faults.deck):
@@ -48,6 +59,7 @@ def drive_own_cluster(options, recorder):
                 faults.run(seconds, names)
 
         drive(options, recorder, [node.url for node in cluster.nodes], cluster.token, do_harm)
+        cluster.forget_the_retired()
         recorder.write({"op": "survivors", "exits": {n.name: n.last_words() for n in cluster.nodes if not n.alive()}})
     options.hopwire.unlink()
 
@@ -65,9 +77,9 @@ def starved(cluster, seed):
 
 
 def drive(options, recorder, urls, token, do_harm):
-    stage = Stage([url.rstrip("/") for url in urls], {"operator": token})
+    stage = Stage([url.rstrip("/") for url in urls], {"operator": token}, window(options))
     client = Client(Nodes(stage.urls), stage.tokens, recorder, Random(options.seed))
-    prepare(stage, client)
+    prepare(stage, client, options.reshape)
     client.nodes.follow_moves(token, Random(options.seed))
     auditor = Auditor(options.hopwire, stage, recorder) if options.hopwire else None
     with Load(stage, options.record, options.seed, options.processes):
@@ -77,9 +89,11 @@ def drive(options, recorder, urls, token, do_harm):
             print(f"Loading {len(stage.urls)} nodes for {options.seconds} s", flush=True)
             do_harm(options.seconds)
     print("Reading what the load left", flush=True)
+    if options.reshape:
+        client.nodes.forget_the_retired(insist(lambda: client.call({"caller": "operator"}, "GET", "/v1/nodes"))["body"])
     stage.urls = client.nodes.urls
     cut = aftermath.collect(stage, client, options.processes)
     if auditor:
-        auditor.audit(cut, kept)
+        auditor.audit(cut, kept, f"{stage.window}s" if options.reshape else None)
     if options.hoard:
         hoard(stage, client)

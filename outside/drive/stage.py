@@ -11,6 +11,7 @@ from .versions import Deployer
 FIRMS = 4
 PURSES_PER_FIRM = 12
 HOT_OBJECTS = 3
+DESKS = 60
 SLIPS_PER_SECOND = 6
 GRAINS = 300  # A list of 256 is fetched together even if the program does not ask.
 GLUTTONS_FUEL = 100_000
@@ -26,12 +27,15 @@ class Stage:
 
     urls: list
     tokens: dict
+    window: int  # For dated ids, in seconds.
     run: str = field(default_factory=lambda: "r" + secrets.token_hex(4))
     firms: list = field(default_factory=list)
     purses: dict = field(default_factory=dict)  # Each purse's firm.
     pots: list = field(default_factory=list)
     tills: list = field(default_factory=list)
     dials: list = field(default_factory=list)
+    rulebooks: list = field(default_factory=list)  # Read often and changed seldom. Only with --reshape.
+    desks: list = field(default_factory=list)  # Their readers' own, so that no conflict sends those to a lane.
     knobs: list = field(default_factory=list)
     grains: list = field(default_factory=list)
     lines: dict = field(default_factory=dict)  # What comes before and after the number in its links' names.
@@ -60,19 +64,23 @@ def operate(client, method, path, body=None):
     return insist(lambda: client.call({"caller": "operator"}, method, path, body, timeout=20))["body"]
 
 
-def prepare(stage, client):
+def prepare(stage, client, with_rulebooks):
     client.nodes.learn(insist(lambda: client.now(caller="operator"))["node"], stage.tokens["operator"])
     stage.urls = client.nodes.urls
     insist(Deployer(client).deploy)
     issue_tokens(stage, client)
     wait_until_nodes_know_the_cast(stage, client)
     stage.first_cut = insist(client.now)["body"]["history_id"]
+    if with_rulebooks:
+        stage.rulebooks = on_different_controllers(stage, client, "rulebook")
+        stage.desks = [stage.id(f"desk-{number}") for number in range(DESKS)]
     money = open_objects(stage, client)
     open_contended_objects(stage, client)
     shape = operate(client, "GET", "/v1/cluster")
     stage.began = time.monotonic()
     cast = {"prefix": stage.id(""), "firms": stage.firms, "money": money, "first_cut": stage.first_cut}
     cast |= {"run": stage.run, "glutton": stage.glutton}
+    cast |= {"nodes": len(shape["nodes"])}
     client.recorder.write({"op": "stage", **cast, **{name: shape[name] for name in ("controllers", "placement")}})
 
 
@@ -105,7 +113,7 @@ def open_objects(stage, client):
     stage.dials = on_different_controllers(stage, client, "dial")
     openings = [(purse, firm, 10**9, 30) for purse, firm in stage.purses.items()]
     openings += [(hot, "house", 16, 8) for hot in stage.pots + stage.dials]
-    openings += [(till, "house", 10**9, 10**6) for till in stage.tills]
+    openings += [(till, "house", 10**9, 10**6) for till in stage.tills + stage.rulebooks + stage.desks]
     openings += [(stage.id("trough"), stage.glutton, 0, 0)]
     for object, firm, cap, balance in openings:
         opening = request("operator", object, "open", "open", firm=firm, cap=cap, balance=balance)

@@ -1,13 +1,18 @@
 """The judge's own test: each corruption makes a sound record tell one lie, which its promise must catch."""
 
 import gc
+import os
 import pickle
+from concurrent.futures import ProcessPoolExecutor
+from itertools import repeat
 
-from . import access, contention, deployments, letters, model, reads, service, transactions
+from . import access, contention, deployments, letters, model, reads, reshaping, service, transactions
 from .evidence import Evidence
 from .promises import PROMISES, judge
 
 CORRUPTIONS = []
+NEED_RESHAPING = (reshaping.leased_reads, reshaping.dated_ids, reshaping.changes_are_true)
+PROCESSES_MAX = 6  # Each has its own copy of the record.
 
 
 def breaks(check):
@@ -18,23 +23,30 @@ def breaks(check):
     return register
 
 
-def escapes(events):
+def suited_to(run):
+    return [each for each in CORRUPTIONS if run.get("reshape") or each[0] not in NEED_RESHAPING]
+
+
+def escapes(events, run):
     """Yields each corruption that went unnoticed, and each promise that has none."""
-    original = pickle.dumps(events)
+    corrupted = [check for check, _ in CORRUPTIONS]
+    yield from (f"nothing corrupts \"{promise.name}\"" for promise in PROMISES if promise.check not in corrupted)
+    with ProcessPoolExecutor(min(PROCESSES_MAX, len(os.sched_getaffinity(0)))) as pool:
+        yield from filter(None, pool.map(escape, repeat(pickle.dumps(events)), suited_to(run)))
+
+
+def escape(record, corruption):
+    check, corrupt = corruption
+    (promise,) = (promise for promise in PROMISES if promise.check is check)
     gc.disable()  # Copies hold no cycles, and searching them for some takes most of the time.
-    for promise in PROMISES:
-        own = [corrupt for check, corrupt in CORRUPTIONS if check is promise.check]
-        if not own:
-            yield f"nothing corrupts \"{promise.name}\""
-        for corrupt in own:
-            copy = pickle.loads(original)
-            try:
-                corrupt(Evidence(copy))
-            except IndexError:
-                yield f"{corrupt.__name__} found nothing to corrupt; record a longer run"
-                continue
-            if not judge(promise, Evidence(copy)).violations:
-                yield f"\"{promise.name}\" did not catch {corrupt.__name__}"
+    copy = pickle.loads(record)
+    try:
+        corrupt(Evidence(copy))
+    except IndexError:
+        return f"{corrupt.__name__} found nothing to corrupt; record a longer run"
+    if not judge(promise, Evidence(copy)).violations:
+        return f"\"{promise.name}\" did not catch {corrupt.__name__}"
+    return None
 
 
 def last(items, wanted=lambda _: True):
@@ -95,7 +107,8 @@ def one_leg_vanishes(record):
 
 @breaks(transactions.all_or_nothing)
 def a_reader_sees_half_a_payment(record):
-    last(record.proper("list"), lambda read: not read["at"])["body"]["objects"][0]["fields"]["balance"] += 1
+    listing = last(record.proper("list"), lambda read: not read["at"] and transactions.is_complete(record, read))
+    listing["body"]["objects"][0]["fields"]["balance"] += 1
 
 
 @breaks(transactions.serial_order)
@@ -454,7 +467,7 @@ def unreachable_names_nothing(record):
 
 @breaks(service.aborts_name_their_cause)
 def overloaded_names_a_controller_that_does_not_exist(record):
-    abort_last_send(record, "overloaded", "1", controller=record.stage["controllers"])
+    abort_last_send(record, "overloaded", "1", controller=max(record.controllers) + 1)
 
 
 @breaks(service.aborts_name_their_cause)
@@ -582,6 +595,42 @@ def the_benchmark_finds_something_wrong(record):
     record.events.append({"op": "crowd", "exit": 1, "figures": {"wrong": 1}})
 
 
+@breaks(reshaping.leased_reads)
+def a_leased_read_is_stale(record):
+    last(record.feed, lambda item: item["leased"])["leased"][0]["seq"] -= 1
+
+
+def dated_history(record):
+    return last(each for object, each in record.histories.items() if object.startswith("cell:~") and each.entries)
+
+
+@breaks(reshaping.dated_ids)
+def a_dated_id_is_created_late(record):
+    entry = dated_history(record).entries[0]
+    late = int(entry["history_id"][:16], 16) + 3 * record.run["window_ms"] * 10**6
+    entry["history_id"] = f"{late:016x}{entry['history_id'][16:]}"
+
+
+@breaks(reshaping.dated_ids)
+def a_fresh_id_is_called_too_old(record):
+    def is_fresh(each):
+        date = each.message == "spawn" and model.date_of(each.arguments["child"])
+        return date and abs(model.milliseconds(each.history_id) - date) < 5000
+
+    rewrite_answers(last(record.transactions, is_fresh), outcome="refused", code="id_too_old")
+
+
+@breaks(reshaping.changes_are_true)
+def a_split_loses_keys(record):
+    last(record.all("placement"))["map"]["controllers"].pop()
+
+
+@breaks(reshaping.changes_are_true)
+def a_drained_node_keeps_a_replica(record):
+    drain = last(record.all("change"), lambda change: change["arguments"][0] == "drain" and change["exit"] == 0)
+    last(record.all("placement"))["map"]["directory"]["replicas"].append(drain["arguments"][1])
+
+
 @breaks(service.damage_is_repaired)
 def damage_stays_outstanding(record):
     last(record.all("fault"))["repairs"].append({"scrubbed": False, "restored": True})
@@ -594,7 +643,7 @@ def a_scrub_misses_a_flipped_bit(record):
 
 @breaks(service.recovery)
 def a_node_never_catches_up(record):
-    last(record.all("fault"))["unready"] = ["c0-a"]
+    last(record.all("fault"))["unready"] = ["east-1"]
 
 
 @breaks(service.recovery)

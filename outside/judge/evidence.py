@@ -6,6 +6,7 @@ must come from such a run. By induction, they are then those of one serial execu
 that a client saw is compared with them.
 """
 
+import re
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -101,9 +102,19 @@ class Evidence:
     def all(self, op):
         return self._by_op[op]
 
+    def is_ours(self, object):
+        """Whether this run named it, with or without a date."""
+        return bool(re.match(rf"\w+:(~\d+-)?{self.stage['run']}-", object))
+
     def proper(self, op, statuses=(200,)):
         """The calls of one kind that were allowed, and were answered."""
         return [event for event in self.all(op) if "misuse" not in event and event["status"] in statuses]
+
+    @cached_property
+    def controllers(self):
+        """A split that gives up leaves a gap in their numbers."""
+        later = (each["id"] for placement in self.all("placement") for each in placement["map"]["controllers"])
+        return {*range(self.stage["controllers"]), *later}
 
     @cached_property
     def calls(self):

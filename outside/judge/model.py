@@ -1,11 +1,13 @@
 """What witness/index.ts does when it runs alone, against one state."""
 
 import json
+import re
 from dataclasses import dataclass, field
 from functools import reduce
 from itertools import chain, repeat
 
 MODULUS = 1_000_000_007
+MISDATED = ("id_too_old", "id_too_far_ahead")
 EDITIONS = ("plain", "swapped", "invalid_arguments", "unknown_message", "forbidden")
 
 
@@ -44,6 +46,11 @@ def milliseconds(history_id):
     return int(history_id[:16], 16) // 1_000_000
 
 
+def date_of(object):
+    dated = re.match(r"\w+:~(\d+)-", object)
+    return dated and int(dated[1])
+
+
 def run(request, history_id, histories):
     """Runs the request against the state just before `history_id`."""
     transaction = Transaction(request.object, request, history_id, histories)
@@ -80,6 +87,7 @@ class Transaction:
     def __init__(self, this, request, history_id, histories):
         self.this, self.caller = this, request.caller
         self.reported = request.answer.get("result")  # For letters' ids and versions, which are the host's choice.
+        self.code = request.answer.get("code")  # No record shows when a request came. `dated_ids` bounds that.
         self.history_id, self.histories, self.writes = history_id, histories, {}
 
     def open(self, **cell):
@@ -256,6 +264,8 @@ class Transaction:
         self.make(cell, firm=firm, cap=cap, value=0, writes=0, balance=balance, timer=None)
 
     def make(self, object, **fields):
+        if date_of(object) and self.code in MISDATED:
+            raise Refusal(self.code, None)
         if entry := self.histories[object].entry_before(self.history_id):
             raise Refusal("already_exists" if entry["fields"] else "destroyed", None)
         self.writes[object] = fields

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Callable
 
-from . import access, contention, deployments, letters, reads, service, transactions
+from . import access, contention, deployments, letters, reads, reshaping, service, transactions
 
 
 @dataclass(frozen=True)
@@ -225,6 +225,22 @@ PROMISES = [
         "The benchmark's books balance", "benchmark.md",
         "Its own check of the traffic that it sent beside these clients, through the same faults, finds nothing wrong",
         service.crowd_balances,
+    ),
+    Promise(
+        "A leased read is the latest", "leased reads",
+        "Each version that the feed names as leased is the last before the reader's identifier, while others rewrite it",
+        reshaping.leased_reads,
+    ),
+    Promise(
+        "A dated id is created once, in time", "promise 4",
+        "Clients race for ids at both edges of the window, and long past it. A refusal for the date is true",
+        reshaping.dated_ids,
+    ),
+    Promise(
+        "Splits, drains and replacements are done", "balancing.md, operating.md",
+        "Each key always has one controller, of three replicas or more. What a command reports stays so. "
+        "A dead node is replaced",
+        reshaping.changes_are_true,
     ),
     Promise(
         "Damage is repaired", "damage",

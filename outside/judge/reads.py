@@ -71,9 +71,9 @@ def listings(evidence):
     objects = sorted(object for object in evidence.histories if object.startswith("cell:"))
     for read in evidence.proper("list"):
         page, cut = read["body"], cut_of(read)
-        found = [each for each in page["objects"] if each["id"].startswith(evidence.stage["prefix"])]
+        found = [each for each in page["objects"] if evidence.is_ours(each["id"])]
         covered = objects[: bisect_right(objects, page["next"])] if page["next"] else objects
-        due = [object for object in covered if evidence.histories[object].fields_at(cut)]
+        due = [object for object in covered if object > read["after"] and evidence.histories[object].fields_at(cut)]
         listed = [each["id"] for each in found]
         yield listed == due, "not the objects at its cut", cut, read["node"], sorted(set(listed) ^ set(due))
         for each in found:
@@ -87,9 +87,8 @@ def feed(evidence):
     if evidence.others("transactions"):
         for earlier, later in pairwise(chain.from_iterable(map(identifiers, evidence.feed_pages))):
             yield earlier < later, "a repeat, or out of order, among all programs' transactions", earlier, later
-    prefix = tuple(f"{kind}:{evidence.stage['run']}-" for kind in ("cell", "knob", "line"))
     letters = {letter.id for letter in evidence.letters}
-    ours = {it["history_id"]: it for it in evidence.feed if it["object"].startswith(prefix) or it["object"] in letters}
+    ours = {it["history_id"]: it for it in evidence.feed if evidence.is_ours(it["object"]) or it["object"] in letters}
     for history_id, letter in evidence.deliveries.items():
         item = ours.pop(history_id, None)
         yield item is not None and is_whole(evidence, item), "a delivery is missing or wrong", letter, item

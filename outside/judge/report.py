@@ -14,7 +14,9 @@ def describe(evidence):
     shape = ""
     if evidence.complete:
         shape = f", {evidence.stage['controllers']} controllers, {evidence.stage['placement']}"
+        shape += f" over {evidence.stage['nodes']} nodes"
         shape += ", the busiest on one core" if run["starve"] else ""
+        shape += ", reshaped" if run.get("reshape") else ""
         if others := evidence.others("transactions"):
             transactions += f" beside {others:,} of the benchmark's"
     if run["crowd"]:
@@ -31,7 +33,7 @@ def text(evidence, verdicts):
     yield from (f"  {line}" for line in timing.observations(evidence))
     yield f"\n{describe(evidence)}"
     for verdict in verdicts:
-        yield f"  {verdict.promise.name:<40}{verdict.facts:>10,} facts  {verdict.result}"
+        yield f"  {verdict.promise.name:<42}{verdict.facts:>10,} facts  {verdict.result}"
 
 
 def markdown(judged):

@@ -21,7 +21,7 @@ def clear_answers(evidence):
 
 def aborts_name_their_cause(evidence):
     """A firm is not told the object, and `firms_apart` holds it to that."""
-    controllers = [None, *range(evidence.stage["controllers"])]
+    controllers = {None, *evidence.controllers}
     for call in evidence.all("send"):
         body, code = call["body"], call["body"].get("code")
         if body.get("outcome") != "aborted":

@@ -29,11 +29,25 @@ def observations(evidence):
     handed_over = sum(max(0, later - earlier) for earlier, later in pairwise(counts))
     yield f"at least {handed_over:,} sends were handed to a lane"  # A node that restarts forgets its count.
     repairs = [repair for fault in evidence.all("fault") for repair in fault["repairs"]]
-    finders = sum(bool(repair["disk"] and repair["disk"]["found"]) for repair in repairs)
+    finders = sum(any(report["found"] for report in repair["disk"]) for repair in repairs)
     yield f"{sum(each['harms'] for each in repairs)} bits or files lost on {len(repairs)} disks; {finders} reported it"
     times = sorted(milliseconds(send["body"]["history_id"]) for send in commits)
     yield f"cluster time leapt by over a day {sum(b - a > 86_400_000 for a, b in pairwise(times))} times"
+    if evidence.run.get("reshape") and evidence.complete:
+        yield from reshaping(evidence)
     yield from costs_of_faults(evidence, [send["ended"] for send in commits])
+
+
+def reshaping(evidence):
+    for command in ("split", "dev", "drain", "switch"):
+        exits = [change["exit"] for change in evidence.all("change") if change["arguments"][0] == command]
+        yield f"`hopwire {command}` succeeded {exits.count(0)} times of {len(exits)}"
+    leased = [(read["object"], read["seq"]) for item in evidence.feed for read in item["leased"]]
+    replaced = sum(len(evidence.histories[object].entries) > seq + 1 for object, seq in set(leased))
+    yield f"{len(leased):,} reads were leased, of {replaced:,} versions that were then replaced under load"
+    dated = (each for each in evidence.transactions if each.message == "spawn" and "~" in each.arguments["child"])
+    endings = Counter(each.answer.get("code") or "created" for each in dated)
+    yield "dated ids: " + ", ".join(f"{count:,} {name}" for name, count in endings.most_common())
 
 
 def ending(send):

@@ -31,11 +31,16 @@ def all_or_nothing(evidence):
         found = evidence.appends.get(request.history_id, {})
         yield found.keys() == expected.writes.keys(), "not exactly its entries", request, expected, found
     for listing in evidence.proper("list"):
-        page, prefix = listing["body"], evidence.stage["prefix"]
+        page = listing["body"]
         opened = listing["began"] > evidence.stage["ended"] and page["at"] >= evidence.floor(evidence.stage["ended"])
-        if opened and (page["next"] is None or not page["next"].startswith(prefix)):
-            money = sum(each["fields"]["balance"] for each in page["objects"] if each["id"].startswith(prefix))
+        if opened and is_complete(evidence, listing):
+            money = sum(each["fields"]["balance"] for each in page["objects"] if evidence.is_ours(each["id"]))
             yield money == evidence.stage["money"], "a reader saw money made or lost", money, page["at"]
+
+
+def is_complete(evidence, listing):
+    following = listing["body"]["next"]
+    return listing["after"] == evidence.stage["prefix"] and (following is None or not evidence.is_ours(following))
 
 
 def serial_order(evidence):

@@ -110,7 +110,8 @@ const BULK_MAX = 500;
 
   /**
    * Offers securities for sale. The new order holds them until it is bought or cancelled. The
-   * broker earns a commission, and each escrow that guarantees the offer earns a levy.
+   * broker earns a commission, and each escrow that guarantees the offer earns a levy. Give the order
+   * a dated id, `order:~MILLISECONDS-name@firm`, so that it can be forgotten once it is gone.
    *
    * The buyer chooses the guarantors of the purchase, and could choose its own. So the seller pays
    * its levy to no more of them than `sharedLevies`.

@@ -32,6 +32,8 @@ pub struct Audit {
     pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
+    /// How far from its date a dated id could be created.
+    pub dated_id_window: Duration,
     /// Where it keeps its place, and goes on from if it has been there before.
     pub workspace: PathBuf,
     /// The workspace will be deleted afterwards, so nothing in it needs to be durable.
@@ -222,11 +224,14 @@ impl Audit {
         }
         for ((object, entry), before) in entries.iter().zip(before) {
             findings.extend(chain::check(object, before.get(), entry));
+            findings.extend(chain::check_birth(object, entry, self.dated_id_window));
         }
-        let case = Case { transaction, before, past, programs };
+        let case =
+            Case { transaction, before, past, programs, dated_id_window: self.dated_id_window };
         case.check_whole(&mut findings);
         case.check_nothing_is_missing(&mut findings)?;
         if *id > self.from {
+            case.check_leased_reads(&mut findings)?;
             case.replay(&mut findings)?;
         }
         let changes = (self.sums.iter().map(|sum| sum.change(transaction, before)).enumerate())

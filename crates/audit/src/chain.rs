@@ -1,5 +1,7 @@
 //! What must hold between an entry and the one before it.
 
+use std::time::Duration;
+
 use hopwire_model::{Change, Entry, ObjectId};
 
 use crate::{Check, Finding};
@@ -26,4 +28,12 @@ pub(crate) fn check(
         (!is_chained).then(|| Check::Chain.failed(unchained)),
     ];
     findings.into_iter().flatten().map(|finding| finding.at_entry(object, entry))
+}
+
+/// Replicas forget a dated id once its window has closed, so a later birth could be a second.
+pub(crate) fn check_birth(object: &ObjectId, entry: &Entry, window: Duration) -> Option<Finding> {
+    let creatable = object.creatable(window).filter(|_| entry.change == Change::Created)?;
+    let detail = "it was created too far from the date in its id";
+    let is_timely = creatable.contains(&entry.history_id.time);
+    (!is_timely).then(|| Check::Time.failed(detail).at_entry(object, entry))
 }

@@ -8,7 +8,7 @@
 use std::fs;
 use std::path::Path;
 
-use hopwire_model::{Digest, HistoryId, ObjectId, Transaction, encoding};
+use hopwire_model::{Digest, HistoryId, ObjectId, Transaction, encoding, hashed};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -64,8 +64,8 @@ struct DigestFile {
 impl Fingerprint {
     pub fn of(transaction: &Transaction) -> Self {
         let Transaction { id, records, entries } = transaction;
-        let hash = Digest::of_encoded(transaction);
-        let records = records.iter().map(|r| (&r.call.object, Digest::of_encoded(&(id, r))));
+        let hash = hashed::transaction(transaction);
+        let records = records.iter().map(|r| (&r.call.object, hashed::record(*id, r)));
         let entries = entries.iter().map(|(object, entry)| (object, entry.hash));
         let marks = records.chain(entries).map(|(object, hash)| (bucket(object), start_of(hash)));
         Self { id: *id, hash, marks: marks.collect() }
@@ -94,7 +94,7 @@ impl ClusterDigest {
     }
 
     pub(crate) fn add(&mut self, print: &Fingerprint) {
-        self.chain = Digest::of([self.chain.0, print.hash.0].as_flattened());
+        self.chain = hashed::link(self.chain, print.hash);
         self.transactions += 1;
         let signposts = &mut self.signposts;
         for &(bucket, mark) in &print.marks {
@@ -110,7 +110,7 @@ impl ClusterDigest {
     }
 
     fn root(&self) -> Digest {
-        Digest::of_encoded(&("hopwire cluster digest 1", self.at, self.transactions, self.chain))
+        hashed::cut(self.at, self.transactions, self.chain)
     }
 
     /// `CUT:ROOT`, short enough to print, sign or publish.

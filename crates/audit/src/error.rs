@@ -21,6 +21,8 @@ pub enum Error {
     CannotResume(&'static str),
     #[error("the module given for program {hash} {reason}; get it from another source")]
     Program { hash: Digest, reason: String },
+    #[error("program {hash} could not be run, which says nothing of the record: {reason}")]
+    Engine { hash: Digest, reason: String },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
     NotATally(String),
     #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]
@@ -36,6 +38,7 @@ impl From<StoreError> for Error {
         Self::Workspace(match error {
             StoreError::Failed(what) | StoreError::OtherVersion(what) => what,
             StoreError::Damaged(damage) => damage.what,
+            other => other.to_string(),
         })
     }
 }

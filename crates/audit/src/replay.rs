@@ -1,9 +1,12 @@
 //! One transaction: is it whole, and does its program really do that?
 
 use std::cell::RefCell;
+use std::fmt::Display;
+use std::time::Duration;
 
 use hopwire_model::{
-    Change, Claim, HistoryId, ObjectId, Record, Revision, Transaction, Verdict, Version, value,
+    Change, Claim, HistoryId, LeasedRead, ObjectId, Record, Revision, Transaction, Verdict,
+    Version, value,
 };
 use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
 use smallvec::SmallVec;
@@ -22,6 +25,7 @@ pub(crate) struct Case<'a> {
     pub before: &'a [Before],
     pub past: &'a Past,
     pub programs: &'a Programs,
+    pub dated_id_window: Duration,
 }
 
 impl Case<'_> {
@@ -53,6 +57,21 @@ impl Case<'_> {
         for object in listed.filter(|object| self.place_of(object).is_none()) {
             let detail = "the record lists an entry here, and the history has none";
             findings.push(self.where_due(Check::Whole.failed(detail).on(object, *id), object)?);
+        }
+        Ok(())
+    }
+
+    /// No owner voted on these, so the record says which versions they were.
+    pub fn check_leased_reads(&self, findings: &mut Vec<Finding>) -> Result<()> {
+        let Transaction { id, records, .. } = self.transaction;
+        for LeasedRead { object, seq } in records.iter().flat_map(|record| &record.leased) {
+            let latest = self.past.entry_at(object, *id)?.map_or(0, |entry| entry.seq.0);
+            if latest != seq.0 {
+                let detail =
+                    format!("it was read under a lease, but the latest was entry {latest}");
+                let finding = Check::Lease.failed(detail).on(object, *id);
+                findings.push(Finding { seq: Some(seq.0), ..finding });
+            }
         }
         Ok(())
     }
@@ -89,15 +108,24 @@ impl Case<'_> {
         let Some(module) = self.programs.module(record.program) else { return Ok(None) };
         let Record { call, program, time, .. } = record;
         let now = self.transaction.id.time;
-        let invocation = Invocation { call: call.clone(), program: *program, time: *time, now };
+        let invocation = Invocation {
+            call: call.clone(),
+            program: *program,
+            time: *time,
+            now,
+            dated_id_window: self.dated_id_window,
+        };
         let mut world = JustBefore { case: self, failure: None };
+        let failed =
+            |reason: &dyn Display| Error::Engine { hash: *program, reason: reason.to_string() };
         let step = MACHINE.with_borrow_mut(|machine| {
-            machine.load(*program, module).expect("it was inspected");
-            machine.start(&invocation, Revision::UNBORN, &mut world)
+            let loaded = machine.load(*program, module);
+            loaded.map(|()| machine.start(&invocation, Revision::UNBORN, &mut world))
         });
-        match step {
+        match step.map_err(|error| failed(&error))? {
             Step::Finished(finished) => Ok(Some(finished)),
             Step::Suspended { .. } => Err(world.failure.expect("only a failure withholds a read")),
+            Step::Failed(failure) => Err(failed(&failure)),
         }
     }
 

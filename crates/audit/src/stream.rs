@@ -1,26 +1,30 @@
-//! One controller's record, fetched a stretch at a time and ahead of its reader.
+//! The record in one controller's range, fetched a page at a time and ahead of its reader. It is
+//! asked for by its keys, so it goes on whole if that controller splits.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopwire_client::{Client, Replica};
-use hopwire_model::{ControllerId, HistoryId, Stretch, encoding};
+use hopwire_client::{Client, Controller};
+use hopwire_model::{ControllerId, HistoryId, KeyRange, Stretch, encoding};
 use tokio::sync::mpsc;
 
 use crate::Result;
 use crate::error::malformed;
 
 /// About what a replica gives at a time.
-const STRETCH_BYTES: usize = 512 << 10;
+const PAGE_BYTES: usize = 512 << 10;
 /// Failures in a row, after which a controller's own replicas count as out of this machine's reach.
 const DIRECT_FAILURES_MAX: u8 = 3;
 
 /// Whom to ask.
 #[derive(Clone)]
 pub(crate) struct Origin {
-    controller: ControllerId,
+    pub controller: ControllerId,
+    pub keys: KeyRange,
+    /// The same, as the API spells them.
+    range: hopwire_client::KeyRange,
     /// Its own replicas, followers first. Asking them keeps bulk off the links between nodes.
     direct: Client,
     direct_failures: u8,
@@ -34,7 +38,7 @@ pub(crate) struct Stream {
     reach: HistoryId,
 }
 
-/// A stretch whose rows have been found to lie within it.
+/// A page whose rows have been found to lie within it.
 struct Page {
     through: HistoryId,
     data: Vec<u8>,
@@ -44,9 +48,8 @@ struct Page {
 
 impl Origin {
     pub fn new(
-        controller: ControllerId,
+        Controller { id, range, mut replicas }: Controller,
         client: &Client,
-        mut replicas: Vec<Replica>,
         only: Option<u8>,
     ) -> Result<Self> {
         let (direct, relay) = match only {
@@ -59,7 +62,9 @@ impl Origin {
                 (direct.with_patience(Duration::ZERO), Some(client.clone()))
             }
         };
-        Ok(Self { controller, direct, direct_failures: 0, relay })
+        let [first, last] = [&range.first, &range.last].map(|key| key.parse().map_err(malformed));
+        let keys = KeyRange { first: first?, last: last? };
+        Ok(Self { controller: ControllerId(id), keys, range, direct, direct_failures: 0, relay })
     }
 
     /// Goes on until `end`, the first error, or the reader's leaving.
@@ -80,35 +85,35 @@ impl Origin {
     }
 
     async fn fetch(&mut self, after: &str, end: &str) -> Result<Bytes> {
-        let controller = self.controller.0;
+        let range = &self.range;
         let Some(relay) = &self.relay else {
-            return Ok(self.direct.stretch(controller, after, end, true).await?);
+            return Ok(self.direct.scan_page(range, after, end, true).await?);
         };
         if self.direct_failures < DIRECT_FAILURES_MAX {
-            if let Ok(bytes) = self.direct.stretch(controller, after, end, false).await {
+            if let Ok(bytes) = self.direct.scan_page(range, after, end, false).await {
                 self.direct_failures = 0;
                 return Ok(bytes);
             }
             self.direct_failures += 1;
         }
-        Ok(relay.stretch(controller, after, end, false).await?)
+        Ok(relay.scan_page(range, after, end, false).await?)
     }
 }
 
 impl Stream {
     /// Fetches on the current runtime.
     pub fn start(origin: Origin, after: HistoryId, end: HistoryId, ahead_bytes: usize) -> Self {
-        let (pages, ahead) = mpsc::channel(ahead_bytes / STRETCH_BYTES + 2);
+        let (pages, ahead) = mpsc::channel(ahead_bytes / PAGE_BYTES + 2);
         tokio::spawn(origin.send_pages(after, end, pages));
         Self { ahead, held: VecDeque::new(), reach: after }
     }
 
-    /// How far the stretches in hand go.
+    /// How far the pages in hand go.
     pub fn reach(&self) -> HistoryId {
         self.reach
     }
 
-    /// Waits for the next stretch, and returns its size. The end has not been reached.
+    /// Waits for the next page, and returns its size. The end has not been reached.
     pub fn extend(&mut self) -> Result<usize> {
         let page = self.ahead.blocking_recv().expect("pages go on to the end, or to an error")?;
         let bytes = page.data.len();
@@ -128,7 +133,7 @@ impl Stream {
         })
     }
 
-    /// Lets go of the stretches that have been read to their ends.
+    /// Lets go of the pages that have been read to their ends.
     pub fn release(&mut self, through: HistoryId) {
         self.held.retain(|page| page.through > through);
     }
@@ -139,7 +144,7 @@ impl Page {
         let stretch: Stretch = encoding::decode(bytes).map_err(malformed)?;
         let (through, rows) = (stretch.through, stretch.rows().map_err(malformed)?);
         if through <= after || rows.iter().any(|(id, _)| *id <= after || *id > through) {
-            return Err(malformed("a stretch that does not follow the one before it"));
+            return Err(malformed("a page that does not follow the one before it"));
         }
         let mut data = Vec::with_capacity(bytes.len());
         let rows = rows.into_iter().map(|(id, item)| {

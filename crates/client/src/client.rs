@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::backoff::Backoff;
+use crate::discovery::Endpoints;
 use crate::endpoint::Endpoint;
 use crate::{Error, Problem, ResendBudget, Trust};
 
@@ -29,7 +30,7 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 /// one runtime per thread, make one client per thread.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) endpoints: Arc<[Endpoint]>,
+    pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) budget: Arc<ResendBudget>,
     authorization: HeaderValue,
     timeout: Duration,
@@ -37,6 +38,7 @@ pub struct Client {
     pub(crate) patience: Duration,
     silence: Duration,
     pub(crate) prefers_nearest: bool,
+    pub(crate) follows_nodes: bool,
 }
 
 /// An answer as HTTP carried it.
@@ -61,7 +63,7 @@ impl Client {
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         token: impl AsRef<str>,
     ) -> Result<Self, Error> {
-        let endpoints = endpoints(urls)?;
+        let endpoints = Endpoints::new(urls)?;
         Ok(Self {
             silence: silence_for(&endpoints),
             endpoints,
@@ -71,6 +73,7 @@ impl Client {
             timeout_header: HeaderValue::from_static("5000"),
             patience: Duration::from_secs(30),
             prefers_nearest: false,
+            follows_nodes: false,
         })
     }
 
@@ -85,7 +88,7 @@ impl Client {
     /// Checks `https` nodes against `trust`, on connections of its own.
     #[must_use]
     pub fn with_trust(mut self, trust: &Trust) -> Self {
-        self.endpoints = self.endpoints.iter().map(|endpoint| endpoint.trusting(trust)).collect();
+        self.endpoints = self.endpoints.trusting(trust);
         self
     }
 
@@ -100,9 +103,9 @@ impl Client {
         &self,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
-        let endpoints = endpoints(urls)?;
+        let endpoints = Endpoints::new(urls)?;
         let client = Self { silence: silence_for(&endpoints), endpoints, ..self.clone() };
-        Ok(client.with_trust(&self.endpoints[0].trust))
+        Ok(client.with_trust(self.endpoints.trust()))
     }
 
     /// How long a node may work on one request before it answers `unknown`. 5 s by default.
@@ -133,7 +136,7 @@ impl Client {
     /// probed in the background, for as long as this is asked or requests are made.
     pub fn seems_up(&self) -> bool {
         self.send_probes();
-        self.endpoints.iter().any(|endpoint| !endpoint.health().is_silent())
+        self.endpoints.current().iter().any(|endpoint| !endpoint.health().is_silent())
     }
 
     /// Makes one request of any sort, with no second try. For routes that have no method here.
@@ -145,7 +148,7 @@ impl Client {
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
         self.send_probes();
-        let response = self.ask(self.best_endpoint(), method, path, key, body.into()).await?;
+        let response = self.ask(&self.best_endpoint(), method, path, key, body.into()).await?;
         if !matches!(response.status, 429 | 500..) {
             self.budget.earn();
         }
@@ -205,8 +208,8 @@ impl Client {
     }
 }
 
-fn silence_for(endpoints: &[Endpoint]) -> Duration {
-    if endpoints.len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
+fn silence_for(endpoints: &Endpoints) -> Duration {
+    if endpoints.current().len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
 }
 
 fn authorization(token: &str) -> Result<HeaderValue, Error> {
@@ -214,12 +217,6 @@ fn authorization(token: &str) -> Result<HeaderValue, Error> {
     let mut value = value.map_err(|_| Error::InvalidText("token"))?;
     value.set_sensitive(true);
     Ok(value)
-}
-
-fn endpoints(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<[Endpoint]>, Error> {
-    let endpoints: Arc<[Endpoint]> =
-        urls.into_iter().map(|url| Endpoint::new(url.as_ref())).collect::<Result<_, _>>()?;
-    if endpoints.is_empty() { Err(Error::NoUrls) } else { Ok(endpoints) }
 }
 
 impl Response {

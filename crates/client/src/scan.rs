@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::client::escaped;
-use crate::{Client, Error};
+use crate::{Client, Error, KeyRange};
 
 /// Where to go on from in the feed or a list. The default is the start, as of now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,6 +89,17 @@ pub struct Listed {
     pub fields: Value,
 }
 
+/// Where a range of the record can be read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Controller {
+    /// Its number.
+    pub id: u16,
+    /// The keys that it owns, until it splits.
+    pub range: KeyRange,
+    /// Always in the same order.
+    pub replicas: Vec<Replica>,
+}
+
 /// One of a controller's replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
@@ -112,10 +123,12 @@ impl Cursor<'_> {
 /// Where the record can be read, and how long a key is remembered.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Controllers {
-    /// Each controller's replicas, in order.
-    pub controllers: Vec<Vec<Replica>>,
+    /// Their ranges cover every key once.
+    pub controllers: Vec<Controller>,
     /// How long the node that answered keeps receipts.
     pub receipt_retention_ms: u64,
+    /// How far from its date a dated id can be created.
+    pub dated_id_window_ms: u64,
 }
 
 impl Client {
@@ -136,24 +149,29 @@ impl Client {
         self.fetch("/v1/controllers").await?.success()?.json()
     }
 
-    /// A stretch of one controller's record, still encoded. With `here`, only from the disk of
+    /// A page of the record in a range of keys, still encoded. With `here`, only from the disk of
     /// the node that is asked.
-    pub async fn stretch(
+    pub async fn scan_page(
         &self,
-        controller: u16,
+        KeyRange { first, last }: &KeyRange,
         after: &str,
         at: &str,
         here: bool,
     ) -> Result<Bytes, Error> {
         let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
-        let path = format!("/v1/controllers/{controller}/stretch?{query}&here={here}");
+        let path = format!("/v1/scan?first={first}&last={last}&{query}&here={here}");
         Ok(self.fetch(&path).await?.success()?.body)
     }
 
-    /// As [`Self::stretch`], without the records.
-    pub async fn entries(&self, controller: u16, after: &str, at: &str) -> Result<Bytes, Error> {
+    /// As [`Self::scan_page`], without the records.
+    pub async fn entries(
+        &self,
+        KeyRange { first, last }: &KeyRange,
+        after: &str,
+        at: &str,
+    ) -> Result<Bytes, Error> {
         let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
-        let path = format!("/v1/controllers/{controller}/stretch?{query}&entries_only=true");
+        let path = format!("/v1/scan?first={first}&last={last}&{query}&entries_only=true");
         Ok(self.fetch(&path).await?.success()?.body)
     }
 

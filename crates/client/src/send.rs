@@ -1,11 +1,17 @@
 //! Sending a message to an object.
 
+use std::fmt::Write;
+
 use http::Method;
 use serde::Serialize;
 
 use crate::backoff::Backoff;
 use crate::client::escaped;
 use crate::{Client, Error, Outcome};
+
+/// Enough for most requests. Growing from nothing costs more than writing does.
+const BODY_ROOM: usize = 384;
+const PATH_ROOM: usize = 64;
 
 /// A random idempotency key.
 pub fn fresh_key() -> String {
@@ -59,10 +65,13 @@ impl Client {
         arguments: &impl Serialize,
         key: &str,
     ) -> Outcome {
-        let Ok(body) = serde_json::to_vec(arguments) else {
+        let (mut body, mut path) =
+            (Vec::with_capacity(BODY_ROOM), String::with_capacity(PATH_ROOM));
+        if serde_json::to_writer(&mut body, arguments).is_err() {
             return Outcome::from_error(Error::InvalidText("JSON"));
-        };
-        let path = format!("/v1/objects/{}/{}", escaped(object), escaped(message));
+        }
+        write!(path, "/v1/objects/{}/{}", escaped(object), escaped(message))
+            .expect("a string takes any text");
         match self.request(Method::POST, &path, Some(key), body).await {
             Ok(response) => Outcome::from_response(&response),
             Err(error) => Outcome::from_error(error),

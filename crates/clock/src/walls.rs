@@ -2,49 +2,46 @@
 //! cluster's time is. Time can never be taken back, so they are believed less the further ahead
 //! they are.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_model::{Moment, Time};
+use hopwire_model::{Moment, NodeId, Time};
 
-use crate::{LEASE, WITNESSES, median};
+use crate::{Census, LEASE};
 
 /// Two wall clocks this close vouch for each other.
 pub(crate) const AGREEMENT: Duration = Duration::from_secs(1);
-/// How long two that disagree wait for the third.
+/// How long those that disagree wait for the rest.
 const PATIENCE: Duration = Duration::from_secs(2);
 const FRESH_FOR: Duration = Duration::from_secs(2);
-/// So much passes in any restart, and two of the witnesses' clocks are enough to say so.
+/// So much passes in any restart, and most of the directory's clocks are enough to say so.
 const RESTART_TAKES: Duration = Duration::from_secs(10);
 
-/// The latest word of each node's wall clock, the witnesses' first.
-#[derive(Debug)]
+/// The latest word of each node's wall clock.
+#[derive(Debug, Default)]
 pub(crate) struct Walls {
-    heard: Vec<Option<(Time, Moment)>>,
+    heard: BTreeMap<NodeId, (Time, Moment)>,
 }
 
 impl Walls {
-    pub fn new(nodes: usize) -> Self {
-        Self { heard: vec![None; nodes.max(WITNESSES)] }
-    }
-
-    pub fn record(&mut self, node: usize, wall: Time, now: Moment) {
-        if let Some(heard) = self.heard.get_mut(node) {
-            *heard = Some((wall, now));
-        }
+    pub fn record(&mut self, node: NodeId, wall: Time, now: Moment) {
+        self.heard.insert(node, (wall, now));
     }
 
     /// Where to start when no witness has a time, and the highest ceiling is `last`, which is zero
     /// in a new cluster. `None` if it had better wait. Starting behind is put right later.
     pub fn cold_start(
         &self,
+        census: &Census,
         last: Time,
         furthest: Time,
         waited: Duration,
         now: Moment,
     ) -> Option<Time> {
-        let walls = [0, 1, 2].map(|witness| self.of(witness, now));
+        let mut walls = Vec::from_iter(census.members.nodes().map(|node| self.of(node, now)));
+        walls.sort_unstable();
         let (earliest, middle, latest) =
-            (walls.into_iter().min()?, median(walls)?, walls.into_iter().max()??);
+            (*walls.first()?, walls[(walls.len() - 1) / 2]?, (*walls.last()?)?);
         if earliest.is_none() && latest.since(middle) >= AGREEMENT && waited <= PATIENCE {
             return None;
         }
@@ -57,16 +54,16 @@ impl Walls {
     }
 
     /// The time that more than half of all nodes agree on. One that is unheard agrees with nobody.
-    pub fn majority(&self, now: Moment) -> Option<Time> {
-        let mut walls: Vec<_> = (0..self.heard.len()).filter_map(|n| self.of(n, now)).collect();
+    pub fn majority(&self, census: &Census, now: Moment) -> Option<Time> {
+        let mut walls: Vec<_> = self.heard.keys().filter_map(|&it| self.of(it, now)).collect();
         walls.sort_unstable();
-        let half = self.heard.len() / 2;
+        let half = census.nodes / 2;
         let closest = walls.windows(half + 1).min_by_key(|most| most[half].since(most[0]))?;
         (closest[half].since(closest[0]) < AGREEMENT).then_some(closest[half / 2])
     }
 
-    fn of(&self, node: usize, now: Moment) -> Option<Time> {
-        let (wall, then) = self.heard[node]?;
+    fn of(&self, node: NodeId, now: Moment) -> Option<Time> {
+        let (wall, then) = *self.heard.get(&node)?;
         (now.since(then) < FRESH_FOR).then(|| wall + now.since(then))
     }
 }

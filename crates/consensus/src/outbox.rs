@@ -2,16 +2,18 @@
 //!
 //! That goes for a leader's appends as well, which Raft would let it send while it syncs. Here an
 //! entry on a follower is always on its leader's disk too. A follower that has synced an entry in
-//! the entry's own term therefore knows of a majority, without asking anyone.
+//! the entry's own term therefore knows of two copies, without asking anyone.
 
 use std::collections::VecDeque;
 use std::mem;
+
+use hopwire_model::ReplicaId;
 
 use crate::disk::{AfterSync, Disk};
 use crate::message::{Body, Message, Rpc};
 
 pub(crate) struct Outgoing {
-    pub to: u8,
+    pub to: ReplicaId,
     pub message: Message,
 }
 
@@ -36,7 +38,8 @@ fn rests_on(body: &Body) -> RestsOn {
         | Rpc::HeartbeatReply(_)
         | Rpc::TakeOver
         | Rpc::Piece(_)
-        | Rpc::PiecesTaken { .. } => RestsOn::TermAndVote,
+        | Rpc::PiecesTaken { .. }
+        | Rpc::TermEnds(_) => RestsOn::TermAndVote,
     }
 }
 
@@ -46,16 +49,22 @@ pub(crate) struct Outbox {
     drafts: Vec<Outgoing>,
     after_term_and_vote: VecDeque<AfterSync<Outgoing>>,
     after_log: VecDeque<AfterSync<Outgoing>>,
+    /// Empty between calls, and kept for its allocation.
+    released: Vec<Outgoing>,
 }
 
 impl Outbox {
-    pub fn push(&mut self, to: u8, message: Message) {
+    pub fn push(&mut self, to: ReplicaId, message: Message) {
         self.drafts.push(Outgoing { to, message });
     }
 
     /// The messages that may leave now. Every change so far must have been given to `disk`.
-    pub fn release(&mut self, disk: &Disk, append_bytes: u64) -> Vec<Outgoing> {
-        let mut released = Vec::new();
+    pub fn release(
+        &mut self,
+        disk: &Disk,
+        append_bytes: u64,
+    ) -> impl Iterator<Item = Outgoing> + use<'_> {
+        let released = &mut self.released;
         for draft in self.drafts.drain(..) {
             match rests_on(&draft.message.body) {
                 RestsOn::Nothing => released.push(draft),
@@ -74,7 +83,7 @@ impl Outbox {
                 }
             }
         }
-        released
+        released.drain(..)
     }
 }
 

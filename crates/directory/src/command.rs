@@ -1,11 +1,12 @@
 //! What an operator may ask of the directory, and why it may say no.
 
 use bytes::Bytes;
-use hopwire_model::{Digest, NodeId, Time, Topology};
+use hopwire_model::{Digest, NodeId, PlacementError, Standing, Step, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::INVITATIONS_MAX;
 use crate::credentials::CREDENTIALS_MAX;
-use crate::{Address, Catalog, Credential, Program, QuotaSettings};
+use crate::{Address, Catalog, Credential, MachineChange, Program, QuotaSettings, Switch};
 
 const ADDRESS_BYTES_MAX: usize = 512;
 
@@ -13,14 +14,22 @@ const ADDRESS_BYTES_MAX: usize = 512;
 pub enum Command {
     /// Makes a module the current version of the program that it names.
     Deploy { module: Bytes },
-    /// Says where the machine that now fills a seat is to be found.
+    /// Says where the machine that now runs a node is to be found.
     Relocate { node: NodeId, address: Address },
+    /// Invites, enrols, replaces or revokes a machine.
+    Machine(MachineChange),
     /// Issues the credentials that are new, and expires or revokes those that are known.
     Record(Vec<Credential>),
     /// Replaces what was set for a member, or with `None` the defaults for all.
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     /// Lets cluster time follow the wall clocks up to this time, however far ahead it is.
     AllowLeap(Time),
+    /// Changes where a group's replicas are, or which of them leads.
+    Place(Step),
+    /// Begins or ends the draining of a node, or retires it.
+    SetStanding { node: NodeId, standing: Standing },
+    /// Turns something on or off, for the whole cluster.
+    SetSwitch { switch: Switch, is_on: bool },
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -32,6 +41,10 @@ pub(crate) enum Change {
     Record(Vec<Credential>),
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     AllowLeap(Time),
+    Place(Step),
+    SetStanding { node: NodeId, standing: Standing },
+    Machine(MachineChange),
+    SetSwitch { switch: Switch, is_on: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,8 +65,8 @@ pub enum Rejection {
     Incompatible(String),
     #[error("the kind \"{kind}\" belongs to the program \"{owner}\"; give yours another name")]
     KindTaken { kind: String, owner: String },
-    #[error("this cluster has no node {0}; `hopwire status` lists those it has")]
-    NoSuchNode(NodeId),
+    #[error("this cluster has no such node; `hopwire status` lists those it has")]
+    NoSuchNode,
     #[error("a peer address and a url are both needed, each of at most {ADDRESS_BYTES_MAX} bytes")]
     InvalidAddress,
     #[error("someone else changed {0} at the same time, and theirs is in force; look, then retry")]
@@ -62,10 +75,26 @@ pub enum Rejection {
     TooManyTokens,
     #[error("this token was revoked or has expired; ask the operator")]
     Unauthorized,
+    #[error(
+        "this join token has expired, or is not this cluster's; `hopwire invite` makes another"
+    )]
+    NoInvitation,
+    #[error("another machine has used this join token; `hopwire invite` makes another")]
+    SpentInvitation,
+    #[error("{INVITATIONS_MAX} join tokens are open; wait for some to expire")]
+    TooManyInvitations,
+    #[error("this machine has been revoked or retired; to join again, start from an empty folder")]
+    RevokedKey,
+    #[error(
+        "the directory would lose its majority for good; use `hopwire replace`, which also revokes"
+    )]
+    StrandsDirectory,
+    #[error(transparent)]
+    Placement(#[from] PlacementError),
 }
 
 impl Command {
-    pub(crate) fn check(self, catalog: &Catalog, topology: Topology) -> Result<Change, Rejection> {
+    pub(crate) fn check(self, catalog: &Catalog) -> Result<Change, Rejection> {
         match self {
             Self::Deploy { module } => {
                 let hash = Digest::of(&module);
@@ -78,11 +107,15 @@ impl Command {
             }
             Self::Record(credentials) => Ok(Change::Record(credentials)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
+            Self::Machine(change) => Ok(Change::Machine(change)),
             Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
+            Self::Place(step) => Ok(Change::Place(step)),
+            Self::SetStanding { node, standing } => Ok(Change::SetStanding { node, standing }),
+            Self::SetSwitch { switch, is_on } => Ok(Change::SetSwitch { switch, is_on }),
             Self::Relocate { node, address } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
-                if usize::from(node.0) >= topology.nodes().len() {
-                    Err(Rejection::NoSuchNode(node))
+                if !catalog.placement().has_node(node) {
+                    Err(Rejection::NoSuchNode)
                 } else if !fits(&address.peer) || !fits(&address.url) {
                     Err(Rejection::InvalidAddress)
                 } else {

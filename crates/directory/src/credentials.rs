@@ -26,9 +26,28 @@ pub struct Credential {
     pub revoked: bool,
 }
 
-/// Shared between versions of the catalog until one of them changes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Credentials(Arc<BTreeMap<Digest, Dated>>);
+#[serde(from = "Table", into = "Table")]
+pub(crate) struct Credentials {
+    table: Table,
+    last_change: CatalogVersion,
+}
+
+/// Shared between versions of the catalog until one of them changes it.
+type Table = Arc<BTreeMap<Digest, Dated>>;
+
+impl From<Table> for Credentials {
+    fn from(table: Table) -> Self {
+        let last_change = table.values().map(|dated| dated.changed_in).max().unwrap_or_default();
+        Self { table, last_change }
+    }
+}
+
+impl From<Credentials> for Table {
+    fn from(credentials: Credentials) -> Self {
+        credentials.table
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Dated {
@@ -38,11 +57,11 @@ pub(crate) struct Dated {
 
 impl Credentials {
     pub fn get(&self, hash: &Digest) -> Option<&Credential> {
-        self.0.get(hash).map(|dated| &dated.credential)
+        self.table.get(hash).map(|dated| &dated.credential)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Credential> {
-        self.0.values().map(|dated| &dated.credential)
+        self.table.values().map(|dated| &dated.credential)
     }
 
     /// Adds those that are new, and curtails those that are known. Says whether any changed.
@@ -52,7 +71,7 @@ impl Credentials {
         changed_in: CatalogVersion,
     ) -> Result<bool, Rejection> {
         let new = credentials.iter().filter(|given| self.get(&given.hash).is_none()).count();
-        if self.0.len() + new > CREDENTIALS_MAX {
+        if self.table.len() + new > CREDENTIALS_MAX {
             return Err(Rejection::TooManyTokens);
         }
         let mut has_changed = false;
@@ -71,13 +90,18 @@ impl Credentials {
         Ok(has_changed)
     }
 
+    pub fn last_change(&self) -> CatalogVersion {
+        self.last_change
+    }
+
     pub fn changed_after(&self, version: CatalogVersion) -> Vec<Dated> {
-        self.0.values().filter(|dated| dated.changed_in > version).cloned().collect()
+        self.table.values().filter(|dated| dated.changed_in > version).cloned().collect()
     }
 
     pub fn adopt(&mut self, changes: impl IntoIterator<Item = Dated>) {
         for dated in changes {
-            Arc::make_mut(&mut self.0).insert(dated.credential.hash, dated);
+            self.last_change = self.last_change.max(dated.changed_in);
+            Arc::make_mut(&mut self.table).insert(dated.credential.hash, dated);
         }
     }
 }

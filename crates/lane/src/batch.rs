@@ -1,7 +1,7 @@
 //! Transactions that are voted on together, as one attempt.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Claim, ControllerId, Time, Verdict, Write};
+use hopwire_model::{Charge, Claim, ControllerId, Time, Verdict, Write};
 use hopwire_vm::Invocation;
 
 use crate::Limits;
@@ -16,6 +16,8 @@ pub struct Batch {
     pub transactions: Vec<Executed>,
     /// The time that its programs were told, if any of them asked. It must commit at that time.
     pub now: Option<Time>,
+    /// The earliest of its runs' [`not_after`](hopwire_vm::Finished::not_after).
+    pub not_after: Option<Time>,
     /// The latest time of its requests. It must be dated above.
     pub requested: Time,
     /// The owners of what it read at a cut, which no claim names.
@@ -29,6 +31,7 @@ pub struct Executed {
     pub invocation: Invocation,
     pub verdict: Verdict,
     pub claims: Vec<Claim>,
+    pub charge: Option<Charge>,
     pub began: Time,
     pub deployment: CatalogVersion,
     pub attempts: u16,

@@ -2,8 +2,8 @@
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
-    AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Subject,
-    Time, Topology, Version,
+    AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, Placement, ReceiptKey, Record,
+    Subject, Time, Version,
 };
 use hopwire_vm::{Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,9 @@ impl ProgramId {
     }
 
     /// The controllers whose leaders may run its lane. Gateways use the first that they can reach.
-    pub fn hosts(self, topology: Topology) -> impl Iterator<Item = ControllerId> {
-        let count = u32::from(topology.controllers);
+    /// They are the founders, so that no split moves a lane.
+    pub fn hosts(self, placement: &Placement) -> impl Iterator<Item = ControllerId> + use<> {
+        let count = u32::from(placement.founders());
         (0..count).map(move |step| ControllerId(((self.0 % count + step) % count) as u16))
     }
 }
@@ -29,16 +30,16 @@ impl ProgramId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LaneId {
     pub program: ProgramId,
+    /// The controller beside whose leader it runs.
+    pub host: ControllerId,
     pub node: NodeId,
 }
 
 impl LaneId {
     /// Whether its controller comes earlier among the program's hosts. Two lanes serve one program
     /// only around a fault, and leaders then grant to the earlier.
-    pub fn precedes(self, other: Self, topology: Topology) -> bool {
-        let place = |lane: Self| {
-            self.program.hosts(topology).position(|host| Some(host) == lane.node.controller())
-        };
+    pub fn precedes(self, other: Self, placement: &Placement) -> bool {
+        let place = |lane: Self| self.program.hosts(placement).position(|host| host == lane.host);
         place(self) < place(other)
     }
 }
@@ -49,6 +50,8 @@ pub struct HandOverId {
     /// No batch that has it is dated later. It also tells the lives of a gateway apart.
     pub deadline: Time,
     pub gateway: NodeId,
+    /// Which of that node's gateways it is.
+    pub gateway_index: u8,
     /// Names the transaction at its gateway.
     pub transaction: u64,
     /// Counts that transaction's launches.
@@ -94,6 +97,9 @@ pub enum Return {
     Shed(ObjectId),
     /// It could not have this object, or its key. That is rare, and worth another try.
     Blocked(ObjectId),
+    /// It would append to an object whose lease has been recalled, and ends at this time. A lane
+    /// is no place to wait that long.
+    Leased(ObjectId, Time),
     Unreachable(ControllerId),
     /// This node has no lane, or not yet. With the leader of its controller, if it knows one.
     NoLane(Option<NodeId>),

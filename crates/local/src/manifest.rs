@@ -16,16 +16,14 @@ pub struct DevManifest {
     /// The certificate for clients to trust, if the cluster uses TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<PathBuf>,
-    /// The directory's replicas, then each controller's.
+    /// In order of id.
     pub nodes: Vec<DevNode>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DevNode {
     pub name: String,
-    /// `None` for the directory.
-    pub controller: Option<u16>,
-    pub region: u8,
+    pub region: String,
     pub url: String,
     pub pid: u32,
     pub data_dir: PathBuf,
@@ -44,11 +42,10 @@ impl DevManifest {
         node.ok_or_else(|| LocalError::UnknownNode(name.into()))
     }
 
-    /// An operator's client that can use every node, and prefers those of controllers.
+    /// An operator's client that can use every node.
     pub fn client(&self) -> Result<Client, LocalError> {
-        let mut nodes: Vec<_> = self.nodes.iter().collect();
-        nodes.sort_by_key(|node| node.controller.is_none());
-        Ok(Client::new(nodes.iter().map(|node| &node.url), &self.token)?.with_trust(&self.trust()?))
+        Ok(Client::new(self.nodes.iter().map(|node| &node.url), &self.token)?
+            .with_trust(&self.trust()?))
     }
 
     /// An operator's client that talks to one node only.

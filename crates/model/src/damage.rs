@@ -1,25 +1,18 @@
 //! Damage on a replica's disk, and what a store offers for repairing it.
 //!
-//! Replicas' histories are the same byte for byte, so a damaged piece is fetched from a peer by its
-//! offset. All else in an archive is made again from the history or from memory.
-
-use std::ops::Range;
+//! Replicas cut the same blocks, so a damaged one is fetched by its name from a peer or the
+//! archive. A run of an index that no peer has is made again from the segments.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{StoreError, StoreResult};
+use crate::{FileId, Piece, StoreError, StoreResult};
 
 /// Where damage lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Part {
-    /// At or soon after this offset.
-    History(u64),
-    /// Of the block of history with this number.
-    Summary(u64),
-    /// The run with this number.
-    Index(u64),
+    File(FileId),
     Checkpoint,
     /// The segment with this number.
     Log(u64),
@@ -39,8 +32,8 @@ pub struct Damage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repair {
     pub damage: Damage,
-    /// The bytes of history that it needs from a peer.
-    pub wanted: Option<Range<u64>>,
+    /// What it needs from a peer next.
+    pub wanted: Vec<Piece>,
     /// Both peers have answered, and neither had a sound copy. They are asked again all the same.
     pub is_stuck: bool,
 }
@@ -53,6 +46,9 @@ pub struct Health {
     pub repaired: u64,
     /// How often the scrubber has read everything.
     pub scrubs: u64,
+    /// The first segment that was found to differ from the leader's. One of the two replicas has
+    /// applied its log wrongly, and nothing repairs that.
+    pub diverged_at: Option<u32>,
 }
 
 impl Health {
@@ -72,24 +68,15 @@ pub trait Repairs {
     /// Begins to repair damage that a call has met, in this life or the last.
     fn repair(&mut self, damage: Damage) -> StoreResult<()>;
 
-    /// Brings [`Self::health`] up to date.
+    /// Takes in what the store's jobs have done. Call it whenever the store wakes its replica.
     fn poll_repairs(&mut self) -> StoreResult<()>;
 
     fn health(&self) -> Health;
 
-    /// As much of this range of the history as is here. It is not checked: a copy that is damaged
-    /// in one place can still repair a peer that is damaged in another.
-    fn copy(&self, range: Range<u64>) -> Bytes;
+    /// A piece as it is stored here, or nothing. It is not checked: a copy that is damaged in one
+    /// place can still repair a peer that is damaged in another.
+    fn copy(&self, piece: Piece) -> Bytes;
 
-    /// A peer's [`Self::copy`] of a wanted range. Only what proves sound is used.
-    fn take_copy(&mut self, peer: u8, range: Range<u64>, bytes: Bytes) -> StoreResult<()>;
-
-    /// For the result of a read that can be tried again: `None` if it met damage, which is then
-    /// being repaired.
-    fn unless_damaged<T>(&mut self, result: StoreResult<T>) -> StoreResult<Option<T>> {
-        match result {
-            Err(StoreError::Damaged(damage)) => self.repair(damage).map(|()| None),
-            other => other.map(Some),
-        }
-    }
+    /// A peer's [`Self::copy`] of a wanted piece. Only what proves sound is used.
+    fn take_copy(&mut self, peer: u8, piece: Piece, bytes: Bytes) -> StoreResult<()>;
 }

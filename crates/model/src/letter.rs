@@ -9,9 +9,10 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use compact_str::CompactString;
 
+use crate::dated::split_date;
 use crate::schema::{Field, Kind, Type};
 use crate::value::{Reader, Token};
-use crate::{Call, Caller, Digest, ObjectId, Plain, ReceiptKey, Role, SLOTS, Time};
+use crate::{Call, Caller, Digest, Key, ObjectId, Plain, ReceiptKey, Role, Time, hashed};
 
 pub const KIND: &str = "letter";
 const PREFIX: &str = "letter:";
@@ -39,13 +40,13 @@ pub struct Letter {
     pub refusal: Option<(CompactString, String)>,
 }
 
-/// What a letter's id says: `letter:TARGET_KIND.SLOT.LINE.REQUEST.NUMBER`.
+/// What a letter's id says: `letter:~DATE-TARGET_KIND.KEY.LINE.REQUEST.NUMBER`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address<'a> {
     /// Finds the program that delivers it.
     pub target_kind: &'a str,
     /// The sender's. A letter lives with its sender, so sending adds no hop and no participant.
-    pub slot: u16,
+    pub key: Key,
     pub line: Line,
     /// Its place among the letters of one transaction.
     pub number: u16,
@@ -57,10 +58,11 @@ impl ObjectId {
     }
 
     pub fn letter_address(&self) -> Option<Address<'_>> {
-        let mut parts = self.as_str().strip_prefix(PREFIX)?.split('.');
+        let (_, name) = split_date(self.as_str().strip_prefix(PREFIX)?)?;
+        let mut parts = name.split('.');
         Some(Address {
             target_kind: parts.next()?,
-            slot: parts.next()?.parse().ok().filter(|&slot| slot < SLOTS)?,
+            key: Key(u64::from_str_radix(parts.next()?, 16).ok()?),
             line: Line::from_str_radix(parts.next()?, 16).ok()?,
             number: parts.nth(1)?.parse().ok()?,
         })
@@ -99,12 +101,13 @@ pub fn kind() -> &'static Kind {
 }
 
 impl Letter {
-    /// The time is part of it because a key may be used again once its receipt has expired.
+    /// It is dated by its request, so a letter that has been delivered can be forgotten.
     pub fn id(&self, request: ReceiptKey, time: Time, number: usize) -> ObjectId {
-        let (kind, slot) = (self.target.kind(), self.sender.slot());
-        let line = Digest::of_encoded(&(&self.sender, &self.target)).to_string();
-        let request = Digest::of_encoded(&(request, time)).to_string();
-        let id = format!("{PREFIX}{kind}.{slot}.{line:.16}.{request:.32}.{number}");
+        let (kind, key) = (self.target.kind(), self.sender.key());
+        let line = hashed::line(&self.sender, &self.target).to_string();
+        let request = hashed::letters(request, time).to_string();
+        let date = time.millisecond();
+        let id = format!("{PREFIX}~{date}-{kind}.{key}.{line:.16}.{request:.32}.{number}");
         id.parse().expect("a kind and these digits fit in a name")
     }
 
@@ -187,8 +190,8 @@ mod tests {
     #[test]
     fn a_letter_lives_with_its_sender_and_belongs_to_its_targets_program() {
         let letter = letter(Role::Member);
-        let id = letter.id(ReceiptKey([0; 16]), Time(1), 1023);
-        assert_eq!(id.slot(), letter.sender.slot());
+        let id = letter.id(ReceiptKey([0; 16]), Time::from_millisecond(9_999_999_999_999), 1023);
+        assert_eq!(id.key(), letter.sender.key());
         assert_eq!((id.kind(), id.program_kind()), (KIND, letter.target.kind()));
         assert_eq!(id.letter_address().unwrap().number, 1023);
     }

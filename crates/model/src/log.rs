@@ -13,7 +13,22 @@ pub struct LogPosition {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     pub position: LogPosition,
+    pub kind: EntryKind,
     pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// For the state machine.
+    Command,
+    /// The group's members, in an encoding of consensus's own.
+    Configuration,
+}
+
+impl LogEntry {
+    pub fn command(position: LogPosition, data: Bytes) -> Self {
+        Self { position, kind: EntryKind::Command, data }
+    }
 }
 
 /// Counts one process's log writes, so that it can be told how many are durable.
@@ -31,7 +46,7 @@ pub struct LogWrite {
     pub trim_below: Option<u64>,
     /// Consecutive entries. They replace every saved entry at or above the first one's index.
     pub entries: Vec<LogEntry>,
-    /// Replaces the saved term, vote and commit index, in an encoding of consensus's own.
+    /// Replaces the saved term, vote, commit index and configuration, in an encoding of consensus's own.
     pub term_and_vote: Option<Bytes>,
 }
 
@@ -46,6 +61,12 @@ pub struct SavedLog {
 }
 
 impl SavedLog {
+    /// Whether no write is known to be lost after its last entry's. If so, its end, term and vote are
+    /// as they were written, whatever is missing before.
+    pub fn has_its_end(&self) -> bool {
+        self.before_damage.is_empty() || !self.entries.is_empty()
+    }
+
     /// In place of one or more writes that cannot be read.
     pub fn note_lost_writes(&mut self) {
         self.before_damage.push(std::mem::take(&mut self.entries));

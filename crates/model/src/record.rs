@@ -4,7 +4,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Digest, ObjectId, Time};
+use crate::{AttemptId, Digest, ObjectId, Seq, Time, hashed};
 
 /// No encoded value begins with this byte.
 const ABRIDGED: u8 = 0xff;
@@ -23,7 +23,7 @@ pub enum Role {
 }
 
 /// Whom a token stands for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Caller {
     pub role: Role,
     pub name: CompactString,
@@ -77,7 +77,7 @@ pub struct ReceiptKey(pub [u8; 16]);
 
 impl ReceiptKey {
     pub fn new(object: &ObjectId, caller: &Caller, key: &str) -> Self {
-        let Digest(hash) = Digest::of_encoded(&(object, caller, key));
+        let Digest(hash) = hashed::request(object, caller, key);
         Self(*hash.first_chunk().expect("a digest is longer than a key"))
     }
 }
@@ -91,6 +91,13 @@ pub enum Verdict {
     Refused { code: CompactString, message: String },
 }
 
+/// Names a version by its entry in the object's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeasedRead {
+    pub object: ObjectId,
+    pub seq: Seq,
+}
+
 /// The one record that a transaction leaves, on the controller of the object it addressed. It is
 /// the request's receipt, and all that an auditor needs to run the transaction again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +109,8 @@ pub struct Record {
     pub verdict: Verdict,
     /// Every object it appended to, on any controller.
     pub appended: Vec<ObjectId>,
+    /// What it read under a lease, so that the owner did not vote on it. In order of object.
+    pub leased: Vec<LeasedRead>,
     pub attempt: AttemptId,
     pub attempts: u16,
     pub hops: u16,

@@ -1,5 +1,7 @@
-//! What a replica needs of its disk, besides the log. The node supplies files; the simulator
-//! supplies memory that it can crash.
+//! What a replica needs of its disk, besides the log.
+//!
+//! No call waits for cold history: it answers [`StoreError::Pending`], and the store wakes its
+//! replica when the answer is there. Votes and applying use only calls that never do.
 //!
 //! Nothing here is durable until a checkpoint covers it. After a crash a store is exactly as it
 //! was at its last durable checkpoint, and the log brings it forward again.
@@ -10,12 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_prefix;
 use crate::{
-    Damage, Entry, Gathering, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Repairs, Seq,
-    Stretch, Time, Version,
+    Archiving, Claim, Damage, Entry, Gathering, HistoryId, KeyRange, LogPosition, Moment, ObjectId,
+    ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Splitting, Stretch, Time, Upkeep,
+    Version,
 };
 
-/// A store that has returned an error is not used again, unless a mere read met damage.
-#[derive(Debug, thiserror::Error)]
+/// A store that has returned an error is not used again, unless a mere read was deferred, or met
+/// damage or a failing archive.
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
     Failed(String),
@@ -27,6 +31,12 @@ pub enum StoreError {
          so start the node with the version that wrote it"
     )]
     OtherVersion(String),
+    /// The answer lies in cold history. The store wakes its replica when it is worth asking again.
+    #[error("the answer is being read from disk; ask again")]
+    Pending,
+    /// Only this read fails. Nothing that votes or applies needs the archive.
+    #[error("this history is in the archive, which cannot be read now ({0}); try again later")]
+    Unavailable(String),
 }
 
 /// Decodes `what` from bytes whose checksum was good.
@@ -42,10 +52,11 @@ pub type StoreResult<T> = Result<T, StoreError>;
 
 /// The histories and records of one controller.
 pub trait Archive {
-    /// The last entry of an object's history.
+    /// The last entry of an object's history. Only that of an absent object may be pending.
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>>;
 
-    /// The object as its last entry left it. Every read and every vote asks this.
+    /// The object as its last entry left it. Every read and every vote asks this. A dated id
+    /// that was destroyed may be given as unborn, once something has committed after its window.
     fn version(&mut self, object: &ObjectId) -> StoreResult<Version> {
         Ok(self.head(object)?.map(|head| head.version).unwrap_or_default())
     }
@@ -54,16 +65,33 @@ pub trait Archive {
     /// for memory once, and not once for each.
     fn anticipate(&self, _objects: &[&ObjectId]) {}
 
-    /// The last entry at or below `cut`.
+    /// The last entry at or below `cut`. May be pending.
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>>;
 
-    /// Up to `limit` entries that follow `after`, oldest first.
+    /// Up to `limit` entries that follow `after`, oldest first. May be pending.
     fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>>;
 
     /// Adds the entry that follows the object's head.
     fn append(&mut self, object: &ObjectId, entry: Entry) -> StoreResult<()>;
 
-    /// The newest record with this key, unless it has expired.
+    /// Adds the entry that `claim` makes. Returns the size of its plain fields.
+    fn append_claim(
+        &mut self,
+        claim: &Claim,
+        id: HistoryId,
+        request: RequestKey,
+    ) -> StoreResult<u64>;
+
+    /// Whether [`Self::receipt`] would find one. This is never pending.
+    fn has_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool>;
+
+    /// A command for the leader to log, if one is due. It is not offered again for a while.
+    fn upkeep_due(&mut self, now: Moment) -> Option<Upkeep>;
+
+    /// Applies a logged command. One that is repeated or out of date does nothing.
+    fn upkeep(&mut self, command: &Upkeep) -> StoreResult<()>;
+
+    /// The newest record with this key, unless it has expired. May be pending.
     fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>>;
 
     /// Adds a transaction's record under its call's key. They come only roughly in identifier order.
@@ -74,14 +102,21 @@ pub trait Archive {
     fn expire_receipts(&mut self, time: Time);
 
     /// Starts offering `gathering` the entries and records that are here now. That takes
-    /// milliseconds, so it goes on in the background.
-    fn begin_stretch(&mut self, gathering: Gathering) -> StoreResult<()>;
+    /// milliseconds, so it goes on in the background. Returns a ticket for the result.
+    fn begin_stretch(&mut self, gathering: Gathering) -> u64;
 
-    /// The next stretch, in the order begun, if it is ready.
-    fn poll_stretch(&mut self) -> StoreResult<Option<Stretch>>;
+    /// Pending until it is ready. Any other answer uses the ticket up.
+    fn take_stretch(&mut self, ticket: u64) -> StoreResult<Stretch>;
 
-    /// The first `limit` ids above `after` that have a history, in order.
-    fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>>;
+    /// The first `limit` ids above `after` that have a history and one of these keys, in order. A dated
+    /// one may be left out unless it lived at `cut`. May be pending.
+    fn objects(
+        &mut self,
+        keys: KeyRange,
+        after: &str,
+        limit: usize,
+        cut: HistoryId,
+    ) -> StoreResult<Vec<ObjectId>>;
 }
 
 /// A replica's state after applying its log up to `position`: the archive as it then was, and
@@ -89,6 +124,8 @@ pub trait Archive {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub position: LogPosition,
+    /// The group's members at that position and where its terms ended, as consensus encodes them.
+    pub configuration: Bytes,
     pub memory: Bytes,
 }
 
@@ -108,28 +145,26 @@ pub trait Checkpoints {
     /// The position of the newest durable checkpoint; the default if there is none.
     fn checkpointed(&mut self) -> StoreResult<LogPosition>;
 
-    /// How long the archive of the newest durable checkpoint is. Replicas add the same things in
-    /// the same order, so this tells a peer which part of its own archive is not needed here.
-    fn archived(&self) -> u64;
-
     /// Keeps the newest durable checkpoint readable for `peer`, in place of any kept for it
-    /// before, and says which it is. The peer has `archived` at least that much.
-    fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition>;
+    /// before, and says which it is.
+    fn begin_export(&mut self, peer: ReplicaId) -> StoreResult<LogPosition>;
 
     /// Chunk `number`, from zero, of the checkpoint kept for `peer`. Any may be asked for again.
-    /// `None` if no checkpoint is kept, or it has no such chunk, or the chunk awaits a repair.
-    fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>>;
+    /// `None` if no checkpoint is kept, or it has no such chunk, or the chunk is not ready. The
+    /// store wakes its replica when it is.
+    fn export(&mut self, peer: ReplicaId, number: u64) -> StoreResult<Option<Chunk>>;
 
-    fn end_export(&mut self, peer: u8);
+    fn end_export(&mut self, peer: ReplicaId);
 
-    /// Takes a peer's chunks, each once and in order; chunk zero starts afresh. The store is
-    /// unchanged until [`Self::finish_import`].
-    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()>;
+    /// Takes a peer's chunk, and returns the number of the one that it needs next. That skips
+    /// whatever is here already, so a transfer that was interrupted resumes. Chunk zero starts
+    /// afresh, and the last is never skipped. The store is unchanged until [`Self::finish_import`].
+    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64>;
 
     /// After the last chunk: becomes the peer's checkpoint, atomically and durably.
     fn finish_import(&mut self) -> StoreResult<Checkpoint>;
 }
 
-pub trait Store: Archive + Checkpoints + Repairs {}
+pub trait Store: Archive + Archiving + Checkpoints + Repairs + Splitting {}
 
-impl<T: Archive + Checkpoints + Repairs> Store for T {}
+impl<T: Archive + Archiving + Checkpoints + Repairs + Splitting> Store for T {}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopwire_model::schema::{ArgumentError, Kind};
 use hopwire_model::{Call, Caller, HistoryId, ObjectId, Schema, Verdict, value};
-use hopwire_vm::{InvalidModule, inspect};
+use hopwire_vm::{EngineFailure, InvalidModule, inspect};
 use serde_json::Value as Json;
 
 use crate::script::{Action, Expected, Line, Pairs, Script, Test, operator};
@@ -39,6 +39,8 @@ pub enum Mismatch {
     EndlessLetters,
     #[error(transparent)]
     Arguments(#[from] ArgumentError),
+    #[error(transparent)]
+    Engine(#[from] EngineFailure),
 }
 
 impl Tester {
@@ -68,7 +70,7 @@ impl Tester {
         match action {
             Action::Send { object, message, arguments, expected } => {
                 let call = self.call(object, message, arguments)?;
-                check_verdict(expected, &self.stage.transact(call))?;
+                check_verdict(expected, &self.stage.transact(call)?)?;
                 self.wait(Duration::ZERO)?;
             }
             Action::Get { object, fields } => self.check_object(object, fields.as_ref())?,
@@ -85,7 +87,7 @@ impl Tester {
     }
 
     fn wait(&mut self, duration: Duration) -> Result<(), Mismatch> {
-        self.stage.wait(duration).then_some(()).ok_or(Mismatch::EndlessLetters)
+        self.stage.wait(duration)?.then_some(()).ok_or(Mismatch::EndlessLetters)
     }
 
     /// Nobody is told of a refused letter, so a test that did not fail on one would hide it.

@@ -10,9 +10,8 @@ use hopwire_model::value::Token;
 use hopwire_model::{Call, ObjectId, Revision, Schema, Verdict, Version, Write};
 
 use crate::footprint::{ADDRESSED, Footprint, Handle};
-use crate::host::Transaction;
-use crate::machine::are_values_of;
 use crate::refusal::Refusal;
+use crate::transaction::{Transaction, are_values_of};
 use crate::{Finished, Invocation, Need};
 
 /// A delivery reads the letter first. The target then takes its place as the addressed object.
@@ -36,7 +35,7 @@ pub(crate) fn send(
         return Err(Refusal::misuse("the arguments do not match the schema"));
     }
     let (Invocation { call, program, time, .. }, sending) =
-        (&transaction.invocation, transaction.call());
+        (transaction.invocation, transaction.call());
     let letter = Letter {
         caller: sending.caller.clone(),
         sender: sending.object.clone(),
@@ -48,7 +47,7 @@ pub(crate) fn send(
         refusal: None,
     };
     let id = letter.id(call.receipt_key(), *time, transaction.footprint.letters());
-    transaction.footprint.insert_new(id, letter.encode())
+    transaction.footprint.insert_new(id, letter.encode(), transaction.invocation)
 }
 
 /// Returns whether the letter was still waiting. One that was refused stays, to be seen.
@@ -71,7 +70,7 @@ fn waiting(plain: Option<&[u8]>) -> Option<Letter> {
 
 /// Takes up the letter that a transaction is addressed to, and says whom it is for.
 pub(crate) fn unseal(transaction: &mut Transaction) -> Result<Need, Refusal> {
-    let Invocation { call, time, .. } = &transaction.invocation;
+    let Invocation { call, time, .. } = transaction.invocation;
     if *call != letter::delivery(&call.object) {
         return Err(Refusal::NotCourier);
     }
@@ -93,7 +92,7 @@ pub(crate) fn hand_over(
 ) -> Result<(), Refusal> {
     let inserted = transaction.footprint.insert(target, version);
     transaction.footprint.swap(ADDRESSED, DELIVERED);
-    transaction.enclosed = Some(enclosed_call(transaction, schema)?);
+    transaction.enclosed = Some(enclosed_call(transaction, schema)?.into());
     inserted.map(drop)
 }
 

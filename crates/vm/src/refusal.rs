@@ -2,12 +2,15 @@
 
 use compact_str::CompactString;
 use hopwire_model::{HistoryId, ObjectId, Verdict};
-use wasmi::TrapCode;
 
+use crate::Invocation;
 use crate::limits::{MEMORY_BYTES_MAX, OBJECTS_MAX};
 
 const CODE_BYTES_MAX: usize = 64;
 const MESSAGE_BYTES_MAX: usize = 1024;
+
+pub(crate) const FUTURE_IDENTIFIER: &str = "future_identifier";
+pub(crate) const ID_TOO_FAR_AHEAD: &str = "id_too_far_ahead";
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum Refusal {
@@ -35,6 +38,16 @@ pub(crate) enum Refusal {
     AlreadyExists(ObjectId),
     #[error("{0} was destroyed; it cannot be changed, and its id is never used again")]
     Destroyed(ObjectId),
+    #[error(
+        "{object} is dated {seconds} s before this request, and can be created only within \
+         {window} s of its date; make a new id, from the milliseconds that /v1/now gives"
+    )]
+    IdTooOld { object: ObjectId, seconds: u64, window: u64 },
+    #[error(
+        "{object} is dated {seconds} s after this request, and can be created only within \
+         {window} s of its date; make a new id, from the milliseconds that /v1/now gives"
+    )]
+    IdTooFarAhead { object: ObjectId, seconds: u64, window: u64 },
     #[error("{0} cannot be created and destroyed by the same transaction")]
     CreatedAndDestroyed(ObjectId),
     #[error("{0} was read at a history identifier, and the past cannot be changed")]
@@ -61,8 +74,6 @@ pub(crate) enum Refusal {
     TooLarge { what: String, limit: usize },
 }
 
-impl wasmi::errors::HostError for Refusal {}
-
 impl Refusal {
     /// A program's own refusal, from bytes that it chose.
     pub fn by_program(code: &[u8], message: &[u8]) -> Self {
@@ -73,6 +84,16 @@ impl Refusal {
         };
         let message = &message[..message.len().min(MESSAGE_BYTES_MAX)];
         Self::ByProgram { code: code.into(), message: String::from_utf8_lossy(message).into() }
+    }
+
+    pub fn outside_window(object: &ObjectId, request: &Invocation) -> Self {
+        let (object, date) = (object.clone(), object.date().unwrap_or_default());
+        let seconds = date.0.abs_diff(request.time.0).div_ceil(1_000_000_000);
+        let window = request.dated_id_window.as_secs();
+        match date < request.time {
+            true => Self::IdTooOld { object, seconds, window },
+            false => Self::IdTooFarAhead { object, seconds, window },
+        }
     }
 
     /// The program did something that no SDK does.
@@ -104,12 +125,14 @@ impl Refusal {
             Self::NotFound(_) => "not_found",
             Self::AlreadyExists(_) => "already_exists",
             Self::Destroyed(_) => "destroyed",
+            Self::IdTooOld { .. } => "id_too_old",
+            Self::IdTooFarAhead { .. } => "id_too_far_ahead",
             Self::CreatedAndDestroyed(_) => "created_and_destroyed",
             Self::ReadOnly(_) => "read_only",
             Self::ForeignKind(_) => "foreign_kind",
             Self::InvalidId => "invalid_id",
             Self::InvalidIdentifier => "invalid_identifier",
-            Self::FutureIdentifier(_) => "future_identifier",
+            Self::FutureIdentifier(_) => FUTURE_IDENTIFIER,
             Self::Overflow(_) => "overflow",
             Self::OutOfFuel => "out_of_fuel",
             Self::OutOfMemory => "out_of_memory",
@@ -123,26 +146,6 @@ impl Refusal {
 fn is_code(code: &str) -> bool {
     (1..=CODE_BYTES_MAX).contains(&code.len())
         && code.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'_')
-}
-
-impl From<&wasmi::Error> for Refusal {
-    fn from(error: &wasmi::Error) -> Self {
-        if let Some(refusal) = error.downcast_ref::<Self>() {
-            return refusal.clone();
-        }
-        match error.as_trap_code() {
-            Some(TrapCode::OutOfFuel) => Self::OutOfFuel,
-            Some(TrapCode::GrowthOperationLimited) => Self::OutOfMemory,
-            Some(TrapCode::StackOverflow) => Self::StackOverflow,
-            _ => Self::Trapped(error.to_string()),
-        }
-    }
-}
-
-impl From<Refusal> for wasmi::Error {
-    fn from(refusal: Refusal) -> Self {
-        Self::host(refusal)
-    }
 }
 
 impl From<Refusal> for Verdict {

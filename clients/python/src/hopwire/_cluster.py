@@ -6,12 +6,15 @@ import os
 import random
 import ssl
 from collections.abc import Iterable
+from contextlib import suppress
 from time import monotonic
 from typing import Any, TypedDict
 
 import aiohttp
+from yarl import URL
 
 from ._budget import ResendBudget
+from ._discovery import choose_urls
 from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._http import Request, header_text
 from ._node import Node
@@ -22,6 +25,7 @@ _NEAR_SECONDS = 0.005
 _GRACE_SECONDS = 1.0
 #: With no other node to turn to, hanging up on a busy one gains nothing.
 _SILENCE_ALONE_SECONDS = 12.0
+_DISCOVER_EVERY_SECONDS = 5.0
 _PAUSE_FIRST_SECONDS = 0.01
 _PAUSE_MAX_SECONDS = 0.5
 #: Each open request takes a socket. Further ones wait their turn.
@@ -39,6 +43,9 @@ class Options(TypedDict, total=False):
     patience: float
     #: How long a node may answer nothing, not even a ping, before it is left. 1 by default.
     silence: float
+    #: Ask the cluster for its nodes every 5 s, use a near one of this client's own choosing, and
+    #: fall back on the URLs. Off by default, since it must reach the nodes' own addresses.
+    follow_nodes: bool
 
 
 class Cluster:
@@ -49,8 +56,17 @@ class Cluster:
         urls = urls.split(",") if isinstance(urls, str) else list(urls)
         if not urls:
             raise ValueError("give the URL of at least one node")
-        silence = options.get("silence", 1.0 if len(urls) > 1 else _SILENCE_ALONE_SECONDS)
-        self._nodes = [Node(url.strip(), silence) for url in urls]
+        follows = options.get("follow_nodes", False)
+        self._is_alone = len(urls) == 1 and not follows
+        self._silence = options.get("silence", _SILENCE_ALONE_SECONDS if self._is_alone else 1.0)
+        self._given = [Node(url.strip(), self._silence) for url in urls]
+        #: Those that it has discovered, and then the rest of those that it was given.
+        self._nodes = self._given
+        #: All that it has ever used, by URL. Requests may still be open on any.
+        self._known = {node.url: node for node in self._given}
+        self._seed = os.urandom(16)
+        self._discover_at = -math.inf if follows else math.inf
+        self._discovery: asyncio.Task[None] | None = None
         self._timeout = options.get("timeout", 5.0)
         self._patience = options.get("patience", 30.0)
         token = _variable("HOPWIRE_TOKEN") if token is None else token
@@ -91,7 +107,10 @@ class Cluster:
 
     async def close(self) -> None:
         self._is_closed = True
-        for node in self._nodes:
+        if self._discovery:
+            self._discovery.cancel()
+            await asyncio.gather(self._discovery, return_exceptions=True)
+        for node in {*self._given, *self._known.values()}:
             await node.stop()
         if self._session:
             await self._session.close()
@@ -102,8 +121,11 @@ class Cluster:
         try:
             async with self._places:
                 session = self._open_session()
-                for node in self._nodes if len(self._nodes) > 1 else ():
+                for node in () if self._is_alone else self._nodes:
                     node.probe_if_due(session)
+                if monotonic() >= self._discover_at:
+                    self._discover_at = monotonic() + _DISCOVER_EVERY_SECONDS
+                    self._discovery = asyncio.create_task(self._discover(session))
                 node = self._best_node()
                 response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
             if response.status < 500 and response.status != 429:
@@ -114,6 +136,15 @@ class Cluster:
             return response.success(), 0
         except HopwireError as failure:
             return failure, wait
+
+    async def _discover(self, session: aiohttp.ClientSession) -> None:
+        """If it fails, the nodes that it has will do until the next time."""
+        with suppress(HopwireError):
+            request, wait = Request("GET", "/v1/nodes"), _DISCOVER_EVERY_SECONDS
+            listed = (await self._best_node().exchange(session, request, wait)).success()["nodes"]
+            urls = choose_urls(listed, URL(self._given[0].url).scheme, self._seed)
+            chosen = [self._known.setdefault(url, Node(url, self._silence)) for url in urls]
+            self._nodes = chosen + [node for node in self._given if node not in chosen]
 
     def _best_node(self) -> Node:
         """The first near node in good standing, or else the one that failed longest ago."""

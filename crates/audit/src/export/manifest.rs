@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{MANIFEST, TABLES, module_path, part_path};
 
 /// Raise it with any change to the bytes that a given record makes.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 4;
 
 #[derive(Default)]
 pub struct Manifest {

@@ -1,53 +1,66 @@
 //! Brings a follower up to date by snapshot, when the log no longer reaches back to it.
 
-use hopwire_model::{Checkpoints, LogPosition, Moment, Part, StoreError, StoreResult};
+use std::collections::BTreeMap;
+
+use hopwire_model::{Checkpoints, LogPosition, Moment, Part, ReplicaId, StoreError, StoreResult};
 use raft::ProgressState;
 
 use super::Group;
 use crate::log::Log;
+use crate::membership::Membership;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
-use crate::{Event, SEATS, SnapshotProgress};
+use crate::summary::Summary;
+use crate::{Event, SnapshotProgress};
 
 #[derive(Default)]
 pub(super) struct Snapshots {
-    /// How much of the archive this replica has durably.
-    pub archived: u64,
     transfers_begun: u64,
-    recipients: [Recipient; SEATS],
+    recipients: BTreeMap<ReplicaId, Recipient>,
     import: Option<Import>,
 }
 
 #[derive(Default)]
 struct Recipient {
-    /// How much of the archive it has said that it has, in this life of its own and this term.
-    archived: Option<u64>,
+    /// It has answered a heartbeat, in its present incarnation and this term.
+    is_heard: bool,
     export: Option<Export>,
-    /// The export was for another life or term, and ends as soon as the store is at hand.
+    /// The export was for another incarnation or term, and ends as soon as the store is at hand.
     is_cancelled: bool,
     /// The log that piled up during its transfer, less what it has made up since.
     backlog: u64,
+    /// How many transfers it has taken in a row, and when it last gained on the log after one.
+    transfers: u32,
+    gained_at: Moment,
+}
+
+impl Recipient {
+    fn cancel(&mut self) {
+        (self.is_cancelled, self.is_heard, self.backlog) = (self.export.is_some(), false, 0);
+    }
 }
 
 impl Snapshots {
-    pub fn note_archived(&mut self, peer: u8, archived: u64) {
-        self.recipients[usize::from(peer)].archived = Some(archived);
+    pub fn note_heard(&mut self, peer: ReplicaId) {
+        self.recipient(peer).is_heard = true;
     }
 
-    pub fn handle_taken(&mut self, peer: u8, transfer: u64, count: u64, now: Moment) {
-        if let Some(export) = &mut self.recipients[usize::from(peer)].export {
+    pub fn handle_taken(&mut self, peer: ReplicaId, transfer: u64, count: u64, now: Moment) {
+        if let Some(export) = &mut self.recipient(peer).export {
             export.handle_taken(transfer, count, now);
         }
     }
 
-    pub fn cancel_export(&mut self, peer: u8) {
-        let recipient = &mut self.recipients[usize::from(peer)];
-        recipient.is_cancelled = recipient.export.is_some();
-        (recipient.archived, recipient.backlog) = (None, 0);
+    pub fn cancel_export(&mut self, peer: ReplicaId) {
+        self.recipient(peer).cancel();
     }
 
     pub fn cancel_exports(&mut self) {
-        (0..SEATS as u8).for_each(|peer| self.cancel_export(peer));
+        self.recipients.values_mut().for_each(Recipient::cancel);
+    }
+
+    fn recipient(&mut self, peer: ReplicaId) -> &mut Recipient {
+        self.recipients.entry(peer).or_default()
     }
 
     pub fn drop_import(&mut self) {
@@ -56,14 +69,22 @@ impl Snapshots {
 
     /// How much log `peer` may need beyond the usual limit. Were the log trimmed under a
     /// transfer, the follower would need another as soon as it was done.
-    pub fn allowance(&self, peer: u8, log: &Log) -> u64 {
-        let recipient = &self.recipients[usize::from(peer)];
+    pub fn allowance(&self, peer: ReplicaId, log: &Log) -> u64 {
+        let Some(recipient) = self.recipients.get(&peer) else { return 0 };
         let piled_up = |export: &Export| log.bytes_after(export.progress().position.index);
         recipient.export.as_ref().map_or(recipient.backlog, piled_up)
     }
 
+    pub fn transfers_in_a_row(&self, peer: ReplicaId) -> u32 {
+        self.recipients.get(&peer).map_or(0, |recipient| recipient.transfers)
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.recipients.values().any(|to| to.export.is_some())
+    }
+
     pub fn sending(&self) -> Vec<SnapshotProgress> {
-        self.recipients.iter().filter_map(|to| to.export.as_ref().map(Export::progress)).collect()
+        self.recipients.values().filter_map(|to| to.export.as_ref().map(Export::progress)).collect()
     }
 
     pub fn receiving(&self) -> Option<SnapshotProgress> {
@@ -73,32 +94,64 @@ impl Snapshots {
 
 impl Group {
     pub(super) fn advance_snapshots(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
+        self.snapshots.recipients.retain(|peer, recipient| {
+            let is_peer = self.peers.contains(peer);
+            if !is_peer && recipient.export.is_some() {
+                store.end_export(*peer);
+            }
+            is_peer
+        });
         for peer in self.peers() {
+            // A late refusal can make the library ask for a snapshot that the follower is known to
+            // have. It would then wait for the follower to acknowledge more, and send it nothing.
+            if self.needs_snapshot(peer) && self.progress(peer).is_snapshot_caught_up() {
+                self.progress_mut(peer).become_probe();
+            }
             self.end_export_if_over(peer, store);
-            if self.needs_snapshot(peer) {
+            if self.needs_snapshot(peer) && !self.is_asleep() {
                 self.send_pieces(peer, store)?;
             }
         }
         Ok(())
     }
 
-    fn needs_snapshot(&self, peer: u8) -> bool {
+    /// A follower that needs a snapshot gets no append that fits its log, and so could not tell how
+    /// much of that is committed. Yet what it makes of its log may be the only sound copy of a
+    /// file that the snapshot needs.
+    pub(super) fn send_term_ends(&mut self, peer: ReplicaId) {
+        if self.needs_snapshot(peer) {
+            self.send_rpc(peer, Rpc::TermEnds(self.summary.term_ends.clone()));
+        }
+    }
+
+    fn needs_snapshot(&self, peer: ReplicaId) -> bool {
         self.leadership.is_some() && self.progress(peer).state == ProgressState::Snapshot
     }
 
-    fn end_export_if_over(&mut self, peer: u8, store: &mut impl Checkpoints) {
+    fn end_export_if_over(&mut self, peer: ReplicaId, store: &mut impl Checkpoints) {
+        let Recipient { export, backlog, transfers, .. } = self.snapshots.recipient(peer);
+        if export.is_none() && *backlog == 0 && *transfers == 0 {
+            return;
+        }
         let matched = self.progress(peer).matched;
         let behind = self.log().bytes_after(matched);
         let is_needed = self.needs_snapshot(peer);
-        let recipient = &mut self.snapshots.recipients[usize::from(peer)];
+        let recipient = self.snapshots.recipient(peer);
         let Some(export) = &recipient.export else {
-            recipient.backlog = recipient.backlog.min(behind);
+            if behind < recipient.backlog {
+                (recipient.backlog, recipient.gained_at) = (behind, self.now);
+            } else if self.now.since(recipient.gained_at) >= self.settings.tuning.snapshot_patience
+            {
+                recipient.transfers = 0;
+            }
             return;
         };
         if recipient.is_cancelled {
             *recipient = Recipient::default();
         } else if !is_needed || matched >= export.progress().position.index {
-            *recipient = Recipient { backlog: behind, ..Recipient::default() };
+            let (transfers, gained_at) = (recipient.transfers + 1, self.now);
+            *recipient =
+                Recipient { backlog: behind, transfers, gained_at, ..Recipient::default() };
         } else if export.idle_for(self.now) >= self.settings.tuning.snapshot_patience {
             *recipient = Recipient::default();
             self.counters.snapshots_abandoned += 1;
@@ -113,16 +166,15 @@ impl Group {
         store.end_export(peer);
     }
 
-    fn send_pieces(&mut self, peer: u8, store: &mut impl Checkpoints) -> StoreResult<()> {
-        let recipient = &mut self.snapshots.recipients[usize::from(peer)];
-        let mut export = match (recipient.export.take(), recipient.archived) {
+    fn send_pieces(&mut self, peer: ReplicaId, store: &mut impl Checkpoints) -> StoreResult<()> {
+        let recipient = self.snapshots.recipient(peer);
+        let mut export = match (recipient.export.take(), recipient.is_heard) {
             (Some(export), _) => export,
-            (None, None) => return Ok(()),
-            (None, Some(archived)) => {
+            (None, false) => return Ok(()),
+            (None, true) => {
                 self.counters.snapshots_begun += 1;
-                self.counters.snapshots_shortened += u64::from(archived > 0);
                 self.snapshots.transfers_begun += 1;
-                Export::begin(peer, archived, self.snapshots.transfers_begun, self.now, store)?
+                Export::begin(peer, self.snapshots.transfers_begun, self.now, store)?
             }
         };
         let timeout = self.settings.tuning.election_timeout;
@@ -133,13 +185,13 @@ impl Group {
         while let Some(piece) = export.fresh_piece(store)? {
             self.send_rpc(peer, Rpc::Piece(piece));
         }
-        self.snapshots.recipients[usize::from(peer)].export = Some(export);
+        self.snapshots.recipient(peer).export = Some(export);
         Ok(())
     }
 
     pub(super) fn handle_piece(
         &mut self,
-        leader: u8,
+        leader: ReplicaId,
         piece: Piece,
         store: &mut impl Checkpoints,
     ) -> StoreResult<()> {
@@ -155,6 +207,7 @@ impl Group {
                 self.snapshots.import = Some(import);
                 return Ok(());
             }
+            self.counters.snapshots_shortened += u64::from(import.has_skipped());
             self.install(position, store)?;
         }
         self.send_rpc(leader, Rpc::Accepted { index: position.index });
@@ -175,8 +228,9 @@ impl Group {
             ));
         }
         self.applied = position;
+        self.summary = Summary::of(&checkpoint)?;
+        self.membership = Membership::new(self.summary.configuration, *self.membership.newest());
         self.continue_with(Log::after(position));
-        self.snapshots.archived = store.archived();
         self.checkpoints.note_imported(position);
         self.counters.snapshots_installed += 1;
         self.events.push_back(Event::Restore(checkpoint));

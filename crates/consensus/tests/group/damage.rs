@@ -3,13 +3,13 @@
 use hopwire_consensus::{Tuning, founding_log};
 use hopwire_model::{LogWrite, SavedLog};
 
-use crate::world::{Disk, SEATS, World};
+use crate::world::{Disk, FOUNDERS, World, founding_aim};
 
-/// The log of `seat`, were the writes that are `lost` unreadable.
-fn log_without(world: &mut World, seat: u8, is_lost: impl Fn(&LogWrite) -> bool) -> SavedLog {
+/// The log of `node`, were the writes that are `lost` unreadable.
+fn log_without(world: &mut World, node: u8, is_lost: impl Fn(&LogWrite) -> bool) -> SavedLog {
     let mut log = SavedLog::default();
-    log.apply(&founding_log());
-    for write in &world.machine(seat).synced {
+    log.apply(&founding_log(founding_aim()));
+    for write in &world.machine(node).synced {
         if is_lost(write) { log.note_lost_writes() } else { log.apply(write) }
     }
     assert!(!log.before_damage.is_empty());
@@ -27,16 +27,16 @@ fn a_gap_that_ends_where_a_term_begins_is_closed_by_a_peer_that_never_saw_that_t
         world.run_until(3000, |world| world.leader() == Some(1)).unwrap();
         world.propose(1);
         world.run_until(500, |world| world.applied(1) == 2).unwrap();
-        SEATS.into_iter().for_each(|seat| world.crash(seat));
+        FOUNDERS.into_iter().for_each(|node| world.crash(node));
 
         let ends_the_old_term =
             |write: &LogWrite| write.entries.last().is_some_and(|it| it.position == last);
         world.machine(1).disk.log = log_without(&mut world, 1, ends_the_old_term);
         world.machine(2).disk = if is_emptied { Disk::default() } else { old };
         world.open_links();
-        SEATS.into_iter().for_each(|seat| world.start(seat));
+        FOUNDERS.into_iter().for_each(|node| world.start(node));
         world.run(5000);
-        assert_eq!(SEATS.map(|seat| world.applied(seat)), [2; 3], "emptied: {is_emptied}");
+        assert_eq!(FOUNDERS.map(|node| world.applied(node)), [2; 3], "emptied: {is_emptied}");
     }
 }
 
@@ -50,14 +50,14 @@ fn the_log_that_is_kept_for_a_laggard_still_serves_it_after_a_restart() {
         world.isolate(2);
         (0..3).for_each(|_| world.propose(0));
         world.run(30_000);
-        for seat in [0, 1] {
-            assert_eq!(world.status(seat).checkpoint, world.status(seat).last.index);
+        for node in [0, 1] {
+            assert_eq!(world.status(node).checkpoint, world.status(node).last.index);
             if is_rewritten {
-                world.machine(seat).process.as_mut().unwrap().group.rewrite_log();
+                world.machine(node).process.as_mut().unwrap().group.rewrite_log();
             }
             world.run(10);
-            world.crash(seat);
-            world.start(seat);
+            world.crash(node);
+            world.start(node);
         }
         world.open_links();
         world.run_until(5000, |world| world.applied(2) == 4).unwrap();
@@ -74,14 +74,76 @@ fn entries_that_are_known_to_be_committed_are_not_given_up_on_the_word_of_an_old
         world.propose(0);
         world.run(200);
     }
-    SEATS.into_iter().for_each(|seat| world.crash(seat));
+    FOUNDERS.into_iter().for_each(|node| world.crash(node));
 
     let is_the_second = |write: &LogWrite| write.entries.iter().any(|it| it.position.index == 4);
     world.machine(0).disk.log = log_without(&mut world, 0, is_the_second);
     world.machine(1).disk = old;
     world.open_links();
-    SEATS.into_iter().for_each(|seat| world.start(seat));
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
     world.run(5000);
     assert_eq!(world.leader(), None);
     assert!(world.status(0).gap.unwrap().is_stuck);
+}
+
+/// What it makes of them may be the only sound copy of a file that the snapshot needs.
+#[test]
+fn a_laggard_applies_the_entries_that_it_has_while_it_waits_for_a_snapshot() {
+    let mut world = with_a_laggard();
+    world.start(2);
+    world.run(1000);
+    assert!(world.status(2).receiving.is_some());
+    assert_eq!(world.applied(2), 1);
+}
+
+#[test]
+fn a_laggard_applies_them_too_when_the_others_have_restarted_and_trimmed_its_whole_term() {
+    let mut world = with_a_laggard();
+    world.run(5000);
+    for _ in 0..3 {
+        [0, 1].into_iter().for_each(|node| world.crash(node));
+        [0, 1].into_iter().for_each(|node| world.start(node));
+        world.run(3000);
+    }
+    world.start(2);
+    world.run(1000);
+    assert!(world.status(2).receiving.is_some());
+    assert_eq!(world.applied(2), 1);
+}
+
+#[test]
+fn a_laggard_that_led_applies_only_those_of_its_entries_that_were_committed() {
+    let mut world = with_small_logs();
+    world.isolate(0);
+    world.propose(0);
+    world.run(10);
+    world.crash(0);
+    world.weather.load = 0.2;
+    world.run(5000);
+    world.open_links();
+    world.start(0);
+    world.run(1000);
+    assert!(world.status(0).receiving.is_some());
+    assert_eq!((world.applied(0), world.status(0).last.index - world.status(0).applied), (1, 1));
+}
+
+/// Node 2 is down, and has one command in its log. It will need a snapshot.
+fn with_a_laggard() -> World {
+    let mut world = with_small_logs();
+    world.crash(2);
+    world.weather.load = 0.2;
+    world.run(3000);
+    world
+}
+
+/// One command has been committed.
+fn with_small_logs() -> World {
+    let mut world = World::new(1);
+    world.tuning = Tuning { checkpoint_every_bytes: 1000, retain_bytes: 0, ..Tuning::default() };
+    world.snapshot_chunks = 2000;
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.run(1000);
+    world.propose(0);
+    world.run(200);
+    world
 }

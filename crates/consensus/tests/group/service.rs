@@ -1,9 +1,10 @@
 //! What the group costs and how soon it serves, in simulated time over 30 ms links.
 
 use hopwire_consensus::{Role, Tuning};
+use hopwire_model::NodeId;
 use rand::Rng;
 
-use crate::world::{CALM, Disk, Link, SEATS, Weather, World};
+use crate::world::{CALM, Disk, FOUNDERS, Link, Weather, World};
 
 fn busy(seed: u64, tuning: Tuning) -> World {
     let mut world = World::settled(seed, tuning);
@@ -17,17 +18,17 @@ fn small_log() -> Tuning {
 }
 
 fn has_other_leader(world: &World) -> bool {
-    world.leader().is_some_and(|seat| seat != 0)
+    world.leader().is_some_and(|node| node != 0)
 }
 
 #[test]
-fn the_preferred_seat_leads_soon_after_all_three_start() {
+fn the_preferred_node_leads_soon_after_all_three_start() {
     for seed in 0..30 {
         let mut world = World::new(seed);
         world.preferred_leader = (seed % 3) as u8;
-        for seat in SEATS {
+        for node in FOUNDERS {
             world.run(seed * 7);
-            world.start(seat);
+            world.start(node);
         }
         world.run_until(500, |world| world.leader().is_some()).unwrap();
         assert_eq!(world.leader(), Some(world.preferred_leader));
@@ -91,7 +92,7 @@ fn a_follower_that_is_paused_or_cut_off_does_not_unseat_the_leader() {
     world.run(5000);
     world.open_links();
     world.run(1000);
-    assert_eq!(SEATS.map(|seat| world.status(seat).term), [term; 3]);
+    assert_eq!(FOUNDERS.map(|node| world.status(node).term), [term; 3]);
 }
 
 #[test]
@@ -122,12 +123,12 @@ fn a_batch_costs_one_write_each_and_three_messages_a_follower() {
     let idle = world.messages_sent - messages_before;
     assert_eq!(idle, 40);
 
-    let writes_before = SEATS.map(|seat| world.machine(seat).writes);
+    let writes_before = FOUNDERS.map(|node| world.machine(node).writes);
     (0..50).for_each(|_| world.propose(0));
     let applied_ms = world.run_until(1000, |world| world.applied(2) == 50).unwrap();
     assert!(applied_ms < 100, "followers heard of the commit after {applied_ms} ms");
     world.run(1000 - applied_ms);
-    assert_eq!(SEATS.map(|seat| world.machine(seat).writes - 1), writes_before);
+    assert_eq!(FOUNDERS.map(|node| world.machine(node).writes - 1), writes_before);
     assert!(world.messages_sent - messages_before - 2 * idle <= 6);
 }
 
@@ -137,9 +138,9 @@ fn the_log_stays_small_though_a_follower_is_dead() {
     world.crash(2);
     world.run(20_000);
     assert!(world.applied(0) > 3000);
-    for seat in [0, 1] {
-        assert!(world.status(seat).log_bytes < 12_000);
-        assert!(world.machine(seat).disk.log.entries.len() < 200);
+    for node in [0, 1] {
+        assert!(world.status(node).log_bytes < 12_000);
+        assert!(world.machine(node).disk.log.entries.len() < 200);
     }
 }
 
@@ -161,15 +162,25 @@ fn a_snapshot_leaves_out_all_that_the_follower_has_saved() {
     assert!(saved > 0);
     world.run(5000);
     world.start(2);
-    world.run_until(2000, |world| world.status(2).counters.snapshots_installed == 1).unwrap();
-    assert_eq!(world.process(2).unwrap().store.left_out, saved);
+    // It may apply and save the rest of its own log meanwhile.
+    let latest = std::cell::Cell::new(saved);
+    let is_installed = |world: &World| {
+        let is_installed = world.status(2).counters.snapshots_installed == 1;
+        if !is_installed {
+            latest.set(world.machines[2].disk.checkpoint.position.index);
+        }
+        is_installed
+    };
+    world.run_until(2000, is_installed).unwrap();
+    assert!(latest.get() >= saved);
+    assert_eq!(world.process(2).unwrap().store.left_out, latest.get());
 }
 
 #[test]
 fn one_snapshot_is_enough_however_long_it_takes_over_a_bad_link() {
     let mut world = World::new(1);
     (world.tuning, world.snapshot_chunks) = (small_log(), 500);
-    SEATS.into_iter().for_each(|seat| world.start(seat));
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
     world.weather.load = 0.2;
     world.run(3000);
     world.weather = Weather { loss: 0.02, duplication: 0.1, jitter_ms: 3, load: 0.2, ..CALM };
@@ -186,7 +197,7 @@ fn a_transfer_that_outlasts_the_log_does_not_pin_it_and_is_followed_by_a_shorter
     let mut world = World::new(1);
     world.tuning = Tuning { retain_more_bytes: 10_000, ..small_log() };
     world.snapshot_chunks = 2000;
-    SEATS.into_iter().for_each(|seat| world.start(seat));
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
     world.weather.load = 0.2;
     world.run(3000);
     world.restart_with(2, Disk::default());
@@ -202,6 +213,24 @@ fn a_transfer_that_outlasts_the_log_does_not_pin_it_and_is_followed_by_a_shorter
     world.run_until(60_000, |world| world.status(2).counters.snapshots_installed == 2).unwrap();
     assert_eq!(world.process(2).unwrap().store.left_out, first);
     world.run_until(60_000, |world| world.applied(2) == world.applied(0)).unwrap();
+}
+
+#[test]
+fn a_follower_does_not_go_from_snapshot_to_snapshot_when_even_a_short_one_outlasts_the_log() {
+    let mut world = World::new(1);
+    world.tuning = Tuning { retain_more_bytes: 10_000, ..small_log() };
+    world.snapshot_chunks = 4000;
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.weather.load = 0.2;
+    world.run(3000);
+    world.restart_with(2, Disk::default());
+    world.run_until(300_000, |world| world.applied(2) + 50 > world.applied(0)).unwrap();
+    assert!(world.status(2).counters.snapshots_installed > 2, "the second was short enough");
+
+    world.run(2000);
+    world.isolate(2);
+    world.run(35_000);
+    assert!(world.status(0).log_bytes < 12_000, "the larger allowance has outlived the need");
 }
 
 #[test]
@@ -225,12 +254,12 @@ fn a_damaged_message_never_panics() {
             world.machine(0).paused_until = world.now_ms + 600;
             world.run(500 + seed);
         }
-        world.links = [[Link::Holding; 3]; 3];
+        world.links = world.links.map(|links| links.map(|_| Link::Holding));
         world.run(150);
         let (now, packets) = (world.now(), std::mem::take(&mut world.held));
         for packet in packets.iter().cycle().take(1000) {
             let mut bytes = postcard::to_stdvec(&packet.message).unwrap();
-            // The first 17 bytes name the lives, and damage there is simply fenced off.
+            // The first 17 bytes name the incarnations, and damage there is simply fenced off.
             for _ in 0..world.random.random_range(0..3) {
                 let place = world.random.random_range(17.min(bytes.len() - 1)..bytes.len());
                 bytes[place] = world.random.random::<u8>() >> world.random.random_range(0..8);
@@ -238,7 +267,10 @@ fn a_damaged_message_never_panics() {
             bytes.extend([1; 16]);
             let Ok(message) = postcard::from_bytes(&bytes) else { continue };
             let process = world.machine(packet.to).process.as_mut().unwrap();
-            process.group.handle_message(packet.from, message, now, &mut process.store).unwrap();
+            process
+                .group
+                .handle_message(NodeId(packet.from.into()), message, now, &mut process.store)
+                .unwrap();
             process.group.advance(now, &mut process.store).unwrap();
         }
     }

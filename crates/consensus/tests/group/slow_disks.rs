@@ -3,7 +3,7 @@
 use hopwire_consensus::Tuning;
 use rand::Rng;
 
-use crate::world::{SEATS, World};
+use crate::world::{FOUNDERS, World};
 
 fn busy(seed: u64) -> World {
     let mut world = World::settled(seed, Tuning::default());
@@ -13,7 +13,7 @@ fn busy(seed: u64) -> World {
 }
 
 fn term(world: &World) -> u64 {
-    SEATS.map(|seat| world.status(seat).term).into_iter().fold(0, u64::max)
+    FOUNDERS.map(|node| world.status(node).term).into_iter().fold(0, u64::max)
 }
 
 /// The elections in a minute, if `change` is made to the world every `step_ms`.
@@ -73,7 +73,7 @@ fn a_disk_that_keeps_slowing_and_recovering_seldom_has_the_lead_back() {
 fn the_lead_stays_if_every_disk_slows_at_once() {
     for sync_ms in [60, 200, 450, 700] {
         let slow =
-            |world: &mut World| SEATS.map(|seat| world.machine(seat).group_sync_ms = sync_ms);
+            |world: &mut World| FOUNDERS.map(|node| world.machine(node).group_sync_ms = sync_ms);
         assert_eq!(elections(1, 1000, |world| _ = slow(world)), 0, "at {sync_ms} ms");
     }
 }
@@ -81,8 +81,8 @@ fn the_lead_stays_if_every_disk_slows_at_once() {
 #[test]
 fn the_lead_stays_on_a_machine_where_every_sync_is_erratic() {
     let vary = |world: &mut World| {
-        for seat in SEATS {
-            world.machine(seat).group_sync_ms = 1 << world.random.random_range(0..9);
+        for node in FOUNDERS {
+            world.machine(node).group_sync_ms = 1 << world.random.random_range(0..9);
         }
     };
     for seed in 0..5 {

@@ -1,18 +1,21 @@
 //! Checkpoints in memory. It insists on every condition that the trait sets for its caller.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use hopwire_model::{Checkpoint, Checkpoints, Chunk, LogPosition, StoreResult};
+use hopwire_model::{Checkpoint, Checkpoints, Chunk, LogPosition, ReplicaId, StoreResult};
 
 #[derive(Default)]
 pub struct MemoryStore {
     pub durable: Checkpoint,
     pub saving: Option<Checkpoint>,
-    /// How much of the archive the last snapshot that it took left out.
+    /// Where its own checkpoint was, if the last snapshot that it took left that out.
     pub left_out: u64,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
-    exports: [Vec<Chunk>; 3],
+    exports: BTreeMap<ReplicaId, Vec<Chunk>>,
     imported: Vec<Chunk>,
+    skipped: usize,
 }
 
 impl MemoryStore {
@@ -27,7 +30,7 @@ impl MemoryStore {
     }
 
     pub fn is_exporting(&self) -> bool {
-        self.exports.iter().any(|chunks| !chunks.is_empty())
+        !self.exports.is_empty()
     }
 }
 
@@ -42,43 +45,42 @@ impl Checkpoints for MemoryStore {
         Ok(self.durable.position)
     }
 
-    fn archived(&self) -> u64 {
-        self.durable.position.index
-    }
-
-    fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
-        let data = Bytes::from(postcard::to_stdvec(&(archived, &self.durable)).unwrap());
+    fn begin_export(&mut self, peer: ReplicaId) -> StoreResult<LogPosition> {
+        let data = Bytes::from(postcard::to_stdvec(&self.durable).unwrap());
         let last = self.padding_chunks;
         let chunk = |number| Chunk { data: data.clone(), is_last: number == last };
-        self.exports[usize::from(peer)] = (0..=last).map(chunk).collect();
+        self.exports.insert(peer, (0..=last).map(chunk).collect());
         Ok(self.durable.position)
     }
 
-    fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
-        Ok(self.exports[usize::from(peer)].get(number as usize).cloned())
+    fn export(&mut self, peer: ReplicaId, number: u64) -> StoreResult<Option<Chunk>> {
+        Ok(self.exports.get(&peer).and_then(|chunks| chunks.get(number as usize)).cloned())
     }
 
-    fn end_export(&mut self, peer: u8) {
-        self.exports[usize::from(peer)].clear();
+    fn end_export(&mut self, peer: ReplicaId) {
+        self.exports.remove(&peer);
     }
 
-    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
+    /// A store with a checkpoint of its own has half of the padding.
+    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64> {
         if number == 0 {
             self.imported.clear();
+            self.skipped =
+                if self.durable.position.index > 0 { self.padding_chunks / 2 } else { 0 };
+        } else {
+            assert_eq!(number as usize, self.imported.len() + self.skipped, "chunks out of order");
         }
-        assert_eq!(number, self.imported.len() as u64, "chunks out of order");
         self.imported.push(chunk.clone());
-        Ok(())
+        Ok((self.imported.len() + self.skipped) as u64)
     }
 
     fn finish_import(&mut self) -> StoreResult<Checkpoint> {
         let chunks = std::mem::take(&mut self.imported);
-        assert_eq!(chunks.len(), self.padding_chunks + 1);
+        assert_eq!(chunks.len() + self.skipped, self.padding_chunks + 1);
         assert!(chunks.iter().all(|chunk| chunk.data == chunks[0].data), "two transfers mixed");
         self.saving = None;
-        let (left_out, checkpoint): (u64, _) = postcard::from_bytes(&chunks[0].data).unwrap();
-        assert!(left_out <= self.archived(), "a snapshot left out what this replica lacks");
-        (self.left_out, self.durable) = (left_out, checkpoint);
+        self.left_out = if self.skipped > 0 { self.durable.position.index } else { 0 };
+        self.durable = postcard::from_bytes(&chunks[0].data).unwrap();
         Ok(self.durable.clone())
     }
 }

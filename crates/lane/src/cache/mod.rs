@@ -8,10 +8,13 @@ mod slot;
 mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hopwire_model::{AttemptId, Claim, ControllerId, Moment, ObjectId, Subject, Topology, Version};
+use hopwire_model::{
+    AttemptId, Claim, ControllerId, Moment, ObjectId, Placement, Subject, Version,
+};
 
 use self::slot::{News, Slot};
 use self::versions::Versions;
@@ -26,7 +29,7 @@ const COMMITS_REMEMBERED: usize = 8;
 
 pub struct Cache {
     lane: LaneId,
-    topology: Topology,
+    placement: Arc<Placement>,
     timing: Timing,
     slots: HashMap<Subject, Slot>,
     /// To be looked at before the next message.
@@ -44,11 +47,11 @@ pub struct Cache {
 impl Cache {
     /// `number` should be above every message's that an earlier lane on this node sent. If it is
     /// not, leaders ignore this one for as long as a reservation lives.
-    pub fn new(lane: LaneId, topology: Topology, timing: Timing, number: u64) -> Self {
+    pub fn new(lane: LaneId, placement: Arc<Placement>, timing: Timing, number: u64) -> Self {
         let (slots, changed, hot, renewals, evictions, copy_bytes, commits) = Default::default();
         Self {
             lane,
-            topology,
+            placement,
             timing,
             slots,
             changed,
@@ -72,7 +75,7 @@ impl Cache {
 
     /// Takes a replica's copy, unless the lane knows better.
     pub fn offer(&mut self, object: ObjectId, copy: Version, now: Moment) {
-        let (owner, subject) = (self.topology.owner(&object), Subject::Object(object));
+        let (owner, subject) = (self.placement.owner(&object), Subject::Object(object));
         let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(owner));
         let is_doubtful = slot.held.is_none() && now >= slot.trusted_until;
         if slot.versions.as_ref().is_none_or(|known| is_doubtful && known.is_settled()) {
@@ -92,7 +95,7 @@ impl Cache {
         home: ControllerId,
         now: Moment,
     ) -> bool {
-        let owner = || subject.object().map_or(home, |object| self.topology.owner(object));
+        let owner = || subject.object().map_or(home, |object| self.placement.owner(object));
         let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(owner()));
         let is_new = slot.add_user(ticket, need.clone());
         if let Subject::Object(object) = subject
@@ -201,6 +204,22 @@ impl Cache {
         self.slots.values_mut().filter(|slot| slot.owner == controller).for_each(Slot::void);
     }
 
+    /// What a split has moved is asked for again, of its new owner. A key stays where it was asked
+    /// for, since the lane does not know its object. That costs at most one No.
+    pub fn follow(&mut self, placement: Arc<Placement>) {
+        let mut moved = Vec::new();
+        for (subject, slot) in &mut self.slots {
+            let owner = subject.object().map_or(slot.owner, |object| placement.owner(object));
+            if owner != slot.owner {
+                slot.move_to(owner);
+                note_change(slot, subject, &mut moved);
+            }
+        }
+        moved.sort_unstable();
+        self.changed.extend(moved);
+        self.placement = placement;
+    }
+
     /// What each leader must be told now.
     pub fn take_news(&mut self, now: Moment) -> BTreeMap<ControllerId, Reserve> {
         self.evict(now);
@@ -220,7 +239,7 @@ impl Cache {
             }
         }
         for object in self.hot.drain(..) {
-            messages.entry(self.topology.owner(&object)).or_insert_with(empty).hot.push(object);
+            messages.entry(self.placement.owner(&object)).or_insert_with(empty).hot.push(object);
         }
         self.number += 1;
         messages

@@ -168,6 +168,11 @@ impl Slot {
         true
     }
 
+    pub fn move_to(&mut self, owner: ControllerId) {
+        (self.owner, self.held, self.asked, self.lowered_in) = (owner, None, None, 0);
+        self.is_short = true;
+    }
+
     /// The leader does not have the reservation that the lane believed in.
     pub fn void(&mut self) {
         if self.held.take().is_some() {

@@ -7,10 +7,13 @@ mod speculating;
 mod voting;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use compact_str::CompactString;
 use foldhash::HashMap;
-use hopwire_model::{ControllerId, Moment, ObjectId, RequestKey, Subject, Time, Topology, Version};
+use hopwire_model::{
+    ControllerId, Moment, ObjectId, Placement, RequestKey, Subject, Time, Version,
+};
 use hopwire_vm::Need;
 
 use self::queues::Queues;
@@ -50,7 +53,7 @@ pub enum Note {
 }
 
 pub struct Lane {
-    topology: Topology,
+    placement: Arc<Placement>,
     timing: Timing,
     limits: Limits,
     cache: Cache,
@@ -100,12 +103,18 @@ struct Member {
 
 impl Lane {
     /// `time` is the cluster's, or later.
-    pub fn new(id: LaneId, topology: Topology, timing: Timing, limits: Limits, time: Time) -> Self {
+    pub fn new(
+        id: LaneId,
+        placement: Arc<Placement>,
+        timing: Timing,
+        limits: Limits,
+        time: Time,
+    ) -> Self {
         Self {
-            topology,
+            placement: placement.clone(),
             timing,
             limits,
-            cache: Cache::new(id, topology, timing, time.0),
+            cache: Cache::new(id, placement, timing, time.0),
             queues: Queues::default(),
             load: Load::new(limits.capacity),
             waiting: BTreeMap::new(),
@@ -219,6 +228,14 @@ impl Lane {
         })
     }
 
+    /// Takes the node's latest map. Grants end with their leader's range.
+    pub fn follow(&mut self, placement: &Arc<Placement>) {
+        if !Arc::ptr_eq(&self.placement, placement) {
+            self.placement = placement.clone();
+            self.cache.follow(placement.clone());
+        }
+    }
+
     fn member(&mut self, ticket: Ticket) -> &mut Member {
         self.waiting.get_mut(&ticket).expect("it is waiting")
     }
@@ -226,7 +243,7 @@ impl Lane {
     /// Reserves what a run touched.
     fn need(&mut self, ticket: Ticket, needs: Vec<(Subject, Reservation)>, now: Moment) {
         let member = self.waiting.get_mut(&ticket).expect("it is waiting");
-        let home = self.topology.owner(&member.request.invocation.call.object);
+        let home = self.placement.owner(&member.request.invocation.call.object);
         for (subject, need) in &needs {
             if self.cache.pin(ticket, subject, need, home, now) {
                 member.pins.push(subject.clone());
@@ -310,6 +327,12 @@ impl Member {
         let HandOver { invocation, payer, .. } = &self.request;
         let mut objects = self.pins.iter().filter_map(Subject::object);
         objects.any(|id| id.is_letter() && *id != invocation.call.object).then_some(&payer.name)
+    }
+
+    fn may_append_to(&self, object: &ObjectId) -> bool {
+        self.needs
+            .iter()
+            .any(|(subject, need)| subject.object() == Some(object) && need.may_append())
     }
 
     fn lacking(&self, cache: &Cache) -> Option<&Subject> {

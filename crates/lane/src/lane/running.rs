@@ -72,6 +72,8 @@ impl Lane {
             Step::Suspended { need, continuation } => {
                 return self.scout(ticket, need, continuation);
             }
+            // It stays waiting until it is shed.
+            Step::Failed(_) => return,
         };
         self.stop_scouting(ticket);
         self.reserve_for_run(ticket, &finished, now);

@@ -1,0 +1,184 @@
+//! `hopwire init`: everything that a new cluster's machines need.
+
+mod hosts;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hopwire_local::ClusterFolder;
+use hopwire_model::{GroupId, Layout, Placement, REPLICAS};
+use hopwire_server::config::{ArchiveConfig, ArchiveUrl};
+use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
+use hopwire_server::tls::dns_name;
+use serde_json::json;
+
+pub use self::hosts::parse_address;
+use self::hosts::{DEFAULT_PORT, Host};
+use crate::output::{Table, say_json};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder to write
+    #[arg(long)]
+    dir: PathBuf,
+    /// The machines, with commas between, each as [[NAME@]REGION=]HOST[:PORT]. For example
+    /// ams=10.0.0.1,fra=10.1.0.1,db7@lon=10.2.0.1:7500. A node with no name is REGION-1, REGION-2...
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1")]
+    hosts: Vec<Host>,
+    /// The same list from a file, one machine to a line
+    #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
+    hosts_file: Option<PathBuf>,
+    /// Processes, dealt out to the machines in turn [default: one for each, and 3 at least]
+    #[arg(long)]
+    nodes: Option<u16>,
+    /// If the machines name no regions, the nodes are dealt out in turn to this many
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
+    regions: u8,
+    /// Each has replicas on three of the nodes [default: as many as there are nodes]
+    #[arg(long)]
+    controllers: Option<u16>,
+    /// `spread` puts a controller's replicas in different regions, `homed` in one
+    #[arg(long, default_value = "spread", value_parser = parse_layout)]
+    placement: Layout,
+    /// A machine's first port. Each node takes two: one for clients, and the next for its peers
+    #[arg(long, default_value_t = DEFAULT_PORT)]
+    port: u16,
+    /// Use TLS on loopback too. To sign with your own authority, first put its ca.pem and ca.key in
+    /// DIR/tls
+    #[arg(long)]
+    tls: bool,
+    /// Go without TLS off loopback. Whoever is on the network can then read tokens and move money
+    #[arg(long, conflicts_with = "tls")]
+    no_tls: bool,
+    /// How long a node's certificate lasts. It is renewed after a third of that [default: 7days]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    certificate_lifetime: Option<Duration>,
+    /// How long an idempotency key is remembered [default: 1day]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    receipt_retention: Option<Duration>,
+    /// How far from its date a dated id can be created. It can never be changed [default: 1h]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    dated_id_window: Option<Duration>,
+    /// Where old history goes, so that the disks do not fill: s3://BUCKET/PREFIX, or a folder that
+    /// every node has mounted [default: none, and all history stays on the nodes]
+    #[arg(long, value_name = "URL", value_parser = ArchiveUrl::from_argument)]
+    archive: Option<ArchiveUrl>,
+    /// For rehearsals: a delay added one way between regions
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    link_delay: Duration,
+    /// For rehearsals: lets the operator cut links between nodes
+    #[arg(long)]
+    rehearsal: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let hosts = read_hosts(&args)?;
+    let count = args.nodes.unwrap_or(hosts.len().max(REPLICAS.into()).try_into()?);
+    let nodes = hosts::plan(&hosts, count, args.regions, args.port)?;
+    let names = nodes.iter().map(|node| (&*node.name, &*node.region));
+    let placement = Placement::found(names, args.controllers.unwrap_or(count), args.placement)?;
+    let (mut config, token) = ClusterConfig::generate(&placement, args.placement, |node| {
+        nodes[usize::from(node.0)].address.clone()
+    })?;
+    if args.tls || args.no_tls {
+        config.set_tls(Some(args.tls));
+    }
+    config.link_delay = args.link_delay;
+    config.rehearsal = args.rehearsal;
+    config.archive = args.archive.map(ArchiveConfig::at);
+    config.receipt_retention = args.receipt_retention.unwrap_or(config.receipt_retention);
+    config.certificate_lifetime = args.certificate_lifetime.unwrap_or(config.certificate_lifetime);
+    config.dated_id_window = args.dated_id_window.unwrap_or(config.dated_id_window);
+    let folder = ClusterFolder::new(&args.dir)?;
+    folder.found(&mut config, &token)?;
+    warn_of_shared_machines(&config, &placement);
+    if args.json {
+        describe_as_json(&folder, &config)?
+    } else {
+        describe(&folder, &config, &placement)
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn parse_layout(text: &str) -> Result<Layout, &'static str> {
+    match text {
+        "spread" => Ok(Layout::Spread),
+        "homed" => Ok(Layout::Homed),
+        _ => Err("write spread or homed"),
+    }
+}
+
+fn read_hosts(args: &Args) -> Result<Vec<Host>> {
+    let Some(path) = &args.hosts_file else { return Ok(args.hosts.clone()) };
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let lines =
+        text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+    lines.map(|line| line.parse().with_context(|| format!("{line:?} is no host"))).collect()
+}
+
+fn warn_of_shared_machines(config: &ClusterConfig, placement: &Placement) {
+    let shares_a_machine = |&group: &GroupId| {
+        let nodes = placement.replicas(group).nodes();
+        let sockets = nodes.flat_map(|node| config.address(node).peer_socket());
+        sockets.map(|(host, _)| host).collect::<BTreeSet<_>>().len() < REPLICAS.into()
+    };
+    if let Some(group) = placement.groups().find(shares_a_machine) {
+        eprintln!(
+            "warning: replicas of {group} share a machine, so its loss can stop that group; give more --hosts"
+        );
+    }
+}
+
+fn describe(folder: &ClusterFolder, config: &ClusterConfig, placement: &Placement) {
+    let rows =
+        config.nodes.iter().cloned().map(|NodeConfig { id, name, region, address, .. }| {
+            let NodeAddress { peer, url } = address;
+            [name, region, placement.groups_on(id).count().to_string(), url, peer]
+        });
+    let keys = "
+  tls/ca.pem      copy it to every machine, into tls/, and to every client: HOPWIRE_CA
+  tls/NAME.*      move each pair to its machine, into tls/: they prove that it is that node
+  tls/ca.key      copy it to two or three machines, into tls/: they renew every node's certificate";
+    say!(
+        "{}
+
+Wrote {}:
+  cluster.toml    copy it to every machine, and keep it private: it holds the key that nodes share
+  nodes/NAME/     move each to its machine: it is that node's founding disk
+  operator.token  for you alone: HOPWIRE_TOKEN{}
+
+Then, on each machine:
+  hopwire node --name NAME --config cluster.toml --data-dir nodes/NAME",
+        Table::new(["NODE", "REGION", "REPLICAS", "URL", "PEER"], rows),
+        folder.path().display(),
+        if config.uses_tls() { keys } else { "" },
+    );
+}
+
+fn describe_as_json(folder: &ClusterFolder, config: &ClusterConfig) -> Result<()> {
+    let nodes = config.nodes.iter().map(|NodeConfig { name, region, address, .. }| {
+        Ok(json!({
+            "name": name,
+            "region": region,
+            "host": address.peer_socket()?.0,
+            "url": address.url,
+            "peer": address.peer,
+            "certificate_name": dns_name(name, config.cluster_id),
+            "data_dir": folder.data_dir(name).to_string_lossy(),
+        }))
+    });
+    say_json(&json!({
+        "config": folder.config_path().to_string_lossy(),
+        "token_file": folder.token_path().to_string_lossy(),
+        "ca": config.uses_tls().then(|| folder.keys().authority().display().to_string()),
+        "nodes": nodes.collect::<Result<Vec<_>>>()?,
+    }))
+}

@@ -1,0 +1,104 @@
+//! `hopwire token`: who may call the cluster.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use hopwire_client::{Issued, Token};
+use serde_json::json;
+
+use crate::connection::Reporting;
+use crate::output::{Table, say_json};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a token for each name, and print it this once
+    Issue {
+        /// A member is a firm. An auditor reads everything and sends nothing
+        #[arg(value_parser = ["member", "auditor", "operator"])]
+        role: String,
+        /// A member's name is what programs know it by. A name may have several tokens
+        #[arg(required = true)]
+        names: Vec<String>,
+        /// Such as 90days [default: never]
+        #[arg(long, value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
+        #[command(flatten)]
+        reporting: Reporting,
+    },
+    /// Show every token, without its secret
+    List {
+        #[command(flatten)]
+        reporting: Reporting,
+    },
+    /// Bring a token's expiry forward, leaving its holder time to change to another
+    Expire {
+        id: String,
+        /// Such as 1h
+        #[arg(long = "in", default_value = "0s", value_parser = humantime::parse_duration)]
+        grace: Duration,
+        #[command(flatten)]
+        reporting: Reporting,
+    },
+    /// End a token for good. Ten seconds later no node accepts it
+    Revoke {
+        id: String,
+        #[command(flatten)]
+        reporting: Reporting,
+    },
+}
+
+pub async fn run(Args { action }: Args) -> Result<ExitCode> {
+    match action {
+        Action::Issue { role, names, expires_in, reporting } => reporting
+            .show_secrets(&reporting.client()?.issue_tokens(&role, &names, expires_in).await?),
+        Action::List { reporting } => reporting.show_tokens(&reporting.client()?.tokens().await?),
+        Action::Expire { id, grace, reporting } => {
+            reporting.show_tokens(&[reporting.client()?.expire_token(&id, grace).await?])
+        }
+        Action::Revoke { id, reporting } => {
+            reporting.show_tokens(&[reporting.client()?.revoke_token(&id).await?])
+        }
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Reporting {
+    /// A lone token is all of standard output, so that a shell can capture it.
+    fn show_secrets(&self, issued: &[Issued]) -> Result<()> {
+        match issued {
+            _ if self.json => return say_json(&json!({"tokens": issued})),
+            [Issued { token, about }] => {
+                let Token { id, role, name, .. } = about;
+                eprintln!("Token {id}, for the {role} {name}. It cannot be shown again:");
+                say!("{token}");
+            }
+            _ => {
+                let rows = issued.iter().map(|Issued { token, about }| {
+                    [&about.id, &about.name, token].map(String::clone)
+                });
+                say!("{}", Table::new(["ID", "NAME", "TOKEN"], rows));
+            }
+        }
+        Ok(())
+    }
+
+    fn show_tokens(&self, tokens: &[Token]) -> Result<()> {
+        if self.json {
+            return say_json(&json!({"tokens": tokens}));
+        }
+        let rows =
+            tokens.iter().cloned().map(|Token { id, role, name, state, issued, expires }| {
+                let issued = issued.unwrap_or_else(|| "at founding".into());
+                [id, role, name, state, issued, expires.unwrap_or_else(|| "never".into())]
+            });
+        say!("{}", Table::new(["ID", "ROLE", "NAME", "STATE", "ISSUED", "EXPIRES"], rows));
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! Machines whose clocks stand still, and wall clocks that are far ahead.
+
+use std::time::{Duration, SystemTime};
+
+use hopwire_client::Client;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::clock_shim::Shimmed;
+use crate::harness::{TestCluster, apart, committed, eventually, run};
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+async fn hours_ahead(client: &Client) -> i64 {
+    let nanos = u64::from_str_radix(&client.now().await.unwrap()[..16], 16).unwrap();
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    ((nanos as f64 / 1e9 - wall.as_secs_f64()) / HOUR.as_secs_f64()).round() as i64
+}
+
+/// Stops everything, and starts it again with each node's wall clock so many hours ahead.
+async fn cold_start(cluster: &TestCluster, hours: impl Fn(&str) -> i64) {
+    cluster.kill_all();
+    for name in cluster.names() {
+        Shimmed::restart(cluster, &name, hours(&name));
+    }
+    cluster.wait_ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_machine_whose_clock_stood_still_sees_what_was_acknowledged_meanwhile() {
+    let cluster = TestCluster::start().await;
+    let mut gateway = Shimmed::restart(&cluster, "west-2", 0);
+    cluster.wait_ready().await.unwrap();
+    let client = cluster.client_of("west-2").with_silence(HOUR);
+    let elsewhere = cluster.client_of("east-1");
+    for round in 0..3 {
+        let meanwhile = cluster.id_on(1, &format!("account:meanwhile{round}")).await;
+        let here = cluster.id_on(0, &format!("account:here{round}")).await;
+        let there = cluster.id_on(2, &format!("account:there{round}")).await;
+        let (client, balance) = (client.clone(), json!({"balance": 1}));
+        client.now().await.unwrap();
+        let (acknowledged, asked) = gateway
+            .freeze(async {
+                sleep(Duration::from_millis(300)).await;
+                let commit = committed(elsewhere.send(&meanwhile, "open", &balance).await);
+                // These wait in its socket, so it meets them before it has polled a witness.
+                let asked = tokio::spawn(async move {
+                    tokio::join!(
+                        client.get(&meanwhile, None),
+                        client.now(),
+                        client.send(&here, "open", &balance),
+                        client.send(&there, "open", &balance),
+                    )
+                });
+                sleep(Duration::from_millis(100)).await;
+                (commit.history_id, asked)
+            })
+            .await;
+        let (found, now, here, there) = asked.await.unwrap();
+        assert!(found.unwrap().is_some(), "a stale 404");
+        for id in [now.unwrap(), committed(here).history_id, committed(there).history_id] {
+            assert!(id > acknowledged, "{id} began after {acknowledged} was acknowledged");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_not_for_two_centuries() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    cold_start(&cluster, |name| if ["east-1", "west-1"].contains(&name) { 25 } else { 0 }).await;
+    assert_eq!(hours_ahead(&cluster.client).await, 0);
+    cold_start(&cluster, |_| 200 * 365 * 24).await;
+    assert_eq!(hours_ahead(&cluster.client).await, 0);
+    cold_start(&cluster, |_| 25).await;
+    assert_eq!(hours_ahead(&cluster.client).await, 25);
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_over_thirty_days_behind_asks_its_operator_and_then_catches_up() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    let hours = 40 * 24;
+    cold_start(&cluster, |_| hours).await;
+    eventually("status and the log to ask for a leap", async || {
+        let status = run(&mut cluster.hopwire(["status"])).expect_code(0).stdout;
+        let log = std::fs::read_to_string(cluster.folder().log_path("east-1")).unwrap();
+        [status, log].iter().all(|text| text.contains("run `hopwire leap`")).then_some(())
+    })
+    .await;
+    assert_eq!(hours_ahead(&cluster.client).await, 0);
+    let account = cluster.open_account(0, "before", 7).await;
+
+    let to = humantime::format_rfc3339(SystemTime::now() + HOUR * hours as u32).to_string();
+    run(&mut cluster.hopwire(["leap", "--to", &to])).expect_code(0);
+    eventually("the leap", async || (hours_ahead(&cluster.client).await == hours).then_some(()))
+        .await;
+    assert_eq!(cluster.field(&account, "balance").await, 7);
+    cluster.open_account(0, "after", 7).await;
+}
+
+#[tokio::test]
+async fn status_and_the_logs_name_a_machine_whose_clock_runs_too_fast() {
+    let cluster = TestCluster::start().await;
+    let fast = Shimmed::restart(&cluster, "north-2", 0);
+    let named = eventually("status and the log to name it", async || {
+        let mut status = tokio::process::Command::from(cluster.hopwire(["status"]));
+        let status = String::from_utf8(status.output().await.unwrap().stdout).unwrap();
+        let is_logged = cluster.log_of("east-1").contains("clock parts from ours");
+        (is_logged && status.contains("north-2 gains")).then_some(())
+    });
+    tokio::select! {
+        () = named => {}
+        never = fast.drift(5_000) => match never {},
+    }
+}

@@ -1,0 +1,104 @@
+//! A controller is lost together with a gateway, which leaves payments in doubt until it returns.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use hopwire_client::{Method, Outcome};
+use hopwire_local::Shape;
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, apart, committed, eventually};
+
+async fn start() -> TestCluster {
+    // The delay keeps many commits in flight at any instant.
+    TestCluster::start_shaped(Shape { link_delay: Duration::from_millis(30), ..apart(3) }).await
+}
+
+/// Pays through controller 2, and kills it. Returns the keys that were left without an answer.
+async fn leave_in_doubt(cluster: &TestCluster, payer: &str, payment: &Value) -> Vec<String> {
+    let gateway = cluster.client_of("east-4").with_patience(Duration::ZERO);
+    let pay = async |client: u64| {
+        tokio::time::sleep(Duration::from_millis(2 * client)).await;
+        for key in (0..).map(|number| format!("{client}-{number}")) {
+            if !gateway.send_with_key(payer, "pay", payment, &key).await.is_settled() {
+                return key;
+            }
+        }
+        unreachable!()
+    };
+    let kill = async {
+        eventually("payments", async || {
+            (cluster.field(payer, "balance").await < -300).then_some(())
+        })
+        .await;
+        cluster.replicas(2).iter().for_each(|name| cluster.kill(name).unwrap());
+    };
+    let (keys, ()) = tokio::join!(join_all((0..40).map(pay)), kill);
+    eventually("a doubt", async || {
+        let mut replicas = cluster.survey().await.into_iter().flat_map(|node| node.replicas);
+        replicas.any(|replica| !replica.in_doubt.is_empty()).then_some(())
+    })
+    .await;
+    keys
+}
+
+async fn open_payer(cluster: &TestCluster) -> (String, Value) {
+    let payer = cluster.id_on(0, "account:payer").await;
+    cluster.commit(&payer, "open", json!({"balance": 0, "creditLimit": 1_000_000})).await;
+    (payer, json!({"to": cluster.open_account(2, "payee", 0).await, "amount": 1}))
+}
+
+async fn remembered(cluster: &TestCluster) -> Option<u64> {
+    let metrics =
+        cluster.client_of("east-2").request(Method::GET, "/metrics", None, "").await.ok()?;
+    let metrics = String::from_utf8_lossy(&metrics.body);
+    metrics.lines().find_map(|line| line.strip_prefix("hopwire_remembered_outcomes ")?.parse().ok())
+}
+
+#[tokio::test]
+async fn the_others_go_on_forgetting_their_own_outcomes() {
+    let cluster = start().await;
+    let (payer, payment) = open_payer(&cluster).await;
+    leave_in_doubt(&cluster, &payer, &payment).await;
+    // What it shared with the lost controller must stay.
+    let shared = remembered(&cluster).await.unwrap();
+
+    let (from, to) =
+        (cluster.open_account(0, "a", 999).await, cluster.open_account(1, "b", 0).await);
+    let pay = |_| cluster.commit(&from, "pay", json!({"to": to, "amount": 1}));
+    join_all((0..200).map(pay)).await;
+    eventually("forgetting", async || (remembered(&cluster).await? <= shared).then_some(())).await;
+}
+
+#[tokio::test]
+#[ignore = "waits out the shortest retention, which is a minute"]
+async fn a_doubt_that_outlasts_the_retention_lets_no_key_pay_twice() {
+    let cluster = start().await;
+    cluster.kill_all();
+    let path = cluster.folder().config_path();
+    let config = fs::read_to_string(&path).unwrap();
+    let retention = config.lines().find(|line| line.starts_with("receipt_retention")).unwrap();
+    fs::write(&path, config.replace(retention, r#"receipt_retention = "60s""#)).unwrap();
+    cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.wait_ready().await.unwrap();
+
+    let (payer, payment) = open_payer(&cluster).await;
+    let keys = leave_in_doubt(&cluster, &payer, &payment).await;
+    let (other, since) = (cluster.open_account(0, "other", 0).await, Instant::now());
+    while since.elapsed() < Duration::from_secs(90) {
+        cluster.commit(&other, "freeze", json!({})).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    cluster.replicas(2).iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.wait_ready().await.unwrap();
+
+    let resend =
+        async |key: &String| cluster.client.send_with_key(&payer, "pay", &payment, key).await;
+    let resent: Vec<Outcome> = join_all(keys.iter().map(resend)).await;
+    assert!(resent.into_iter().map(committed).any(|commit| commit.from_receipt));
+    let history = cluster.client.history(&payer, None).await.unwrap();
+    for key in &keys {
+        assert_eq!(history.iter().filter(|entry| entry.request == *key).count(), 1, "{key}");
+    }
+}

@@ -1,0 +1,120 @@
+//! A directory replica's part in cluster time: a [`Witness`] for each seat that it keeps.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hopwire_model::{Moment, NodeId, ReplicaId, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::walls::Walls;
+use crate::witness::{Surroundings, Witness};
+use crate::{Census, Motion, POLL_INTERVAL, PollId, Reading, Roster, WallOffset};
+
+/// A keeper that has a seat waits this long before it asks for another, so that one with none is first.
+const COURTESY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub enum KeeperEvent {
+    /// Ask the other [`Roster::keepers`] for their readings.
+    Poll(PollId),
+    /// Put this in the directory's log. It is asked for again if it gets lost.
+    Propose(Motion),
+}
+
+#[derive(Debug)]
+pub struct Keeper {
+    me: ReplicaId,
+    witnesses: BTreeMap<u8, Witness>,
+    walls: Walls,
+    /// `None` while no seat is open to it.
+    next_claim: Option<Moment>,
+    random: ChaCha8Rng,
+    events: VecDeque<KeeperEvent>,
+}
+
+impl Keeper {
+    /// `seed` must differ each time a process starts.
+    pub fn new(me: ReplicaId, seed: u64) -> Self {
+        let (witnesses, walls, next_claim, events) = Default::default();
+        Self { me, witnesses, walls, next_claim, random: ChaCha8Rng::seed_from_u64(seed), events }
+    }
+
+    /// The answer to a poll. A seat that is silent has none.
+    pub fn readings(&self, now: Moment) -> Vec<Reading> {
+        self.witnesses.values().filter_map(|witness| witness.reading(now)).collect()
+    }
+
+    /// Whether it keeps a seat, and each that it keeps shows a time.
+    pub fn is_speaking(&self, now: Moment) -> bool {
+        !self.witnesses.is_empty() && self.witnesses.values().all(|it| it.reading(now).is_some())
+    }
+
+    /// What it would show if it had made the leap that it is about to make, if any.
+    pub fn outlook(&self, roster: &Roster, now: Moment) -> Option<Time> {
+        self.witnesses.values().filter_map(|witness| witness.outlook(roster, now)).max()
+    }
+
+    /// `None` unless most wall clocks agree, and it is in step with most witnesses.
+    pub fn wall_offset(&self) -> Option<WallOffset> {
+        self.witnesses.values().find_map(Witness::wall_offset)
+    }
+
+    pub fn handle_readings(&mut self, poll: PollId, readings: &[Reading], now: Moment) {
+        self.witnesses.values_mut().for_each(|it| it.handle_readings(poll, readings, now));
+    }
+
+    pub fn handle_wall(&mut self, node: NodeId, wall: Time, now: Moment) {
+        self.walls.record(node, wall, now);
+    }
+
+    /// `roster` holds committed motions only, and is `None` until the replica has caught up.
+    pub fn advance(&mut self, now: Moment, roster: Option<(&Roster, &Census)>) {
+        if let Some((roster, census)) = roster {
+            self.follow(roster, now);
+            self.claim_a_seat(roster, census, now);
+        }
+        let walls = &self.walls;
+        let around = roster.map(|(roster, census)| Surroundings { roster, census, walls });
+        let first_new = self.events.len();
+        for witness in self.witnesses.values_mut() {
+            witness.advance(now, around, &mut self.events);
+        }
+        for place in first_new..self.events.len() {
+            if let KeeperEvent::Poll(poll) = self.events[place] {
+                self.handle_readings(poll, &self.readings(now), now);
+            }
+        }
+    }
+
+    /// Seats are claimed as the roster changes, which it does many times a second.
+    pub fn next_wakeup(&self) -> Moment {
+        self.witnesses.values().map(Witness::next_wakeup).min().unwrap_or(Moment::MAX)
+    }
+
+    pub fn poll_event(&mut self) -> Option<KeeperEvent> {
+        self.events.pop_front()
+    }
+
+    fn follow(&mut self, roster: &Roster, now: Moment) {
+        self.witnesses.retain(|&seat, _| roster.seats_of(self.me).any(|own| own == seat));
+        for seat in roster.seats_of(self.me) {
+            let random = &mut self.random;
+            self.witnesses.entry(seat).or_insert_with(|| {
+                self.next_claim = None;
+                Witness::new(seat, random.random(), now)
+            });
+        }
+    }
+
+    fn claim_a_seat(&mut self, roster: &Roster, census: &Census, now: Moment) {
+        let Some(seat) = roster.seat_open_to(self.me, census) else {
+            self.next_claim = None;
+            return;
+        };
+        if now >= *self.next_claim.get_or_insert(now + COURTESY * self.witnesses.len() as u32) {
+            self.next_claim = Some(now + POLL_INTERVAL);
+            self.events.push_back(KeeperEvent::Propose(roster.motion_to_move(seat, self.me)));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! When a dispatcher is to look at each letter, and in what order.
+//!
+//! Of the letters whose time has come, callers take turns. By time alone, one caller's backlog
+//! would hold up every other's timers for as long as it took to deliver.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use hopwire_model::{ObjectId, Time};
+
+use crate::state::outbox::Poster;
+
+#[derive(Default)]
+pub struct Agenda {
+    /// None is empty.
+    queues: BTreeMap<Poster, BTreeSet<(Time, ObjectId)>>,
+    /// Each queue is either here, under its first time,
+    waiting: BTreeSet<(Time, Poster)>,
+    /// or here, once that has been seen to pass.
+    due: BTreeSet<Poster>,
+    last_served: Poster,
+}
+
+impl Agenda {
+    pub fn insert(&mut self, time: Time, letter: ObjectId, poster: Poster) {
+        self.change(poster, |queue| queue.insert((time, letter)));
+    }
+
+    pub fn remove(&mut self, time: Time, letter: ObjectId, poster: Poster) {
+        self.change(poster, |queue| queue.remove(&(time, letter)));
+    }
+
+    /// The next caller's earliest letter.
+    pub fn pop_due(&mut self, now: Time) -> Option<ObjectId> {
+        while let Some(&(_, poster)) = self.waiting.first().filter(|(time, _)| *time <= now) {
+            self.waiting.pop_first();
+            self.due.insert(poster);
+        }
+        let later = self.due.range((Excluded(self.last_served), Unbounded)).next();
+        self.last_served = *later.or(self.due.first())?;
+        self.change(self.last_served, BTreeSet::pop_first).map(|(_, letter)| letter)
+    }
+
+    /// `None` if it is empty.
+    pub fn next_time(&self) -> Option<Time> {
+        let overdue = self.due.first().map(|_| Time::default());
+        overdue.or(self.waiting.first().map(|(time, _)| *time))
+    }
+
+    fn change<T>(
+        &mut self,
+        poster: Poster,
+        change: impl FnOnce(&mut BTreeSet<(Time, ObjectId)>) -> T,
+    ) -> T {
+        let mut queue = self.queues.remove(&poster).unwrap_or_default();
+        if let Some((first, _)) = queue.first() {
+            self.waiting.remove(&(*first, poster));
+            self.due.remove(&poster);
+        }
+        let result = change(&mut queue);
+        if let Some((first, _)) = queue.first() {
+            self.waiting.insert((*first, poster));
+            self.queues.insert(poster, queue);
+        }
+        result
+    }
+
+    pub fn letters(&self) -> usize {
+        self.queues.values().map(BTreeSet::len).sum()
+    }
+}

@@ -1,0 +1,527 @@
+//! Where a leader judges: the state machine, plus every command it has made since, committed or not.
+//!
+//! A lock manager lives for one spell of leadership, and starts only when the state machine has applied all that
+//! the leader inherited. Nothing on it is ever told to anyone as a fact. What it rules goes into the log,
+//! and is reported from the state machine if it commits. So a deposed leader's lock manager does no harm.
+
+mod closed_timestamp;
+mod dating;
+mod demand;
+mod escrow;
+mod holders;
+mod holds;
+mod leases;
+mod ownership;
+mod reservations;
+mod room;
+mod table;
+mod uses;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use hopwire_directory::CatalogVersion;
+use hopwire_model::{
+    Archive, AttemptId, ControllerId, HistoryId, Moment, ObjectId, ReceiptKey, Record, StoreResult,
+    Time, Upkeep,
+};
+use hopwire_protocol::{Counter, NewReceipt, Objection, Origin, Outcome, Part, Prepare, ReplyTo};
+use hopwire_task::timing::FUTURE_SLACK;
+use hopwire_task::{Footprint, Outputs, View};
+use smallvec::SmallVec;
+
+use self::holds::Mode;
+use self::leases::Leases;
+use self::ownership::Ownership;
+use self::reservations::Reservations;
+use self::room::Room;
+use self::table::{RowId, Table};
+use self::uses::{AppendRows, Use, Uses};
+use crate::state::{self, Aging, Command, Committed, Pending, StateMachine, Vote};
+
+pub struct LockManager {
+    controller: ControllerId,
+    ownership: Ownership,
+    pub table: Table,
+    reservations: Reservations,
+    pub leases: Leases,
+    closed_timestamp: Time,
+    vote_cutoff: Time,
+    deployment: CatalogVersion,
+    pending: HashMap<AttemptId, Held>,
+    /// Attempts decided in the log, but not yet in the state machine. A commit keeps the rows
+    /// that it has changed.
+    deciding: HashMap<AttemptId, AppendRows>,
+    /// Objects that a program was waiting for, and whose writers have finished.
+    freed: Vec<ObjectId>,
+    /// Receipts that a Yes would create, and that the archive does not have yet.
+    receipts: HashSet<ReceiptKey>,
+    room: Room,
+    /// Commits whose identifiers have yet to pass.
+    early: BTreeSet<(HistoryId, AttemptId)>,
+    /// The lowest and highest times that readers want the closed timestamp to reach.
+    closing_wanted: Option<(Time, Time)>,
+    /// Commands that close a timestamp and are in the log, but not yet in the state machine.
+    closings_in_flight: u32,
+    /// Since this leader could last tell the time.
+    votes_without_time: usize,
+    /// Not yet proposed to the log.
+    commands: Vec<Command>,
+}
+
+/// A Yes that has no outcome in the log.
+struct Held {
+    pending: Pending,
+    /// One for each object, in order of row.
+    holds: SmallVec<[(RowId, Mode); 3]>,
+    append_rows: AppendRows,
+}
+
+impl LockManager {
+    pub fn new(controller: ControllerId, state: &StateMachine, view: &View) -> StoreResult<Self> {
+        let mut locks = Self {
+            controller,
+            ownership: Ownership::new(*state.lineage()),
+            table: Table::default(),
+            reservations: Reservations::default(),
+            leases: Leases::inherit(state.leases(), view),
+            closed_timestamp: state.closed_timestamp(),
+            vote_cutoff: state.vote_cutoff(),
+            deployment: state.deployment(),
+            pending: HashMap::default(),
+            deciding: HashMap::default(),
+            freed: Vec::new(),
+            receipts: HashSet::default(),
+            room: Room::default(),
+            early: BTreeSet::new(),
+            closing_wanted: None,
+            closings_in_flight: 0,
+            votes_without_time: 0,
+            commands: Vec::new(),
+        };
+        for pending in state.pending().values().cloned() {
+            let (vote, claims) = (&pending.vote, pending.vote.claims()?);
+            vote.parts.iter().for_each(|part| locks.room.promise(vote.attempt, &part.appends));
+            let (uses, append_rows) =
+                Uses::pin(claims.iter().map(|(place, claim)| (*place, claim)), &mut locks.table);
+            let holds = locks.take_holds(uses, &append_rows, vote.lane().is_some());
+            locks.keep(Held { pending, holds, append_rows });
+        }
+        Ok(locks)
+    }
+
+    pub fn is_clear(&self) -> bool {
+        self.table.len() == 0
+            && self.pending.is_empty()
+            && self.deciding.is_empty()
+            && self.receipts.is_empty()
+            && self.room.is_clear()
+    }
+
+    pub fn log_upkeep(&mut self, upkeep: Upkeep) {
+        self.commands.push(Command::Upkeep(upkeep));
+    }
+
+    pub fn take_commands(&mut self) -> Vec<Command> {
+        std::mem::take(&mut self.commands)
+    }
+
+    /// Whether the log already has, or rules out, a vote on an attempt that the state machine lacks.
+    fn has_ruled(&self, attempt: AttemptId) -> bool {
+        attempt.time < self.vote_cutoff
+            || self.pending.contains_key(&attempt)
+            || self.deciding.contains_key(&attempt)
+    }
+
+    /// For an attempt that has no status in the state machine. The vote is cast at once.
+    pub fn handle_prepare(
+        &mut self,
+        prepare: Prepare,
+        committed: &mut Committed<impl Archive>,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        let attempt = prepare.attempt;
+        if self.has_ruled(attempt) || self.vote_if_misrouted(&prepare, out) {
+            return Ok(());
+        }
+        let claims =
+            prepare.parts.iter().flat_map(|part| part.claims.iter().map(|it| (part.place, it)));
+        let (uses, append_rows) = Uses::pin(claims, &mut self.table);
+        let objections = self.judge(&prepare, &uses, committed, view, out)?;
+        let fresh = view.fresh_time();
+        self.votes_without_time = fresh.map_or(self.votes_without_time + 1, |_| 0);
+        let is_unbelievable = match fresh {
+            Some(fresh) => attempt.time > fresh + FUTURE_SLACK,
+            None => self.votes_without_time > view.limits.votes_without_time,
+        };
+        // As the request's second clock, this is the one vote that stands between it and a commit.
+        let gateway = prepare.coordinator.address.node;
+        let dated = prepare.undated.map(|undated| view.date(undated, gateway));
+        let proposal = self.proposal(&prepare).max(dated.flatten().map_or(Time(0), Time::next));
+        if is_unbelievable || dated == Some(None) || !objections.is_empty() {
+            out.count(Counter::VotedNo);
+            self.room.settle(attempt);
+            uses.unpin(&mut self.table);
+            self.abort(attempt, Some(prepare.coordinator), objections);
+        } else if let Some(reached) = dating::mistiming(&prepare, proposal, view) {
+            self.room.settle(attempt);
+            uses.unpin(&mut self.table);
+            self.vote_mistimed(&prepare, reached, out);
+        } else {
+            out.count(Counter::VotedYes);
+            self.leases.note_reads(&prepare, view);
+            let holds = self.take_holds(uses, &append_rows, prepare.lane().is_some());
+            let vote = Arc::new(Vote::new(prepare, proposal));
+            self.commands.push(Command::Yes(vote.clone()));
+            self.keep(Held {
+                pending: Pending { vote, sealed: false, since: view.now },
+                holds,
+                append_rows,
+            });
+        }
+        Ok(())
+    }
+
+    /// Promises its letters their room, since each transaction must reckon with those before it.
+    fn judge(
+        &mut self,
+        prepare: &Prepare,
+        uses: &Uses,
+        committed: &mut Committed<impl Archive>,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<Vec<Objection>> {
+        // This comes first, since a conflict would send the writer to a lane, where it cannot wait.
+        let mut objections = self.recall_for(prepare, view, out);
+        if !objections.is_empty() {
+            return Ok(objections);
+        }
+        for used in uses.iter() {
+            if !self.admits_use(used, prepare, committed, view)? {
+                let object = self.table[used.row()].object.clone();
+                objections.push(Objection::new(used.place(), Some(object)));
+            }
+        }
+        let mut keys = HashSet::default();
+        for part in &prepare.parts {
+            let key = part.receipt.as_ref().map(|receipt| receipt.key);
+            let is_twin = prepare.parts.len() > 1 && key.is_some_and(|key| !keys.insert(key));
+            if is_twin || !self.admits_request(part, prepare, committed, view)? {
+                objections.push(Objection::new(part.place, None));
+            } else if self.room.admits(&part.claims, committed.state.outbox(), view.limits.letters)
+            {
+                self.room.promise(prepare.attempt, &part.claims);
+            } else {
+                out.count(Counter::LettersTurnedAway);
+                objections.push(Objection::new(part.place, None));
+            }
+        }
+        Ok(objections)
+    }
+
+    /// Whether what was read is still true, and nobody holds or has reserved anything in its way.
+    fn admits_use(
+        &mut self,
+        used: Use,
+        prepare: &Prepare,
+        committed: &mut Committed<impl Archive>,
+        view: &View,
+    ) -> StoreResult<bool> {
+        let row = &mut self.table[used.row()];
+        let reserved = self.reservations.barring(&row.object, prepare.lane());
+        let is_clogged = used.appends()
+            && committed.state.appends().backlog(&row.object) >= view.limits.backlogged_adds;
+        let (holds, latest) = row.load(committed)?;
+        Ok(!is_clogged
+            && used.is_valid(latest)
+            && holds.admit(&used.mode(), reserved.as_ref(), latest))
+    }
+
+    /// A request is settled once, and not by a version of its program that has been shut out.
+    fn admits_request(
+        &self,
+        part: &Part,
+        prepare: &Prepare,
+        committed: &mut Committed<impl Archive>,
+        view: &View,
+    ) -> StoreResult<bool> {
+        let Some(receipt) = &part.receipt else { return Ok(true) };
+        let NewReceipt { key, deployment, .. } = **receipt;
+        Ok(deployment >= self.deployment
+            && !self.receipts.contains(&key)
+            && !self.reservations.bars_key(key, prepare.lane())
+            && !committed.archive.has_receipt(key)?
+            && !self.may_have_outlived_its_receipt(receipt, committed.state, view))
+    }
+
+    /// By when it began, since its time may be from a first stop that it was long in reaching. A
+    /// delivery needs no receipt, since it destroys its letter.
+    fn may_have_outlived_its_receipt(
+        &self,
+        request: &NewReceipt,
+        state: &StateMachine,
+        view: &View,
+    ) -> bool {
+        state.expired_before() > Time(0)
+            && request.began + state::grace(view) < self.closed_timestamp
+            && !request.record.call.object.is_letter()
+    }
+
+    fn proposal(&self, prepare: &Prepare) -> Time {
+        prepare.attempt.time.max(self.closed_timestamp.next())
+    }
+
+    /// Each hold pins its row, and so does each append.
+    fn take_holds(
+        &mut self,
+        uses: Uses,
+        append_rows: &AppendRows,
+        is_batch: bool,
+    ) -> SmallVec<[(RowId, Mode); 3]> {
+        let holds = SmallVec::from_iter(uses.iter().map(|used| (used.row(), used.mode())));
+        for (id, mode) in &holds {
+            self.table.pin_again(*id);
+            self.table[*id].holds.take(mode);
+            if is_batch {
+                self.reservations.spend(&self.table[*id].object, mode);
+            }
+        }
+        append_rows.iter().for_each(|&id| self.table.pin_again(id));
+        uses.unpin(&mut self.table);
+        holds
+    }
+
+    fn keep(&mut self, held: Held) {
+        let vote = &held.pending.vote;
+        vote.lane().inspect(|&lane| self.reservations.note_batch(lane, vote.attempt));
+        self.receipts.extend(vote.receipt_keys());
+        self.pending.insert(vote.attempt, held);
+    }
+
+    fn release(&mut self, holds: &[(RowId, Mode)]) {
+        for (id, mode) in holds {
+            let row = &mut self.table[*id];
+            row.holds.release(mode);
+            if std::mem::take(&mut row.is_awaited) {
+                self.freed.push(row.object.clone());
+            }
+            self.reservations.stir_object(&row.object);
+            self.table.unpin(*id);
+        }
+    }
+
+    fn release_keys(&mut self, vote: &Vote) {
+        for key in vote.receipt_keys() {
+            self.receipts.remove(&key);
+            self.reservations.stir_key(key);
+        }
+    }
+
+    /// For an object that has a writer. [`Self::pop_freed`] will say when that has finished.
+    pub fn await_writer(&mut self, object: &ObjectId) {
+        if let Some(id) = self.table.find(object) {
+            self.table[id].is_awaited = true;
+        }
+    }
+
+    pub fn pop_freed(&mut self) -> Option<ObjectId> {
+        self.freed.pop()
+    }
+
+    /// Does nothing unless the attempt is pending. Its keys are held until the archive has them.
+    fn commit(
+        &mut self,
+        attempt: AttemptId,
+        id: HistoryId,
+        closing: Option<(Box<Record>, ReplyTo)>,
+        committed: &mut Committed<impl Archive>,
+    ) -> StoreResult<()> {
+        let Some(Held { pending, holds, append_rows }) = self.pending.remove(&attempt) else {
+            return Ok(());
+        };
+        self.closed_timestamp = self.closed_timestamp.max(id.time);
+        for (claim, &row) in pending.vote.appends().zip(&append_rows) {
+            let (_, latest) = self.table[row].load(committed)?;
+            *latest = claim.applied_to(latest);
+        }
+        self.leases.note_commit(&pending.vote, id.time);
+        self.release(&holds);
+        self.deciding.insert(attempt, append_rows);
+        self.commands.push(Command::Commit { attempt, id, closing });
+        Ok(())
+    }
+
+    fn abort(&mut self, attempt: AttemptId, asker: Option<ReplyTo>, objections: Vec<Objection>) {
+        if let Some(Held { pending, holds, append_rows }) = self.pending.remove(&attempt) {
+            self.release(&holds);
+            append_rows.into_iter().for_each(|row| self.table.unpin(row));
+            self.release_keys(&pending.vote);
+        }
+        self.deciding.insert(attempt, AppendRows::new());
+        self.commands.push(Command::Abort { attempt, asker, objections });
+    }
+
+    /// Makes sure that an attempt with no vote here never gets a Yes.
+    fn fence(&mut self, attempt: AttemptId, asker: Option<ReplyTo>) {
+        if !self.has_ruled(attempt) {
+            self.abort(attempt, asker, Vec::new());
+        }
+    }
+
+    /// For an attempt that the state machine has not decided.
+    pub fn handle_outcome(
+        &mut self,
+        attempt: AttemptId,
+        outcome: Outcome,
+        committed: &mut Committed<impl Archive>,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        match outcome {
+            Outcome::Aborted if self.pending.contains_key(&attempt) => {
+                self.abort(attempt, None, Vec::new())
+            }
+            Outcome::Aborted => self.fence(attempt, None),
+            Outcome::Committed(id) if self.is_early(attempt, id, view) => {
+                out.count(Counter::CommitAwaitedItsTime);
+                self.early.insert((id, attempt));
+            }
+            Outcome::Committed(id) => self.commit(attempt, id, None, committed)?,
+        }
+        Ok(())
+    }
+
+    /// A snapshot transaction has no other participant, so its proposal is its identifier.
+    pub fn commit_snapshot(
+        &mut self,
+        attempt: AttemptId,
+        record: Box<Record>,
+        asker: ReplyTo,
+        committed: &mut Committed<impl Archive>,
+    ) -> StoreResult<()> {
+        let Some(vote) = self.vote(attempt) else { return Ok(()) };
+        self.commit(attempt, attempt.committed_at(vote.proposal), Some((record, asker)), committed)
+    }
+
+    /// For an attempt that the state machine has neither decided nor sealed.
+    pub fn handle_withdraw(&mut self, attempt: AttemptId, asker: ReplyTo) {
+        match self.pending.get(&attempt).map(|held| &held.pending) {
+            Some(Pending { sealed: true, .. }) => {}
+            Some(_) => self.abort(attempt, Some(asker), Vec::new()),
+            None => self.fence(attempt, Some(asker)),
+        }
+    }
+
+    /// For an attempt that the state machine has neither decided nor sealed.
+    pub fn handle_inquiry(
+        &mut self,
+        attempt: AttemptId,
+        asker: ReplyTo,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        match self.pending.get_mut(&attempt).map(|held| &mut held.pending) {
+            Some(pending) if matches!(pending.vote.origin, Origin::Snapshot(_)) => {
+                out.count(Counter::SnapshotInquired);
+                self.abort(attempt, Some(asker), Vec::new());
+            }
+            // A lane on this node is alive if we are, and can withdraw only what is not sealed.
+            Some(pending)
+                if pending
+                    .vote
+                    .lane()
+                    .is_some_and(|lane| lane.host == self.controller && lane.node == view.me)
+                    && view.now
+                        < pending.since
+                            + view.timing.withdraw_after
+                            + view.timing.inquire_after =>
+            {
+                out.count(Counter::SealWithheld);
+            }
+            Some(pending) => {
+                out.count(Counter::Sealed);
+                pending.sealed = true;
+                self.commands.push(Command::Seal { attempt, asker });
+            }
+            None => self.fence(attempt, Some(asker)),
+        }
+    }
+
+    /// The state machine has caught up with one of our commands, which resolved `vote`.
+    pub fn handle_applied(&mut self, command: &Command, vote: Option<&Vote>) {
+        if let Some(vote) = vote {
+            self.room.settle(vote.attempt);
+        }
+        if let Command::CloseTimestamp(_) = command {
+            self.closings_in_flight = self.closings_in_flight.saturating_sub(1);
+        }
+        if let Command::Abort { attempt, .. }
+        | Command::Mistimed { attempt, .. }
+        | Command::Misrouted { attempt, .. } = command
+        {
+            self.deciding.remove(attempt);
+        }
+        if let (Command::Commit { attempt, .. }, Some(vote)) = (command, vote) {
+            self.deciding
+                .remove(attempt)
+                .into_iter()
+                .flatten()
+                .for_each(|row| self.table.unpin(row));
+            self.release_keys(vote);
+        }
+    }
+
+    pub fn vote(&self, attempt: AttemptId) -> Option<&Vote> {
+        self.pending.get(&attempt).map(|held| &*held.pending.vote)
+    }
+
+    /// A resend that no longer fits its program is about to be rejected. Its first send may still
+    /// be on its way with the older version, and must not commit afterwards.
+    pub fn require_deployment(&mut self, deployment: CatalogVersion) {
+        if deployment > self.deployment {
+            self.deployment = deployment;
+            self.commands.push(Command::RequireDeployment(deployment));
+        }
+    }
+
+    pub fn is_creating_receipt(&self, key: ReceiptKey) -> bool {
+        self.receipts.contains(&key)
+    }
+
+    pub fn tick(&mut self, now: Moment) {
+        self.reservations.expire(now);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.reservations.is_empty()
+    }
+
+    /// The closed timestamp goes first, since the age of a request is judged by it.
+    pub fn age_receipts(&mut self, aging: Aging, passed: Time) {
+        self.log_closing(passed);
+        self.commands.push(Command::Age(aging));
+    }
+
+    pub fn cut_off_votes(&mut self, before: Time) {
+        if before > self.vote_cutoff {
+            self.vote_cutoff = before;
+            self.commands.push(Command::CutOffVotes(before));
+        }
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("leader's votes", self.pending.len()),
+            ("leader's outcomes", self.deciding.len()),
+            ("leader's receipts", self.receipts.len()),
+            ("objects in play", self.table.len()),
+            ("commands", self.commands.len()),
+        ]);
+        self.reservations.measure(footprint);
+        self.leases.measure(footprint);
+        footprint.insert("early commits", self.early.len());
+        self.room.measure(footprint);
+    }
+}

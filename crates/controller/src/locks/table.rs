@@ -1,0 +1,131 @@
+//! The leader's table of objects in play: their holds, and their versions ahead of the state machine.
+//!
+//! An id is looked up once, when its claim is judged. The vote keeps the row's number, and a row
+//! stays where it is for as long as anybody has its number.
+
+use std::hash::BuildHasher;
+use std::ops::{Index, IndexMut};
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use hopwire_model::{Archive, ObjectId, StoreResult, Version};
+
+use super::holds::Holds;
+use crate::state::Committed;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RowId(u32);
+
+#[derive(Default)]
+pub struct Table {
+    rows: Vec<Option<Row>>,
+    vacant: Vec<RowId>,
+    index: HashTable<(u64, RowId)>,
+    hasher: RandomState,
+}
+
+pub struct Row {
+    pub object: ObjectId,
+    pub holds: Holds,
+    /// A program is waiting for the writer to finish.
+    pub is_awaited: bool,
+    /// The object as the whole log has it, committed or not, once that has been asked for.
+    latest: Option<Version>,
+    hash: u64,
+    pins: u32,
+}
+
+impl Table {
+    /// The row stays until it has been [unpinned](Self::unpin) as often.
+    pub fn pin(&mut self, object: &ObjectId) -> RowId {
+        let (hash, rows) = (self.hasher.hash_one(object), &mut self.rows);
+        let is_it = |&(other, RowId(at)): &(u64, RowId)| {
+            other == hash && rows[at as usize].as_ref().is_some_and(|row| row.object == *object)
+        };
+        let id = match self.index.entry(hash, is_it, |&(hash, _)| hash) {
+            Entry::Occupied(known) => known.get().1,
+            Entry::Vacant(place) => {
+                let id = self.vacant.pop().unwrap_or_else(|| {
+                    rows.push(None);
+                    RowId(rows.len() as u32 - 1)
+                });
+                let (object, holds) = (object.clone(), Holds::default());
+                rows[id.0 as usize] =
+                    Some(Row { object, holds, is_awaited: false, latest: None, hash, pins: 0 });
+                place.insert((hash, id)).get().1
+            }
+        };
+        self.pin_again(id);
+        id
+    }
+
+    pub fn pin_again(&mut self, id: RowId) {
+        self[id].pins += 1;
+    }
+
+    pub fn unpin(&mut self, id: RowId) {
+        let row = &mut self[id];
+        row.pins -= 1;
+        if let Row { pins: 0, hash, .. } = *row {
+            self.rows[id.0 as usize] = None;
+            self.index.find_entry(hash, |&(_, other)| other == id).expect("it is indexed").remove();
+            self.vacant.push(id);
+        }
+    }
+
+    pub fn find(&self, object: &ObjectId) -> Option<RowId> {
+        let hash = self.hasher.hash_one(object);
+        let is_it = |&(other, id): &(u64, RowId)| other == hash && self[id].object == *object;
+        self.index.find(hash, is_it).map(|&(_, id)| id)
+    }
+
+    /// The object as the whole log has it, committed or not.
+    pub fn latest(
+        &self,
+        object: &ObjectId,
+        committed: &mut Committed<impl Archive>,
+    ) -> StoreResult<Version> {
+        match self.find(object).and_then(|id| self[id].latest.as_ref()) {
+            Some(version) => Ok(version.clone()),
+            None => committed.latest(object),
+        }
+    }
+
+    pub fn has_writer(&self, object: &ObjectId) -> bool {
+        self.find(object).is_some_and(|id| self[id].holds.has_writer())
+    }
+
+    pub fn len(&self) -> usize {
+        self.index.len()
+    }
+}
+
+impl Row {
+    /// Its holds, and the object as the whole log has it. Whoever changes that must keep the row
+    /// pinned until the state machine has caught up.
+    pub fn load(
+        &mut self,
+        committed: &mut Committed<impl Archive>,
+    ) -> StoreResult<(&mut Holds, &mut Version)> {
+        let latest = match &mut self.latest {
+            Some(latest) => latest,
+            unknown => unknown.insert(committed.latest(&self.object)?),
+        };
+        Ok((&mut self.holds, latest))
+    }
+}
+
+impl Index<RowId> for Table {
+    type Output = Row;
+
+    fn index(&self, id: RowId) -> &Row {
+        self.rows[id.0 as usize].as_ref().expect("it is pinned")
+    }
+}
+
+impl IndexMut<RowId> for Table {
+    fn index_mut(&mut self, id: RowId) -> &mut Row {
+        self.rows[id.0 as usize].as_mut().expect("it is pinned")
+    }
+}

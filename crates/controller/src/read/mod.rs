@@ -1,0 +1,177 @@
+//! Reads pinned to a cut. Any replica answers one, from its state machine alone, once nothing at or
+//! below the cut can still change.
+
+mod scan;
+
+use hopwire_model::{Entry, HistoryId, Moment, Seq, Store, StoreError, StoreResult, Subject};
+use hopwire_protocol::{Counter, Found, Message, Query, Read, Receipt, Scan, ToGateway};
+use hopwire_task::{Obstacle, Outputs, View};
+
+pub use self::scan::ScanPages;
+use crate::Replica;
+use crate::state::StateMachine;
+use crate::waiting::Waiter;
+
+/// Keeps a page of history within a peer message.
+const PAGE_BYTES_MAX: usize = 4 << 20;
+/// A page that is read whole could be 256 MB before it is cut short, and stall the replica.
+const ENTRIES_PER_FETCH: usize = 64;
+
+/// What keeps `subject` at `cut` from being final, if anything.
+pub fn obstacle(state: &StateMachine, subject: Subject, cut: HistoryId) -> Option<Obstacle> {
+    if state.closed_timestamp() < cut.time {
+        Some(Obstacle::Open(cut.time))
+    } else {
+        state.may_change(&subject, cut.time).then_some(Obstacle::Pending(subject, cut.time))
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn serve_read(
+        &mut self,
+        read: Box<Read>,
+        began: Moment,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        // At every try, since a split may be applied while it waits.
+        if self.group.is_ready() && !self.state.lineage().owns(read.query.keys()) {
+            out.count(Counter::WrongOwner);
+            self.tell_of_split(read.node, view, out);
+            let misrouted = ToGateway::Misrouted { read: read.serial };
+            out.send(read.node, Message::Gateway(read.gateway, misrouted));
+            return Ok(());
+        }
+        let obstacle = match &read.query {
+            _ if !self.group.is_ready() => Some(Obstacle::NotReady),
+            Query::Object(object) | Query::History { object, .. } => {
+                obstacle(&self.state, Subject::Object(object.clone()), read.at)
+            }
+            Query::Receipt { key, .. } => obstacle(&self.state, Subject::Receipt(*key), read.at),
+            Query::Scan(..) => scan::obstacle(&self.state, read.at),
+        };
+        if let (Some(Obstacle::Pending(subject, _)), Some(leading)) = (&obstacle, &self.leading)
+            && let Some(by) = leading.recovery.silent_about(subject, &self.state)
+        {
+            out.send(
+                read.node,
+                Message::Gateway(read.gateway, ToGateway::HeldUp { read: read.serial, by }),
+            );
+        }
+        let obstacle = match obstacle.map_or_else(|| Ok(self.answer(&read, out)), Err) {
+            Err(obstacle) => obstacle,
+            Ok(Err(StoreError::Pending)) => Obstacle::NotReady,
+            Ok(Err(StoreError::Unavailable(why))) => {
+                self.archiver.note_failed_read(why, view.now, out);
+                let failed = ToGateway::ArchiveFailed { read: read.serial };
+                out.send(read.node, Message::Gateway(read.gateway, failed));
+                return Ok(());
+            }
+            // Its gateway will ask another replica, and then this one again.
+            Ok(Err(StoreError::Damaged(damage))) => {
+                out.count(Counter::ReadMetDamage);
+                return self.store.repair(damage);
+            }
+            Ok(answered) => return answered,
+        };
+        // Later than this, its gateway has gone on to another replica.
+        if view.now < began + view.timing.run_patience {
+            out.count(Counter::ReadWaited);
+            self.wait(obstacle, Waiter::Read(read, began), view);
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, read: &Read, out: &mut Outputs) -> StoreResult<()> {
+        let cut = read.at;
+        let found = match &read.query {
+            Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
+            Query::History { object, after, limit } => {
+                let fetch = |after, count| self.store.entries(object, after, count);
+                Found::History(page(fetch, *after, *limit as usize, cut)?)
+            }
+            Query::Receipt { key, .. } => {
+                let receipt = self.store.receipt(*key)?.filter(|(id, _)| *id <= cut);
+                Found::Receipt(
+                    receipt.map(|(history_id, record)| Box::new(Receipt { history_id, record })),
+                )
+            }
+            Query::Scan(keys, Scan::Kind { kind, after, limit }) => {
+                scan::list((*keys, kind), after.as_ref(), *limit, cut, &mut self.store)?
+            }
+            Query::Scan(_, Scan::Stretch { after, bytes }) => {
+                self.scan_pages.begin(read, *after, *bytes, &mut self.store);
+                return Ok(());
+            }
+        };
+        out.send(
+            read.node,
+            Message::Gateway(
+                read.gateway,
+                ToGateway::Found { read: read.serial, found: Box::new(found) },
+            ),
+        );
+        Ok(())
+    }
+}
+
+/// Up to `limit` entries of one history, none of them above `cut`.
+fn page(
+    mut fetch: impl FnMut(Seq, usize) -> StoreResult<Vec<Entry>>,
+    after: Seq,
+    limit: usize,
+    cut: HistoryId,
+) -> StoreResult<Vec<Entry>> {
+    let (mut page, mut bytes) = (Vec::<Entry>::new(), 0);
+    loop {
+        let (had, wanted) = (page.len(), ENTRIES_PER_FETCH.min(limit - page.len()));
+        let fetched = fetch(page.last().map_or(after, |last| last.seq), wanted)?;
+        page.extend(fetched.into_iter().take_while(|entry| {
+            bytes += entry.version.state.as_ref().map_or(0, |state| state.plain.len());
+            entry.history_id <= cut && bytes <= PAGE_BYTES_MAX
+        }));
+        if page.len() == limit || page.len() < had + wanted {
+            return Ok(page);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Change, Digest, State, Time, Version};
+
+    use super::*;
+
+    /// The numbers on a page of a history of 1,000 entries, and how many were fetched for it.
+    fn read(entry_bytes: usize, after: u64, limit: usize, cut: u64) -> (Vec<u64>, usize) {
+        let state = State { plain: vec![0; entry_bytes].into(), ..State::default() };
+        let entry = |seq| Entry {
+            seq: Seq(seq),
+            history_id: HistoryId::cut_at(Time(seq)),
+            request: "key".into(),
+            change: Change::Rewritten,
+            version: Version { state: Some(state.clone()), ..Version::default() },
+            hash: Digest::of(b""),
+        };
+        let mut fetched = 0;
+        let fetch = |after: Seq, count| {
+            Ok((after.0 + 1..=1_000).take(count).map(entry).inspect(|_| fetched += 1).collect())
+        };
+        let page = page(fetch, Seq(after), limit, HistoryId::cut_at(Time(cut))).unwrap();
+        (page.iter().map(|entry| entry.seq.0).collect(), fetched)
+    }
+
+    #[test]
+    fn a_page_ends_at_its_limit_or_the_cut_or_the_end_of_the_history() {
+        assert_eq!(read(1, 10, 200, 2_000).0, Vec::from_iter(11..=210));
+        assert_eq!(read(1, 10, 200, 138).0, Vec::from_iter(11..=138));
+        assert_eq!(read(1, 900, 200, 2_000).0, Vec::from_iter(901..=1_000));
+    }
+
+    #[test]
+    fn a_page_of_large_entries_costs_little_more_than_it_holds() {
+        let (page, fetched) = read(256 << 10, 0, 1_000, 2_000);
+        assert_eq!(page.len(), 16);
+        assert!(fetched < 100, "{fetched} entries were read");
+    }
+}

@@ -1,0 +1,149 @@
+//! Getting a request to where it can be dealt with: the state machine if the log has already answered it,
+//! and otherwise the leader's lock manager.
+
+use std::sync::Arc;
+
+use hopwire_model::{NodeId, Store, StoreResult};
+use hopwire_protocol::{
+    Address, AttemptStatus, Counter, LeaderRequest, Message, ReplyTo, Report, ToNode, ToReplica,
+};
+use hopwire_task::{Outputs, View};
+
+use crate::Replica;
+use crate::state::Committed;
+
+impl<S: Store> Replica<S> {
+    pub fn handle_request(
+        &mut self,
+        from: NodeId,
+        sender: Address,
+        request: LeaderRequest,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        if !self.answer_from_state(sender, &request, out) {
+            match self.leader(view.now) {
+                _ if self.leading.is_some() => return self.judge(sender, request, view, out),
+                Some(leader) if leader != view.me && from == sender.node => {
+                    out.send(sender.node, Message::Node(ToNode::LeaderIs(self.controller, leader)));
+                    out.send(leader, self.for_leader(sender, request));
+                }
+                _ if self.stranded.len() < room_to_wait(&request, view) => {
+                    self.stranded.push_back((view.now, from, sender, request));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Deals with a request that the committed log has already dealt with, as any replica can.
+    fn answer_from_state(
+        &self,
+        sender: Address,
+        request: &LeaderRequest,
+        out: &mut Outputs,
+    ) -> bool {
+        let attempt = match request {
+            LeaderRequest::Prepare(prepare) => prepare.attempt,
+            LeaderRequest::Outcome(attempt, _)
+            | LeaderRequest::CommitSnapshot(attempt, ..)
+            | LeaderRequest::Withdraw(attempt)
+            | LeaderRequest::Inquire(attempt) => *attempt,
+            LeaderRequest::Reserve(_)
+            | LeaderRequest::Recall(_)
+            | LeaderRequest::CloseTimestamp(_)
+            | LeaderRequest::RequireDeployment(_) => {
+                return false;
+            }
+        };
+        match (request, self.state.status(attempt)) {
+            (_, None)
+            | (
+                LeaderRequest::Outcome(..) | LeaderRequest::CommitSnapshot(..),
+                Some(AttemptStatus::Yes(_) | AttemptStatus::Sealed(_)),
+            )
+            | (
+                LeaderRequest::Withdraw(_) | LeaderRequest::Inquire(_),
+                Some(AttemptStatus::Yes(_)),
+            ) => return false,
+            (LeaderRequest::Outcome(..), Some(_)) => {}
+            (_, Some(status)) => {
+                if let (LeaderRequest::Prepare(_), AttemptStatus::Aborted(_)) = (request, &status) {
+                    out.count(Counter::LatePrepareFenced);
+                }
+                out.send(
+                    sender.node,
+                    sender.task.report(Report { from: self.controller, attempt, status }),
+                );
+            }
+        }
+        true
+    }
+
+    fn judge(
+        &mut self,
+        sender: Address,
+        request: LeaderRequest,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        let locks = &mut self.leading.as_mut().expect("only a leader judges").locks;
+        let committed = &mut Committed { state: &self.state, archive: &mut self.store };
+        match request {
+            // Nobody could be asked about it, so it would stay in doubt for ever.
+            LeaderRequest::Prepare(prepare)
+                if !prepare.participants.iter().all(|&it| view.placement().has_controller(it)) => {}
+            LeaderRequest::Prepare(prepare) => {
+                locks.handle_prepare(Arc::unwrap_or_clone(prepare), committed, view, out)?
+            }
+            LeaderRequest::Outcome(attempt, outcome) => {
+                locks.handle_outcome(attempt, outcome, committed, view, out)?
+            }
+            LeaderRequest::CommitSnapshot(attempt, record, asker) => {
+                locks.commit_snapshot(attempt, record, asker, committed)?
+            }
+            LeaderRequest::Withdraw(attempt) => {
+                locks.handle_withdraw(attempt, ReplyTo::via_leader(sender))
+            }
+            LeaderRequest::Inquire(attempt) => {
+                locks.handle_inquiry(attempt, ReplyTo::via_leader(sender), view, out)
+            }
+            LeaderRequest::Reserve(reserve) => locks.handle_reserve(reserve, view, out),
+            LeaderRequest::Recall(recall) => locks.handle_recall(recall, view, out),
+            LeaderRequest::CloseTimestamp(time) => locks.want_closed(time),
+            LeaderRequest::RequireDeployment(deployment) => locks.require_deployment(deployment),
+        }
+        Ok(())
+    }
+
+    fn for_leader(&self, sender: Address, request: LeaderRequest) -> Message {
+        Message::Replica(self.controller.into(), ToReplica::ForLeader { sender, request })
+    }
+
+    pub(crate) fn send_requests(&mut self, leader: NodeId, view: &View, out: &mut Outputs) {
+        if leader == view.me && self.leading.is_none() {
+            return;
+        }
+        for (since, from, sender, request) in std::mem::take(&mut self.stranded) {
+            // It has just passed this on, and would again if it took this node for the sender.
+            if leader == from && leader != view.me && sender.node == view.me {
+                self.stranded.push_back((since, from, sender, request));
+            } else {
+                out.send(leader, self.for_leader(sender, request));
+            }
+        }
+        if view.now >= self.ask_leader_at {
+            for request in self.waiting.requests() {
+                self.ask_leader_at = view.now + view.timing.resend_after;
+                out.send(leader, self.for_leader(self.address(view), request));
+            }
+        }
+    }
+}
+
+/// An outcome is sent once, so it has room that other requests cannot take.
+fn room_to_wait(request: &LeaderRequest, view: &View) -> usize {
+    let shares = if matches!(request, LeaderRequest::Outcome(..)) { 2 } else { 1 };
+    view.limits.stranded_requests.saturating_mul(shares)
+}

@@ -1,0 +1,175 @@
+//! Pins what the log and the checkpoint hold, so that it cannot change while `FORMAT` stays.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopwire_directory::CatalogVersion;
+use hopwire_lane::ProgramId;
+use hopwire_model::encoding::{FORMAT, encode};
+use hopwire_model::{
+    AttemptId, Call, Caller, Charge, Claim, ControllerId, Digest, HistoryId, Key, KeyRange,
+    LeasedRead, Moment, NodeId, Record, Revision, Role, Seq, Split, State, StoreError, TallyClaim,
+    Time, Verdict, Version, Write,
+};
+use hopwire_protocol::{
+    Address, NewReceipt, Objection, Origin, Part, Prepare, ReplyTo, Standing, Task,
+};
+
+use super::entries;
+use super::outbox::{Poster, Waiting};
+use super::retention::Aging;
+use super::{Command, LeaseCommand, SplitCommand, StateMachine, Vote};
+
+const ATTEMPT: AttemptId = AttemptId { time: Time(1), serial: 2 };
+const ID: HistoryId = HistoryId { time: Time(3), serial: 4 };
+const WRITTEN: Revision = Revision::new(Time(32), 33);
+const ASKER: ReplyTo = ReplyTo {
+    address: Address { node: NodeId(5), task: Task::Gateway(40) },
+    reporter: Some(NodeId(6)),
+};
+
+fn claim(write: Option<Write>) -> Claim {
+    Claim {
+        object: "account:a".parse().unwrap(),
+        revision: Revision::new(Time(30), 31),
+        tallies: [TallyClaim { index: 7, min: -8, max: 9, delta: 10 }].into(),
+        write,
+    }
+}
+
+fn record(verdict: Verdict) -> Record {
+    let object = claim(None).object;
+    let call = Call {
+        object: object.clone(),
+        message: "pay".into(),
+        arguments: "arguments".into(),
+        caller: Caller { role: Role::Member, name: "acme".into() },
+        key: "key".into(),
+    };
+    Record {
+        call,
+        program: Digest::of(b"program"),
+        time: Time(11),
+        verdict,
+        appended: vec![object.clone()],
+        leased: vec![LeasedRead { object, seq: Seq(41) }],
+        attempt: ATTEMPT,
+        attempts: 13,
+        hops: 14,
+    }
+}
+
+fn vote(origin: Origin) -> Arc<Vote> {
+    let record = record(Verdict::Returned("result".into()));
+    let writes = [None, Some(Write::Put(WRITTEN, "plain".into())), Some(Write::Destroy(WRITTEN))];
+    let [add, put, destroy] = writes.map(claim);
+    let claims = [Claim { tallies: Default::default(), ..add.clone() }, add, put, destroy];
+    let receipt = Some(Box::new(NewReceipt {
+        key: record.call.receipt_key(),
+        record,
+        charge: Some(Charge { member: "acme".into(), entry_bytes: 41 }),
+        began: Time(29),
+        deployment: CatalogVersion(34),
+    }));
+    let part = Part { place: 15, request: "key".into(), claims: claims.into(), receipt };
+    let prepare = Prepare {
+        attempt: ATTEMPT,
+        coordinator: ASKER,
+        participants: [ControllerId(17), ControllerId(18)].into_iter().collect(),
+        origin,
+        now_ms: Some(30),
+        undated: None,
+        not_after: None,
+        sample: 0,
+        parts: [part].into(),
+    };
+    Arc::new(Vote::new(prepare, Time(19)))
+}
+
+fn every_command() -> Vec<Command> {
+    let (attempt, asker, object) = (ATTEMPT, Some(ASKER), claim(None).object);
+    let refused = record(Verdict::Refused { code: "code".into(), message: "message".into() });
+    vec![
+        Command::Yes(vote(Origin::Snapshot(Duration::from_millis(16)))),
+        Command::Yes(vote(Origin::Lane(ProgramId::named("program")))),
+        Command::Seal { attempt, asker: ASKER },
+        Command::Abort {
+            attempt,
+            asker,
+            objections: vec![Objection {
+                place: 12,
+                object: Some(object.clone()),
+                leased_until: Some(Time(42)),
+            }],
+        },
+        Command::Commit { attempt, id: ID, closing: Some((Box::new(refused), ASKER)) },
+        Command::Lease(LeaseCommand::Renew(Time(43))),
+        Command::Lease(LeaseCommand::Grant(object.clone())),
+        Command::Lease(LeaseCommand::Recall(object.clone())),
+        Command::Lease(LeaseCommand::Retire(object.clone())),
+        Command::Lease(LeaseCommand::Release(object.clone())),
+        Command::Hot(vec![object]),
+        Command::CloseTimestamp(Time(20)),
+        Command::CutOffVotes(Time(21)),
+        Command::Mistimed { attempt, asker: ASKER, reached: Time(31) },
+        Command::Misrouted { attempt, asker: ASKER, places: vec![50] },
+        Command::Split(SplitCommand::Forgo(ControllerId(51))),
+        Command::Split(SplitCommand::Confirmed(ControllerId(52))),
+        Command::RequireDeployment(CatalogVersion(35)),
+        Command::Age(Aging { elapsed: Duration::from_secs(32), keep_for: Duration::from_secs(33) }),
+    ]
+}
+
+/// Spelled out part by part, with something in each of the state machine's tables.
+fn checkpoint() -> Vec<u8> {
+    let (closed_timestamp, vote_cutoff) = (Time(22), Time(23));
+    let pending = vec![(ATTEMPT, (vote(Origin::Gateway), true))];
+    let committed = (ATTEMPT, 0_u8, ID, vec![ControllerId(24)]);
+    let aborted = (AttemptId { serial: 25, ..ATTEMPT }, 1_u8);
+    let decided = (2_u8, committed, aborted);
+    let state = State { plain: "plain".into(), tallies: [26].into_iter().collect() };
+    let latest = Version { revision: Revision::UNBORN, state: Some(state) };
+    let lease = (Seq(44), Time(45), latest.clone(), Standing::Recalled(Time(46)));
+    let leases = (47_u64, Time(48), vec![("account:b", lease)]);
+    let backlogs = vec![("account:a", vec![(ID, claim(None), "key")], latest)];
+    let (program, poster) = (Digest::of(b"program"), Poster::default());
+    let waiting = Waiting { sent: ID, due: Some(Time(27)), target: Key(28), program, poster };
+    let retention = (Duration::from_secs(34), vec![(Duration::from_secs(37), Time(38))], Time(39));
+    let split = Split { parent: ControllerId(53), child: ControllerId(54), at: Key(55) };
+    let lineage = (Some(KeyRange::ALL), Some(split.child), Some(split), true);
+    encode(&(
+        closed_timestamp,
+        vote_cutoff,
+        CatalogVersion(36),
+        pending,
+        decided,
+        backlogs,
+        vec![("letter:a", waiting)],
+        retention,
+        vec![("acme", 42_u64)],
+        leases,
+        lineage,
+    ))
+}
+
+#[test]
+fn commands_and_checkpoints_are_encoded_as_their_format_says() {
+    let advice = "existing disks would be misread: raise FORMAT, then renew this test";
+    let saved = StateMachine::restore(&checkpoint(), Moment(0)).expect(advice).save();
+    assert_eq!(saved, checkpoint(), "{advice}");
+    let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
+    assert_eq!(
+        (FORMAT, digest.as_str()),
+        (16, "4b92780eeec5794d30b9931f7fe19e86a6960f803ced780ac021656f2ee825e2"),
+        "{advice}"
+    );
+}
+
+#[test]
+fn what_is_intact_but_does_not_decode_is_not_taken_for_damage() {
+    let unknown_command = [1, 99];
+    assert!(matches!(entries::unpack(&unknown_command), Err(StoreError::OtherVersion(_))));
+    let with_a_new_field = [checkpoint(), vec![0]].concat();
+    let restored = StateMachine::restore(&with_a_new_field, Moment(0));
+    assert!(matches!(restored, Err(StoreError::OtherVersion(_))));
+}

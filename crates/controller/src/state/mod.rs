@@ -1,0 +1,363 @@
+//! A controller's replicated state: a function of its committed log, the same on every replica.
+//!
+//! The state machine makes no judgements. The leader has made them all, and the log holds its commands.
+
+mod appends;
+mod command;
+#[cfg(test)]
+mod encodings;
+pub mod entries;
+mod leases;
+mod lineage;
+pub mod outbox;
+mod retention;
+mod vote;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hopwire_directory::{CatalogVersion, SettledMark};
+use hopwire_model::encoding::encode;
+use hopwire_model::{
+    Archive, AttemptId, ControllerId, HistoryId, KeyRange, Moment, ObjectId, ReceiptKey, Record,
+    StoreResult, StoredBytes, Subject, Time, Version, decode_stored,
+};
+use hopwire_protocol::{AttemptStatus, LeaseTable, Participants};
+use hopwire_task::Footprint;
+use serde::{Deserialize, Serialize};
+
+use self::appends::Appends;
+pub use self::command::Command;
+pub use self::entries::replay;
+pub use self::leases::LeaseCommand;
+pub use self::lineage::{Lineage, SplitCommand};
+use self::outbox::{Outbox, Waiting};
+use self::retention::Retention;
+pub use self::retention::{Aging, Stopwatch, grace};
+pub use self::vote::{Effects, Vote};
+
+/// A Yes whose outcome is not known here.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pending {
+    pub vote: Arc<Vote>,
+    pub sealed: bool,
+    /// When this replica learned of it.
+    #[serde(skip)]
+    pub since: Moment,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Decided {
+    Committed(HistoryId, Participants),
+    Aborted,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct StateMachine {
+    /// Every later proposal is above it, so all that is at or below it is decided or pending.
+    closed_timestamp: Time,
+    /// No attempt from before it will get a vote.
+    vote_cutoff: Time,
+    deployment: CatalogVersion,
+    pending: BTreeMap<AttemptId, Pending>,
+    decided: BTreeMap<AttemptId, Decided>,
+    appends: Appends,
+    outbox: Outbox,
+    retention: Retention,
+    /// By the transactions whose receipts were made here. The cluster's total is the sum over all
+    /// controllers, so a split leaves all of this with the parent.
+    stored: StoredBytes,
+    leases: LeaseTable,
+    lineage: Lineage,
+    /// What a split has just made, until the replica takes it.
+    #[serde(skip)]
+    child: Option<Box<Self>>,
+    /// The proposal of the pending vote that would create each receipt.
+    #[serde(skip)]
+    receipts: HashMap<ReceiptKey, Time>,
+}
+
+/// All that a controller has committed.
+pub struct Committed<'a, A> {
+    pub state: &'a StateMachine,
+    pub archive: &'a mut A,
+}
+
+impl<A: Archive> Committed<'_, A> {
+    pub fn latest(&mut self, object: &ObjectId) -> StoreResult<Version> {
+        self.state.appends.latest(object, self.archive)
+    }
+}
+
+impl StateMachine {
+    /// Before the first entry. A child has no such state: it begins with a checkpoint.
+    pub fn new(keys: Option<KeyRange>) -> Self {
+        Self { lineage: Lineage::of(keys), ..Self::default() }
+    }
+
+    pub fn save(&self) -> Bytes {
+        encode(self).into()
+    }
+
+    pub fn restore(memory: &[u8], now: Moment) -> StoreResult<Self> {
+        let mut state: Self = decode_stored(memory, "the checkpoint")?;
+        for pending in std::mem::take(&mut state.pending).into_values() {
+            state.add_pending(Pending { since: now, ..pending });
+        }
+        state.outbox.count_shares();
+        Ok(state)
+    }
+
+    /// Returns the vote that the command resolved, if any.
+    pub fn apply(
+        &mut self,
+        command: &Command,
+        archive: &mut impl Archive,
+        now: Moment,
+    ) -> StoreResult<Option<Arc<Vote>>> {
+        match command {
+            Command::Yes(vote) => {
+                self.add_pending(Pending { vote: vote.clone(), sealed: false, since: now });
+            }
+            Command::Seal { attempt, .. } => {
+                self.pending.get_mut(attempt).expect("only a Yes is sealed").sealed = true;
+            }
+            Command::Abort { attempt, .. }
+            | Command::Mistimed { attempt, .. }
+            | Command::Misrouted { attempt, .. } => {
+                self.decided.insert(*attempt, Decided::Aborted);
+                let vote = self.remove_pending(*attempt);
+                for claim in vote.iter().flat_map(|vote| vote.appends()) {
+                    self.appends.sequence(&claim.object, archive)?;
+                }
+                return Ok(vote);
+            }
+            Command::Commit { attempt, id, closing } => {
+                let vote = self.remove_pending(*attempt).expect("only a Yes is committed");
+                self.commit(&vote, *id, closing.as_ref().map(|(record, _)| &**record), archive)?;
+                return Ok(Some(vote));
+            }
+            Command::Split(command) => {
+                self.child = self.lineage.apply(command).map(|keys| self.split_off(keys).into());
+            }
+            Command::Hot(_) => {}
+            Command::Lease(command) => self.apply_to_leases(command, archive)?,
+            Command::Upkeep(upkeep) => archive.upkeep(upkeep)?,
+            Command::CloseTimestamp(time) => {
+                self.closed_timestamp = self.closed_timestamp.max(*time)
+            }
+            Command::CutOffVotes(time) => self.vote_cutoff = self.vote_cutoff.max(*time),
+            Command::RequireDeployment(deployment) => self.deployment = *deployment,
+            Command::Age(aging) => {
+                self.retention.age(*aging, self.receipts_complete_before());
+                archive.expire_receipts(self.expired_before());
+            }
+        }
+        Ok(None)
+    }
+
+    fn commit(
+        &mut self,
+        vote: &Vote,
+        first: HistoryId,
+        closing: Option<&Record>,
+        archive: &mut impl Archive,
+    ) -> StoreResult<()> {
+        self.closed_timestamp = self.closed_timestamp.max(first.time);
+        self.decided.insert(vote.attempt, Decided::Committed(first, vote.participants.clone()));
+        for part in &vote.parts {
+            let id = first.of_place(part.place);
+            for claim in &part.appends {
+                self.outbox.commit(claim, id);
+                self.appends.commit(claim, id, &part.request, archive)?;
+            }
+            if let Some((key, record, charge)) = part.receipt.as_deref() {
+                let record = closing.unwrap_or(record);
+                archive.record(*key, id, record)?;
+                if let Some(charge) = charge {
+                    self.stored.add(&charge.member, charge.with_record(record));
+                }
+            }
+        }
+        vote.appends().try_for_each(|claim| self.appends.sequence(&claim.object, archive))
+    }
+
+    /// The child's state. It names every field, so that none can be added without a thought for this.
+    fn split_off(&mut self, keys: KeyRange) -> Self {
+        let is_given = |object: &ObjectId| keys.contains(object.key());
+        let mut votes = self.pending.values().map(|pending| &pending.vote);
+        assert!(
+            votes.all(|vote| !vote.changed().any(is_given)),
+            "a split waits for its half to drain"
+        );
+        Self {
+            closed_timestamp: self.closed_timestamp,
+            vote_cutoff: self.vote_cutoff,
+            deployment: self.deployment,
+            // Attempts named the parent, so that is where their outcomes will be asked for.
+            decided: BTreeMap::new(),
+            // These three have only what waits for a pending vote.
+            pending: BTreeMap::new(),
+            appends: Appends::default(),
+            receipts: HashMap::default(),
+            outbox: self.outbox.split_off(keys),
+            retention: self.retention.clone(),
+            stored: StoredBytes::default(),
+            leases: self.split_leases(keys),
+            lineage: Lineage::of(Some(keys)),
+            child: None,
+        }
+    }
+
+    /// After a split.
+    pub fn take_child(&mut self) -> Option<Box<Self>> {
+        self.child.take()
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    pub fn owns(&self, object: &ObjectId) -> bool {
+        self.lineage.keys.is_some_and(|keys| keys.contains(object.key()))
+    }
+
+    fn add_pending(&mut self, pending: Pending) {
+        let vote = pending.vote.clone();
+        vote.appends().for_each(|claim| self.appends.propose(claim, vote.proposal));
+        self.receipts.extend(vote.receipt_keys().map(|key| (key, vote.proposal)));
+        let earlier = self.pending.insert(vote.attempt, pending);
+        assert!(earlier.is_none(), "an attempt gets one vote");
+    }
+
+    fn remove_pending(&mut self, attempt: AttemptId) -> Option<Arc<Vote>> {
+        let Pending { vote, .. } = self.pending.remove(&attempt)?;
+        vote.appends().for_each(|claim| self.appends.resolve(&claim.object, vote.proposal));
+        for key in vote.receipt_keys() {
+            self.receipts.remove(&key);
+        }
+        Some(vote)
+    }
+
+    /// `None` if the attempt may still get a vote.
+    pub fn status(&self, attempt: AttemptId) -> Option<AttemptStatus> {
+        if let Some(Pending { vote, sealed, .. }) = self.pending.get(&attempt) {
+            return Some(if *sealed { AttemptStatus::Sealed } else { AttemptStatus::Yes }(
+                vote.proposal,
+            ));
+        }
+        match self.decided.get(&attempt) {
+            Some(Decided::Committed(id, _)) => Some(AttemptStatus::Committed(*id)),
+            Some(Decided::Aborted) => Some(AttemptStatus::Aborted(Vec::new())),
+            None => (attempt.time < self.vote_cutoff).then_some(AttemptStatus::Forgotten),
+        }
+    }
+
+    pub fn closed_timestamp(&self) -> Time {
+        self.closed_timestamp
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.decided.len()
+    }
+
+    pub fn vote_cutoff(&self) -> Time {
+        self.vote_cutoff
+    }
+
+    /// The deployment that a request's gateway must have heard of.
+    pub fn deployment(&self) -> CatalogVersion {
+        self.deployment
+    }
+
+    pub fn pending(&self) -> &BTreeMap<AttemptId, Pending> {
+        &self.pending
+    }
+
+    /// Whether a pending vote could change `subject` at or below `time`.
+    pub fn may_change(&self, subject: &Subject, time: Time) -> bool {
+        match subject {
+            Subject::Object(object) => self.appends.may_change(object, time),
+            Subject::Receipt(key) => self.receipts.get(key).is_some_and(|&at| at <= time),
+        }
+    }
+
+    pub fn appends(&self) -> &Appends {
+        &self.appends
+    }
+
+    pub fn take_bytes_stored(&mut self) -> u64 {
+        self.appends.take_bytes_stored()
+    }
+
+    pub fn leases(&self) -> &LeaseTable {
+        &self.leases
+    }
+
+    pub fn stored(&self) -> &StoredBytes {
+        &self.stored
+    }
+
+    pub fn outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+
+    /// The letters that were sent, or done with, since the last call.
+    pub fn take_letter_news(&mut self) -> Vec<(ObjectId, Waiting)> {
+        self.outbox.take_news()
+    }
+
+    /// The time of the latest attempt that a later cutoff would let it, or others, forget.
+    pub fn newest_open_attempt(&self) -> Option<Time> {
+        let newest = self.decided.keys().next_back().max(self.pending.keys().next_back());
+        newest.map(|attempt| attempt.time).filter(|&time| time >= self.vote_cutoff)
+    }
+
+    /// No identifier is below its attempt's time, so every receipt from before this is here.
+    fn receipts_complete_before(&self) -> Time {
+        let oldest =
+            self.pending.iter().find(|(_, pending)| pending.vote.receipt_keys().next().is_some());
+        oldest.map_or(self.vote_cutoff, |(attempt, _)| attempt.time.min(self.vote_cutoff))
+    }
+
+    pub fn has_receipts_to_expire(&self) -> bool {
+        self.retention.has_more_to_expire(self.receipts_complete_before())
+    }
+
+    pub fn expired_before(&self) -> Time {
+        self.retention.expired_before()
+    }
+
+    pub fn settled(&self) -> SettledMark {
+        SettledMark::new(self.vote_cutoff, self.pending.keys().map(|attempt| attempt.time))
+    }
+
+    /// Drops the outcomes that nobody can need. This follows from facts that are durable
+    /// elsewhere, so each replica does it in its own time, outside the log.
+    ///
+    /// An abort from before the cutoff can go at once: to a participant in doubt, `Forgotten` means No. A commit
+    /// stays until no participant can be in doubt about it, which is what keeps that true.
+    pub fn forget(&mut self, is_settled: impl Fn(ControllerId, Time) -> bool) {
+        let cut_off = ..AttemptId { time: self.vote_cutoff, serial: 0 };
+        let is_unneeded = |attempt: &AttemptId, decided: &mut Decided| match decided {
+            Decided::Aborted => true,
+            Decided::Committed(_, participants) => {
+                participants.iter().all(|&participant| is_settled(participant, attempt.time))
+            }
+        };
+        self.decided.extract_if(cut_off, is_unneeded).for_each(drop);
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("votes", self.pending.len()),
+            ("outcomes", self.decided.len()),
+            ("pending receipts", self.receipts.len()),
+            ("leases", self.leases.leases.len()),
+        ]);
+        self.appends.measure(footprint);
+        self.outbox.measure(footprint);
+    }
+}

@@ -1,0 +1,138 @@
+//! The letters that this controller's objects have sent, and that are still to be delivered.
+//!
+//! It is part of the state machine, so it is kept in memory and in the checkpoint, and the lock manager bounds it.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use hopwire_model::letter::Letter;
+use hopwire_model::{Claim, Digest, HistoryId, Key, KeyRange, ObjectId, Revision, Time, Write};
+use hopwire_task::Footprint;
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outbox {
+    letters: BTreeMap<ObjectId, Waiting>,
+    #[serde(skip)]
+    shares: Shares,
+    /// What has come and gone since the dispatcher was last told.
+    #[serde(skip)]
+    news: Vec<(ObjectId, Waiting)>,
+}
+
+/// All that a dispatcher needs to know of a letter.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Waiting {
+    /// The transaction that sent it.
+    pub sent: HistoryId,
+    /// For a timer.
+    pub due: Option<Time>,
+    pub target: Key,
+    pub program: Digest,
+    pub poster: Poster,
+}
+
+/// Stands for the caller whose request caused a letter, however many letters lay between.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Poster([u8; 8]);
+
+/// A count of letters, by their poster.
+#[derive(Default)]
+pub struct Shares {
+    by_poster: HashMap<Poster, usize>,
+    total: usize,
+}
+
+impl Poster {
+    pub fn of(letter: &Letter) -> Self {
+        let Digest(hash) = Digest::of(&hopwire_model::encoding::encode(&letter.caller));
+        Self(*hash.first_chunk().expect("a digest is longer"))
+    }
+}
+
+impl Outbox {
+    /// A letter is written twice at most: when it is sent, and when it is done with.
+    pub fn commit(&mut self, claim: &Claim, transaction: HistoryId) {
+        let changed = match &claim.write {
+            Some(Write::Put(_, plain)) if sends(claim) => Letter::decode(plain).map(|letter| {
+                let (due, target) = (letter.due(), letter.target.key());
+                let (program, poster) = (letter.program, Poster::of(&letter));
+                let waiting = Waiting { sent: transaction, due, target, program, poster };
+                self.shares.add(poster, 1);
+                self.letters.insert(claim.object.clone(), waiting);
+                waiting
+            }),
+            Some(_) if claim.object.is_letter() => self
+                .letters
+                .remove(&claim.object)
+                .inspect(|ended| self.shares.remove(ended.poster, 1)),
+            _ => None,
+        };
+        self.news.extend(changed.map(|waiting| (claim.object.clone(), waiting)));
+    }
+
+    /// A letter has its sender's key, so those that must arrive in order stay together.
+    pub fn split_off(&mut self, keys: KeyRange) -> Self {
+        let given = self.letters.extract_if(.., |letter, _| keys.contains(letter.key()));
+        let mut child = Self { letters: given.collect(), ..Self::default() };
+        child.letters.values().for_each(|waiting| self.shares.remove(waiting.poster, 1));
+        child.count_shares();
+        child
+    }
+
+    pub fn get(&self, letter: &ObjectId) -> Option<&Waiting> {
+        self.letters.get(letter)
+    }
+
+    pub fn letters(&self) -> impl Iterator<Item = (&ObjectId, &Waiting)> {
+        self.letters.iter()
+    }
+
+    pub fn take_news(&mut self) -> Vec<(ObjectId, Waiting)> {
+        std::mem::take(&mut self.news)
+    }
+
+    pub fn shares(&self) -> &Shares {
+        &self.shares
+    }
+
+    /// After it has been read from a checkpoint.
+    pub fn count_shares(&mut self) {
+        self.letters.values().for_each(|waiting| self.shares.add(waiting.poster, 1));
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.extend([
+            ("letters", self.letters.len()),
+            ("news of letters", self.news.len()),
+            ("posters", self.shares.by_poster.len()),
+        ]);
+    }
+}
+
+impl Shares {
+    pub fn of(&self, poster: Poster) -> usize {
+        self.by_poster.get(&poster).copied().unwrap_or_default()
+    }
+
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    pub fn add(&mut self, poster: Poster, letters: usize) {
+        self.total += letters;
+        *self.by_poster.entry(poster).or_default() += letters;
+    }
+
+    pub fn remove(&mut self, poster: Poster, letters: usize) {
+        self.total -= letters;
+        match self.of(poster) - letters {
+            0 => self.by_poster.remove(&poster),
+            left => self.by_poster.insert(poster, left),
+        };
+    }
+}
+
+pub fn sends(claim: &Claim) -> bool {
+    claim.object.is_letter() && claim.revision == Revision::UNBORN && claim.write.is_some()
+}

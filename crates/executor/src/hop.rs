@@ -1,0 +1,345 @@
+//! Hosting a travelling program: start or resume it, feed it this node's objects, and send it on.
+
+use hopwire_controller::{Halt, Replica};
+use hopwire_gateway::prepare_ahead;
+use hopwire_lane::Reservation;
+use hopwire_model::{Caller, ControllerId, NodeId, REPLICAS, Role, Store};
+use hopwire_protocol::{
+    Counter, Ending, Failure, Job, Journey, Message, Receipt, Run, RunResult, Stay,
+};
+use hopwire_task::{Local, Obstacle, Outputs, View, fuel};
+use hopwire_vm::{Finished, Machine, Need, Step};
+
+use crate::reader::{Reader, Refusal, Visits};
+use crate::{Busy, Replicas, gather};
+
+/// A program that takes only a few from a long list should not be brought all of it.
+const HOPS_BEFORE_READING_AHEAD: u16 = 8;
+
+/// What a program's first stop finds, before anything is run.
+enum Start {
+    Go,
+    /// It delivers a letter, and must take the turn of whoever sent that.
+    Requeue,
+    Settled(Box<Receipt>),
+    End(Box<Ending>),
+}
+
+/// Returns what it cost.
+pub fn host(
+    mut run: Box<Run>,
+    seconds_over_quota: Option<u64>,
+    replicas: &impl Replicas,
+    machine: &mut Machine,
+    view: &View,
+    out: &mut Outputs,
+) -> u64 {
+    let owner = view.placement().owner(run.next_object());
+    run.stay.began.get_or_insert(view.now);
+    run.journey.mark((view.me, owner), None, view.now);
+    // Work that this node has begun, or that has cost a vote, is let finish. Otherwise a program
+    // that costs more than its caller's quota would never end.
+    let is_arriving = run.is_new_work && run.journey.stops.iter().all(|stop| stop.node != view.me);
+    run.stay.seconds_over_quota = seconds_over_quota.filter(|_| is_arriving);
+    let start = match is_cleared(&run) {
+        true => Ok(Start::Go),
+        false
+            if view.limits.reads_between_turns == 0 && replicas.visit(owner, |_| ()).is_some() =>
+        {
+            Err(Refusal::Busy)
+        }
+        false => match replicas.try_visit(owner, |replica| start(&mut run, replica, view, out)) {
+            Ok(Some(start)) => start.map_err(Refusal::from),
+            Ok(None) => Err(Refusal::absent(owner, view)),
+            Err(Busy) => Err(Refusal::Busy),
+        },
+    };
+    match proceed(run, start, view, out) {
+        Err(cost) => cost,
+        Ok(run) if view.programs.install(run.invocation.program, machine) => {
+            execute(run, owner, replicas, machine, view, out)
+        }
+        // This node's catalog may be a moment behind, or its compiler.
+        Ok(run) => {
+            out.tell(Local::Compile(run.invocation.program));
+            obey(run, Halt::Wait(Obstacle::NotReady).into(), view, out);
+            0
+        }
+    }
+}
+
+/// Does for a program what it would have done, had this replica not been busy. None of it is run.
+pub fn serve_in_turn(
+    mut run: Box<Run>,
+    replica: &mut Replica<impl Store>,
+    view: &View,
+    out: &mut Outputs,
+) {
+    let start = if is_cleared(&run) { Ok(Start::Go) } else { start(&mut run, replica, view, out) };
+    let payer = run.payer().clone();
+    let mut run = match proceed(run, start.map_err(Refusal::from), view, out) {
+        Ok(run) => run,
+        Err(cost @ 1..) if payer.role == Role::Member => {
+            return out.tell(Local::Charge(payer, cost));
+        }
+        Err(_) => return,
+    };
+    let addressed = || Need { object: run.invocation.call.object.clone(), at: None };
+    let need = run.suspended.as_ref().map_or_else(addressed, |(need, _)| need.clone());
+    let (Run { journey, stay, is_new_work, .. }, owner) =
+        (&mut *run, view.placement().owner(&need.object));
+    match Visits::new(journey, stay, *is_new_work, view, out).read(replica, owner, &need) {
+        Ok(copy) => {
+            run.stay.copies.insert(need, copy);
+            out.send(view.me, Message::Job(Job::Run(run)));
+        }
+        Err(refusal) => obey(run, refusal, view, out),
+    }
+}
+
+/// For a program that was to wait at a replica which is not running.
+pub fn divert(run: Box<Run>, view: &View, out: &mut Outputs) {
+    let owner = view.placement().owner(run.next_object());
+    obey(run, Refusal::absent(owner, view), view, out);
+}
+
+/// Whether its first stop has found nothing against starting it.
+fn is_cleared(run: &Run) -> bool {
+    run.suspended.is_some() || !run.stay.copies.is_empty()
+}
+
+/// Gives the program back if it may run. If not it is seen to, and this returns what that cost.
+fn proceed(
+    run: Box<Run>,
+    start: Result<Start, Refusal>,
+    view: &View,
+    out: &mut Outputs,
+) -> Result<Box<Run>, u64> {
+    // A letter is never turned away for its poster's quota: it would only be tried again.
+    match (start, run.stay.seconds_over_quota.filter(|_| run.journey.poster.is_none())) {
+        (Ok(Start::Go), None) => return Ok(run),
+        (Ok(Start::Go), Some(for_seconds)) => {
+            let on = view.placement().owner(run.next_object());
+            go_home(*run, Ending::TurnedAway(Failure::OverFuelQuota { on, for_seconds }), out);
+        }
+        (Ok(Start::Requeue), _) => out.send(view.me, Message::Job(Job::Run(run))),
+        (Ok(Start::End(ending)), _) => go_home(*run, *ending, out),
+        (Ok(Start::Settled(receipt)), _) => {
+            let cost = fuel::for_receipt(&receipt.record);
+            go_home(*run, Ending::Receipt(*receipt), out);
+            return Err(cost);
+        }
+        (Err(refusal), _) => obey(run, refusal, view, out),
+    }
+    Err(0)
+}
+
+fn start(
+    run: &mut Run,
+    replica: &mut Replica<impl Store>,
+    view: &View,
+    out: &mut Outputs,
+) -> Result<Start, Halt> {
+    replica.stop(view)?;
+    // The parent of a split would miss the receipts that its child has made since.
+    replica.check_owner(&run.invocation.call.object, out)?;
+    if !date(run, view) {
+        return Ok(Start::End(Ending::Stopped(Failure::NoClock).into()));
+    }
+    let call = &run.invocation.call;
+    if call.object.is_letter()
+        && run.journey.poster.is_none()
+        && let Some(poster) = replica.poster(&call.object, out)
+    {
+        run.journey.poster = Some(Box::new(poster));
+        return Ok(Start::Requeue);
+    }
+    // A snapshot transaction is itself the receipt under way.
+    if run.journey.cut.is_none()
+        && let Some(receipt) =
+            replica.receipt(call.receipt_key(), run.invocation.time, view, out)?
+    {
+        return Ok(Start::Settled(Box::new(receipt)));
+    }
+    // It has no receipt, settled or pending. That is final once the log shuts out the older
+    // versions of its program, since every Yes that they got is before that.
+    match run.misfit.clone() {
+        None => Ok(match check_storage_quota(run, replica, view) {
+            Ok(()) => Start::Go,
+            Err(failure) => Start::End(Ending::TurnedAway(failure).into()),
+        }),
+        Some(misfit) if replica.requires(run.journey.deployment) => {
+            Ok(Start::End(Ending::TurnedAway(Failure::Misfit(misfit)).into()))
+        }
+        Some(_) => Err(Halt::Wait(Obstacle::Deployment(run.journey.deployment))),
+    }
+}
+
+/// This controller's own count is later than the cluster's total, and is there as soon as it starts.
+/// A letter's caller is no member: it has been promised delivery.
+fn check_storage_quota(
+    run: &Run,
+    replica: &Replica<impl Store>,
+    view: &View,
+) -> Result<(), Failure> {
+    let Caller { role, name } = &run.invocation.call.caller;
+    if *role == Role::Member
+        && run.is_new_work
+        && let Some(quota) = view.catalog().quotas(name).storage_bytes
+        && let stored = view.directory().stored.of(name).max(replica.stored().of(name))
+        && stored >= quota
+    {
+        return Err(Failure::OverStorageQuota { stored, quota });
+    }
+    Ok(())
+}
+
+/// The first stop is the request's second clock. If this returns false, its gateway must ask around.
+fn date(run: &mut Run, view: &View) -> bool {
+    let Some(undated) = run.undated else { return true };
+    let Some(fresh) = view.date(undated, run.home.node) else { return false };
+    run.invocation.time = run.invocation.time.max(fresh);
+    run.undated = None;
+    true
+}
+
+/// `first` owns the object that the program needs now.
+fn execute(
+    mut run: Box<Run>,
+    first: ControllerId,
+    replicas: &impl Replicas,
+    machine: &mut Machine,
+    view: &View,
+    out: &mut Outputs,
+) -> u64 {
+    set_now(&mut run, view);
+    let suspended = run.suspended.take();
+    out.count(if suspended.is_some() { Counter::ProgramResumed } else { Counter::ProgramStarted });
+    let Run { invocation, journey, stay, is_new_work, .. } = &mut *run;
+    let visits = Visits::new(journey, stay, *is_new_work, view, out);
+    let leased = &view.leases.load();
+    let mut reader = Reader { replicas, invocation, leased, visits, refusal: Refusal::Elsewhere };
+    let revision = view.draw_revision(invocation.time);
+    let step = match suspended {
+        None => Ok(machine.start(invocation, revision, &mut reader)),
+        Some((_, program)) => machine.resume(invocation, program, revision, &mut reader),
+    };
+    let refusal = reader.into_refusal();
+    let for_data = step.as_ref().map_or(0, |step| fuel::for_data(&invocation.call, step));
+    let burnt = machine.take_fuel_burnt();
+    out.note_burnt(burnt);
+    journey.fuel = journey.fuel.saturating_add(burnt);
+    match step {
+        Ok(Step::Suspended { need, mut continuation }) => {
+            if journey.hops() >= HOPS_BEFORE_READING_AHEAD {
+                continuation.read_ahead(invocation);
+            }
+            if view.placement().owner(&need.object) != first {
+                (run.detours, run.stay.began) = (0, Some(view.now));
+            }
+            run.suspended = Some((need, continuation));
+            match refusal {
+                Refusal::Elsewhere | Refusal::Busy | Refusal::Halt(_)
+                    if gather::is_worthwhile(&run) =>
+                {
+                    out.tell(Local::Gather { run, size: for_data })
+                }
+                Refusal::BetweenLeases => out.tell(Local::AwaitLease { run, size: for_data }),
+                refusal => obey(run, refusal, view, out),
+            }
+        }
+        Ok(Step::Finished(finished)) => finish(*run, finished, view, out),
+        // As if it had been lost on the way: its gateway launches it again.
+        Ok(Step::Failed(_)) | Err(_) => out.count(Counter::RunLost),
+    }
+    burnt + for_data
+}
+
+fn finish(mut run: Run, mut finished: Finished, view: &View, out: &mut Outputs) {
+    foresee_conflict(&mut run.journey, &finished);
+    run.journey.leasing.finish(&finished.claims);
+    // Only a lane has any use for them. Its grants bring all but those at a cut.
+    if run.journey.hot.is_empty() && !run.journey.is_for_a_lane() {
+        finished.reads.retain(|(need, _)| need.at.is_some());
+    }
+    let ahead = prepare_ahead(&run, &finished, view, out);
+    let Run { home, invocation, journey, .. } = run;
+    let result = RunResult { journey, ending: Ending::Finished { invocation, finished, ahead } };
+    home.task.run_result(result).into_iter().for_each(|message| out.send(home.node, message));
+}
+
+/// For a program that could not have the object that it needs next.
+fn obey(mut run: Box<Run>, refusal: Refusal, view: &View, out: &mut Outputs) {
+    let object = run.next_object().clone();
+    let owner = view.placement().owner(&object);
+    let is_patient =
+        run.stay.began.is_some_and(|began| view.now < began + view.timing.run_patience);
+    match refusal {
+        Refusal::Elsewhere => {
+            out.count(Counter::Hopped);
+            send_on(run, view.nearest_alive(owner).ok_or(Failure::Unreachable(owner)), out);
+        }
+        Refusal::Busy => {
+            out.count(Counter::FoundBusy);
+            out.tell(Local::Serve(owner, run));
+        }
+        Refusal::BetweenLeases => unreachable!("only a running program reads under a lease"),
+        Refusal::DiskFull => go_home(*run, Ending::TurnedAway(Failure::DiskFull(Some(owner))), out),
+        Refusal::Halt(halt @ (Halt::Detour | Halt::ArchiveFailed)) => {
+            run.detours = run.detours.saturating_add(1);
+            let to = detour(owner, run.detours, view);
+            send_on(run, to.ok_or(halt.failure(owner)), out);
+        }
+        Refusal::Halt(Halt::Wait(obstacle)) if is_patient => {
+            out.count(Counter::RunWaited);
+            run.journey.mark((view.me, owner), Some(&object), view.now);
+            out.tell(Local::Wait(owner, obstacle, Job::Run(run)));
+        }
+        // This replica's disk may be the only one that is slow, and a new launch would come back here.
+        Refusal::Halt(Halt::Wait(Obstacle::NotReady)) if run.detours == 0 => {
+            obey(run, Halt::Detour.into(), view, out)
+        }
+        Refusal::Halt(Halt::Wait(obstacle)) => {
+            let contended = obstacle.subject().map(|_| Failure::Contended(object));
+            go_home(*run, Ending::Stopped(contended.unwrap_or(Failure::Unreachable(owner))), out);
+        }
+    }
+}
+
+/// The next replica of `controller` to try, unless the job has been round them all.
+pub fn detour(controller: ControllerId, detours: u8, view: &View) -> Option<NodeId> {
+    view.alive_after(controller, view.me).filter(|&to| to != view.me && detours <= REPLICAS)
+}
+
+fn send_on(mut run: Box<Run>, to: Result<NodeId, Failure>, out: &mut Outputs) {
+    run.stay = Stay::default();
+    match to {
+        Ok(to) => out.send(to, Message::Job(Job::Run(run))),
+        Err(failure) => go_home(*run, Ending::Stopped(failure), out),
+    }
+}
+
+pub fn go_home(Run { home, journey, .. }: Run, ending: Ending, out: &mut Outputs) {
+    let message = home.task.run_result(RunResult { journey, ending });
+    message.into_iter().for_each(|message| out.send(home.node, message));
+}
+
+/// Moves `now()` on until the program has asked, so that the lead need cover only what follows.
+fn set_now(run: &mut Run, view: &View) {
+    let has_asked = run.suspended.as_ref().is_some_and(|(_, program)| program.called_now());
+    if let (false, None, Some(time)) = (has_asked, run.journey.cut, view.attempt_time()) {
+        run.invocation.now = (time + run.journey.lead).max(run.invocation.time.next());
+    }
+}
+
+/// A program that needs a hot object for itself would lose its vote. Others take their chance.
+fn foresee_conflict(journey: &mut Journey, finished: &Finished) {
+    let mut claims =
+        finished.claims_with_reads().filter(|(claim, _)| journey.hot.contains(&claim.object));
+    if !journey.hot.is_empty()
+        && let Some((claim, _)) =
+            claims.find(|(claim, read)| Reservation::of(claim).is_possessive(read))
+    {
+        journey.doomed_by = Some(claim.object.clone());
+    }
+}

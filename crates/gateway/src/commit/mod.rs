@@ -1,0 +1,89 @@
+//! Putting one transaction to the vote: as it ran or, if it changes nothing, as a [`snapshot`] transaction.
+
+mod ahead;
+mod plan;
+mod snapshot;
+
+use hopwire_model::{AttemptId, ControllerId, Moment, Record, Time};
+use hopwire_protocol::{Address, AttemptStatus, Undated};
+use hopwire_task::{Outputs, View};
+
+pub use self::ahead::prepare_ahead;
+pub use self::plan::Plan;
+use self::snapshot::Snapshot;
+use crate::coordinator::{Coordinator, Decision, Reminders, owners};
+
+pub struct Commit {
+    plan: Plan,
+    record: Record,
+    coordinator: Coordinator,
+    snapshot: Option<Snapshot>,
+}
+
+impl Commit {
+    pub fn begin(
+        mut plan: Plan,
+        record: Record,
+        second_clock: Option<(ControllerId, Undated)>,
+        me: Address,
+        view: &View,
+        out: &mut Outputs,
+    ) -> Self {
+        let owners = owners(&record, &plan.finished.claims, view.placement());
+        let mut coordinator = plan.divide(&record, &owners, me, view);
+        if let Some((voter, undated)) = second_clock {
+            coordinator.leave_dating_to(voter, undated);
+        }
+        coordinator.ask(|_| true, view, out);
+        Self { plan, record, coordinator, snapshot: None }
+    }
+
+    pub fn attempt(&self) -> AttemptId {
+        self.record.attempt
+    }
+
+    /// Counts one report. If that decides the attempt, tells the participants.
+    pub fn count(
+        &mut self,
+        from: ControllerId,
+        status: AttemptStatus,
+        view: &View,
+        out: &mut Outputs,
+    ) -> Option<Decision> {
+        let is_a_vote = matches!(status, AttemptStatus::Yes(_) | AttemptStatus::Sealed(_));
+        let decision = self.coordinator.count(from, status)?;
+        match (&decision, &self.snapshot) {
+            (&Decision::Committed(cut), Some(_)) if is_a_vote => {
+                self.read_at(cut, view, out);
+                return None;
+            }
+            (_, Some(_)) => {}
+            (_, None) => self.coordinator.announce(&decision, view, out),
+        }
+        Some(decision)
+    }
+
+    pub fn tick(&mut self, reminders: &mut Reminders, view: &View, out: &mut Outputs) {
+        self.tick_snapshot(view, out);
+        self.coordinator.tick(reminders, view, out);
+    }
+
+    /// Until then [`Self::tick`] does nothing.
+    pub fn next_due(&self) -> Moment {
+        if self.snapshot.is_some() { Moment::default() } else { self.coordinator.next_due() }
+    }
+
+    pub fn lease_end(&self) -> Option<Time> {
+        self.plan.journey.leasing.end()
+    }
+
+    pub fn into_record(self) -> Record {
+        self.record
+    }
+
+    /// The run that was voted on.
+    pub fn into_plan(mut self) -> Plan {
+        self.plan.finished.claims.extend(self.coordinator.into_claims());
+        self.plan
+    }
+}

@@ -1,0 +1,148 @@
+//! Putting a lane's batches to the vote, one at a time.
+
+use hopwire_lane::{Batch, Executed, Lane, LaneId, Setback};
+use hopwire_model::{AttemptId, Claim, Moment, Record, Time};
+use hopwire_protocol::{Address, Counter, Origin, Report, Task};
+use hopwire_task::{Outputs, View};
+use hopwire_vm::Invocation;
+
+use crate::coordinator::{Attempt, Coordinator, Decision, Reminders, owners};
+
+pub struct Votes {
+    lane: LaneId,
+    current: Option<Vote>,
+    /// The last batch. Its outcome is sent again if the next falls, in case it was lost.
+    previous: Option<(Coordinator, Decision)>,
+}
+
+struct Vote {
+    coordinator: Coordinator,
+    records: Vec<Record>,
+    began: Moment,
+    /// A commit that is dated ahead is announced only once the clock has got there. It raises the
+    /// closed timestamps, and would push every later identifier into the future.
+    decision: Option<Decision>,
+}
+
+impl Votes {
+    pub fn new(lane: LaneId) -> Self {
+        Self { lane, current: None, previous: None }
+    }
+
+    pub fn begin(&mut self, batch: Batch, time: Time, view: &View, out: &mut Outputs) {
+        let (Batch { transactions, now, not_after, sources, .. }, LaneId { program, host, node }) =
+            (batch, self.lane);
+        let id = AttemptId { time, serial: view.serials(transactions.len() as u64) };
+        let now_ms = now.map(Time::millisecond);
+        let mut attempt = Attempt::new(id, Origin::Lane(program), now_ms).not_after(not_after);
+        [host].into_iter().chain(sources).for_each(|controller| _ = attempt.enlist(controller));
+        let mut records = Vec::with_capacity(transactions.len());
+        for (serial, transaction) in (id.serial..).zip(transactions) {
+            let Executed { invocation, verdict, claims, charge, began, deployment, attempts, hops } =
+                transaction;
+            let Invocation { call, program, time, .. } = invocation;
+            let (appended, own) = (Claim::appended(&claims), AttemptId { serial, ..id });
+            let record = Record {
+                call,
+                program,
+                time,
+                verdict,
+                appended,
+                leased: Vec::new(),
+                attempt: own,
+                attempts,
+                hops,
+            };
+            let owners = owners(&record, &claims, view.placement());
+            attempt.push((&record, charge), (claims, &owners), began, deployment);
+            records.push(record);
+        }
+        // The leaders report as well, so a follower that does not costs little.
+        let reporter = |controller| Some(view.nearest(controller)).filter(|&it| view.is_near(it));
+        let coordinator =
+            attempt.coordinate(Address { node, task: Task::Lanes(host) }, reporter, view);
+        coordinator.ask_directly(view, out);
+        self.current = Some(Vote { coordinator, records, began: view.now, decision: None });
+    }
+
+    pub fn handle_report(&mut self, Report { from, attempt, status }: &Report) {
+        let is_open =
+            |vote: &&mut Vote| vote.coordinator.attempt() == *attempt && vote.decision.is_none();
+        let Some(vote) = self.current.as_mut().filter(is_open) else { return };
+        vote.decision = vote.coordinator.count(*from, status.clone());
+        // A No that names nobody may come again and again, so the next batch does without its voter.
+        if let Some(Decision::Aborted { objections, silent }) = &mut vote.decision
+            && objections.is_empty()
+            && silent.is_empty()
+        {
+            silent.push(*from);
+        }
+    }
+
+    /// Tells `lane` how its batch has fared, once that is known.
+    pub fn advance(
+        &mut self,
+        lane: &mut Lane,
+        reminders: &mut Reminders,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        if let Some(Vote { coordinator, decision: None, .. }) = &mut self.current {
+            coordinator.tick(reminders, view, out);
+        }
+        if view.now < self.next_wakeup(view) {
+            return;
+        }
+        let Some(Vote { coordinator, records, decision: Some(decision), .. }) = self.current.take()
+        else {
+            unreachable!("only a decision is ever due");
+        };
+        coordinator.announce(&decision, view, out);
+        let setback = match &decision {
+            Decision::Committed(id) => {
+                out.count(Counter::BatchCommitted);
+                let receipts = (0..).map(|place| id.of_place(place)).zip(records);
+                lane.handle_commit(coordinator.attempt(), receipts, view.now);
+                self.previous = Some((coordinator, decision));
+                return;
+            }
+            Decision::Forgotten => return lane.handle_unknown(),
+            Decision::Mistimed(..) => Setback { was_late: true, ..Setback::default() },
+            Decision::Misrouted(at, places) => {
+                let places = places.iter().map(|&place| place.into()).collect();
+                Setback { misrouted: Some((*at, places)), ..Setback::default() }
+            }
+            Decision::Aborted { objections, silent } => {
+                let losers =
+                    objections.iter().map(|no| (no.place.into(), no.object.clone())).collect();
+                let leased =
+                    objections.iter().filter_map(|no| no.object.clone().zip(no.leased_until));
+                Setback {
+                    losers,
+                    leased: leased.collect(),
+                    silent: silent.clone(),
+                    ..Setback::default()
+                }
+            }
+        };
+        out.count(Counter::BatchFell);
+        lane.handle_abort(setback);
+        if let Some((previous, decision)) = self.previous.replace((coordinator, decision)) {
+            previous.announce(&decision, view, out);
+        }
+    }
+
+    /// When the batch that is being voted on was sent.
+    pub fn began(&self) -> Option<Moment> {
+        self.current.as_ref().map(|vote| vote.began)
+    }
+
+    /// When its decision may be announced.
+    pub fn next_wakeup(&self, view: &View) -> Moment {
+        match (self.current.as_ref().and_then(|vote| vote.decision.as_ref()), view.fresh_time()) {
+            (None, _) => Moment::MAX,
+            (Some(Decision::Committed(id)), Some(upper)) => view.now + id.time.since(upper),
+            (Some(_), _) => view.now,
+        }
+    }
+}

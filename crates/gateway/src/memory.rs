@@ -1,0 +1,39 @@
+//! What a gateway carries from one transaction to the next.
+
+use hopwire_protocol::{Address, Task};
+use hopwire_task::View;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::coordinator::Reminders;
+use crate::hand_over::LaneHints;
+use crate::leads::Leads;
+use crate::second_clock::SecondClock;
+
+pub struct Memory {
+    /// Among its node's gateways.
+    pub index: u8,
+    pub second_clock: SecondClock,
+    pub leads: Leads,
+    pub lanes: LaneHints,
+    pub reminders: Reminders,
+    pub random: ChaCha8Rng,
+}
+
+impl Memory {
+    pub fn new(index: u8, seed: u64) -> Self {
+        let (second_clock, leads, lanes, reminders) = Default::default();
+        Self {
+            index,
+            second_clock,
+            leads,
+            lanes,
+            reminders,
+            random: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn address(&self, view: &View) -> Address {
+        Address { node: view.me, task: Task::Gateway(self.index) }
+    }
+}

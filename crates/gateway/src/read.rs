@@ -1,0 +1,258 @@
+//! Reads from outside a transaction: pick a cut, and ask a replica of the owner.
+//!
+//! A scan names a range of keys, and not a controller. If splits have divided that range, its owners
+//! are asked one after the other, so that whoever scans need know nothing of them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use hopwire_model::{ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS, Time};
+use hopwire_protocol::{Answer, Failure, Found, Message, Query, Read, SCAN_PAGE_BYTES, ToReplica};
+use hopwire_task::timing::{FUTURE_SLACK, TICK};
+use hopwire_task::{Outputs, View};
+
+use crate::Requester;
+use crate::commit_wait::Final;
+use crate::memory::Memory;
+use crate::second_clock::{Arrival, SecondClock};
+
+#[derive(Default)]
+pub struct Reads {
+    open: BTreeMap<u64, OpenRead>,
+    finals: Vec<Final>,
+}
+
+struct OpenRead {
+    requester: Requester,
+    /// `None` if the client only wants a fresh cut.
+    query: Option<Query>,
+    /// Of a scan: the page so far. `query` is then for the rest of its range.
+    found: Option<Found>,
+    at: Option<HistoryId>,
+    /// Whether the client chose the cut.
+    is_pinned: bool,
+    /// Until a second machine has told the time.
+    arrival: Option<Arrival>,
+    asked: Option<NodeId>,
+    /// The next to be asked is another controller, so its nearest replica goes first.
+    starts_afresh: bool,
+    /// Whom to name if time runs out, when the owner itself is not at fault.
+    held_up_by: Option<ControllerId>,
+    /// How often a replica could not read the archive for it.
+    archive_failures: u8,
+    ask_at: Moment,
+    deadline: Moment,
+}
+
+impl Reads {
+    pub fn begin(
+        &mut self,
+        requester: Requester,
+        (query, at): (Option<Query>, Option<HistoryId>),
+        timeout: Duration,
+        memory: &mut Memory,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        if self.open.len() >= view.limits.reads {
+            let owner = query.map(|query| query.owner(view.placement()));
+            return requester.fail(Failure::Overloaded(owner), view.now, out);
+        }
+        let serial = view.serial();
+        let read = OpenRead {
+            requester,
+            query,
+            found: None,
+            at,
+            is_pinned: at.is_some(),
+            arrival: Some(Arrival::new(serial, view)),
+            asked: None,
+            starts_afresh: false,
+            held_up_by: None,
+            archive_failures: 0,
+            ask_at: view.now,
+            deadline: view.now + timeout,
+        };
+        self.open.insert(serial, read);
+        self.wake(serial..serial + 1, memory, view, out);
+    }
+
+    pub fn handle_found(&mut self, serial: u64, found: Found, now: Moment) {
+        // Until it has asked, this can only be meant for an earlier process.
+        if let Some(read @ &mut OpenRead { at: Some(at), asked: Some(_), .. }) =
+            self.open.get_mut(&serial)
+            && let Some(found) = read.take(found, now)
+        {
+            self.finish(serial, Answer::Found { at, found });
+        }
+    }
+
+    /// This node will soon hear of the split, if it has not by now.
+    pub fn handle_misrouted(&mut self, serial: u64, now: Moment) {
+        if let Some(read) = self.open.get_mut(&serial) {
+            (read.starts_afresh, read.ask_at) = (true, now + 2 * TICK);
+        }
+    }
+
+    pub fn handle_held_up(&mut self, serial: u64, by: ControllerId) {
+        if let Some(read) = self.open.get_mut(&serial) {
+            read.held_up_by = Some(by);
+        }
+    }
+
+    /// The next replica may still have the file, or reach the archive.
+    pub fn handle_archive_failed(&mut self, serial: u64, now: Moment) {
+        if let Some(read) = self.open.get_mut(&serial) {
+            (read.archive_failures, read.ask_at) = (read.archive_failures.saturating_add(1), now);
+        }
+    }
+
+    /// Goes on with those of them that are waiting to hear the time.
+    pub fn wake(
+        &mut self,
+        serials: Range<u64>,
+        memory: &mut Memory,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        self.pursue(serials, |read| read.arrival.is_some(), memory, view, out);
+    }
+
+    pub fn tick(&mut self, memory: &mut Memory, view: &View, out: &mut Outputs) {
+        self.pursue(0..u64::MAX, |read| view.now >= read.ask_at, memory, view, out);
+    }
+
+    fn pursue(
+        &mut self,
+        serials: Range<u64>,
+        is_due: impl Fn(&OpenRead) -> bool,
+        memory: &mut Memory,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        let due = self.open.range_mut(serials).filter(|(_, read)| is_due(read));
+        let answered = due
+            .filter_map(|(&serial, read)| Some((serial, read.pursue(serial, memory, view, out)?)));
+        for (serial, answer) in Vec::from_iter(answered) {
+            self.finish(serial, answer);
+        }
+    }
+
+    fn finish(&mut self, serial: u64, answer: Answer) {
+        let OpenRead { requester, at, deadline, .. } =
+            self.open.remove(&serial).expect("it is open");
+        let after = at.filter(|_| !matches!(answer, Answer::Failed(_)));
+        self.finals.push(Final { requester, answer, after, deadline });
+    }
+
+    pub fn take_final(&mut self) -> impl Iterator<Item = Final> {
+        self.finals.drain(..)
+    }
+
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+}
+
+impl OpenRead {
+    /// Asks the next replica, or returns the answer.
+    fn pursue(
+        &mut self,
+        serial: u64,
+        memory: &mut Memory,
+        view: &View,
+        out: &mut Outputs,
+    ) -> Option<Answer> {
+        let is_overdue = view.now >= self.deadline;
+        let fresh = match self.tell_time(&mut memory.second_clock, view) {
+            Ok(fresh) => fresh,
+            Err(Failure::NoClock) if !is_overdue => return None,
+            Err(failure) => return Some(Answer::Failed(failure)),
+        };
+        let at = *self.at.get_or_insert(HistoryId::cut_at(fresh));
+        // A fresh time falls when a better reading comes in, so our own cut can seem early too.
+        if self.is_pinned && at.time > fresh + FUTURE_SLACK {
+            return Some(Answer::Failed(Failure::FutureCut));
+        }
+        let Some(query) = &self.query else { return Some(Answer::Now(at)) };
+        let owner = query.owner(view.placement());
+        if self.archive_failures >= REPLICAS || (is_overdue && self.archive_failures > 0) {
+            return Some(Answer::Failed(Failure::ArchiveUnavailable(owner)));
+        }
+        if is_overdue {
+            return Some(Answer::Failed(Failure::Unreachable(self.held_up_by.unwrap_or(owner))));
+        }
+        let next = match self.asked.filter(|_| !std::mem::take(&mut self.starts_afresh)) {
+            None => view.nearest_alive(owner),
+            Some(asked) => view.alive_after(owner, asked),
+        }?;
+        let mut query = query.clone();
+        if let Query::Scan(keys, _) = &mut query {
+            keys.last = keys.last.min(view.placement().range(owner).last);
+        }
+        let read = Read { node: view.me, gateway: memory.index, serial, query, at };
+        out.send(next, Message::Replica(owner.into(), ToReplica::Read(Box::new(read))));
+        (self.asked, self.ask_at) = (Some(next), view.now + 2 * view.timing.resend_after);
+        None
+    }
+
+    /// Returns the answer, once it is whole.
+    fn take(&mut self, found: Found, now: Moment) -> Option<Found> {
+        let (wanted, keys) = match (&mut self.query, &found) {
+            (
+                Some(Query::Scan(wanted, _)),
+                Found::Stretch { keys, .. } | Found::Kind { keys, .. },
+            ) => (wanted, *keys),
+            _ => return Some(found),
+        };
+        // Otherwise it answers a question that has been answered already.
+        if keys.first != wanted.first || !wanted.includes(keys) {
+            return None;
+        }
+        let found = match &self.found {
+            Some(earlier) => join(earlier, found)?,
+            None => found,
+        };
+        if keys.last == wanted.last {
+            return Some(found);
+        }
+        wanted.first = Key(keys.last.0 + 1);
+        (self.found, self.starts_afresh, self.ask_at) = (Some(found), true, now);
+        None
+    }
+
+    fn tell_time(&mut self, clock: &mut SecondClock, view: &View) -> Result<Time, Failure> {
+        let own = view.fresh_time().ok_or(Failure::NoClock)?;
+        let Some(arrival) = &mut self.arrival else { return Ok(own) };
+        let second = arrival.clear(true, clock, view)?;
+        self.arrival = None;
+        Ok(own.max(second.unwrap_or(own)))
+    }
+}
+
+/// One page for two ranges that lie side by side. `None` if no replica can have sent them.
+fn join(lower: &Found, upper: Found) -> Option<Found> {
+    let span = |lower: &KeyRange, upper| KeyRange { first: lower.first, ..upper };
+    match (lower, upper) {
+        (
+            Found::Stretch { keys: below, from: first, stretch: earlier },
+            Found::Stretch { keys, from, stretch },
+        ) => Some(Found::Stretch {
+            keys: span(below, keys),
+            from: from.filter(|_| from == *first),
+            stretch: earlier.join(&stretch, SCAN_PAGE_BYTES as usize).ok()?,
+        }),
+        (
+            Found::Kind { keys: below, living: earlier, stopped_at: first },
+            Found::Kind { keys, mut living, stopped_at },
+        ) => {
+            let stopped_at = first.clone().into_iter().chain(stopped_at).min();
+            living.extend_from_slice(earlier);
+            living.retain(|(id, _)| stopped_at.as_ref().is_none_or(|last| id <= last));
+            living.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+            Some(Found::Kind { keys: span(below, keys), living, stopped_at })
+        }
+        _ => None,
+    }
+}

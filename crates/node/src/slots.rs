@@ -1,0 +1,145 @@
+//! What a node has of each group. Replicas come and go as the placement map says.
+//!
+//! A map from the disk may be old, or be the founding one because the file was lost. So until the
+//! directory has vouched for it, nothing is deleted, and no replica is made from nothing: one that
+//! was deleted must never answer for an empty log.
+//!
+//! The directory cannot vouch for anything until its own replicas answer each other. So one of those
+//! is made from nothing on the map's word alone, but only once the directory has failed to answer,
+//! by when any peer with a newer map will have said so. And the map is saved before one is deleted.
+//! To bring it back, a node must therefore lose its map, which counts as an empty disk.
+
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+use hopwire_gateway::Lanes;
+use hopwire_model::{CONTROLLERS_MAX, GroupId, Placement, ReplicaId, Store};
+use parking_lot::Mutex;
+
+use crate::balancing::Meter;
+use crate::birth::Birth;
+use crate::replica::Hosted;
+use crate::tasks::index;
+use crate::{Found, Output};
+
+/// A slot is never taken away, so finding one takes no lock.
+pub struct Slots<S> {
+    by_group: Box<[OnceLock<Box<Slot<S>>>]>,
+    groups: Mutex<Arc<[GroupId]>>,
+}
+
+#[repr(align(128))]
+pub struct Slot<S> {
+    pub group: GroupId,
+    pub tenant: Mutex<Tenant<S>>,
+    /// Tells programs that its lock is not worth waiting for.
+    pub is_in_turn: AtomicBool,
+    /// The directory has none.
+    pub lanes: Option<Mutex<Lanes>>,
+    /// If it leads: how long its oldest entry had been waiting to commit, at its last turn.
+    pub commit_wait_nanos: AtomicU64,
+    pub is_disk_stalled: AtomicBool,
+    /// These are as of its last turn.
+    pub leads: AtomicBool,
+    pub is_ready: AtomicBool,
+    pub meter: Meter,
+    /// It has met damage, and has not started again.
+    pub has_stopped: AtomicBool,
+    /// Nothing else is locked while this is.
+    pub birth: Mutex<Birth>,
+    /// Its log must be written afresh. Unlike an input, this waits for a replica that is starting.
+    pub is_log_damaged: AtomicBool,
+}
+
+pub enum Tenant<S> {
+    Running(Hosted<S>),
+    /// The machine is to call [`crate::Node::start_replica`].
+    Awaited,
+    /// Whatever the disk has of it is not in use.
+    Closed(Option<Found>),
+}
+
+impl<S> Slots<S> {
+    pub fn new() -> Self {
+        let by_group = (0..=CONTROLLERS_MAX).map(|_| OnceLock::new()).collect();
+        Self { by_group, groups: Mutex::default() }
+    }
+
+    pub fn get(&self, group: impl Into<GroupId>) -> Option<&Slot<S>> {
+        self.by_group.get(index(group.into()))?.get().map(Box::as_ref)
+    }
+
+    /// `found` is ignored if the group has a slot already.
+    pub fn add(&self, group: GroupId, found: Option<Found>) -> &Slot<S> {
+        let mut groups = self.groups.lock();
+        if let Err(place) = groups.binary_search(&group) {
+            *groups = [&groups[..place], &[group], &groups[place..]].concat().into();
+        }
+        self.by_group[index(group)].get_or_init(|| {
+            Box::new(Slot {
+                group,
+                tenant: Tenant::Closed(found).into(),
+                is_in_turn: false.into(),
+                lanes: group.controller().map(|host| Lanes::new(host).into()),
+                commit_wait_nanos: 0.into(),
+                is_disk_stalled: false.into(),
+                leads: false.into(),
+                is_ready: false.into(),
+                meter: Meter::default(),
+                has_stopped: false.into(),
+                birth: Mutex::default(),
+                is_log_damaged: false.into(),
+            })
+        })
+    }
+
+    /// In order of group.
+    pub fn iter(&self) -> impl Iterator<Item = &Slot<S>> {
+        let groups = self.groups.lock().clone();
+        (0..groups.len()).filter_map(move |place| self.get(groups[place]))
+    }
+}
+
+impl<S> Tenant<S> {
+    pub fn running(&self) -> Option<&Hosted<S>> {
+        let Self::Running(hosted) = self else { return None };
+        Some(hosted)
+    }
+
+    pub fn running_mut(&mut self) -> Option<&mut Hosted<S>> {
+        let Self::Running(hosted) = self else { return None };
+        Some(hosted)
+    }
+}
+
+impl<S: Store> Tenant<S> {
+    /// Whether it runs under a name that the map has given up.
+    pub fn is_dismissed(&self, group: GroupId, map: &Placement) -> bool {
+        let is_gone = |id: ReplicaId| {
+            let replicas = map.replicas(group);
+            replicas.epoch >= id.serial && !replicas.hosted.contains(&id)
+        };
+        map.has_group(group) && self.running().map(Hosted::id).is_some_and(is_gone)
+    }
+
+    /// What the machine is to do for a closed slot. What an earlier replica left is kept for the
+    /// next, to which it is no worse than an old disk.
+    pub fn settle(
+        &mut self,
+        group: GroupId,
+        is_placed: bool,
+        is_vouched: bool,
+        is_presumed: bool,
+    ) -> Option<Output> {
+        let &mut Self::Closed(found) = self else { return None };
+        if is_placed && (is_vouched || found == Some(Found::Log) || is_presumed) {
+            *self = Self::Awaited;
+            Some(Output::Open(group))
+        } else if !is_placed && is_vouched && found.is_some() {
+            *self = Self::Closed(None);
+            Some(Output::Delete(group))
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! What nodes say to each other, and to their clients.
+//!
+//! Any [`Message`] may be lost, delayed, repeated or overtaken. A transaction first travels as a
+//! [`Run`], and is then put to the vote with a [`Prepare`] for each controller. If it meets a
+//! conflict it is handed to a lane, whose messages are in `hopwire_lane`.
+
+mod api;
+mod counter;
+mod fetch;
+mod lease;
+mod message;
+mod peer;
+mod read;
+mod run;
+mod status;
+pub mod trace;
+mod vote;
+
+pub use api::{Answer, Failure, Misfit, Receipt, Ticket};
+pub use counter::{Counter, Counters};
+pub use fetch::{Fetch, FetchId, Fetched, ObjectCopy};
+pub use lease::{Lease, LeaseNews, LeaseTable, LeaseUse, Leasing, Recall, Standing};
+pub use message::{
+    Address, ArchiveCheck, Job, Message, Repair, Task, ToGateway, ToLane, ToReplica,
+};
+pub use peer::{Forwarded, Opinion, Ping, ToNode};
+pub use read::{Found, Query, Read, SCAN_PAGE_BYTES, Scan};
+pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId, Undated};
+pub use status::{
+    ArchiveStatus, BlockedLetter, CertificateStatus, Holdup, InDoubt, Letters, ReplicaStatus,
+    Requests, Status,
+};
+pub use vote::{
+    AttemptStatus, LeaderRequest, NewReceipt, Objection, Origin, Outcome, Part, Participants,
+    Prepare, ReplyTo, Report,
+};
+
+/// Nodes talk only if they agree on this. Raise it whenever a message is encoded differently: the
+/// encoding does not describe itself, so old bytes may well decode, and mean something else.
+pub const VERSION: u32 = 19;

@@ -1,0 +1,93 @@
+//! Messages between nodes as such, whatever replicas they hold.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use hopwire_directory::{CatalogVersion, SettledMark};
+use hopwire_model::encoding::{decode, encode};
+use hopwire_model::{ControllerId, NodeId, Split, StoredBytes, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{Message, Status};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToNode {
+    Ping(Ping),
+    /// `via` and `sent` are those of the ping which it answers.
+    Pong(Ping),
+    /// Work waits this long, at the sender or at a node of another region that has told the sender.
+    Lag(Duration),
+    /// The sender's is.
+    DiskNearlyFull,
+    /// Corrects a node that took a follower for the leader.
+    LeaderIs(ControllerId, NodeId),
+    /// For a node whose map may not show it yet.
+    HasSplit(Split),
+    /// One of the sender's gateways wants an [`Opinion`].
+    AskTime {
+        gateway: u8,
+        question: u64,
+    },
+    AskStatus {
+        survey: u64,
+    },
+    Status {
+        survey: u64,
+        status: Box<Status>,
+    },
+    /// For the balancer.
+    Load(Box<hopwire_balancer::Report>),
+    /// From a leader to the directory's nodes: a page of what members have stored through it.
+    Stored(ControllerId, StoredBytes),
+    /// To one of the directory's nodes: for the page of totals that comes after this name.
+    AskTotals(CompactString),
+    Totals(StoredBytes),
+    /// Every controller's, for a node that may be unable to ask the directory.
+    SettledMarks(Vec<SettledMark>),
+    /// The directory's reply to this node's subscriber.
+    Directory(hopwire_directory::Message),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ping {
+    /// The node by way of which it was sent.
+    pub via: Option<NodeId>,
+    /// When, by the clock of the node that pings.
+    pub sent: u64,
+    /// The sender's own monotonic clock.
+    pub clock: u64,
+    /// Of the sender's process.
+    pub incarnation: u64,
+    pub is_disk_stalled: bool,
+}
+
+/// What time it is by another node's clock, and the latest catalog that it has heard of.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Opinion {
+    pub question: u64,
+    pub fresh: Time,
+    pub catalog: CatalogVersion,
+}
+
+/// A message on its way through other nodes, which do not decode it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forwarded {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// Whether the next node may forward it through yet another.
+    pub may_detour: bool,
+    pub is_bulk: bool,
+    contents: Bytes,
+}
+
+impl Forwarded {
+    pub fn wrap(from: NodeId, to: NodeId, message: &Message, may_detour: bool) -> Self {
+        Self { from, to, may_detour, is_bulk: message.is_bulk(), contents: encode(message).into() }
+    }
+
+    /// Nothing is ever wrapped twice.
+    pub fn open(&self) -> Option<Message> {
+        decode(&self.contents).ok().filter(|inner| !matches!(inner, Message::Forwarded(_)))
+    }
+}

@@ -1,0 +1,178 @@
+//! What a leader is asked about an attempt, and where the attempt then stands.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopwire_directory::CatalogVersion;
+use hopwire_lane::{LaneId, ProgramId, Reserve};
+use hopwire_model::{
+    AttemptId, Charge, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record,
+    RequestKey, Time,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Address, Recall, Task, Undated};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LeaderRequest {
+    /// Vote on this. Its coordinator keeps it too, in case it must be sent again.
+    Prepare(Arc<Prepare>),
+    /// From the coordinator, or from a participant that worked it out.
+    Outcome(AttemptId, Outcome),
+    /// From a coordinator that will never announce a commit: make your vote No unless it is sealed.
+    Withdraw(AttemptId),
+    /// From a participant in doubt: seal your Yes, or if you have not voted, vote No.
+    Inquire(AttemptId),
+    /// Commit this snapshot transaction with this record, and tell the asker.
+    CommitSnapshot(AttemptId, Box<Record>, ReplyTo),
+    /// A reader is waiting for the closed timestamp to reach this time.
+    CloseTimestamp(Time),
+    /// Settle no more requests that were launched before their gateways heard of this deployment.
+    RequireDeployment(CatalogVersion),
+    Reserve(Reserve),
+    Recall(Recall),
+}
+
+pub type Participants = SmallVec<[ControllerId; 8]>;
+
+/// Who wants to hear of a command, and from whom.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReplyTo {
+    pub address: Address,
+    /// The node whose replica is to report, or `None` for the leader. A follower beside the asker can
+    /// report one round trip after the question, wherever the leader is.
+    pub reporter: Option<NodeId>,
+}
+
+impl ReplyTo {
+    pub fn via_leader(address: Address) -> Self {
+        Self { address, reporter: None }
+    }
+}
+
+/// One participant's share of an attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub attempt: AttemptId,
+    pub coordinator: ReplyTo,
+    pub participants: Participants,
+    pub origin: Origin,
+    /// The millisecond that `now()` gave, if a program asked. The identifier must lie in it.
+    pub now_ms: Option<u64>,
+    /// Only for the one participant that is to be the request's second clock, if any is.
+    pub undated: Option<Undated>,
+    /// The first end of a lease that it read under, or of the window of a dated id that it tried to
+    /// create. The identifier must not pass it.
+    pub not_after: Option<Time>,
+    /// How many transactions' reads it stands for. Zero unless it is in the sample.
+    pub sample: u16,
+    /// In order. Only a lane's batch has more than one.
+    pub parts: SmallVec<[Part; 1]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    Gateway,
+    /// It only keeps a place for a receipt, whose record will come with the commit. That may take
+    /// this much longer than an outcome does.
+    Snapshot(Duration),
+    Lane(ProgramId),
+}
+
+/// What one transaction asks of one participant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// Of the transaction in its attempt.
+    pub place: u16,
+    pub request: RequestKey,
+    pub claims: Vec<Claim>,
+    /// Only for the owner of the addressed object.
+    pub receipt: Option<Box<NewReceipt>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewReceipt {
+    pub key: ReceiptKey,
+    pub record: Record,
+    pub charge: Option<Charge>,
+    /// When the request came to its gateway.
+    pub began: Time,
+    /// The last that the gateway had heard of when it launched the program.
+    pub deployment: CatalogVersion,
+}
+
+impl Objection {
+    pub fn new(place: u16, object: Option<ObjectId>) -> Self {
+        Self { place, object, leased_until: None }
+    }
+}
+
+impl Origin {
+    /// Of an attempt whose coordinator has this address.
+    pub fn lane(self, Address { node, task }: Address) -> Option<LaneId> {
+        let (Self::Lane(program), Task::Lanes(host)) = (self, task) else { return None };
+        Some(LaneId { program, host, node })
+    }
+}
+
+impl Prepare {
+    pub fn lane(&self) -> Option<LaneId> {
+        self.origin.lane(self.coordinator.address)
+    }
+
+    pub fn claims(&self) -> impl Iterator<Item = &Claim> {
+        self.parts.iter().flat_map(|part| &part.claims)
+    }
+
+    pub fn receipt_keys(&self) -> impl Iterator<Item = ReceiptKey> {
+        self.parts.iter().filter_map(|part| Some(part.receipt.as_ref()?.key))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    /// With the identifier of its first transaction.
+    Committed(HistoryId),
+    Aborted,
+}
+
+/// A reason for a No.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Objection {
+    /// Of the transaction in its attempt.
+    pub place: u16,
+    /// Where it met a conflict. `None` if the request itself was refused: its key is taken, its
+    /// program superseded, or there is no room for its letters.
+    pub object: Option<ObjectId>,
+    /// It was no conflict, but a lease on that object, which has been recalled and ends then.
+    pub leased_until: Option<Time>,
+}
+
+/// Always drawn from the controller's committed log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub from: ControllerId,
+    pub attempt: AttemptId,
+    pub status: AttemptStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AttemptStatus {
+    /// Yes, at this time or later. Only the coordinator may count it, since only the coordinator
+    /// knows that it has not withdrawn.
+    Yes(Time),
+    /// A Yes that can no longer be withdrawn.
+    Sealed(Time),
+    Committed(HistoryId),
+    /// One No aborts the attempt, so a No and an abort are the same thing.
+    Aborted(Vec<Objection>),
+    /// Too old to get a vote. Either it never had one here, or every participant has its outcome.
+    Forgotten,
+    /// A No for the time alone: it does not suit a controller that has got to this one, or
+    /// this one is past the end of its leases.
+    Mistimed(Time),
+    /// A No for the transactions at these places, which claim what a split has taken or is taking.
+    /// That is not contention.
+    Misrouted(Vec<u16>),
+}

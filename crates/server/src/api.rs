@@ -1,0 +1,165 @@
+//! The HTTP API. Handlers check what a client asks, put it to the node, and render the answer.
+
+mod access;
+mod activity;
+mod backend;
+mod catalog;
+mod cluster;
+mod connections;
+mod draining;
+mod feed;
+mod input;
+mod machines;
+mod memory;
+mod nodes;
+mod openapi;
+mod placement;
+mod privacy;
+mod problem;
+mod queue;
+mod quotas;
+mod read;
+mod read_budget;
+mod routes;
+mod scan;
+mod security_log;
+mod send;
+mod server;
+mod splitting;
+mod stall;
+mod switches;
+#[cfg(test)]
+mod tests;
+mod tokens;
+mod unread;
+mod unsent;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use hopwire_directory::Catalog;
+use hopwire_model::{Caller, NodeId};
+use http::{HeaderValue, StatusCode, header};
+use serde::Serialize;
+
+use self::access::Enquiries;
+use self::backend::Backend;
+use self::cluster::Readiness;
+use self::memory::{RequestMemory, Reservation};
+use self::problem::Problem;
+pub use self::problem::error_codes;
+use self::queue::AdmissionQueue;
+use self::security_log::FailedLogins;
+pub use self::server::serve;
+use crate::config::{ClusterConfig, NodeAddress};
+use crate::metrics::Metrics;
+use crate::tls::KeyFolder;
+
+/// The part of a node's memory that open requests may take, and again that connections may.
+const MEMORY_PART: u64 = 16;
+const MEMORY_BYTES_MIN: u64 = 128 << 20;
+
+pub struct Api {
+    me: NodeId,
+    config: Arc<ClusterConfig>,
+    folders: Folders,
+    node: Arc<dyn Backend>,
+    metrics: Arc<Metrics>,
+    capacity: Capacity,
+    /// For transactions and reads only: an overloaded node must still obey its operator.
+    memory: RequestMemory,
+    queue: AdmissionQueue,
+    enquiries: Enquiries,
+    failed_logins: FailedLogins,
+    readiness: Readiness,
+}
+
+/// What the whole node has to work with. The API's limits grow with it.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub threads: usize,
+    pub memory_bytes: u64,
+}
+
+/// A machine that joins is told of what is in them.
+pub struct Folders {
+    pub config: PathBuf,
+    pub keys: KeyFolder,
+}
+
+type Shared = State<Arc<Api>>;
+type Reply = Result<Response, Problem>;
+
+impl Api {
+    pub fn new(
+        me: NodeId,
+        (config, folders): (Arc<ClusterConfig>, Folders),
+        node: impl Backend,
+        metrics: Arc<Metrics>,
+        capacity: Capacity,
+    ) -> Arc<Self> {
+        let node = Arc::new(node);
+        Arc::new(Self {
+            me,
+            config,
+            folders,
+            node: node.clone(),
+            metrics,
+            capacity,
+            memory: RequestMemory::new(capacity.client_bytes()),
+            queue: AdmissionQueue::new(capacity.threads, move || node.threshold()),
+            enquiries: Enquiries::default(),
+            failed_logins: FailedLogins::default(),
+            readiness: Readiness::default(),
+        })
+    }
+
+    fn reserve_for(&self, caller: &Caller) -> Result<Reservation, Problem> {
+        self.memory.reserve(caller, &self.node.catalog())
+    }
+
+    /// Where `node` is now, which may not be where it was founded.
+    fn address(&self, catalog: &Catalog, node: NodeId) -> NodeAddress {
+        self.config.address_in(catalog, node)
+    }
+}
+
+impl Capacity {
+    fn client_bytes(self) -> usize {
+        (self.memory_bytes / MEMORY_PART).max(MEMORY_BYTES_MIN) as usize
+    }
+}
+
+fn json(status: StatusCode, body: &impl Serialize) -> Response {
+    json_response(status, render(body).into())
+}
+
+fn render(body: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    serde_json::to_writer(&mut bytes, body).expect("answers are plain data");
+    bytes
+}
+
+fn json_response(status: StatusCode, bytes: Bytes) -> Response {
+    let mut response = Response::new(bytes.into());
+    *response.status_mut() = status;
+    let content_type = HeaderValue::from_static("application/json");
+    response.headers_mut().insert(header::CONTENT_TYPE, content_type);
+    response
+}
+
+fn ok(body: &impl Serialize) -> Reply {
+    Ok(json(StatusCode::OK, body))
+}
+
+/// For an answer that can be large.
+fn ok_in(memory: Reservation, body: &impl Serialize) -> Reply {
+    Ok(json_response(StatusCode::OK, memory.hold_until_sent(render(body))?))
+}
+
+fn text(content_type: &'static str, body: String) -> Reply {
+    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+}

@@ -1,0 +1,83 @@
+//! All that the handlers need of their node. It is a trait so that their tests can stand in for one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use hopwire_directory::Catalog;
+use hopwire_model::{NodeId, StoredBytes};
+use hopwire_node::{Priority, Request};
+use hopwire_protocol::{Answer, Status};
+use tokio::sync::mpsc;
+
+use crate::handle::{NodeHandle, Touch};
+use crate::observe::{Glance, Parent, Wanted};
+
+pub trait Backend: Send + Sync + 'static {
+    /// `parent` is the caller's trace, if it has one.
+    fn ask_within(&self, parent: Option<Parent>, request: Request) -> BoxFuture<'_, Answer>;
+
+    fn ask(&self, request: Request) -> BoxFuture<'_, Answer> {
+        self.ask_within(None, request)
+    }
+
+    fn catalog(&self) -> Arc<Catalog>;
+
+    /// What each member has stored in the whole cluster, as last heard.
+    fn stored(&self) -> Arc<StoredBytes>;
+
+    /// Requests that do not pass it would be refused.
+    fn threshold(&self) -> Option<Priority>;
+
+    fn touch(&self) -> Option<Touch>;
+
+    /// Gives up once the process is older than `age`.
+    fn await_first_touch(&self, age: Duration) -> BoxFuture<'_, ()>;
+
+    /// It locks each replica in turn.
+    fn status(&self) -> BoxFuture<'_, Status>;
+
+    /// Asks every node for a glance.
+    fn gather(&self, wanted: Wanted) -> mpsc::Receiver<Glance>;
+
+    /// Replaces the set of nodes to which nothing is sent.
+    fn cut(&self, nodes: &[NodeId]);
+}
+
+impl Backend for NodeHandle {
+    fn ask_within(&self, parent: Option<Parent>, request: Request) -> BoxFuture<'_, Answer> {
+        Box::pin(self.ask_for(parent, request))
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        self.catalog()
+    }
+
+    fn stored(&self) -> Arc<StoredBytes> {
+        self.stored()
+    }
+
+    fn threshold(&self) -> Option<Priority> {
+        self.threshold()
+    }
+
+    fn touch(&self) -> Option<Touch> {
+        self.touch()
+    }
+
+    fn await_first_touch(&self, age: Duration) -> BoxFuture<'_, ()> {
+        Box::pin(self.await_first_touch(age))
+    }
+
+    fn status(&self) -> BoxFuture<'_, Status> {
+        Box::pin(self.status())
+    }
+
+    fn gather(&self, wanted: Wanted) -> mpsc::Receiver<Glance> {
+        self.gather(wanted)
+    }
+
+    fn cut(&self, nodes: &[NodeId]) {
+        self.cut(nodes);
+    }
+}

@@ -1,0 +1,204 @@
+//! The change feed: whole transactions, in identifier order.
+//!
+//! A page is put together from a scan page of every controller, and ends where the shortest of them
+//! does. What it holds depends on nothing but its two ends, so no node remembers a reader, and no
+//! failure can cause a gap or a repeat.
+
+use axum::extract::State;
+use hopwire_directory::Catalog;
+use hopwire_model::encoding::decode;
+use hopwire_model::{
+    Caller, Change, Entry, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict, value,
+};
+use hopwire_protocol::{Found, Scan};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::{IntoParams, ToSchema};
+
+use super::input::{self, InQuery, Timeout};
+use super::problem::{Code, Problem};
+use super::scan::{self, Pages};
+use super::{Api, Reply, Shared, catalog, ok, read};
+
+const TRANSACTIONS_DEFAULT: u32 = 1000;
+const TRANSACTIONS_MAX: u32 = 10_000;
+/// A generous guess at the size of one, to ask each controller for about its share of a page.
+const TRANSACTION_BYTES: u32 = 1024;
+const SHARE_BYTES_MIN: u32 = 16 << 10;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Wanted {
+    /// A history identifier: the last page's `next`, or the last transaction dealt with. Without
+    /// it, the feed starts at the beginning.
+    after: Option<String>,
+    /// A history identifier: the cut to stop at. Without it, the present.
+    at: Option<String>,
+    /// 1000 unless given. A page may hold fewer, and never more than 10,000.
+    limit: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct FeedPage<'a> {
+    transactions: Vec<TransactionView<'a>>,
+    /// Give this as `after` for the next page.
+    next: String,
+    /// Whether the page reaches the cut.
+    caught_up: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct TransactionView<'a> {
+    history_id: String,
+    object: &'a str,
+    message: &'a str,
+    arguments: Value,
+    #[schema(value_type = Object)]
+    caller: &'a Caller,
+    /// Its idempotency key.
+    request: &'a str,
+    /// The hash of the program version that it ran.
+    program: String,
+    /// `committed` or `refused`.
+    outcome: &'static str,
+    result: Value,
+    /// Why it was refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<&'a str>,
+    /// Everything it appended, on every controller.
+    entries: Vec<AppendView<'a>>,
+    /// The versions that it read under leases, without their owners' votes.
+    leased: Vec<LeasedView<'a>>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct LeasedView<'a> {
+    object: &'a str,
+    seq: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct AppendView<'a> {
+    object: &'a str,
+    seq: u64,
+    #[schema(value_type = String)]
+    change: Change,
+    /// The state after the entry; null after a destroy.
+    fields: Value,
+    hash: String,
+}
+
+/// Whole transactions, refusals among them, in identifier order.
+#[utoipa::path(
+    get, path = "/v1/feed", tag = "audit", params(Wanted, Timeout),
+    responses((status = 200, body = FeedPage, description = "Empty if nothing has happened")),
+)]
+pub async fn feed(
+    State(api): Shared,
+    Timeout(timeout): Timeout,
+    InQuery(wanted): InQuery<Wanted>,
+) -> Reply {
+    let _scan = api.memory.begin_scan()?;
+    let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
+    let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
+    let share = limit * TRANSACTION_BYTES / scan::controller_count(&api);
+    let wanted_of_each = Scan::Stretch { after, bytes: share.max(SHARE_BYTES_MIN) };
+    let Pages { at, pages } =
+        scan::everywhere(&api, wanted_of_each, wanted.at.as_deref(), timeout).await?;
+    // Thousands of transactions take milliseconds to render, and payments share this thread.
+    let (transactions, next) = aside(move || merge(pages, limit as usize)).await?;
+    let catalog = catalog_for(&api, &transactions).await?;
+    aside(move || {
+        let views = transactions.iter().map(|transaction| view(transaction, &catalog));
+        let transactions = views.collect::<Result<_, _>>()?;
+        ok(&FeedPage { transactions, next: next.max(after).to_string(), caught_up: next == at })
+    })
+    .await
+}
+
+async fn aside<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let stopping = |_| Code::NotReady.because("this node is stopping; try another");
+    tokio::task::spawn_blocking(work).await.map_err(stopping)?
+}
+
+/// Up to `limit` transactions, and the identifier up to which there is no other.
+fn merge(pages: Vec<Found>, limit: usize) -> Result<(Vec<Transaction>, HistoryId), Problem> {
+    let stretches: Vec<Stretch> = pages.into_iter().map(|page| scan::page_in(page).1).collect();
+    let through = stretches.iter().map(|stretch| stretch.through).min().unwrap_or_default();
+    let mut rows = Vec::new();
+    for stretch in &stretches {
+        rows.extend(stretch.rows().map_err(unsound)?.into_iter().filter(|row| row.0 <= through));
+    }
+    rows.sort_by_key(|(id, _)| *id);
+    let mut transactions = Vec::<Transaction>::new();
+    for rows in rows.chunk_by(|a, b| a.0 == b.0) {
+        if let Some(last) = transactions.get(limit - 1).map(|last| last.id) {
+            return Ok((transactions, last));
+        }
+        let items: Result<Vec<Item>, _> = rows.iter().map(|(_, item)| decode(item)).collect();
+        transactions.push(Transaction::of(rows[0].0, items.map_err(unsound)?));
+    }
+    Ok((transactions, through))
+}
+
+/// A catalog with every program version that `transactions` ran.
+async fn catalog_for(
+    api: &Api,
+    transactions: &[Transaction],
+) -> Result<std::sync::Arc<Catalog>, Problem> {
+    let cached = api.node.catalog();
+    let mut records = transactions.iter().flat_map(|transaction| &transaction.records);
+    if records.all(|record| cached.program(record.program).is_some()) {
+        return Ok(cached);
+    }
+    catalog::refreshed(api).await
+}
+
+fn view<'a>(found: &'a Transaction, catalog: &Catalog) -> Result<TransactionView<'a>, Problem> {
+    let (record, call) = match &found.records[..] {
+        [record] if is_whole(record, &found.entries) => (record, &record.call),
+        _ => return Err(unsound(format_args!("transaction {} is not whole", found.id))),
+    };
+    let kind = catalog.program(record.program).and_then(|p| p.schema.kind(call.object.kind()));
+    let message = kind.and_then(|kind| kind.message(&call.message));
+    let (outcome, result, code) = match &record.verdict {
+        Verdict::Returned(result) => ("committed", value::render(result), None),
+        Verdict::Refused { code, .. } => ("refused", Value::Null, Some(code.as_str())),
+    };
+    let entries = found.entries.iter().map(|(object, entry)| AppendView {
+        object: object.as_str(),
+        seq: entry.seq.0,
+        change: entry.change,
+        fields: read::fields(catalog, object, entry),
+        hash: entry.hash.to_string(),
+    });
+    let leased =
+        record.leased.iter().map(|it| LeasedView { object: it.object.as_str(), seq: it.seq.0 });
+    Ok(TransactionView {
+        history_id: found.id.to_string(),
+        object: call.object.as_str(),
+        message: &call.message,
+        arguments: message.map_or(Value::Null, |message| message.render_arguments(&call.arguments)),
+        caller: &call.caller,
+        request: &call.key,
+        program: record.program.to_string(),
+        outcome,
+        result,
+        code,
+        entries: entries.collect(),
+        leased: leased.collect(),
+    })
+}
+
+fn is_whole(record: &Record, entries: &[(ObjectId, Entry)]) -> bool {
+    let has_entry = |object| entries.binary_search_by_key(&object, |(found, _)| found).is_ok();
+    record.appended.len() == entries.len() && record.appended.iter().all(has_entry)
+}
+
+/// The feed stops rather than show half of a transaction.
+pub fn unsound(what: impl std::fmt::Display) -> Problem {
+    Code::UnsoundRecord.because(format_args!("{what}; run `hopwire audit`"))
+}

@@ -1,0 +1,172 @@
+//! Takes requests apart. Whatever is wrong with one becomes a [`Problem`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Path, Query};
+use hopwire_model::value::DEPTH_MAX;
+use hopwire_model::{HistoryId, ObjectId, RequestKey};
+use http::HeaderMap;
+use http::request::Parts;
+use http_body_util::BodyExt;
+use serde::de::DeserializeOwned;
+
+use super::Api;
+use super::memory::Reservation;
+use super::problem::{Code, Problem};
+
+pub const JSON_BYTES_MAX: usize = 512 << 10;
+const JSON_VALUES_MAX: usize = 1 << 16;
+const KEY_BYTES_MAX: usize = 128;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
+/// an oversized body is read and thrown away first.
+const DISCARD_BYTES_MAX: usize = 64 << 20;
+pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(5);
+const TIMEOUT_MAX: Duration = Duration::from_secs(60);
+
+pub struct InPath<T>(pub T);
+
+/// How long the caller lets the node work on its request.
+pub struct Timeout(pub Duration);
+
+pub struct InQuery<T>(pub T);
+
+impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        let path = Path::from_request_parts(parts, api).await;
+        path.map(|Path(path)| Self(path)).map_err(|error| Code::InvalidParameter.because(error))
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Timeout {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
+        timeout(&parts.headers).map(Self)
+    }
+}
+
+impl<T: DeserializeOwned> FromRequestParts<Arc<Api>> for InQuery<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
+        let query = Query::try_from_uri(&parts.uri);
+        query.map(|Query(query)| Self(query)).map_err(|error| Code::InvalidParameter.because(error))
+    }
+}
+
+pub fn object_id(text: &str) -> Result<ObjectId, Problem> {
+    text.parse().map_err(|error| Code::InvalidId.because(error))
+}
+
+pub fn cut(text: Option<&str>) -> Result<Option<HistoryId>, Problem> {
+    text.map(str::parse).transpose().map_err(|error| Code::InvalidHistoryId.because(error))
+}
+
+pub fn idempotency_key(headers: &HeaderMap) -> Result<RequestKey, Problem> {
+    let mut values = headers.get_all("idempotency-key").iter();
+    match (values.next(), values.next()) {
+        // One proxy would pass on the first, and another join them into a third key.
+        (_, Some(_)) => {
+            Err(Code::InvalidKey.because("send the `Idempotency-Key` header only once"))
+        }
+        (value, None) => key(value.and_then(|value| value.to_str().ok()).unwrap_or_default()),
+    }
+}
+
+/// Blanks at either end are no part of a key. HTTP/1.1 drops them before we can see them, so to
+/// keep or refuse them in HTTP/2 or in a path would give a resend another answer than its first.
+pub fn key(text: &str) -> Result<RequestKey, Problem> {
+    let text = text.trim_matches([' ', '\t']);
+    let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+    if is_printable && (1..=KEY_BYTES_MAX).contains(&text.len()) {
+        return Ok(text.into());
+    }
+    Err(Code::InvalidKey.because(format_args!(
+        "an `Idempotency-Key` of 1 to {KEY_BYTES_MAX} printable ASCII characters is required; \
+         choose a new one for each request, and keep it for resends"
+    )))
+}
+
+pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
+    let Some(value) = headers.get("hopwire-timeout-ms") else { return Ok(TIMEOUT_DEFAULT) };
+    match value.to_str().ok().and_then(|text| text.parse().ok()) {
+        Some(milliseconds @ 1..) => Ok(Duration::from_millis(milliseconds).min(TIMEOUT_MAX)),
+        _ => Err(Code::InvalidParameter.because("`Hopwire-Timeout-Ms` must be a positive integer")),
+    }
+}
+
+/// An empty body is `null`. What it returns can take a few megabytes that no reservation accounts for,
+/// so a member's must not be kept across an `await`.
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    check_shape(bytes)?;
+    let parsed = serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes });
+    parsed.map_err(|error| match error.is_data() {
+        true => Code::InvalidArguments.because(error),
+        false => Code::MalformedJson.because(format_args!("the body is not JSON: {error}")),
+    })
+}
+
+/// A parsed `[` takes over a hundred times its size. So a body is parsed only if it is no deeper
+/// than arguments can be, and has not too many values.
+fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
+    let (mut depth, mut values) = (0_usize, 0);
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    for &byte in bytes {
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = true,
+            b'"' => is_in_string = !is_in_string,
+            _ if is_in_string => {}
+            b'[' | b'{' => (depth, values) = (depth + 1, values + 1),
+            b']' | b'}' => depth = depth.saturating_sub(1),
+            b',' => values += 1,
+            _ => {}
+        }
+        if depth > 1 + DEPTH_MAX {
+            let advice = format_args!("arrays may nest {DEPTH_MAX} deep at most");
+            return Err(Code::MalformedJson.because(advice));
+        }
+    }
+    let advice = format_args!("the body has more than {JSON_VALUES_MAX} values; send less at once");
+    (values <= JSON_VALUES_MAX).then_some(()).ok_or_else(|| Code::TooLarge.because(advice))
+}
+
+pub async fn body(
+    body: Body,
+    bytes_max: usize,
+    memory: Option<&mut Reservation>,
+) -> Result<Vec<u8>, Problem> {
+    let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max, memory)).await;
+    read.unwrap_or_else(|_| {
+        Err(Code::IncompleteBody.because(format_args!("send the body within {BODY_TIMEOUT:?}")))
+    })
+}
+
+async fn read_body(
+    mut body: Body,
+    bytes_max: usize,
+    mut memory: Option<&mut Reservation>,
+) -> Result<Vec<u8>, Problem> {
+    let mut bytes = Vec::new();
+    let mut received = 0;
+    while received <= DISCARD_BYTES_MAX
+        && let Some(frame) = body.frame().await
+    {
+        let frame = frame.map_err(|error| Code::IncompleteBody.because(error))?;
+        let Some(data) = frame.data_ref() else { continue };
+        received += data.len();
+        if received <= bytes_max {
+            memory.as_mut().map_or(Ok(()), |memory| memory.make_room_for(received))?;
+            bytes.extend_from_slice(data);
+        }
+    }
+    if received > bytes_max {
+        return Err(Code::TooLarge.because(format_args!("send at most {bytes_max} bytes here")));
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,104 @@
+//! The API's description, gathered from its handlers.
+
+use std::sync::LazyLock;
+
+use axum::response::IntoResponse;
+use http::header;
+use utoipa::openapi::path::{Operation, Parameter, ParameterBuilder, ParameterIn};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{
+    Content, Header, Object, ObjectBuilder, Ref, RefOr, Required, ResponseBuilder, Schema, Type,
+};
+use utoipa::{IntoParams, Modify, OpenApi};
+
+use super::input::Timeout;
+use super::{
+    activity, catalog, cluster, draining, feed, machines, nodes, placement, quotas, read, scan,
+    send, splitting, switches, tokens,
+};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Hopwire", description = "Send messages to objects, and read their histories."),
+    paths(
+        document, send::send, read::object, read::history, read::receipt, read::owner, read::now,
+        catalog::programs, catalog::deploy,
+        machines::invite, machines::join, machines::relocate, machines::replace, machines::revoke_machine,
+        tokens::issue, tokens::list, tokens::expire, tokens::revoke,
+        quotas::list, quotas::set_for_all, quotas::set_for_one,
+        switches::list, switches::set,
+        feed::feed, scan::kind, scan::page, placement::controllers,
+        catalog::modules, catalog::module,
+        cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
+        nodes::nodes, draining::drain, draining::keep, draining::look, splitting::split,
+        cluster::allow_leap, cluster::cut, placement::placement, activity::activity,
+        cluster::moves::order,
+    ),
+    security(("token" = [])),
+    modifiers(&TrueOfEveryRoute),
+)]
+struct Description;
+
+struct TrueOfEveryRoute;
+
+impl Modify for TrueOfEveryRoute {
+    fn modify(&self, description: &mut utoipa::openapi::OpenApi) {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        description.components.get_or_insert_default().add_security_scheme("token", bearer);
+        for path in description.paths.paths.values_mut() {
+            let operations = [&mut path.get, &mut path.post, &mut path.put, &mut path.delete];
+            operations.into_iter().flatten().for_each(describe_problems);
+        }
+    }
+}
+
+fn describe_problems(operation: &mut Operation) {
+    let problem = |description: &str| {
+        let body = Content::new(Some(Ref::from_schema_name("Problem")));
+        ResponseBuilder::new().description(description).content("application/json", body)
+    };
+    let responses = &mut operation.responses.responses;
+    responses.insert("default".into(), problem("Not done; `outcome` and `code` say why").into());
+    // Only a route that needs no token says anything of its own about security.
+    if operation.security.is_none() {
+        let scheme = described_header(Type::String, "`Bearer`");
+        let unauthorized = problem("The token is missing, unknown, expired or revoked");
+        responses.insert("401".into(), unauthorized.header("WWW-Authenticate", scheme).into());
+    }
+    for status in ["429", "503", "default"] {
+        if let Some(RefOr::T(response)) = responses.get_mut(status) {
+            let wait = described_header(Type::Integer, "With `aborted`: the seconds to wait");
+            response.headers.insert("Retry-After".into(), wait.into());
+        }
+    }
+}
+
+fn described_header(sort: Type, description: &str) -> Header {
+    let mut header = Header::new(Schema::Object(Object::with_type(sort)));
+    header.description = Some(description.into());
+    header
+}
+
+impl IntoParams for Timeout {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        let parameter = ParameterBuilder::new()
+            .name("Hopwire-Timeout-Ms")
+            .parameter_in(ParameterIn::Header)
+            .required(Required::False)
+            .description(Some("How long the node may work: 5000 unless given, and 60000 at most"))
+            .schema(Some(ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1))));
+        vec![parameter.build()]
+    }
+}
+
+/// This document.
+#[utoipa::path(
+    get, path = "/openapi.json", tag = "cluster", security(()),
+    responses((status = 200, body = Object, description = "OpenAPI 3.1")),
+)]
+pub async fn document() -> impl IntoResponse {
+    // Anyone may ask for it, so it is rendered once.
+    static TEXT: LazyLock<String> =
+        LazyLock::new(|| Description::openapi().to_json().expect("it is plain data"));
+    ([(header::CONTENT_TYPE, "application/json")], TEXT.as_str())
+}

@@ -1,0 +1,219 @@
+//! The archive, in S3 or a folder, as storage's jobs call it.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use hopwire_storage::Bucket;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as Key;
+use object_store::{ClientConfigKey, MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+
+use crate::config::{ArchiveUrl, ClusterId};
+use crate::tls;
+
+/// Short enough that a client, who waits 5 s by default, is told that the archive is at fault.
+const GET_PATIENCE: Duration = Duration::from_secs(2);
+const PUT_PATIENCE: Duration = Duration::from_secs(10);
+/// A request is also given the time that its bytes take at this rate.
+const BYTES_PER_SECOND_MIN: f64 = 256e3;
+const GETS_AT_ONCE: usize = 32;
+
+pub struct ObjectArchive {
+    store: Box<dyn ObjectStore>,
+    /// It ends with the cluster's id, so that clusters can share a bucket.
+    prefix: Key,
+    /// `None` only while it is dropped.
+    runtime: Option<Runtime>,
+    /// A circuit breaker. While the last request to end has timed out, only the one that holds the
+    /// `probe` is made. The rest fail at once, and so do not queue for the archive's threads.
+    is_silent: AtomicBool,
+    probe: Semaphore,
+}
+
+impl ObjectArchive {
+    /// It makes no request, so a node starts while its archive is down. A relative folder is within
+    /// `base`.
+    pub fn open(url: &ArchiveUrl, base: &Path, cluster: ClusterId) -> io::Result<Self> {
+        let (store, prefix): (Box<dyn ObjectStore>, _) = match url {
+            ArchiveUrl::S3 { bucket, prefix } => {
+                (Box::new(s3(bucket).build()?), Key::from(&**prefix))
+            }
+            ArchiveUrl::Folder(folder) => {
+                // A key cannot hold `..`. The folder itself may not be there just now.
+                let folder = Path::new(".").join(base).canonicalize()?.join(folder);
+                let prefix = Key::from_absolute_path(folder).map_err(io::Error::other)?;
+                (Box::new(LocalFileSystem::new().with_fsync(true)), prefix)
+            }
+        };
+        Self::over(store, prefix.join(cluster.to_string()))
+    }
+
+    fn over(store: Box<dyn ObjectStore>, prefix: Key) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("archive")
+            .enable_all()
+            .build();
+        let (is_silent, probe) = (AtomicBool::new(false), Semaphore::new(1));
+        Ok(Self { store, prefix, runtime: Some(runtime?), is_silent, probe })
+    }
+
+    fn key(&self, name: &str) -> Key {
+        self.prefix.parts().chain(Key::from(name).parts()).collect()
+    }
+
+    fn wait<T>(&self, work: impl Future<Output = T>) -> T {
+        self.runtime.as_ref().expect("it is not dropped").block_on(work)
+    }
+
+    async fn request<T>(
+        &self,
+        (patience, bytes): (Duration, u64),
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        let silence = || io::Error::new(io::ErrorKind::TimedOut, "the archive does not answer");
+        let probe = self.is_silent.load(Relaxed).then(|| self.probe.try_acquire());
+        let _probe = probe.transpose().map_err(|_| silence())?;
+        let patience = patience + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let answer = tokio::time::timeout(patience, request).await;
+        self.is_silent.store(answer.is_err(), Relaxed);
+        Ok(answer.map_err(|_| silence())??)
+    }
+
+    async fn fetch(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let (key, bytes) = (self.key(name), range.end - range.start);
+        self.request((GET_PATIENCE, bytes), self.store.get_range(&key, range)).await
+    }
+
+    async fn put_parts(
+        &self,
+        upload: &mut dyn MultipartUpload,
+        parts: impl Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
+        let mut total = 0;
+        for part in parts {
+            let part = part?;
+            let bytes = part.len() as u64;
+            self.request((PUT_PATIENCE, bytes), upload.put_part(part.into())).await?;
+            total += bytes;
+        }
+        // Some servers copy all the parts at this point, though faster than they take them.
+        self.request((PUT_PATIENCE, total / 64), upload.complete()).await.map(drop)
+    }
+}
+
+/// The usual `AWS_` variables give the credentials, the region and the endpoint.
+fn s3(bucket: &str) -> AmazonS3Builder {
+    // The client takes the process's default. If there is one already, it is this one.
+    let _ = Arc::unwrap_or_clone(tls::provider()).install_default();
+    // Callers try again, on other nodes too, so these only get over a dropped connection.
+    let retry = RetryConfig { max_retries: 1, ..RetryConfig::default() };
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    // Each request has a limit of its own.
+    builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+}
+
+impl Bucket for ObjectArchive {
+    fn put(
+        &self,
+        name: &str,
+        parts: &mut dyn Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
+        let (key, first) = (self.key(name), parts.next().transpose()?.unwrap_or_default());
+        self.wait(async {
+            let Some(second) = parts.next() else {
+                let size = (PUT_PATIENCE, first.len() as u64);
+                return self.request(size, self.store.put(&key, first.into())).await.map(drop);
+            };
+            let mut upload =
+                self.request((PUT_PATIENCE, 0), self.store.put_multipart(&key)).await?;
+            let put =
+                self.put_parts(&mut *upload, [Ok(first), second].into_iter().chain(parts)).await;
+            if put.is_err() {
+                // If this fails too, the parts take up room, and no more.
+                let _ = self.request((PUT_PATIENCE, 0), upload.abort()).await;
+            }
+            put
+        })
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.wait(self.fetch(name, range))
+    }
+
+    fn get_all(&self, requests: &[(&str, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        let fetches = stream::iter(requests).map(|(name, range)| self.fetch(name, range.clone()));
+        self.wait(fetches.buffered(GETS_AT_ONCE).collect())
+    }
+}
+
+/// A folder on a mount that hangs must not hold up the exit.
+impl Drop for ObjectArchive {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Instant;
+
+    use super::*;
+
+    fn in_folder(base: &Path) -> ObjectArchive {
+        let roundabout = base.join("..").join(base.file_name().unwrap());
+        ObjectArchive::open(&"a folder".parse().unwrap(), &roundabout, ClusterId([7; 16])).unwrap()
+    }
+
+    fn parts(parts: &[&'static str]) -> impl Iterator<Item = io::Result<Bytes>> {
+        parts.iter().map(|&part| Ok(part.into()))
+    }
+
+    #[test]
+    fn parts_are_stored_end_to_end_and_ranges_come_back_in_order() {
+        let base = tempfile::tempdir().unwrap();
+        let archive = in_folder(base.path());
+        archive.put("c/one", &mut parts(&["whole"])).unwrap();
+        archive.put("c/three", &mut parts(&["ab", "cd", "e"])).unwrap();
+        let found = archive.get_all(&[("c/three", 1..5), ("c/none", 0..1), ("c/one", 1..5)]);
+        let found = Vec::from_iter(found.into_iter().map(Result::ok));
+        assert_eq!(found, [Some("bcde".into()), None, Some("hole".into())]);
+        assert!(base.path().join("a folder").join("07".repeat(16)).join("c/one").exists());
+    }
+
+    #[test]
+    fn nothing_appears_if_a_part_cannot_be_read() {
+        let base = tempfile::tempdir().unwrap();
+        let archive = in_folder(base.path());
+        for sound in [&["ab"][..], &["ab", "cd"]] {
+            let mut parts = parts(sound).chain([Err(io::Error::other("damaged"))]);
+            assert!(archive.put("name", &mut parts).is_err());
+            assert!(archive.get("name", 0..1).is_err());
+        }
+    }
+
+    #[test]
+    fn requests_to_an_archive_that_hangs_do_not_each_wait_their_turn() {
+        let deaf = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", deaf.local_addr().unwrap());
+        let store = s3("b").with_endpoint(endpoint).with_allow_http(true).with_skip_signature(true);
+        let archive =
+            ObjectArchive::over(Box::new(store.build().unwrap()), Key::default()).unwrap();
+        assert_eq!(archive.get("name", 0..1).unwrap_err().kind(), io::ErrorKind::TimedOut);
+        let began = Instant::now();
+        let get = async || archive.fetch("name", 0..1).await.map_err(|_| began.elapsed());
+        let (probe, other) = archive.wait(async { tokio::join!(biased; get(), get()) });
+        assert!(probe.unwrap_err() >= GET_PATIENCE && other.unwrap_err() < GET_PATIENCE);
+    }
+}

@@ -1,0 +1,43 @@
+//! Watches the free space on a node's disk, so that work is refused before a write fails.
+//!
+//! The reserve is for what cannot be refused: outcomes of votes already cast, elections,
+//! checkpoints, and the few bytes that reads add to the log.
+
+use std::path::PathBuf;
+
+use rustix::fs::statvfs;
+use tracing::{info, warn};
+
+use crate::metrics::Metrics;
+
+/// Or a quarter of a small disk.
+const RESERVE_BYTES_DEFAULT: u64 = 1 << 30;
+
+pub struct DiskSpace {
+    path: PathBuf,
+    reserve: Option<u64>,
+    was_nearly_full: bool,
+}
+
+impl DiskSpace {
+    pub fn new(path: PathBuf, reserve: Option<u64>) -> Self {
+        Self { path, reserve, was_nearly_full: false }
+    }
+
+    pub fn is_nearly_full(&mut self, metrics: &Metrics) -> bool {
+        // A disk that cannot say will fail its next write too, and that stops the node.
+        let Ok(disk) = statvfs(&self.path) else { return false };
+        let [size, free_bytes] = [disk.f_blocks, disk.f_bavail].map(|n| n * disk.f_frsize);
+        let reserve_bytes = self.reserve.unwrap_or(RESERVE_BYTES_DEFAULT.min(size / 4));
+        metrics.disk_free_bytes.set(free_bytes as i64);
+        // Without a margin, each trimming of the log would turn it on and off.
+        if self.was_nearly_full && free_bytes >= reserve_bytes.saturating_add(reserve_bytes / 8) {
+            info!(free_bytes, "the disk has room again; taking new work");
+            self.was_nearly_full = false;
+        } else if !self.was_nearly_full && free_bytes < reserve_bytes {
+            warn!(free_bytes, reserve_bytes, "the disk is nearly full; refusing new work");
+            self.was_nearly_full = true;
+        }
+        self.was_nearly_full
+    }
+}

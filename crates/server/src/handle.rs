@@ -1,0 +1,113 @@
+//! How the HTTP handlers reach the node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopwire_directory::Catalog;
+use hopwire_model::{Moment, NodeId, StoredBytes, Time};
+use hopwire_node::{Priority, Request};
+use hopwire_protocol::{Answer, Status};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use crate::clock;
+use crate::host::Host;
+use crate::observe::{Glance, Parent, Wanted};
+use crate::peer::Channel;
+use crate::wire::{Console, Wire};
+
+const LOOK_FOR_TOUCH_EVERY: Duration = Duration::from_millis(10);
+
+/// The last moment at which the node was in touch with the directory, and cluster time then.
+#[derive(Clone, Copy)]
+pub struct Touch {
+    pub at: Moment,
+    pub time: Time,
+}
+
+#[derive(Clone)]
+pub struct NodeHandle {
+    host: Arc<Host>,
+    started: Moment,
+}
+
+impl NodeHandle {
+    pub fn new(host: Arc<Host>) -> Self {
+        Self { host, started: clock::now() }
+    }
+
+    /// `parent` is the caller's trace, if it has one.
+    pub async fn ask_for(&self, parent: Option<Parent>, mut request: Request) -> Answer {
+        let (host, now) = (&*self.host, clock::now());
+        let (ticket, answer) = host.answers.expect();
+        let mut sampled = None;
+        if let Request::Send { call, is_traced, .. } = &mut request {
+            sampled = host.observer.sample(call, parent, now);
+            *is_traced = sampled.is_some();
+        }
+        host.node.handle_request(ticket, request, &mut &*host);
+        host.pool.announce_throttled(now);
+        let (answer, trace) = answer.await.expect("the host keeps a reply until it is answered");
+        if let (Some(sampled), Some(trace)) = (sampled, trace) {
+            host.observer.finish(sampled, &trace, &answer, host.node.catalog().placement());
+        }
+        answer
+    }
+
+    /// Requests that do not pass it would be refused.
+    pub fn threshold(&self) -> Option<Priority> {
+        *self.host.threshold.lock()
+    }
+
+    /// Taken on another thread, since it waits for each replica's turn to end.
+    pub async fn status(&self) -> Status {
+        let host = self.host.clone();
+        spawn_blocking(move || host.node.status(clock::now)).await.expect("it does not panic")
+    }
+
+    /// Asks every node for a glance.
+    pub fn gather(&self, wanted: Wanted) -> mpsc::Receiver<Glance> {
+        let (host, now) = (self.host.clone(), clock::now());
+        let (gatherer, glances) = mpsc::channel(1 + host.peers.others().count());
+        let gathering = host.gatherings.lock().begin(gatherer);
+        let ask = Wire::Console(Console::AskGlance { gathering, wanted });
+        host.peers.others().for_each(|node| host.peers.send(node, Channel::Main, &ask, now));
+        host.pool.announce(now);
+        spawn_blocking(move || {
+            let own = host.glance(wanted);
+            host.gatherings.lock().pass_on(gathering, own);
+        });
+        glances
+    }
+
+    /// Replaces the set of nodes to which nothing is sent.
+    pub fn cut(&self, nodes: &[NodeId]) {
+        self.host.peers.cut(nodes);
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.host.node.catalog()
+    }
+
+    pub fn stored(&self) -> Arc<StoredBytes> {
+        self.host.node.view(clock::now).directory().stored.clone()
+    }
+
+    /// Gives up once the process is older than `age`.
+    pub async fn await_first_touch(&self, age: Duration) {
+        while self.touch().is_none() && clock::now() < self.started + age {
+            tokio::time::sleep(LOOK_FOR_TOUCH_EVERY).await;
+        }
+    }
+
+    pub fn touch(&self) -> Option<Touch> {
+        Touch::current(&self.host).or_else(|| *self.host.last_touch.lock())
+    }
+}
+
+impl Touch {
+    pub fn current(host: &Host) -> Option<Self> {
+        let at = clock::now();
+        host.node.time_if_current(clock::now).map(|time| Self { at, time })
+    }
+}

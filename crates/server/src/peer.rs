@@ -1,0 +1,278 @@
+//! Messages between nodes, over TCP or TLS.
+//!
+//! Any thread may send: it encodes the message straight into its link's queue, and a worker writes
+//! the queue when [`crate::batching`] says so. Delivery is best effort. The protocols above tolerate
+//! loss, so a full queue or a broken connection drops messages and never blocks.
+//!
+//! A connection is dialled when it is first needed, and carries both directions. That halves the
+//! sockets, lets acknowledgements ride on replies, and lets a replacement machine be answered before
+//! anybody knows its address. Tasks on an async runtime open connections, and then hand them to the
+//! pool's workers.
+
+mod clog;
+mod connection;
+mod handshake;
+mod link;
+mod machine;
+mod membership;
+mod opening;
+mod probe;
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use foldhash::HashMap;
+use hopwire_directory::Catalog;
+use hopwire_model::{Moment, NodeId};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tracing::{error, info, warn};
+
+use self::connection::Connection;
+pub use self::handshake::PROTOCOL;
+use self::link::{Flushed, Link};
+use self::membership::{Peer, Table};
+use self::queue::Dropped;
+use crate::batching::{Cadence, Deadline};
+use crate::clock;
+use crate::config::ClusterConfig;
+use crate::listener::Listener;
+use crate::metrics::Metrics;
+use crate::pool::{Poller, SocketId};
+use crate::tls::{self, Stream, Tls};
+
+/// Connections that have not yet proved that they belong to the cluster.
+pub const HANDSHAKES_MAX: usize = 1024;
+
+/// Each has connections of its own, and keeps its own messages in order.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Channel {
+    Main,
+    /// For long transfers, so that no heartbeat queues behind one, and none takes the main
+    /// connection's window.
+    Bulk,
+}
+
+#[derive(Clone, Copy)]
+struct Route {
+    node: NodeId,
+    channel: Channel,
+}
+
+/// The nodes whose last connection broke, or that could not be dialled.
+pub type Downs = mpsc::UnboundedReceiver<NodeId>;
+
+pub struct Peers {
+    me: NodeId,
+    config: Arc<ClusterConfig>,
+    tls: Option<Tls>,
+    table: Table,
+    /// The earliest of the links'.
+    due: Deadline,
+    connections: Mutex<HashMap<SocketId, Arc<Connection>>>,
+    poller: Arc<Poller>,
+    cadence: Arc<Cadence>,
+    runtime: Handle,
+    downs: mpsc::UnboundedSender<NodeId>,
+    metrics: Arc<Metrics>,
+}
+
+impl Peers {
+    /// Call it on the runtime that is to open connections.
+    pub(crate) fn start(
+        me: NodeId,
+        (config, catalog): (Arc<ClusterConfig>, &Catalog),
+        tls: Option<Tls>,
+        listener: Listener,
+        poller: Arc<Poller>,
+        cadence: Arc<Cadence>,
+        metrics: Arc<Metrics>,
+    ) -> (Arc<Self>, Downs) {
+        let (downs, reported) = mpsc::unbounded_channel();
+        let peers = Arc::new(Self {
+            me,
+            tls,
+            table: Table::new(),
+            config,
+            due: Deadline::default(),
+            connections: Mutex::default(),
+            poller,
+            cadence,
+            runtime: Handle::current(),
+            downs,
+            metrics,
+        });
+        peers.follow(catalog);
+        tokio::spawn(opening::accept_all(peers.clone(), listener));
+        tokio::spawn(probe::measure_forever(peers.clone()));
+        (peers, reported)
+    }
+
+    /// Queues a message. A thread outside the pool must then see to it that a worker comes by.
+    pub fn send(&self, to: NodeId, channel: Channel, message: &impl Serialize, now: Moment) {
+        let Some(peer) = self.table.get(to) else { return };
+        if peer.is_cut.load(Relaxed) || peer.is_barred.load(Relaxed) {
+            return;
+        }
+        self.metrics.messages_sent.inc();
+        let link = &peer.links[channel as usize];
+        let (interval, mut queue) = (self.cadence.interval(), link.queue.lock());
+        let (pushed, due) = (queue.push(message, interval, now), queue.next_due());
+        drop(queue);
+        self.schedule(link, due);
+        if let Err(dropped) = pushed {
+            self.metrics.messages_dropped.inc();
+            if let Dropped::Frame(error) = dropped {
+                error!(to = peer.name, %error, "cannot send a message");
+            }
+        }
+    }
+
+    /// When [`Self::flush`] next has something to do.
+    pub fn next_due(&self) -> Moment {
+        self.due.get()
+    }
+
+    /// Makes one write to each link that is due.
+    pub fn flush(self: &Arc<Self>, now: Moment) {
+        if !self.due.take_if_due(now) {
+            return;
+        }
+        for route in self.others().flat_map(routes_to) {
+            let link = self.link(route);
+            if link.due.take_if_due(now) {
+                link.due.lower_to(self.flush_link(route, now));
+            }
+            self.due.lower_to(link.due.get());
+        }
+    }
+
+    /// Returns when to flush it again.
+    fn flush_link(self: &Arc<Self>, route: Route, now: Moment) -> Moment {
+        let link = self.link(route);
+        let mut outlet = link.outlet.lock();
+        match outlet.flush(&link.queue, || self.address(route.node), now, &self.metrics) {
+            Flushed::Whole => return link.queue.lock().next_due(),
+            Flushed::SocketFull => {}
+            Flushed::Clogged => {
+                warn!(node = self.peer(route.node).name, "dropping a connection that hardly moves")
+            }
+            Flushed::Unconnected => {
+                let has_waiting = link.queue.lock().next_due() < Moment::MAX;
+                if has_waiting && !std::mem::replace(&mut outlet.is_dialling, true) {
+                    self.runtime.spawn(opening::dial(self.clone(), route, outlet.failed_dials));
+                }
+                return Moment::MAX;
+            }
+        }
+        self.cadence.interval().tick_after(now)
+    }
+
+    /// Reads a socket that the poller has reported. Nobody else reads it until `deliver` returns,
+    /// so its messages stay in order.
+    pub fn receive<M: DeserializeOwned>(
+        self: &Arc<Self>,
+        socket: SocketId,
+        messages: &mut Vec<M>,
+        deliver: impl FnOnce(NodeId, &mut Vec<M>),
+    ) {
+        let Some(connection) = self.connections.lock().get(&socket).cloned() else { return };
+        let (from, read) = (connection.route.node, connection.read(messages));
+        if !messages.is_empty() {
+            // Of two that were dialled at once, the higher node takes to the one that the lower uses.
+            if from < self.me {
+                connection.favour();
+            }
+            deliver(from, messages);
+        }
+        if let Err(cause) = read.and_then(|()| self.poller.watch_again(&connection.socket, socket))
+        {
+            self.connections.lock().remove(&socket);
+            self.runtime.spawn(self.clone().retire(connection, cause));
+        }
+    }
+
+    /// Drops what would be sent to exactly these nodes, to rehearse a partition.
+    pub fn cut(&self, nodes: &[NodeId]) {
+        let names: Vec<_> =
+            nodes.iter().flat_map(|&node| Some(&self.table.get(node)?.name)).collect();
+        warn!(nodes = ?names, "rehearsing: nothing is sent to these nodes");
+        for node in (0..self.table.len() as u16).map(NodeId) {
+            self.peer(node).is_cut.store(nodes.contains(&node), Relaxed);
+        }
+    }
+
+    /// Hands a stream whose other end has proved itself to the workers.
+    fn adopt(&self, stream: Stream, route: Route, address: Arc<str>) -> io::Result<()> {
+        let key = tls::key_in(stream.certificates());
+        let connection = Arc::new(Connection::new(route, address, key, stream.detach()?));
+        let (socket, mut outlet) = (self.poller.new_socket_id(), self.link(route).outlet.lock());
+        // It may have been revoked since its handshake. From here on, that would close it.
+        self.peer(route.node).machine.lock().check(connection.key.as_ref())?;
+        outlet.add(connection.clone());
+        drop(outlet);
+        self.connections.lock().insert(socket, connection.clone());
+        self.flush_soon(route);
+        self.poller.watch(&connection.socket, socket).inspect_err(|_| {
+            self.connections.lock().remove(&socket);
+            self.link(route).outlet.lock().remove(&connection);
+        })
+    }
+
+    async fn retire(self: Arc<Self>, connection: Arc<Connection>, cause: io::Error) {
+        let (route, node) = (connection.route, &*self.peer(connection.route.node).name);
+        if cause.kind() == ErrorKind::InvalidData {
+            warn!(node, %cause, "closing a connection that carried garbage");
+        }
+        // News of a death travels no faster than any other.
+        tokio::time::sleep(self.peer(route.node).delay).await;
+        let was_last = self.link(route).outlet.lock().remove(&connection);
+        self.flush_soon(route);
+        if was_last && route.channel == Channel::Main {
+            info!(node, %cause, "lost the connection to a node");
+            let _ = self.downs.send(route.node);
+        }
+    }
+
+    /// What has waited for a connection is dropped as stale.
+    fn handle_failed_dial(&self, route: Route) {
+        let link = self.link(route);
+        let mut outlet = link.outlet.lock();
+        if outlet.connections() == 0 {
+            outlet.failed_dials = outlet.failed_dials.saturating_add(1);
+            link.queue.lock().take_due(clock::now(), &mut Vec::new());
+            if route.channel == Channel::Main {
+                let _ = self.downs.send(route.node);
+            }
+        }
+    }
+
+    fn flush_soon(&self, route: Route) {
+        self.schedule(self.link(route), Moment::default());
+        self.poller.wake();
+    }
+
+    fn schedule(&self, link: &Link, due: Moment) {
+        link.due.lower_to(due);
+        self.due.lower_to(due);
+    }
+
+    fn peer(&self, node: NodeId) -> &Peer {
+        self.table.get(node).expect("only a node in the table is dialled or let in")
+    }
+
+    fn link(&self, route: Route) -> &Link {
+        &self.peer(route.node).links[route.channel as usize]
+    }
+}
+
+fn routes_to(node: NodeId) -> [Route; 2] {
+    [Channel::Main, Channel::Bulk].map(|channel| Route { node, channel })
+}

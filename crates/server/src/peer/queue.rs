@@ -1,0 +1,120 @@
+//! The messages that wait for one link, already encoded, in the batches in which they will leave.
+//!
+//! This is also where an injected delay stands in for the distance between regions. A batch closes
+//! when it would have been written, and is held for the delay from then.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hopwire_model::Moment;
+use serde::Serialize;
+
+use crate::batching::{Interval, Throttle};
+use crate::frame::{self, FrameError};
+
+/// A message is taken while less than this waits in messages of its own sort, whatever its size.
+pub const BYTES_MAX: usize = 32 << 20;
+/// A continuation or a prepare can be as large as the whole queue. Such messages are counted apart,
+/// so that they neither wait for room behind small ones nor shut the heartbeats out.
+const LARGE_FRAME_BYTES: usize = 4 << 20;
+const LARGE_BYTES_MAX: usize = frame::PAYLOAD_BYTES_MAX;
+const SPARE_BYTES_MAX: usize = 256 << 10;
+/// A delayed batch stays open until a multiple of this, as a real one does until its worker is
+/// done. A message is never early, and late by half of this on average.
+const GRAIN_NANOS: u64 = 250_000;
+
+/// When something that is sent now arrives, over a link with this delay and no throttle.
+pub fn arrival(now: Moment, delay: Duration) -> Moment {
+    closing(now) + delay
+}
+
+fn closing(now: Moment) -> Moment {
+    Moment(now.0.next_multiple_of(GRAIN_NANOS))
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Dropped {
+    #[error("the queue is full")]
+    Full,
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+}
+
+#[derive(Default)]
+pub struct Queue {
+    delay: Duration,
+    throttle: Throttle,
+    batches: VecDeque<Batch>,
+    small_bytes: usize,
+    large_bytes: usize,
+    /// Saves allocating and growing a buffer for each batch.
+    spare: Vec<u8>,
+}
+
+struct Batch {
+    due: Moment,
+    frames: Vec<u8>,
+    large_bytes: usize,
+}
+
+impl Queue {
+    pub fn new(delay: Duration) -> Self {
+        Self { delay, ..Self::default() }
+    }
+
+    pub fn push(
+        &mut self,
+        message: &impl Serialize,
+        interval: Interval,
+        now: Moment,
+    ) -> Result<(), Dropped> {
+        self.open_batch(interval, now);
+        let batch = self.batches.back_mut().expect("one was just opened");
+        let length = frame::append(message, &mut batch.frames)?;
+        if length <= LARGE_FRAME_BYTES && self.small_bytes < BYTES_MAX {
+            self.small_bytes += length;
+        } else if length > LARGE_FRAME_BYTES && self.large_bytes < LARGE_BYTES_MAX {
+            self.large_bytes += length;
+            batch.large_bytes += length;
+        } else {
+            batch.frames.truncate(batch.frames.len() - length);
+            return Err(Dropped::Full);
+        }
+        Ok(())
+    }
+
+    fn open_batch(&mut self, interval: Interval, now: Moment) {
+        let due = match self.batches.back() {
+            Some(_) if self.delay.is_zero() => return,
+            None if self.delay.is_zero() => self.throttle.departure(interval, now),
+            Some(last) if now + self.delay <= last.due => return,
+            _ => match self.throttle.departure(interval, now) {
+                departure if departure == now => arrival(now, self.delay),
+                departure => departure + self.delay,
+            },
+        };
+        let frames = std::mem::take(&mut self.spare);
+        self.batches.push_back(Batch { due, frames, large_bytes: 0 });
+    }
+
+    pub fn next_due(&self) -> Moment {
+        self.batches.front().map_or(Moment::MAX, |batch| batch.due)
+    }
+
+    /// Replaces `frames` with all that is due.
+    pub fn take_due(&mut self, now: Moment, frames: &mut Vec<u8>) {
+        frames.clear();
+        while let Some(mut batch) = self.batches.pop_front_if(|batch| batch.due <= now) {
+            self.large_bytes -= batch.large_bytes;
+            self.small_bytes -= batch.frames.len() - batch.large_bytes;
+            if frames.is_empty() {
+                std::mem::swap(frames, &mut batch.frames);
+            } else {
+                frames.append(&mut batch.frames);
+            }
+            if (1..=SPARE_BYTES_MAX).contains(&batch.frames.capacity()) {
+                self.spare = batch.frames;
+            }
+        }
+    }
+}

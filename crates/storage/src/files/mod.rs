@@ -1,0 +1,9 @@
+//! A store's files: where they are, which of them count, and how they are read and written.
+
+pub mod catalog;
+mod consistency;
+pub mod folder;
+pub mod manifest;
+mod remote;
+pub mod stored;
+pub mod table;

@@ -1,0 +1,205 @@
+//! The repair of one file, in place: finds its bad pieces, and writes a sound copy over each.
+//!
+//! A copy comes from this process if it can: from a file that is still open though it was deleted,
+//! or by correcting one flipped bit. Otherwise it comes from peers or the archive.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hopwire_model::{Extent, FileId, FileKind, Piece, StoreResult};
+
+use crate::files::folder;
+use crate::files::stored::{Local, Reach, Stored};
+use crate::format::contents::{Block, Contents, extent_of, fills};
+use crate::format::mend::mend;
+use crate::fs::File;
+
+/// So many pieces are asked for at once.
+const WANTED_MAX: usize = 32;
+/// A run of so few segments is made again without waiting to hear from a peer.
+const QUICK_REBUILD_SEGMENTS: usize = 4;
+const PEERS: usize = 2;
+
+pub struct Mending {
+    id: FileId,
+    /// What is under the file's name now, which need not be what readers have open.
+    file: Arc<dyn File>,
+    /// `None` until the table of contents is known to be sound.
+    contents: Option<Contents>,
+    is_sealed: bool,
+    /// Blocks lie elsewhere than the file's table of contents says.
+    is_rearranged: bool,
+    blocks_checked: usize,
+    /// Each bad piece, with the copies that others have given.
+    bad: BTreeMap<Option<u32>, BTreeMap<u8, Bytes>>,
+    /// The archive has been asked since the last tick.
+    pub has_fetched: bool,
+    /// A job holds a clone of this while it asks, so that an archive that hangs gets only one.
+    pub fetching: Arc<()>,
+}
+
+impl Mending {
+    pub fn new(stored: &Stored, local: &Local) -> StoreResult<Self> {
+        Ok(Self {
+            id: stored.id(),
+            file: stored.folder.open_or_create(&local.name.path)?,
+            contents: None,
+            is_sealed: false,
+            is_rearranged: false,
+            blocks_checked: 0,
+            bad: BTreeMap::new(),
+            has_fetched: false,
+            fetching: Arc::default(),
+        })
+    }
+
+    /// Checks some more of the file. True if there is still more.
+    pub fn step(&mut self, stored: &Stored) -> StoreResult<bool> {
+        self.follow(stored)?;
+        let mut bytes = 0;
+        while let Some(&block) =
+            self.contents.as_ref().and_then(|it| it.blocks.get(self.blocks_checked))
+        {
+            if bytes >= stored.folder.node.options.step_bytes {
+                return Ok(true);
+            }
+            let number = self.blocks_checked as u32;
+            if block.unpack(self.read(block.extent).into()).is_none() {
+                self.bad.insert(Some(number), BTreeMap::new());
+                self.mend_block(number, stored)?;
+            }
+            (self.blocks_checked, bytes) =
+                (self.blocks_checked + 1, bytes + u64::from(block.extent.length));
+        }
+        Ok(false)
+    }
+
+    /// The open segment grows, and may be sealed, while it is being mended.
+    fn follow(&mut self, stored: &Stored) -> StoreResult<()> {
+        if stored.contents_extent().is_none() {
+            self.contents = Some(Contents::clone(&*stored.contents(Reach::Disk)?));
+        } else if !std::mem::replace(&mut self.is_sealed, true) {
+            self.contents = None;
+            self.bad.insert(None, BTreeMap::new());
+            self.mend_contents(stored)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the open segment's new contents, if a block of it has had to move.
+    pub fn take_copy(
+        &mut self,
+        source: u8,
+        block: Option<u32>,
+        bytes: Bytes,
+        stored: &Stored,
+    ) -> StoreResult<Option<Contents>> {
+        self.follow(stored)?;
+        let Some(copies) = self.bad.get_mut(&block) else { return Ok(None) };
+        copies.insert(source, bytes);
+        match block {
+            Some(number) => self.mend_block(number, stored)?,
+            None => self.mend_contents(stored)?,
+        }
+        let has_moved = !self.is_sealed && std::mem::take(&mut self.is_rearranged);
+        Ok(self.contents.as_ref().filter(|_| has_moved).cloned())
+    }
+
+    fn mend_contents(&mut self, stored: &Stored) -> StoreResult<()> {
+        let extent = stored.contents_extent().expect("it is sealed");
+        let remembered = stored.contents(Reach::Disk).map(|contents| contents.encode());
+        let own = [self.read(extent), remembered.unwrap_or_default()];
+        let copies = self.copies(&own, None);
+        let decode = |bytes: &[u8]| Contents::decode(bytes, stored.description.digest);
+        if let Some(sound) = mend(extent, &copies, |bytes| decode(bytes).is_some()) {
+            self.contents = decode(&sound);
+            stored.folder.write(&*self.file, &sound, extent.offset)?;
+        } else if let Some(foreign) = copies.iter().find_map(|copy| decode(copy)) {
+            // Its replica compressed otherwise. Its blocks will all be fetched, and lie as there.
+            (self.contents, self.is_rearranged, self.blocks_checked) = (Some(foreign), true, 0);
+            self.bad.clear();
+        } else {
+            return Ok(());
+        }
+        self.bad.remove(&None);
+        Ok(())
+    }
+
+    fn mend_block(&mut self, number: u32, stored: &Stored) -> StoreResult<()> {
+        let Some(contents) = &self.contents else { return Ok(()) };
+        let block = contents.blocks[number as usize];
+        let own = [self.read(block.extent), stored.read(block.extent).unwrap_or_default().into()];
+        let copies = self.copies(&own, Some(number));
+        let unpack = |bytes: &[u8]| block.unpack_any_copy(Bytes::copy_from_slice(bytes));
+        if let Some(sound) = mend(block.extent, &copies, |bytes| unpack(bytes).is_some()) {
+            stored.folder.write(&*self.file, &sound, block.extent.offset)?;
+        } else if let Some(plain) = copies.iter().find_map(|copy| unpack(copy)) {
+            // Another version of zstd made that copy, and perhaps this replica's too.
+            let end = contents.end_of_blocks().max(stored.size());
+            let (mut packed, bytes) = Block::pack(&plain, end, block.is_compressed());
+            if fills(block.extent, &bytes) {
+                packed = block;
+            }
+            stored.folder.write(&*self.file, &bytes, packed.extent.offset)?;
+            self.is_rearranged |= packed.extent != block.extent;
+            self.contents.iter_mut().for_each(|it| it.blocks[number as usize] = packed);
+        } else {
+            return Ok(());
+        }
+        self.bad.remove(&Some(number));
+        Ok(())
+    }
+
+    fn copies<'a>(&'a self, own: &'a [Vec<u8>; 2], block: Option<u32>) -> Vec<&'a [u8]> {
+        // Two views of one damaged copy must not outvote a peer.
+        let own = own.iter().take(if own[0] == own[1] { 1 } else { 2 }).map(Vec::as_slice);
+        own.chain(self.bad[&block].values().map(|copy| &copy[..])).collect()
+    }
+
+    fn read(&self, extent: Extent) -> Vec<u8> {
+        folder::read(&*self.file, extent).unwrap_or_default()
+    }
+
+    pub fn file(&self) -> &dyn File {
+        &*self.file
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        Arc::strong_count(&self.fetching) > 1
+    }
+
+    pub fn wanted(&self) -> Vec<Piece> {
+        self.bad.keys().take(WANTED_MAX).map(|&block| Piece { file: self.id, block }).collect()
+    }
+
+    pub fn calls_for_a_rebuild(&self) -> bool {
+        let is_quick = self.id.segments().len() <= QUICK_REBUILD_SEGMENTS;
+        FileKind::RUNS.contains(&self.id.kind)
+            && self.bad.values().any(|it| is_quick || !it.is_empty())
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        !FileKind::RUNS.contains(&self.id.kind) && self.bad.values().any(|it| it.len() >= PEERS)
+    }
+
+    /// After a step that left nothing to check: the file as readers should now see it, if it is sound.
+    pub fn finish(&self, stored: &Stored) -> StoreResult<Option<Stored>> {
+        let (Some(contents), Some(mut local)) = (&self.contents, stored.local.clone()) else {
+            return Ok(None);
+        };
+        if !self.bad.is_empty() {
+            return Ok(None);
+        }
+        if self.is_rearranged {
+            let encoded = contents.encode();
+            let extent = extent_of(&encoded, contents.end_of_blocks().max(stored.size()));
+            stored.folder.write(&*self.file, &encoded, extent.offset)?;
+            local.contents = Some(extent);
+        }
+        stored.folder.sync(&*self.file)?;
+        stored.folder.sync_names()?;
+        local.held = Some(stored.folder.node.descriptors.hold(self.file.clone()));
+        Ok(Some(Stored { local: Some(local), ..stored.clone() }))
+    }
+}

@@ -1,0 +1,155 @@
+//! The log's files: making them, writing to the newest, and using old ones again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hopwire_model::StoreResult;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::WalOptions;
+use super::format::{Batch, COUNT_MAX, Frame};
+use crate::fault::At;
+use crate::fs::{File, FileSystem};
+
+/// A new file is preallocated this much at a time, so that no one write waits for all of it.
+const GROWTH_BYTES: u64 = 256 << 10;
+
+/// All but `end` is in the file's name, where damage to the contents cannot reach it.
+#[derive(Clone)]
+pub(super) struct Segment {
+    pub number: u64,
+    /// Batches from this number on do not count in earlier segments: a crash tore them.
+    pub first_batch: u64,
+    pub salt: u64,
+    /// Of its last durable batch.
+    pub end: u64,
+}
+
+impl Segment {
+    pub fn from_name(name: &str) -> Option<Self> {
+        let (number, rest) = name.split_once('-')?;
+        let (first_batch, salt) = rest.split_once('-')?;
+        let count = |text: &str| text.parse().ok().filter(|&count: &u64| count < COUNT_MAX);
+        let (number, first_batch) = (count(number)?, count(first_batch)?);
+        let segment =
+            Self { number, first_batch, salt: u64::from_str_radix(salt, 16).ok()?, end: 0 };
+        (segment.name() == name).then_some(segment)
+    }
+
+    fn name(&self) -> String {
+        format!("{:012}-{}-{:016x}", self.number, self.first_batch, self.salt)
+    }
+
+    pub fn path(&self, dir: &Path) -> PathBuf {
+        dir.join(self.name())
+    }
+}
+
+pub(super) struct Segments {
+    pub fs: Arc<dyn FileSystem>,
+    pub dir: PathBuf,
+    pub options: WalOptions,
+    pub needed: BTreeMap<u64, Segment>,
+    /// Their blocks are allocated and written, which halves the cost of a sync.
+    pub spares: Vec<Segment>,
+    /// The last of `needed`. A process never adds to the segments of an earlier one.
+    pub active: Option<Active>,
+}
+
+pub(super) struct Active {
+    path: PathBuf,
+    file: Arc<dyn File>,
+    size: u64,
+}
+
+impl Segments {
+    /// The segment that is being written, if any is.
+    pub fn active(&self) -> Option<&Segment> {
+        self.active.as_ref().and(self.needed.values().next_back())
+    }
+
+    pub fn start(&mut self, first_batch: u64) -> StoreResult<()> {
+        let number = self.needed.keys().next_back().map_or(0, |last| last + 1);
+        let salt = xxh3_64_with_seed(&number.to_le_bytes(), self.options.seed);
+        let segment = Segment { number, first_batch, salt, end: 0 };
+        let (fs, path) = (&self.fs, segment.path(&self.dir));
+        // The log may be about to be written again because its files, or its folder, were deleted.
+        fs.create_dir(&self.dir).at(&self.dir)?;
+        let file = match self.spares.pop().map(|spare| spare.path(&self.dir)) {
+            Some(spare) if fs.exists(&spare).at(&spare)? => {
+                fs.rename(&spare, &path).and_then(|()| fs.open(&path)).at(&path)?
+            }
+            _ => fs.create(&path).at(&path)?,
+        };
+        fs.sync_dir(&self.dir).at(&self.dir)?;
+        self.active = Some(Active { size: file.size().at(&path)?, path, file });
+        self.needed.insert(number, segment);
+        Ok(())
+    }
+
+    /// Without a sync, and so without moving the segment's end.
+    pub fn write(&mut self, batch: &Batch) -> StoreResult<()> {
+        let Active { path, file, size } = self.active.as_mut().expect("a batch has a segment");
+        file.write_at(&batch.bytes, batch.offset).at(path)?;
+        if batch.end() >= *size {
+            let goal = (batch.end() + 1).next_multiple_of(GROWTH_BYTES);
+            *size = goal.min(self.options.segment_bytes).max(batch.end());
+            file.preallocate(*size).at(path)?;
+        }
+        Ok(())
+    }
+
+    pub fn append(&mut self, batch: &Batch) -> StoreResult<()> {
+        self.write(batch)?;
+        let Active { path, file, .. } = self.active.as_ref().expect("it was just written");
+        file.sync().at(path)?;
+        self.needed.get_mut(&batch.segment).expect("the active one is needed").end = batch.end();
+        Ok(())
+    }
+
+    pub fn release_below(&mut self, oldest: u64) {
+        while let Some(first) = self.needed.first_entry().filter(|first| *first.key() < oldest) {
+            self.spares.push(first.remove());
+        }
+    }
+
+    /// One at a time, so that a large trim stalls no write. Returns whether there are more.
+    pub fn delete_a_surplus_spare(&mut self) -> StoreResult<bool> {
+        if self.spares.len() > self.options.spare_segments {
+            let path = self.spares.remove(0).path(&self.dir);
+            if self.fs.exists(&path).at(&path)? {
+                self.fs.remove(&path).at(&path)?;
+            }
+        }
+        Ok(self.spares.len() > self.options.spare_segments)
+    }
+
+    /// The room that the segments from `oldest` on take. One that a restart cut short may still
+    /// fill a whole file.
+    pub fn bytes_from(&self, oldest: u64) -> u64 {
+        self.needed.range(oldest..).map(|(_, it)| it.end.max(self.options.segment_bytes)).sum()
+    }
+
+    /// By name, even if it is active, so that a deleted file is noticed.
+    pub fn reader(&self, number: u64) -> StoreResult<Reader> {
+        let segment = &self.needed[&number];
+        let path = segment.path(&self.dir);
+        Ok(Reader { file: self.fs.open(&path).read_from(&path)?, path, salt: segment.salt })
+    }
+}
+
+pub(super) struct Reader {
+    pub file: Arc<dyn File>,
+    pub path: PathBuf,
+    pub salt: u64,
+}
+
+impl Reader {
+    pub fn frame(&self, extent: &Range<u64>) -> StoreResult<Option<Frame>> {
+        let mut bytes = vec![0; (extent.end - extent.start) as usize];
+        self.file.read_at(&mut bytes, extent.start).read_from(&self.path)?;
+        Ok(Frame::parse(&bytes, extent.start, self.salt))
+    }
+}

@@ -1,0 +1,232 @@
+//! Three stores with the same history, all damaged at once, and only each other to turn to.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use hopwire_disk::Disk;
+use hopwire_model::*;
+use rand::Rng;
+
+use crate::reference::{close_index, object, put, seal};
+use crate::replica::*;
+
+fn group_of(size: u64, log: u64) -> Vec<Replica> {
+    (0..size).map(|luck| Replica::filled(log, 10 * log + luck, 700)).collect()
+}
+
+/// Plays the part of the replicas and their links, for long enough.
+fn exchange_copies_through(
+    group: &mut [Replica],
+    link: impl Fn(Piece, bytes::Bytes) -> bytes::Bytes,
+) {
+    for _ in 0..12 {
+        for me in 0..group.len() {
+            group[me].settle().unwrap();
+            for piece in group[me].store.health().repairs.into_iter().flat_map(|it| it.wanted) {
+                for peer in (0..group.len()).filter(|&peer| peer != me) {
+                    let bytes = link(piece, group[peer].store.copy(piece));
+                    group[me].store.take_copy(peer as u8, piece, bytes).unwrap();
+                }
+            }
+        }
+    }
+}
+
+fn exchange_copies(group: &mut [Replica]) {
+    exchange_copies_through(group, |_, bytes| bytes);
+}
+
+/// Every answer is right, and a scrub from a fresh start finds nothing.
+fn assert_sound(group: Vec<Replica>, contents: Option<&BTreeMap<PathBuf, Vec<u8>>>) {
+    for mut replica in group {
+        assert_eq!(replica.store.health().repairs, []);
+        replica.check();
+        let mut replica = replica.restarted();
+        (0..2).for_each(|_| replica.settle().unwrap());
+        let health = replica.store.health();
+        assert!(health.found == 0 && health.scrubs > 0, "{health:?}");
+        assert!(contents.is_none_or(|contents| replica.contents() == *contents));
+        replica.check();
+    }
+}
+
+/// More than a bit, and in another place on each seat.
+fn spoil_every_file(disk: &Disk, seat: usize) {
+    for (number, path) in disk.files(DIR).iter().enumerate() {
+        disk.corrupt(path, |bytes| {
+            let place = bytes.len() * (1 + 2 * seat + number % 2) / 8;
+            bytes[place] ^= 0x5a;
+        });
+    }
+}
+
+#[test]
+fn damage_in_every_file_of_every_stopped_replica_costs_nothing() {
+    for seed in 0..10 {
+        // In odd seeds the third replica has nothing to give.
+        let group = group_of(3 - seed % 2, seed);
+        let contents = group[0].contents();
+        let spoil =
+            |(seat, it): (usize, Replica)| it.restarted_after(|disk| spoil_every_file(disk, seat));
+        let mut group: Vec<_> = group.into_iter().enumerate().map(spoil).collect();
+        exchange_copies(&mut group);
+        assert_sound(group, Some(&contents));
+    }
+}
+
+#[test]
+fn the_scrubber_repairs_running_replicas_and_no_answer_is_wrong_meanwhile() {
+    for seed in 0..6 {
+        let mut group = group_of(3, seed);
+        let contents = group[0].contents();
+        for (seat, replica) in group.iter_mut().enumerate() {
+            spoil_every_file(&replica.disk, seat);
+            is_damage(replica.try_check());
+        }
+        exchange_copies(&mut group);
+        assert_sound(group, Some(&contents));
+    }
+}
+
+#[test]
+fn files_that_are_zeroed_shortened_unreadable_or_deleted_are_made_again() {
+    for seed in 0..20 {
+        let mut group = group_of(2, seed);
+        let (contents, mut rng) = (group[0].contents(), group[0].luck.clone());
+        let victim = group.remove(0).restarted_after(|disk| {
+            let spared = ["manifest", "manifest.copy"][seed as usize % 2];
+            for path in disk.files(DIR).iter().filter(|path| !path.ends_with(spared)) {
+                let place = rng.random_range(0..disk.corrupt(path, |bytes| bytes.len()));
+                match rng.random_range(0..5) {
+                    0 => disk.corrupt(path, |it| {
+                        it.iter_mut().skip(place).take(512).for_each(|it| *it = 0)
+                    }),
+                    1 => disk.corrupt(path, |bytes| bytes.truncate(place)),
+                    2 => disk.file_system().remove(path).unwrap(),
+                    3 => disk.make_unreadable(path, place as u64..place as u64 + 1),
+                    _ => {}
+                }
+            }
+        });
+        group.push(victim);
+        exchange_copies(&mut group);
+        assert_sound(group, Some(&contents));
+    }
+}
+
+#[test]
+fn a_long_run_that_the_peers_have_merged_away_is_made_again_from_its_segments() {
+    let mut group = [Replica::new(0, 0), Replica::new(0, 1)];
+    for (replica, segments) in group.iter_mut().zip([16, 64]) {
+        for tick in 0..segments {
+            put(&mut replica.store, &object(tick as u32), "x", tick);
+            seal(&mut replica.store).unwrap();
+        }
+        replica.fill(0);
+    }
+    let (contents, [victim, peer]) = (group[0].contents(), group);
+    let run = victim.files_named("heads-0-16").remove(0);
+    let mut group = [victim.restarted_after(|disk| disk.corrupt(&run, Vec::clear)), peer];
+    assert!(is_damage(group[0].store.version(&object(3))));
+    exchange_copies(&mut group);
+    assert!(group[0].contents() == contents);
+    assert!(group[0].store.version(&object(3)).unwrap().state.is_some());
+}
+
+#[test]
+fn a_store_whose_open_segment_is_damaged_answers_nothing_until_it_is_repaired() {
+    let mut group = [0, 1].map(|luck| Replica::new(0, luck));
+    for replica in &mut group {
+        (1..40).for_each(|tick| put(&mut replica.store, &object(1), "x", tick));
+        replica.fill(0);
+    }
+    let [victim, peer] = group;
+    let open = victim.files_named("segment").remove(0);
+    let mut group =
+        [victim.restarted_after(|disk| disk.corrupt(&open, |it| it[10..20].fill(1))), peer];
+    assert!(
+        is_damage(group[0].store.version(&object(1)))
+            && is_damage(group[0].store.has_receipt(ReceiptKey([0; 16])))
+    );
+    exchange_copies(&mut group);
+    assert_eq!(group[0].store.head(&object(1)).unwrap().unwrap().seq, Seq(39));
+}
+
+#[test]
+fn a_replica_goes_on_applying_and_sealing_while_its_open_segment_awaits_a_copy() {
+    let mut group = vec![Replica::new(4, 0), Replica::new(4, 1)];
+    for replica in &mut group {
+        (1..40).for_each(|tick| put(&mut replica.store, &"note:a".parse().unwrap(), "x", tick));
+        replica.fill(0);
+    }
+    group[0].disk.corrupt(&group[0].files_named("segment")[0], |bytes| bytes[10..20].fill(1));
+    (0..2).for_each(|_| group[0].settle().unwrap());
+    assert_eq!(group[0].store.health().repairs.len(), 1);
+    group.iter_mut().for_each(|replica| replica.fill(200));
+    exchange_copies(&mut group);
+    assert!(group[0].contents() == group[1].contents());
+}
+
+#[test]
+fn damage_that_every_replica_shares_is_reported_and_costs_only_its_block() {
+    let mut group = group_of(3, 0);
+    let largest = |it: &Replica| {
+        it.files_named("segment")
+            .into_iter()
+            .max_by_key(|path| it.disk.corrupt(path, |it| it.len()))
+    };
+    group.iter().for_each(|it| it.disk.corrupt(&largest(it).unwrap(), |bytes| bytes[30] ^= 0x5a));
+    let contents = group[0].contents();
+    for (seat, it) in group.iter().enumerate() {
+        it.disk.corrupt(&largest(it).unwrap(), |bytes| bytes[2000 + seat] ^= 0x5a);
+    }
+    exchange_copies(&mut group);
+    for replica in &mut group {
+        assert!(
+            matches!(&replica.store.health().repairs[..], [it] if it.is_stuck && it.wanted.len() == 1)
+        );
+        assert!(replica.contents() == contents);
+        replica.check_votes().unwrap();
+    }
+}
+
+#[test]
+fn a_block_that_another_version_of_zstd_compressed_repairs_too() {
+    let mut group = group_of(2, 1);
+    for path in group[0].files_named("segment") {
+        group[0].disk.corrupt(&path, |bytes| bytes[10..20].fill(1));
+    }
+    let recompress =
+        |bytes: &[u8]| zstd::bulk::compress(&zstd::bulk::decompress(bytes, 1 << 20).ok()?, 19).ok();
+    exchange_copies_through(&mut group, |_, bytes| recompress(&bytes).map_or(bytes, Into::into));
+    assert_sound(group, None);
+}
+
+/// It has not yet heard where they are, and could not apply that command without them.
+#[test]
+fn a_laggard_is_given_what_its_peer_has_only_in_the_archive() {
+    let options = Arc::<MemoryBucket>::default().options();
+    let mut group = [0, 1].map(|luck| Replica::with(options.clone(), 0, luck));
+    for replica in &mut group {
+        replica.apply(300);
+        close_index(&mut replica.store).unwrap();
+        replica.fill(0);
+    }
+    let [laggard, mut ahead] = group;
+    let files = [laggard.files_named("segment-0."), laggard.files_named("index-0-")].concat();
+    while !ahead.files_named("segment-0.").is_empty() || !ahead.files_named("index-0-").is_empty() {
+        ahead.apply(300);
+        archive_all(&mut [&mut ahead]).unwrap();
+        close_index(&mut ahead.store).unwrap();
+        ahead.fill(0);
+    }
+    assert_eq!(files.len(), 2);
+    let contents = laggard.contents();
+    let laggard =
+        laggard.restarted_after(|disk| files.iter().for_each(|it| disk.corrupt(it, Vec::clear)));
+    let mut group = [laggard, ahead];
+    exchange_copies(&mut group);
+    assert_eq!(group[0].store.health().repairs, []);
+    assert!(group[0].contents() == contents);
+}

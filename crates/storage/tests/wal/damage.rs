@@ -1,0 +1,202 @@
+use std::path::{Path, PathBuf};
+
+use hopwire_model::{GroupId, LogWrite};
+use hopwire_storage::fs::FileSystem;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::node::{DIR, Logs, Node, PAGE, appending, entry, group, seeds};
+
+fn damaged_groups(logs: &Logs) -> Vec<GroupId> {
+    logs.iter().filter(|(_, log)| !log.before_damage.is_empty()).map(|(id, _)| *id).collect()
+}
+
+/// Harms one of `files`, in any of the ways that a disk or an operator can.
+fn harm(node: &mut Node, files: &[PathBuf]) {
+    let (disk, random) = (&node.disk, &mut node.random);
+    let Some(file) = files.choose(random).filter(|file| disk.exists(file).unwrap()) else { return };
+    let page = (random.random_range(0..4) * PAGE) as u64;
+    match random.random_range(0..6) {
+        0 => drop(disk.flip_bit(file, random.random())),
+        1 => drop(disk.ruin_sector(file, 64, random.random())),
+        2 => drop(disk.ruin_sector(file, PAGE, random.random())),
+        3 => disk.make_unreadable(file, page..page + PAGE as u64),
+        4 => disk.corrupt(file, |bytes| bytes.truncate(random.random_range(0..=bytes.len()))),
+        _ => disk.remove(file).unwrap(),
+    }
+}
+
+/// Four groups, of which group `n` writes "`n`/`index`" alone in each of its batches.
+fn taking_turns(rounds: u64) -> Node {
+    let mut node = Node::new(0);
+    for (index, number) in (1..=rounds).flat_map(|index| (0..4).map(move |it| (index, it))) {
+        node.write(&[(group(number), appending(entry(index, format!("<{number}/{index}>"))))])
+            .unwrap();
+    }
+    node
+}
+
+#[test]
+fn a_flipped_bit_is_corrected_and_reported_even_in_the_last_batch() {
+    let mut node = Node::new(3);
+    node.run(6);
+    let mut found = 0;
+    for seed in 0..2000 {
+        let (disk, files) = (node.disk.snapshot(), node.files());
+        disk.flip_bit(&files[seed as usize % files.len()], seed);
+        let damaged = Node::on(disk, seed);
+        assert_eq!(damaged.logs, node.logs);
+        found += damaged.wal.health().found;
+    }
+    assert_eq!(found, 2000);
+}
+
+#[test]
+fn a_lost_page_costs_one_group_its_own_entries() {
+    let mut node = taking_turns(3);
+    node.zero_page_with("<1/2>");
+    let (mut found, mut expected) = (node.restart(), node.logs.clone());
+    let (found_one, all) = (found.remove(&group(1)).unwrap(), expected.remove(&group(1)).unwrap());
+    assert_eq!(found, expected);
+    assert_eq!(found_one.before_damage, [&all.entries[..1]]);
+    assert_eq!(found_one.entries, all.entries[2..]);
+    assert!(found_one.has_its_end());
+}
+
+#[test]
+fn a_lost_sector_of_a_large_batch_spares_the_other_groups_in_it() {
+    let mut node = Node::new(0);
+    let batch: Vec<_> = (0..100).map(|it| (group(it), appending(entry(1, [9; 1000])))).collect();
+    node.write(&batch).unwrap();
+    node.idle();
+    for seed in 0..100 {
+        let disk = node.disk.snapshot();
+        disk.ruin_sector(&node.files()[0], 512, seed);
+        let logs = Node::on(disk, seed).logs;
+        assert!(logs.len() == 100 && damaged_groups(&logs).len() <= 2);
+    }
+}
+
+#[test]
+fn a_group_whose_last_write_is_lost_is_told_so_at_every_start_until_it_rewrites() {
+    for number in 0..4 {
+        let mut node = taking_turns(3);
+        node.idle();
+        node.zero_page_with(&format!("<{number}/3>"));
+        assert!(!node.wal.read(group(number)).unwrap().has_its_end());
+        for _ in 0..3 {
+            let found = node.restart();
+            assert_eq!(damaged_groups(&found), [group(number)]);
+            assert!(!found[&group(number)].has_its_end());
+            node.idle();
+            node.write(&[(group(number), LogWrite { trim_below: Some(9), ..Default::default() })])
+                .unwrap();
+        }
+        node.rewrite(group(number));
+        assert_eq!(node.restart(), node.logs);
+    }
+}
+
+#[test]
+fn a_lost_segment_costs_only_the_groups_that_were_in_it() {
+    let mut node = taking_turns(1);
+    for index in 2..=9 {
+        node.write(&[(group(index as u16 / 6), appending(entry(index, "busy")))]).unwrap();
+    }
+    node.disk.remove(&node.files()[1]).unwrap();
+    assert_eq!(damaged_groups(&node.restart()), [group(0)]);
+    assert_eq!(node.wal.health().repairs.len(), 2);
+}
+
+#[test]
+fn when_nothing_says_who_wrote_a_lost_batch_every_group_is_warned() {
+    let mut node = taking_turns(1);
+    node.disk.make_unreadable(&node.files()[0], 3 * PAGE as u64..4 * PAGE as u64);
+    assert_eq!(damaged_groups(&node.restart()), [0, 1, 2].map(group));
+}
+
+#[test]
+fn damage_does_not_bring_a_removed_group_back() {
+    let mut node = taking_turns(1);
+    node.wal.remove(group(1)).unwrap();
+    node.idle();
+    node.disk.corrupt(&node.files()[1], |bytes| bytes[..PAGE].fill(0));
+    assert_eq!(node.restart()[&group(1)].before_damage, [[]]);
+}
+
+/// The loss of the log's very end cannot be told from an old disk, so the newest file is spared.
+#[test]
+fn a_log_is_as_it_was_written_or_says_that_it_is_not() {
+    let mut losses = 0;
+    for seed in seeds(500) {
+        let mut node = Node::new(seed);
+        node.run(10 + seed as u32 % 140);
+        let mut files = node.files();
+        files.pop();
+        (0..node.random.random_range(1..4)).for_each(|_| harm(&mut node, &files));
+        let found = node.restart();
+        for id in (0..6).map(group) {
+            let [log, expected] =
+                [&found, &node.logs].map(|it| it.get(&id).cloned().unwrap_or_default());
+            losses += log.before_damage.len();
+            assert!(log == expected || !log.before_damage.is_empty(), "seed {seed}");
+            let mut entries = log.before_damage.iter().flatten().chain(&log.entries);
+            assert!(entries.all(|it| node.entries.contains(&(id, it.clone()))), "seed {seed}");
+            if log.has_its_end() {
+                assert_eq!(log.term_and_vote, expected.term_and_vote, "seed {seed}");
+                assert!(expected.entries.ends_with(&log.entries), "seed {seed}");
+            }
+        }
+        // Giving up the damaged segments changes nothing, unless the group is told.
+        node.idle();
+        assert_eq!(node.wal.health().repairs, []);
+        let (told, again) = (node.wal.take_damaged(), node.restart());
+        let mut untold = (0..6).map(group).filter(|id| !told.contains(id));
+        assert!(untold.all(|id| again.get(&id) == found.get(&id)), "seed {seed}");
+    }
+    assert!(losses > 100);
+}
+
+#[test]
+fn the_scrubber_finds_any_damage_and_the_groups_that_are_hit_repair_it_from_memory() {
+    let mut rewrites = 0;
+    for seed in seeds(300) {
+        let mut node = Node::new(seed);
+        for _ in 0..5 {
+            node.run(40);
+            let files = node.files();
+            harm(&mut node, &files);
+            node.run(seed as u32 % 10);
+            let passes = node.wal.health().scrubs;
+            while node.wal.health().scrubs < passes + 2 {
+                node.wal.scrub(5000).unwrap();
+            }
+            node.idle();
+            for id in node.wal.take_damaged() {
+                rewrites += 1;
+                if node.logs.contains_key(&id) {
+                    node.rewrite(id);
+                } else {
+                    node.wal.remove(id).unwrap();
+                }
+            }
+            let health = node.wal.health();
+            assert_eq!(health.found, health.repaired);
+            // This replaces the mark after the last batch, which is not scrubbed.
+            node.write(&[(group(9), appending(entry(1, "later")))]).unwrap();
+            node.idle();
+            assert_eq!(Node::on(node.disk.snapshot(), !seed).logs, node.logs, "seed {seed}");
+        }
+    }
+    assert!(rewrites > 100);
+}
+
+#[test]
+fn a_log_whose_folder_is_deleted_is_written_again() {
+    let mut node = taking_turns(3);
+    node.disk.remove(Path::new(DIR)).unwrap();
+    node.wal.scrub(u64::MAX).unwrap();
+    node.idle();
+    node.wal.take_damaged().into_iter().for_each(|id| node.rewrite(id));
+    assert_eq!(node.restart(), node.logs);
+}

@@ -1,0 +1,250 @@
+//! What a node knows of the cluster. One task keeps it up to date, and all read it without a lock.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use arc_swap::{ArcSwap, Guard};
+use hopwire_clock::Clock;
+use hopwire_directory::{Catalog, CatalogVersion, Freshness, SettledMark};
+use hopwire_model::{
+    ControllerId, GroupId, Moment, NodeId, Placement, Revision, StoredBytes, Time,
+};
+use hopwire_protocol::Undated;
+
+use crate::timing::FUTURE_SLACK;
+use crate::{Leases, Limits, Peers, Programs, Timing};
+
+/// A serial is a node's id, of up to 14 bits, and a count, which starts in the lower half of its
+/// range. That leaves the top bit free.
+const COUNT_BITS: u32 = 49;
+
+pub struct Knowledge {
+    pub me: NodeId,
+    pub timing: Timing,
+    pub limits: Limits,
+    pub peers: Peers,
+    pub programs: Programs,
+    pub leases: Leases,
+    snapshot: ArcSwap<Snapshot>,
+    newest_catalog: AtomicU64,
+    last_serial: Apart<AtomicU64>,
+}
+
+/// Every thread writes it, so it shares no cache line with what they only read.
+#[repr(align(128))]
+struct Apart<T>(T);
+
+/// What the directory has said so far.
+pub struct Snapshot {
+    pub clock: Clock,
+    /// The last time that this node heard of, plus any leap that was then due.
+    pub outlook: Time,
+    /// A time that had not passed when this process started.
+    pub started: Option<Time>,
+    pub catalog: Arc<Catalog>,
+    pub freshness: Freshness,
+    /// By controller.
+    pub settled: Arc<[SettledMark]>,
+    /// Over all controllers, a few seconds ago. It is never too high.
+    pub stored: Arc<StoredBytes>,
+}
+
+/// The cluster as one turn sees it. Time stands still meanwhile.
+pub struct View<'a> {
+    pub me: NodeId,
+    /// Read after all that the turn handles had arrived. Cluster time rests on that.
+    pub now: Moment,
+    pub timing: &'a Timing,
+    pub limits: &'a Limits,
+    pub peers: &'a Peers,
+    pub programs: &'a Programs,
+    pub leases: &'a Leases,
+    knowledge: &'a Knowledge,
+    snapshot: Guard<Arc<Snapshot>>,
+    fresh: Option<Time>,
+    passed: Option<Time>,
+}
+
+impl Knowledge {
+    /// `seed` must differ at every start: no disk can be trusted to say where the serials ended.
+    pub fn new(me: NodeId, timing: Timing, limits: Limits, snapshot: Snapshot, seed: u64) -> Self {
+        let serial = u64::from(me.0) << COUNT_BITS | seed >> (65 - COUNT_BITS);
+        Self {
+            me,
+            timing,
+            limits,
+            peers: Peers::new(),
+            programs: Programs::default(),
+            leases: Leases::default(),
+            newest_catalog: snapshot.freshness.version.0.into(),
+            snapshot: ArcSwap::from_pointee(snapshot),
+            last_serial: Apart(serial.into()),
+        }
+    }
+
+    pub fn publish(&self, snapshot: Snapshot) {
+        self.snapshot.store(Arc::new(snapshot));
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.snapshot.load().catalog.clone()
+    }
+
+    /// It reads `now` itself, which must not be earlier than anything in the clock.
+    pub fn view(&self, now: impl FnOnce() -> Moment) -> View<'_> {
+        let (snapshot, now) = (self.snapshot.load(), now());
+        let (fresh, passed) = (snapshot.clock.upper(now), snapshot.clock.passed(now));
+        let Self { me, timing, limits, peers, programs, leases, .. } = self;
+        View {
+            me: *me,
+            now,
+            timing,
+            limits,
+            peers,
+            programs,
+            leases,
+            knowledge: self,
+            snapshot,
+            fresh,
+            passed,
+        }
+    }
+}
+
+impl View<'_> {
+    /// A time above everything that any node has acknowledged.
+    pub fn fresh_time(&self) -> Option<Time> {
+        self.fresh
+    }
+
+    /// A time below every fresh time from now on, on any node.
+    pub fn passed_time(&self) -> Option<Time> {
+        self.passed
+    }
+
+    /// The latest time that an attempt may bear, since it is remembered until after that time. A
+    /// fresh one can be seconds later, after a late poll or while the witnesses disagree.
+    pub fn horizon(&self) -> Option<Time> {
+        Some(self.passed? + FUTURE_SLACK)
+    }
+
+    /// A fresh time, or as near to one as an attempt may bear.
+    pub fn attempt_time(&self) -> Option<Time> {
+        Some(self.fresh?.min(self.horizon()?))
+    }
+
+    pub fn passes_at(&self, time: Time) -> Option<Moment> {
+        self.snapshot.clock.passes_at(time, self.now)
+    }
+
+    /// Cluster time, unless the catalog is too old to check tokens against.
+    pub fn time_if_current(&self) -> Option<Time> {
+        self.fresh.filter(|&time| self.snapshot.freshness.suffices(self.newest_catalog(), time))
+    }
+
+    /// A fresh time for a request that came to `gateway`, unless this node cannot be its second
+    /// clock, or finds that its token has expired or was checked against too old a catalog.
+    pub fn date(&self, request: Undated, gateway: NodeId) -> Option<Time> {
+        self.fresh.filter(|&fresh| {
+            self.me != gateway
+                && Some(fresh) <= self.horizon()
+                && fresh < request.token_expires
+                && request.catalog.suffices(self.newest_catalog(), fresh)
+        })
+    }
+
+    pub fn directory(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.snapshot.catalog
+    }
+
+    pub fn placement(&self) -> &Arc<Placement> {
+        self.snapshot.catalog.placement()
+    }
+
+    /// The latest version of the catalog that this process has heard of.
+    pub fn newest_catalog(&self) -> CatalogVersion {
+        CatalogVersion(self.knowledge.newest_catalog.load(SeqCst))
+    }
+
+    pub fn hear_of_catalog(&self, version: CatalogVersion) {
+        if version > self.newest_catalog() {
+            self.knowledge.newest_catalog.fetch_max(version.0, SeqCst);
+        }
+    }
+
+    /// A number that no other node uses, and that is above all that this process has drawn. An
+    /// earlier process may have used it, so whatever outlasts one pairs it with a time.
+    pub fn serial(&self) -> u64 {
+        self.serials(1)
+    }
+
+    /// The first of so many consecutive serials.
+    pub fn serials(&self, count: u64) -> u64 {
+        self.knowledge.last_serial.0.fetch_add(count, Relaxed) + 1
+    }
+
+    /// For the writes of a program that is about to run here, and was told `time`.
+    pub fn draw_revision(&self, time: Time) -> Revision {
+        Revision::new(time, self.serial())
+    }
+
+    pub fn is_near(&self, node: NodeId) -> bool {
+        self.placement().share_a_region(node, self.me)
+    }
+
+    /// The node of `controller` that is this one, or else in our region, or else any.
+    pub fn nearest(&self, controller: ControllerId) -> NodeId {
+        let replicas = self.placement().replicas(controller);
+        if replicas.serves(self.me) {
+            return self.me;
+        }
+        // Where several would do, different nodes choose differently.
+        let first = replicas.serving[usize::from(self.me.0) % replicas.serving.len()].node;
+        replicas.starting_at(first).find(|&node| self.is_near(node)).unwrap_or(first)
+    }
+
+    /// The node that was last heard to lead `controller`, or else the one that should. A newcomer
+    /// that is meant to lead may not even have opened its replica yet, and would answer nothing.
+    pub fn leader(&self, controller: ControllerId) -> NodeId {
+        let (replicas, heard) =
+            (self.placement().replicas(controller), self.peers.leader(controller));
+        match replicas.preferred_leader {
+            _ if replicas.hosts(heard) => heard,
+            preferred if replicas.serves(preferred) => preferred,
+            _ => self.nearest(controller),
+        }
+    }
+
+    /// `node`, or the next one of `controller` that is not suspect.
+    pub fn alive_from(&self, controller: ControllerId, node: NodeId) -> Option<NodeId> {
+        let mut ring = self.placement().replicas(controller).starting_at(node);
+        ring.find(|&node| !self.peers.is_suspect(node))
+    }
+
+    /// The next node of `controller` that is not suspect, which may be `node` again.
+    pub fn alive_after(&self, controller: ControllerId, node: NodeId) -> Option<NodeId> {
+        self.alive_from(controller, self.placement().replicas(controller).other_than(node).next()?)
+    }
+
+    /// The nearest node of `controller` that is not suspect.
+    pub fn nearest_alive(&self, controller: ControllerId) -> Option<NodeId> {
+        self.alive_from(controller, self.nearest(controller))
+    }
+
+    /// Its leader, or if that seems dead a node that can name the next.
+    pub fn leader_or_alive(&self, controller: ControllerId) -> Option<NodeId> {
+        self.alive_from(controller, self.leader(controller))
+    }
+
+    /// A replica must write whatever its group commits, so one that is short of space has the whole
+    /// group take no new work.
+    pub fn has_full_disk(&self, group: impl Into<GroupId>) -> bool {
+        let mut nodes = self.placement().replicas(group).nodes();
+        nodes.any(|node| self.peers.has_full_disk(node, self.now))
+    }
+}

@@ -1,0 +1,93 @@
+//! What the tasks of one node say only to each other. None of it is lost, and no peer can say it.
+
+use std::time::Duration;
+
+use hopwire_consensus::Birthright;
+use hopwire_directory::{CatalogVersion, SettledMark};
+use hopwire_model::{
+    Caller, ControllerId, Digest, GroupId, ObjectId, Step, StoredBytes, Subject, Time,
+};
+use hopwire_protocol::{Failure, Job, Run};
+
+#[derive(Debug)]
+pub enum Local {
+    /// To a replica: give this back to the executor once it is worth another try.
+    Wait(ControllerId, Obstacle, Job),
+    /// To a replica that was busy: make this program's next read for it.
+    Serve(ControllerId, Box<Run>),
+    /// Keep this program here, and bring it what it has prefetched. It takes `size` fuel's worth of
+    /// memory.
+    Gather {
+        run: Box<Run>,
+        size: u64,
+    },
+    /// Keep this program until the object that it needs is leased again. Its `size` is as above.
+    AwaitLease {
+        run: Box<Run>,
+        size: u64,
+    },
+    /// This program is in the catalog, and will be wanted.
+    Compile(Digest),
+    /// Counts fuel that was burnt outside the executor against its payer's quota.
+    Charge(Caller, u64),
+
+    /// From a leader to a gateway: deliver this letter.
+    Deliver {
+        from: ControllerId,
+        serial: u64,
+        letter: ObjectId,
+        timeout: Duration,
+    },
+    Delivered {
+        to: ControllerId,
+        serial: u64,
+        result: Result<(), Failure>,
+    },
+
+    /// From a gateway: bring the catalog up to date, for the transaction with this serial.
+    Refresh {
+        gateway: u8,
+        serial: u64,
+    },
+    Refreshed {
+        gateway: u8,
+        serial: u64,
+        is_fresh: bool,
+    },
+
+    /// From a split's parent: its child has a store here, and may be started.
+    Born(ControllerId, Option<Birthright>),
+
+    /// From a replica, for the directory.
+    Settled(ControllerId, SettledMark),
+    /// From a replica, for the storage quotas.
+    Stored(ControllerId, StoredBytes),
+    /// For housekeeping to tell the directory: this group has done as the order of this epoch says.
+    Reached(GroupId, Step),
+}
+
+/// What keeps a replica from serving a program or a read just now.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    /// The closed timestamp is below this time.
+    Open(Time),
+    /// A pending vote could change this, at or below this time.
+    Pending(Subject, Time),
+    /// A pending vote would overwrite this.
+    Writer(ObjectId),
+    /// The replica has no leader, or the node lacks something. Looked at again on every tick.
+    NotReady,
+    /// The log does not yet shut out requests from before this deployment.
+    Deployment(CatalogVersion),
+}
+
+impl Obstacle {
+    /// What another transaction is in the way of.
+    pub fn subject(&self) -> Option<Subject> {
+        match self {
+            Self::Pending(subject, _) => Some(subject.clone()),
+            Self::Writer(object) => Some(Subject::Object(object.clone())),
+            Self::Open(_) | Self::NotReady | Self::Deployment(_) => None,
+        }
+    }
+}

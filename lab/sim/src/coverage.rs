@@ -1,0 +1,101 @@
+//! How often each rare path ran. Seeds that never reach a path say nothing about it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use hopwire_model::Repairs;
+use hopwire_protocol::{Counter, Status};
+use hopwire_storage::{Storage, Wal};
+
+use crate::disk::CheckedStore;
+
+/// A storm forges nothing, leaves room for its letters, and seldom has cause to
+/// trust a disk. Scenarios reach all but the last, which must never happen.
+const OUT_OF_REACH: [&str; 4] =
+    ["LettersTurnedAway", "RunLost", "disks_trusted", "messages_malformed"];
+
+/// A key ran a second time, after its retention.
+pub const KEY_USED_AGAIN: &str = "keys_used_again";
+/// A replica met damage, and started again while the rest of its node ran on.
+pub const REPLICA_RESTARTED: &str = "replicas_restarted";
+
+/// The directory has carried out an order that changed its members.
+pub const DIRECTORY_MOVED: &str = "directory_moved";
+
+const DISK: [&str; 5] = [
+    "cold_reads",
+    "files_repaired",
+    "log_bytes_copied",
+    "log_segments_repaired",
+    "segments_sealed",
+];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<String, u64>);
+
+impl Default for Coverage {
+    fn default() -> Self {
+        let consensus = hopwire_consensus::Counters::default().named();
+        let names = (Counter::ALL.iter().map(|counter| format!("{counter:?}")))
+            .chain(consensus.map(|(name, _)| name.to_owned()))
+            .chain(DISK.map(String::from))
+            .chain([KEY_USED_AGAIN, REPLICA_RESTARTED, DIRECTORY_MOVED].map(String::from));
+        Self(names.map(|name| (name, 0)).collect())
+    }
+}
+
+impl Coverage {
+    /// Adds one life of one node.
+    pub(crate) fn count(&mut self, status: &Status) {
+        for consensus in status.replicas.iter().map(|replica| replica.consensus.counters) {
+            let node = status.node;
+            assert_eq!(consensus.messages_malformed, 0, "{node:?} refused an honest message");
+            consensus.named().into_iter().for_each(|(name, times)| self.add(name, times));
+        }
+        status.counters.iter().for_each(|(name, times)| self.add(&format!("{name:?}"), *times));
+    }
+
+    /// Adds what the disk did in one life of one node.
+    pub(crate) fn count_disk<'a>(
+        &mut self,
+        wal: &Wal,
+        storage: &Storage,
+        stores: impl Iterator<Item = &'a CheckedStore> + Clone,
+    ) {
+        let counts = [
+            storage.usage().cold_reads,
+            stores.clone().map(|store| store.health().repaired).sum(),
+            wal.stats().copied_bytes,
+            wal.health().repaired,
+            stores.map(|store| u64::from(store.real().open_segment())).sum(),
+        ];
+        DISK.into_iter().zip(counts).for_each(|(name, times)| self.add(name, times));
+    }
+
+    pub(crate) fn note(&mut self, name: &str) {
+        self.add(name, 1);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, times)| self.add(name, *times));
+    }
+
+    pub fn times(&self, counter: Counter) -> u64 {
+        self.0[&format!("{counter:?}")]
+    }
+
+    pub fn never_reached(&self) -> Vec<&str> {
+        let unreached = self.0.iter().filter(|(_, times)| **times == 0).map(|(name, _)| &**name);
+        unreached.filter(|name| !OUT_OF_REACH.contains(name)).collect()
+    }
+
+    fn add(&mut self, name: &str, times: u64) {
+        *self.0.get_mut(name).expect("every counter is listed") += times;
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(name, times)| writeln!(f, "{times:>12} {name}"))
+    }
+}

@@ -1,0 +1,74 @@
+//! What a node may still hold once its work is done.
+
+use hopwire_model::NodeId;
+use hopwire_node::Footprint;
+
+use crate::world::World;
+
+/// These need not empty, or only slowly, but each has a limit of its own.
+const LIMITED: [&str; 5] =
+    ["early reports", "letters", "letters on agendas", "posters", "hot objects"];
+/// These also wait for as long as a controller is away, up to a limit.
+const LIMITED_DURING_A_FAULT: [&str; 3] = ["letters in lines", "letters tried", "backlogged adds"];
+/// Letters that cannot be delivered are tried all the time, so no table is quite at rest.
+const ENTRIES_PER_DELIVERY: usize = 2;
+/// In entries of the log.
+const LAG_MAX: u64 = 20;
+
+/// A table that should be empty by now.
+pub fn leftover(world: &World, node: NodeId) -> Option<String> {
+    let footprint = world.footprint(node)?;
+    let replicas = world.placement().groups_on(node).count();
+    let size = |table| footprint.get(table).copied().unwrap_or_default();
+    let is_excess = |&(&table, &entries): &(&&'static str, &usize)| match table {
+        "letters on agendas" | "posters" => entries > size("letters"),
+        // A leader logs its uptime and a floor for as long as it has receipts to expire.
+        "proposed entries" => entries > 2 * replicas,
+        _ => entries > 0 && !LIMITED.contains(&table),
+    };
+    let (table, entries) = footprint.iter().find(is_excess)?;
+    Some(format!("{node:?} still has {entries} {table}: {footprint:?}"))
+}
+
+/// Every running node's footprint at one time.
+pub struct Census(Vec<(NodeId, Footprint)>);
+
+impl Census {
+    /// One with a replica that its leader no longer feeds is left out. That keeps what it had then.
+    pub fn take(world: &World) -> Self {
+        let applied = |node, of| world.replica(node, of).map_or(0, |it| it.consensus.applied);
+        let is_fed = |node: NodeId| {
+            world.placement().groups_on(node).all(|group| {
+                let furthest = world.members(group).into_iter().map(|other| applied(other, group));
+                furthest.into_iter().all(|other| other < applied(node, group) + LAG_MAX)
+            })
+        };
+        let footprint = |node| Some((node, world.footprint(node).filter(|_| is_fed(node))?));
+        Self(world.placement().nodes().filter_map(footprint).collect())
+    }
+
+    /// For two pauses in the load, during one fault.
+    pub fn demand_no_growth_since(&self, earlier: &Self, aborts: usize, returns: usize) {
+        let deliveries = self.0.iter().filter_map(|(_, footprint)| footprint.get("deliveries"));
+        let slack = 8 + ENTRIES_PER_DELIVERY * deliveries.sum::<usize>();
+        for (node, footprint) in &self.0 {
+            let Some((_, before)) = earlier.0.iter().find(|(other, _)| other == node) else {
+                continue;
+            };
+            for (table, &entries) in footprint {
+                let before = before.get(table).unwrap_or(&0);
+                let is_limited = LIMITED.contains(table) || LIMITED_DURING_A_FAULT.contains(table);
+                // Each recent try that failed leaves an entry for some seconds.
+                let slack = match *table {
+                    "outcomes" | "lane objects" => slack + aborts,
+                    "hand-overs" => slack + aborts + returns,
+                    _ => slack,
+                };
+                assert!(
+                    is_limited || entries <= before + slack,
+                    "during a long fault, {node:?} went from {before} {table} to {entries}"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What can be done to the world. Every harm ends by itself, after the span it was given.
+
+use std::time::Duration;
+
+use hopwire_model::NodeId;
+
+use super::{Cut, Event, Notice, World};
+use crate::disk::Ailment;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Death {
+    /// Its peers see their connections reset.
+    Killed,
+    /// Its peers hear nothing more.
+    PowerCut,
+}
+
+impl World {
+    pub fn crash(&mut self, node: NodeId, death: Death, span: Duration) {
+        self.trace(format_args!("FAULT {node:?} is down for {span:?}: {death:?}"));
+        if let Some(status) = self.status(node) {
+            self.coverage.count(&status);
+        }
+        let machine = &mut self.machines[usize::from(node.0)];
+        (machine.down_until, machine.refuses) = (self.now + span, death == Death::Killed);
+        machine.paused_until = self.now;
+        if let Some(process) = machine.stop(death, &mut self.random) {
+            self.coverage.count_disk(&process.wal, &process.storage, process.stores.values());
+            self.notices.extend(process.unanswered.into_iter().map(Notice::Unanswered));
+        }
+        if death == Death::Killed {
+            self.others(&[node]).into_iter().for_each(|peer| self.reset(node, peer));
+        }
+        self.schedule(self.now + span, node, Event::Start);
+    }
+
+    pub fn pause(&mut self, node: NodeId, span: Duration) {
+        self.trace(format_args!("FAULT {node:?} is paused for {span:?}"));
+        let until = self.now + span;
+        let paused_until = &mut self.machine_mut(node).paused_until;
+        *paused_until = until.max(*paused_until);
+    }
+
+    pub fn is_paused(&self, node: NodeId) -> bool {
+        self.now < self.machine(node).paused_until
+    }
+
+    /// Pauses a machine together with its monotonic clock, as a hypervisor does.
+    pub fn freeze(&mut self, node: NodeId, span: Duration) {
+        self.pause(node, span);
+        self.trace(format_args!("FAULT {node:?}'s clock stands still meanwhile"));
+        let now = self.now;
+        self.machine_mut(node).clocks.freeze(now, now + span);
+        if let Some(timekeeping) = &mut self.timekeeping {
+            timekeeping.excused_until.insert(node, now + span + hopwire_clock::LEASE);
+        }
+        self.revocations.excused_until = now + span + super::tokens::REVOKED_WITHIN;
+    }
+
+    pub fn set_wall_error(&mut self, node: NodeId, error_ns: i64) {
+        self.trace(format_args!("FAULT {node:?}'s wall clock is {error_ns} ns off"));
+        self.machine_mut(node).clocks.wall_error_ns = error_ns;
+    }
+
+    pub fn stall_disk(&mut self, node: NodeId, span: Duration) {
+        self.trace(format_args!("FAULT {node:?}'s disk stalls for {span:?}"));
+        let until = self.now + span;
+        let stalled_until = &mut self.machine_mut(node).disk_stalled_until;
+        *stalled_until = until.max(*stalled_until);
+    }
+
+    pub fn slow_disk(&mut self, node: NodeId, extra: Duration, span: Duration) {
+        self.trace(format_args!("FAULT {node:?}'s syncs take {extra:?} longer for {span:?}"));
+        self.machine_mut(node).disk_slowed = (self.now + span, extra);
+    }
+
+    /// It strikes one request in so many.
+    pub fn ail_archive(&mut self, ailment: Ailment, one_in: usize, span: Duration) {
+        self.trace(format_args!(
+            "FAULT the archive, one time in {one_in}, for {span:?}: {ailment:?}"
+        ));
+        self.archive.set_ailment(Some((ailment, one_in)));
+        self.archive_ails_until = self.now + span;
+    }
+
+    /// Cuts the links from `senders` to `receivers`, and not the other way.
+    pub fn cut(&mut self, senders: &[NodeId], receivers: &[NodeId], cut: Cut) {
+        self.trace(format_args!("FAULT {senders:?} cannot reach {receivers:?}: {cut:?}"));
+        for &from in senders {
+            receivers.iter().for_each(|&to| self.network.cut(from, to, cut));
+        }
+    }
+
+    /// Also cuts what `senders` say to `receivers` by way of other nodes. No network does that by
+    /// itself, but any message may be lost, and this leaves the protocol to cope with no detour.
+    pub fn sever(&mut self, senders: &[NodeId], receivers: &[NodeId], cut: Cut) {
+        self.cut(senders, receivers, cut);
+        self.trace(format_args!("FAULT nor through any other node"));
+        for &from in senders {
+            receivers.iter().for_each(|&to| self.network.cut_detours(from, to, cut));
+        }
+    }
+
+    /// Loses every message that is on its way.
+    pub fn drop_in_flight(&mut self) {
+        self.trace(format_args!("FAULT all that is on its way is lost"));
+        self.events.retain(|_, (_, event)| !matches!(event, Event::Arrival { .. }));
+    }
+
+    pub fn isolate(&mut self, side: &[NodeId], cut: Cut) {
+        let others = self.others(side);
+        self.cut(side, &others, cut);
+        self.cut(&others, side, cut);
+    }
+
+    pub fn others(&self, side: &[NodeId]) -> Vec<NodeId> {
+        self.placement().nodes().filter(|node| !side.contains(node)).collect()
+    }
+
+    /// Mends the network, starts what is down, and scrubs. Returns when the last harm will have ended.
+    pub fn heal(&mut self) -> Duration {
+        self.trace(format_args!("FAULT no more"));
+        self.network.heal();
+        self.archive.set_ailment(None);
+        (self.ambush, self.false_hints) = (None, 0.0);
+        let mut end = self.last_arrival;
+        for node in self.placement().nodes() {
+            let machine = self.machine_mut(node);
+            machine.down_until = Duration::ZERO;
+            machine.disk_slowed = Default::default();
+            end = end.max(machine.paused_until).max(machine.disk_stalled_until);
+            self.start(node);
+            self.scrub(node);
+        }
+        end
+    }
+}

@@ -1,0 +1,33 @@
+//! What an operator may do to a node: give it another disk, or another machine.
+
+use hopwire_model::NodeId;
+
+use super::machine::Machine;
+use super::{Event, World};
+use crate::disk::Disk;
+
+/// A copy of a disk. The default is an empty one.
+#[derive(Clone, Default)]
+pub struct Backup(Disk);
+
+impl World {
+    pub fn backup(&self, node: NodeId) -> Backup {
+        Backup(self.machine(node).disk.clone())
+    }
+
+    /// # Panics
+    /// Unless the node is down.
+    pub fn restore(&mut self, node: NodeId, backup: Backup) {
+        assert!(self.process(node).is_none(), "{node:?} is running");
+        self.machine_mut(node).disk = backup.0;
+    }
+
+    /// Starts a second machine as `node`, on an empty disk, and returns the id by which the world
+    /// knows it. Only those hear from it that it speaks to, and none speaks to it until rerouted.
+    pub fn start_twin(&mut self, node: NodeId, has_replicas: bool) -> NodeId {
+        self.machines.push(Machine { lacks_replicas: !has_replicas, ..Machine::default() });
+        let twin = self.network.add_twin(node);
+        self.schedule(self.now, twin, Event::Start);
+        twin
+    }
+}

@@ -1,0 +1,65 @@
+//! What one caller's trouble costs the others in its lane.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hopwire_check::probe;
+use hopwire_model::{Caller, Role};
+use hopwire_node::Request;
+use hopwire_protocol::Counter;
+use hopwire_sim::world::{Notice, World};
+
+use crate::stage::*;
+
+/// Appends to `hot` a hundred times a second, with the requests of `others` beside each, and
+/// demands that every append commits. Returns the longest wait.
+fn appends_beside(
+    world: &mut World,
+    hot: &String,
+    others: impl Fn(&str) -> Vec<Request>,
+) -> Duration {
+    let (mut open, mut longest) = (BTreeMap::new(), Duration::ZERO);
+    for number in 0..600 {
+        let (gateway, key) = (DIRECTORY[number % 2 * 2], number.to_string());
+        if number < 300 {
+            open.insert(world.request(gateway, append(&[hot], &key)).unwrap(), world.now());
+            others(&key).into_iter().for_each(|other| _ = world.request(gateway, other));
+        }
+        for notice in world.run_for(ms(10)) {
+            if let Notice::Answered(ticket, answer) = notice
+                && let Some(sent) = open.remove(&ticket)
+            {
+                assert!(is_committed(&answer), "{answer:?}");
+                longest = longest.max(world.now() - sent);
+            }
+        }
+    }
+    assert!(open.is_empty());
+    longest
+}
+
+fn open(world: &mut World, cell: String) -> String {
+    assert!(is_committed(&world.ask(GATEWAY, send(&cell, probe::OPEN, &[], "open"))));
+    cell
+}
+
+/// Each controller says No to a batch, and a lane hears only the first.
+#[test]
+fn a_firm_that_has_no_room_for_letters_anywhere_does_not_starve_the_lane() {
+    let mut world = stage_with_room_for_letters(5, 12);
+    let senders = Vec::from_iter((0..12).map(|owner| cells(&world, owner).next().unwrap()));
+    let senders = Vec::from_iter(senders.into_iter().map(|cell| open(&mut world, cell)));
+    let hot = cells(&world, 0).nth(1).unwrap();
+    let hot = open(&mut world, hot);
+    let flood = |key: &str| {
+        let post = |cell: &String| {
+            let steps = [format!("append {cell}"), format!("post {cell} 3600000 read {cell}")];
+            let firm = Caller { role: Role::Operator, name: "flood".into() };
+            send_as(firm, cell, probe::RUN, &steps, key)
+        };
+        senders.iter().filter(|_| key.ends_with(['0', '5'])).map(post).collect()
+    };
+    let longest = appends_beside(&mut world, &hot, flood);
+    assert!(world.coverage().times(Counter::LettersTurnedAway) > 0);
+    assert!(longest < ms(500), "an append took {longest:?}");
+}

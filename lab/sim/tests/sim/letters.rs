@@ -1,0 +1,122 @@
+//! Letters that must not hold up others: those for a lost controller, and those of a greedy firm.
+
+use hopwire_check::probe;
+use hopwire_model::{Caller, Layout, Role};
+use hopwire_node::Request;
+use hopwire_protocol::{Counter, Letters};
+use hopwire_sim::Cluster;
+use hopwire_sim::world::{Death, Notice, World};
+use hopwire_sim::{Plan, await_drained};
+use serde_json::json;
+
+use crate::auction::{call, open, stage_auction};
+use crate::stage::*;
+
+#[test]
+fn letters_for_an_unreachable_controller_delay_no_others_and_arrive_when_it_returns() {
+    let mut world = stage();
+    let [sender, other, lost] = open_cells(&mut world);
+    cut_off(&mut world, 2);
+    let mut steps = vec![format!("post {lost} 0 append {lost}"); 80];
+    steps.push(format!("post {other} 100 append {other}"));
+    assert!(is_committed(&world.ask(GATEWAY, send(&sender, probe::RUN, &steps, "send"))));
+    world.run_for(ms(500));
+    assert_eq!(history(&mut world, &other).len(), 2);
+
+    world.run_for(ms(10_000));
+    world.heal();
+    world.run_for(ms(30_000));
+    await_drained(&mut world);
+    assert_eq!(history(&mut world, &lost).len(), 81);
+}
+
+/// Sets `count` timers as `firm`, all for `delay_ms` from now.
+fn timers(firm: &str, cell: &str, count: usize, delay_ms: u64, key: &str) -> Request {
+    let steps = vec![format!("post {cell} {delay_ms} append {cell}"); count];
+    send_as(Caller { role: Role::Operator, name: firm.into() }, cell, probe::RUN, &steps, key)
+}
+
+#[test]
+fn a_firm_that_sets_all_the_timers_it_can_at_once_leaves_room_for_others() {
+    let mut world = stage_with_room_for_letters(2_500, 3);
+    let [cell, ..] = open_cells(&mut world);
+    for key in 0..13 {
+        world.request(GATEWAY, timers("flood", &cell, 200, 3_600_000, &key.to_string()));
+    }
+    let is_set = |notice: &&Notice| matches!(notice, Notice::Answered(_, a) if is_committed(a));
+    assert_eq!(200 * world.run_for(ms(3_000)).iter().filter(is_set).count(), 2_000);
+
+    // A new leader knows whose they are.
+    world.crash(leader(&world, 0), Death::Killed, FOR_GOOD);
+    world.run_for(ms(1_000));
+    assert!(!is_committed(&world.ask(GATEWAY, timers("flood", &cell, 1, 0, "more"))));
+    assert!(is_committed(&world.ask(GATEWAY, timers("other", &cell, 1, 0, "one"))));
+    assert!(world.coverage().times(Counter::LettersTurnedAway) > 0);
+}
+
+/// The first makes the others conflict, and they then come in one batch.
+#[test]
+fn the_transactions_of_one_batch_share_the_room_for_letters() {
+    let mut world = stage_with_room_for_letters(10, 3);
+    let [cell, ..] = open_cells(&mut world);
+    let steps = [format!("append {cell}"), format!("post {cell} 3600000 read {cell}")];
+    for key in 0..40 {
+        world.request(GATEWAY, send(&cell, probe::RUN, &steps, &key.to_string()));
+    }
+    world.run_for(ms(3_000));
+    assert!(world.coverage().times(Counter::BatchCommitted) > 0);
+    assert_eq!(replica_on(&world, leader(&world, 0)).letters.waiting, 8);
+}
+
+#[test]
+fn a_timer_does_not_wait_behind_all_that_another_firm_has_due() {
+    let mut world = stage();
+    let [flooded, ..] = open_cells(&mut world);
+    let quiet = cells(&world, 0).nth(1).unwrap();
+    assert!(is_committed(&world.ask(GATEWAY, send(&quiet, probe::OPEN, &[], "open"))));
+    for key in 0..10 {
+        world.request(GATEWAY, timers("flood", &flooded, 200, 500, &key.to_string()));
+    }
+    assert!(is_committed(&world.ask(GATEWAY, timers("other", &quiet, 1, 600, "one"))));
+    world.run_for(ms(1_500));
+    assert_eq!(history(&mut world, &quiet).len(), 2);
+}
+
+/// Its handler crosses between regions about 200 times. It calls `now()` too, so it runs twice.
+#[test]
+fn a_letter_whose_handler_takes_seconds_arrives_and_shows_as_blocked_meanwhile() {
+    let cluster = Cluster::apart(3, Layout::Homed);
+    let mut world = stage_auction(Plan { cluster, ..Plan::ordinary(1, 3) });
+    let (lots, purses) = (open(&mut world, "lot", 1), open(&mut world, "purse", 200));
+    for (key, purses) in [("slow", &purses[..]), ("quick", &purses[..1])] {
+        let request = call(&lots[0], "touchLater", json!({"purses": purses}), key);
+        assert!(is_committed(&world.ask(GATEWAY, request)));
+    }
+    let letters = |world: &World| replica_on(world, leader(world, 0)).letters;
+    world.run_for(ms(6_000));
+    let Letters { waiting, blocked, oldest_blocked } = letters(&world);
+    assert_eq!((waiting, blocked, oldest_blocked[0].behind), (2, 1, 1));
+
+    world.run_for(ms(40_000));
+    assert_eq!([0, 199].map(|number| history(&mut world, &purses[number]).len()), [3, 2]);
+    assert_eq!((letters(&world).waiting, letters(&world).blocked), (0, 0));
+}
+
+/// Whatever it has read is out of date when it comes home, so no vote of its own can pass.
+#[test]
+fn a_letter_whose_handler_takes_seconds_arrives_while_what_it_reads_is_rewritten() {
+    let cluster = Cluster::apart(3, Layout::Homed);
+    let mut world = stage_auction(Plan { cluster, ..Plan::ordinary(1, 3) });
+    let (lots, purses) = (open(&mut world, "lot", 1), open(&mut world, "purse", 100));
+    let later = call(&lots[0], "touchLater", json!({"purses": purses}), "slow");
+    assert!(is_committed(&world.ask(GATEWAY, later)));
+    let mut notices = Vec::new();
+    for number in 0..120 {
+        let rewrite = call(&lots[0], "touch", json!({"purses": []}), &number.to_string());
+        world.request(DIRECTORY[number % 3], rewrite);
+        notices.extend(world.run_for(ms(100)));
+    }
+    assert_eq!(replica_on(&world, leader(&world, 0)).letters.waiting, 0);
+    assert_eq!([0, 99].map(|number| history(&mut world, &purses[number]).len()), [2, 2]);
+    assert!(notices.iter().all(|n| matches!(n, Notice::Answered(_, a) if is_committed(a))));
+}

@@ -1,0 +1,105 @@
+//! A coordinator dies in the middle of thousands of commits, and never comes back.
+
+use hopwire_check::probe;
+use hopwire_model::ControllerId;
+use hopwire_model::encoding::encode;
+use hopwire_node::Request;
+use hopwire_protocol::{Answer, AttemptStatus, Found, LeaderRequest, Report, Task};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+
+use crate::stage::*;
+
+const TRANSACTIONS: usize = 4_000;
+
+/// Each transaction creates a pair of cells, one on controller 0 and one on controller 1.
+fn pairs(world: &World) -> Vec<(String, String)> {
+    cells(world, 0).zip(cells(world, 1)).take(TRANSACTIONS).collect()
+}
+
+fn create((first, second): &(String, String)) -> Request {
+    send(first, probe::OPEN, &[format!("create {second}")], "pair")
+}
+
+/// The answers, in the order of the requests.
+fn ask_all(world: &mut World, requests: impl Iterator<Item = Request>) -> Vec<Answer> {
+    requests.for_each(|request| assert!(world.request(OTHER_GATEWAY, request).is_some()));
+    let answered = |notice| match notice {
+        Notice::Answered(ticket, answer) => (ticket, answer),
+        other => panic!("{other:?}"),
+    };
+    let mut answers: Vec<_> = world.run_for(ms(2_000)).into_iter().map(answered).collect();
+    assert_eq!(answers.len(), TRANSACTIONS);
+    answers.sort_by_key(|(ticket, _)| *ticket);
+    answers.into_iter().map(|(_, answer)| answer).collect()
+}
+
+/// How many pairs exist. Half of one must not.
+fn count_pairs(world: &mut World) -> usize {
+    let pairs = pairs(world);
+    let exists = |answer| match answer {
+        Answer::Found { found: Found::Object(entry), .. } => entry.is_some(),
+        other => panic!("{other:?}"),
+    };
+    let firsts = ask_all(world, pairs.iter().map(|(first, _)| get(first)));
+    let seconds = ask_all(world, pairs.iter().map(|(_, second)| get(second)));
+    let [firsts, seconds] =
+        [firsts, seconds].map(|all| Vec::from_iter(all.into_iter().map(exists)));
+    assert!(firsts == seconds, "half of a transaction was applied");
+    firsts.into_iter().filter(|exists| *exists).count()
+}
+
+/// Returns how many transactions the participants committed by themselves.
+fn lose_coordinator_after(sign: Sign, times: u32) -> usize {
+    let mut world = stage();
+    let pairs = pairs(&world);
+    pairs.iter().for_each(|pair| assert!(world.request(GATEWAY, create(pair)).is_some()));
+    run_until_shown(&mut world, sign, times);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+
+    world.run_for(ms(300));
+    assert!(pending(&world, 0) >= 3_000 && pending(&world, 1) >= 3_000);
+    world.run_for(ms(1_700));
+    assert_eq!((pending(&world, 0), pending(&world, 1)), (0, 0));
+    let committed = count_pairs(&mut world);
+
+    // A second run of a committed one would be refused, since its cells exist.
+    assert!(ask_all(&mut world, pairs.iter().map(create)).iter().all(is_committed));
+    assert_eq!(count_pairs(&mut world), TRANSACTIONS);
+    committed
+}
+
+#[test]
+fn amid_its_prepares_those_that_reached_every_participant_commit_and_the_rest_abort() {
+    assert_eq!(lose_coordinator_after(Sign::Prepare, 2 * 3_500 + 1), 3_500);
+}
+
+#[test]
+fn amid_its_outcomes_all_commit() {
+    assert_eq!(lose_coordinator_after(Sign::Outcome, 2 * 500 + 1), TRANSACTIONS);
+}
+
+/// A node that coordinated an attempt in one life may be in doubt about it in the next, and only
+/// then receive a Yes that it has since had withdrawn. Both stragglers are put in by hand.
+#[test]
+fn a_yes_that_was_withdrawn_does_not_count_when_it_reaches_a_participant_in_doubt() {
+    let mut world = stage();
+    let [first, second, _] = open_cells(&mut world);
+    let (in_doubt, withdrawn) = (leader(&world, 0), leader(&world, 1));
+    world.request(GATEWAY, append(&[&first, &second], "withdrawn"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    let attempt = prepare_in_flight(&world, Sign::Prepare).1.attempt;
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    let cut = Cut { until: world.now() + ms(1_500), holds_messages: false };
+    world.sever(&world.replicas(ControllerId(1)), &[in_doubt], cut);
+
+    world.run_for(ms(600));
+    forge_request(&mut world, gateway_on(in_doubt), 1, LeaderRequest::Withdraw(attempt));
+    world.run_for(ms(600));
+    assert_eq!((pending(&world, 0), pending(&world, 1)), (1, 0));
+    let yes = Report { from: ControllerId(1), attempt, status: AttemptStatus::Yes(attempt.time) };
+    let yes = Task::Replica(ControllerId(0)).report(yes);
+    world.forge(withdrawn, in_doubt, &encode(&yes));
+
+    world.run_for(ms(2_000));
+    assert_eq!([history(&mut world, &first), history(&mut world, &second)], [["open"], ["open"]]);
+}

@@ -1,0 +1,52 @@
+//! One link loses all that is sent over it, while the way back is busy.
+
+use hopwire_model::NodeId;
+use hopwire_protocol::Counter;
+use hopwire_sim::world::{Cut, Notice, World};
+
+use crate::stage::*;
+
+fn cut(world: &mut World, from: NodeId, to: NodeId) {
+    world.sever(&[from], &[to], Cut { until: world.now() + FOR_GOOD, holds_messages: false });
+}
+
+/// Sends a transaction that starts at the first of `cells`, while `talker` keeps asking
+/// every node for its status. Returns whether it has committed after `span_ms`.
+fn commits(world: &mut World, talker: NodeId, cells: &[&String], span_ms: u64) -> bool {
+    let ticket = world.request(GATEWAY, append(cells, &world.now().as_millis().to_string()));
+    let mut notices = Vec::new();
+    for _ in 0..span_ms / 50 {
+        world.request(talker, hopwire_node::Request::Survey);
+        notices.extend(world.run_for(ms(50)));
+    }
+    notices
+        .iter()
+        .any(|n| matches!(n, Notice::Answered(t, a) if Some(*t) == ticket && is_committed(a)))
+}
+
+#[test]
+fn a_gateway_or_a_hop_goes_round_a_node_that_talks_but_does_not_hear_until_it_hears_again() {
+    for link in 0..3 {
+        let mut world = stage();
+        let (start, end) = (near(&world, 0), near(&world, 2));
+        let (from, to) = [(GATEWAY, start), (start, end), (GATEWAY, leader(&world, 0))][link];
+        let [first, _, last] = open_cells(&mut world);
+        cut(&mut world, from, to);
+        commits(&mut world, to, &[&first, &last], 2_500);
+        assert!(commits(&mut world, to, &[&first, &last], 400), "from {from:?} to {to:?}");
+        assert_eq!(world.coverage().times(Counter::FoundDeaf), 1);
+
+        world.heal();
+        world.run_for(ms(500));
+        assert!(commits(&mut world, to, &[&first, &last], 100), "from {from:?} to {to:?}");
+    }
+}
+
+#[test]
+fn a_program_that_cannot_get_home_from_its_last_stop_is_launched_in_another_region() {
+    let mut world = stage();
+    let [first, _, last] = open_cells(&mut world);
+    let last_stop = near(&world, 2);
+    cut(&mut world, last_stop, GATEWAY);
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&first, &last], "far"))));
+}

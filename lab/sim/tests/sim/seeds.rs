@@ -1,0 +1,52 @@
+//! Random storms.
+
+use hopwire_protocol::Counter;
+use hopwire_sim::{Batch, Plan, fresh_seeds, simulate};
+
+/// A seed replays its bug only at the commit that names it, since a change to the code changes what
+/// a seed does. So each bug also has a scenario of its own.
+const SEEDS_THAT_ONCE_FAILED: &[u64] =
+    &[5, 54, 2550, 5559, 6566, 7119, 8414, 8855, 19377, 7005139, 3217419450331, 3490958771626];
+
+#[test]
+fn fresh_seeds_keep_every_promise_and_reach_every_rare_path() {
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+    // Three in ten shed work or are a rush of tangles. That leaves 300 to 500 of the others.
+    let seeds = fresh_seeds((143 * cores).clamp(430, 715));
+    println!("seeds {seeds:?}");
+    let batch = Batch::run(&Vec::from_iter(seeds), None);
+    assert!(batch.is_clean(), "{batch}");
+}
+
+#[test]
+fn storms_that_fill_the_room_for_letters_keep_every_promise() {
+    let turned_away = fresh_seeds(40).map(|seed| {
+        println!("seed {seed}");
+        let mut plan = Plan::draw(seed);
+        (plan.limits.letters, plan.cells.letters) = (4, true);
+        simulate(plan).coverage.times(Counter::LettersTurnedAway)
+    });
+    assert!(turned_away.sum::<u64>() > 0);
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let batch = Batch::run(SEEDS_THAT_ONCE_FAILED, None);
+    assert!(batch.failed.is_empty(), "{batch}");
+    // They failed on the probe alone.
+    for mut plan in SEEDS_THAT_ONCE_FAILED.iter().copied().map(Plan::draw) {
+        if plan.cells.programs.take().is_some() {
+            simulate(plan);
+        }
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let fingerprint = |seed| simulate(Plan::draw(seed)).fingerprint;
+    let seeds = fresh_seeds(8);
+    assert_ne!(fingerprint(seeds.start), fingerprint(seeds.end));
+    for seed in seeds {
+        assert_eq!(fingerprint(seed), fingerprint(seed), "seed {seed}");
+    }
+}

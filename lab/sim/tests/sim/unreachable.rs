@@ -1,0 +1,220 @@
+//! Controller 2 is cut off just as a transaction asks for its vote.
+
+use hopwire_check::probe;
+use hopwire_model::ControllerId;
+use hopwire_node::Limits;
+use hopwire_protocol::{Answer, Counter, Failure};
+use hopwire_sim::world::{Cut, Death, Notice, Sign};
+use hopwire_sim::{Plan, await_drained};
+
+use crate::stage::*;
+
+const LOST: ControllerId = ControllerId(2);
+
+fn names_the_lost(answer: &Answer) -> bool {
+    matches!(answer, Answer::Failed(Failure::Unreachable(LOST)))
+}
+
+#[test]
+fn transactions_that_do_not_need_it_carry_on_even_on_objects_that_a_stuck_one_held() {
+    let mut world = stage();
+    let [near, other, lost] = open_cells(&mut world);
+    world.request(GATEWAY, append(&[&near, &lost], "stuck"));
+    run_until_shown(&mut world, Sign::Prepare, 1);
+    cut_off(&mut world, LOST.0);
+    world.run_for(ms(200));
+    assert_eq!(pending(&world, 0), 1);
+
+    world.request(OTHER_GATEWAY, append(&[&near, &other], "behind"));
+    let notices = world.run_for(ms(2_000));
+    let [Notice::Answered(_, behind), Notice::Answered(_, stuck)] = &notices[..] else {
+        panic!("{notices:?}");
+    };
+    assert!(is_committed(behind) && names_the_lost(stuck), "{notices:?}");
+
+    assert!(names_the_lost(&world.ask(GATEWAY, append(&[&near, &lost], "late"))));
+    assert!(names_the_lost(&world.ask(GATEWAY, get(&lost))));
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&other, &near], "later"))));
+
+    world.heal();
+    await_drained(&mut world);
+    assert_eq!(history(&mut world, &near), ["open", "behind", "later"]);
+    assert_eq!(history(&mut world, &lost), ["open"]);
+}
+
+#[test]
+fn with_the_coordinator_lost_too_the_holds_stay_and_are_shown_until_it_returns() {
+    let mut world = stage();
+    let [near, other, lost] = open_cells(&mut world);
+    world.request(GATEWAY, append(&[&near, &lost], "stuck"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    cut_off(&mut world, LOST.0);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    // Far longer than an attempt stays open, or an outcome is usually remembered.
+    world.run_for(ms(60_000));
+
+    let leader = replica_on(&world, world.replicas(ControllerId(0))[0]);
+    let [in_doubt] = &leader.in_doubt[..] else { panic!("{leader:?}") };
+    assert_eq!(in_doubt.holds, [near.parse().unwrap()]);
+    assert_eq!(in_doubt.waiting_for, [LOST]);
+    assert!(is_committed(&world.ask(OTHER_GATEWAY, append(&[&other], "elsewhere"))));
+
+    // Its prepare had already left, so both voted Yes.
+    world.heal();
+    await_drained(&mut world);
+    assert_eq!(history(&mut world, &near), ["open", "stuck"]);
+    assert_eq!(history(&mut world, &lost), ["open", "stuck"]);
+}
+
+#[test]
+fn a_read_that_waits_on_an_attempt_in_doubt_names_the_controller_that_is_lost() {
+    let mut world = stage();
+    let [near, _, lost] = open_cells(&mut world);
+    world.request(GATEWAY, append(&[&near, &lost], "stuck"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    cut_off(&mut world, LOST.0);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    world.run_for(ms(200));
+
+    let answer = world.ask(OTHER_GATEWAY, get(&near));
+    assert!(names_the_lost(&answer), "{answer:?}");
+}
+
+#[test]
+fn an_idle_cluster_does_not_say_overloaded_when_a_short_deadline_passes_on_the_way() {
+    let mut world = stage();
+    let [first, _, last] = open_cells(&mut world);
+    world.pause(near(&world, 2), ms(200));
+    let answer = world.ask(GATEWAY, within(ms(50), append(&[&first, &last], "hasty")));
+    assert!(matches!(answer, Answer::Failed(Failure::Unknown)), "{answer:?}");
+}
+
+/// The gateway is lost together with a controller, so its attempts stay in doubt on the other two.
+#[test]
+fn votes_in_doubt_do_not_stop_the_forgetting_of_other_outcomes() {
+    let mut world = stage();
+    let [first, second, lost] = open_cells(&mut world);
+    let others = [0, 1].map(|controller| cells(&world, controller).nth(1).unwrap());
+    for cell in &others {
+        assert!(is_committed(&world.ask(GATEWAY, send(cell, probe::OPEN, &[], "open"))));
+    }
+    let steps = [format!("force {first} {second} 1"), format!("force {second} {lost} 1")];
+    for key in 0..20 {
+        world.request(GATEWAY, send(&first, probe::RUN, &steps, &key.to_string()));
+    }
+    run_until_shown(&mut world, Sign::Prepare, 60);
+    cut_off(&mut world, LOST.0);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+
+    for round in 0..3 {
+        for key in 0..30 {
+            let request = append(&others.each_ref(), &format!("{round} {key}"));
+            assert!(is_committed(&world.ask(OTHER_GATEWAY, request)));
+        }
+        world.run_for(ms(8_000));
+        for node in [0, 1].into_iter().flat_map(|c| world.replicas(ControllerId(c))) {
+            let status = replica_on(&world, node);
+            assert_eq!((status.pending, status.remembered), (20, 0), "{node:?}");
+        }
+    }
+    world.heal();
+    world.run_for(ms(10_000));
+    await_drained(&mut world);
+    assert_eq!(history(&mut world, &first).len(), history(&mut world, &lost).len());
+}
+
+/// The other participant has its outcome, and has long closed it. It must not say `Forgotten`.
+#[test]
+fn a_commit_is_remembered_for_as_long_as_a_mark_lists_it() {
+    let mut world = stage();
+    let [first, second, _] = open_cells(&mut world);
+    world.request(GATEWAY, append(&[&first, &second], "doubted"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    let cut = Cut { until: world.now() + ms(20_000), holds_messages: false };
+    let [knowing, doubting] = [0, 1].map(|controller| world.replicas(ControllerId(controller)));
+    world.sever(&[GATEWAY], &doubting, cut);
+    world.sever(&knowing, &doubting, cut);
+    world.run_for(ms(19_000));
+    assert_eq!([0, 1].map(|controller| pending(&world, controller)), [0, 1]);
+    world.run_for(ms(3_000));
+    assert_eq!(history(&mut world, &second), ["open", "doubted"]);
+}
+
+/// Programs still reach it, so it went on voting, though it could close no attempt and tell nobody
+/// which it had settled.
+#[test]
+fn a_controller_that_has_lost_only_the_directory_does_not_make_memory_grow() {
+    let limits = Limits { votes_without_time: 10, ..Limits::default() };
+    let mut world = stage_planned(Plan { limits, ..Plan::ordinary(1, 3) });
+    let [first, second, _] = open_cells(&mut world);
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.sever(&world.replicas(ControllerId(1)), &DIRECTORY, cut);
+    world.run_for(ms(8_000));
+
+    let gateway = world.replicas(ControllerId(2))[0];
+    let mut round = |round| {
+        let mut commits = 0;
+        for key in 0..30 {
+            let request = append(&[&first, &second], &format!("{round} {key}"));
+            commits += usize::from(is_committed(&world.ask(gateway, request)));
+        }
+        world.run_for(ms(8_000));
+        let leaders = [0, 1].map(|controller| leader(&world, controller));
+        (commits, leaders.map(|node| replica_on(&world, node).remembered))
+    };
+    let [(commits, early), _, (_, late)] = [0, 1, 2].map(&mut round);
+    assert_eq!(commits, 10);
+    assert_eq!((early, late), ([10, 10], [10, 10]));
+    world.heal();
+    await_drained(&mut world);
+}
+
+#[test]
+fn a_follower_that_has_lost_the_directory_learns_through_other_nodes_what_to_forget() {
+    let mut world = stage();
+    let [first, second, _] = open_cells(&mut world);
+    let follower = world.replicas(ControllerId(0))[2];
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.cut(&[follower], &DIRECTORY, cut);
+    for key in 0..10 {
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&first, &second], &key.to_string()))));
+    }
+    world.run_for(ms(8_000));
+    assert_eq!(replica_on(&world, follower).remembered, 0);
+}
+
+/// Until its next poll is answered, each attempt that it dates has long been closed.
+#[test]
+fn a_gateway_whose_clock_stood_still_pauses_between_attempts() {
+    let mut world = stage_planned(Plan { link_delay: ms(0), ..Plan::ordinary(1, 3) });
+    let [first, ..] = open_cells(&mut world);
+    let gateway = world.replicas(ControllerId(0))[1];
+    let end = world.now() + ms(9_000);
+    world.request(gateway, append(&[&first], "stale"));
+    world.sever(&[gateway], &DIRECTORY, Cut { until: end, holds_messages: false });
+    let lost = Cut { until: world.now() + ms(100), holds_messages: false };
+    world.sever(&[gateway], &[leader(&world, 0)], lost);
+    run_until_shown(&mut world, Sign::Prepare, 1);
+    world.freeze(gateway, ms(8_000));
+    world.run_for(ms(1_000));
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&first], "meanwhile"))));
+    world.run_for(end - world.now());
+    let heard = world.coverage().times(Counter::HeardForgotten);
+    assert!((2..=100).contains(&heard), "{heard} attempts in a second");
+}
+
+/// It cannot ask the directory by any way, but its leader goes on sending it outcomes.
+#[test]
+fn a_follower_that_hears_but_is_not_heard_is_told_what_to_forget() {
+    let mut world = stage();
+    let [first, second, _] = open_cells(&mut world);
+    let follower = world.replicas(ControllerId(0))[2];
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.cut(&[follower], &world.others(&[follower]), cut);
+    for key in 0..10 {
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&first, &second], &key.to_string()))));
+    }
+    assert!(replica_on(&world, follower).remembered > 0);
+    world.run_for(ms(8_000));
+    assert_eq!(replica_on(&world, follower).remembered, 0);
+}
