@@ -41,6 +41,7 @@ mod saver_link;
 mod scan;
 mod scanner;
 mod sealed;
+mod sectors;
 mod snapshot;
 
 pub use directory::{OpenError, Opened, Options, open, quarantine};

@@ -1,7 +1,6 @@
 //! Compares a run's whole file with the hash that it had when it was written.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use hopwire_model::StoreResult;
@@ -9,6 +8,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Run;
 use crate::fault::{At, Within, damaged};
+use crate::sectors::read_device;
 
 pub(crate) struct RunCheck {
     run: Arc<Run>,
@@ -29,10 +29,11 @@ impl RunCheck {
 
     /// Returns how much it read, which is nothing once the run is found sound.
     pub fn step(&mut self) -> StoreResult<u64> {
-        let (path, mut bytes) = (&self.run.path, vec![0; Self::STEP_BYTES as usize]);
-        let read = File::open(path).and_then(|file| file.read_at(&mut bytes, self.offset));
-        let read = read.read_from(path).within(self.run.part())?;
-        self.hasher.update(&bytes[..read]);
+        let (path, range) = (&self.run.path, self.offset..self.offset + Self::STEP_BYTES);
+        let bytes = File::open(path).and_then(|file| read_device(&file, range)?.whole());
+        let bytes = bytes.read_from(path).within(self.run.part())?;
+        let read = bytes.len();
+        self.hasher.update(&bytes);
         self.offset += read as u64;
         if read == 0 && self.hasher.digest128() != self.run.description.hash {
             return Err(damaged(path, "it is not as it was written")).within(self.run.part());
