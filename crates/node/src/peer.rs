@@ -33,6 +33,7 @@ use tracing::{error, info, warn};
 use self::connection::{Notice, Notices};
 use self::delay::DelayLine;
 pub use self::handshake::PROTOCOL;
+use self::handshake::ProcessId;
 use self::link::Link;
 use crate::config::ClusterConfig;
 use crate::frame;
@@ -57,6 +58,7 @@ pub enum PeerEvent<M> {
 /// What every task of the transport knows.
 struct Network {
     me: NodeId,
+    process: ProcessId,
     config: Arc<ClusterConfig>,
     tls: Option<Tls>,
     /// Where to dial each node, by its number.
@@ -115,7 +117,9 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         let addresses = topology.nodes().map(|node| config.address(node).peer.as_str().into());
         let addresses = RefCell::new(addresses.collect());
         let (moved, is_current) = Default::default();
-        let network = Rc::new(Network { me, config, tls, addresses, moved, is_current, metrics });
+        let process = ProcessId::random();
+        let network =
+            Rc::new(Network { me, process, config, tls, addresses, moved, is_current, metrics });
         let (notifier, notices) = mpsc::unbounded_channel();
         spawn_local(connection::accept_all(listener, network.clone(), notifier.clone()));
         spawn_local(connection::dial_ahead(network.clone(), notifier.clone()));
@@ -206,7 +210,16 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
 
     fn handle(&mut self, notice: Notice<M>) -> Option<PeerEvent<M>> {
         match notice {
-            Notice::Message { from, message } => return Some(PeerEvent::Message { from, message }),
+            // A connection that has been dropped is still read, until its other end closes it.
+            Notice::Message { from, connection, message } => {
+                return self
+                    .link(from)
+                    .has(connection)
+                    .then_some(PeerEvent::Message { from, message });
+            }
+            // The seat moved during the handshake.
+            Notice::Opened { node, connection }
+                if self.network.is_replaced(node, &connection.far_end.address) => {}
             Notice::Opened { node, connection } => {
                 self.link(node).add(connection);
                 self.flush_soon(node);

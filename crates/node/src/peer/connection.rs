@@ -20,8 +20,8 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use super::halves::{self, Reader};
-use super::handshake::{self, Hello, Purpose};
-use super::link::Connection;
+use super::handshake::{self, Hello, ProcessId, Purpose, Refusal};
+use super::link::{Connection, FarEnd};
 use super::{Network, probe};
 use crate::listener::Listener;
 use crate::tls::Stream;
@@ -51,6 +51,7 @@ pub enum Notice<M> {
     },
     Message {
         from: NodeId,
+        connection: Id,
         message: M,
     },
     Closed {
@@ -74,8 +75,10 @@ pub async fn dial<M: DeserializeOwned + 'static>(
     notices: Notices<M>,
 ) {
     let address = network.address(node);
-    match connect(node, Purpose::Messages, &network).await {
-        Ok(stream) => drop(spawn_local(carry(stream, node, address, network, notices.clone()))),
+    match connect(node, &address, Purpose::Messages, &network).await {
+        Ok((stream, process)) => {
+            spawn_local(carry(stream, node, FarEnd { address, process }, network, notices.clone()));
+        }
         Err(cause) => {
             // Nodes start in any order, so the first few failures are no news.
             if failures % DIALS_PER_WARNING == 8 {
@@ -103,17 +106,22 @@ pub async fn dial_ahead<M>(network: Rc<Network>, notices: Notices<M>) {
     }
 }
 
-pub async fn connect(node: NodeId, purpose: Purpose, network: &Network) -> io::Result<Stream> {
-    let address = network.address(node);
-    let socket = timeout(DIAL_TIMEOUT, open_socket(&address)).await??;
+pub async fn connect(
+    node: NodeId,
+    address: &str,
+    purpose: Purpose,
+    network: &Network,
+) -> io::Result<(Stream, ProcessId)> {
+    let socket = timeout(DIAL_TIMEOUT, open_socket(address)).await??;
     tune(&socket)?;
     let mut stream = match &network.tls {
         Some(tls) => timeout(HANDSHAKE_TIMEOUT, tls.dial(node, socket)).await??,
         None => Box::new(socket),
     };
-    let hello = Hello::new(&network.config, network.me, node, purpose);
-    timeout(HANDSHAKE_TIMEOUT, handshake::greet(&mut stream, &hello, &network.config)).await??;
-    Ok(stream)
+    let hello = Hello::new(&network.config, (network.me, network.process), node, purpose);
+    let greeting = handshake::greet(&mut stream, &hello, &network.config);
+    let process = timeout(HANDSHAKE_TIMEOUT, greeting).await??;
+    Ok((stream, process))
 }
 
 /// The size of a segment is agreed as the connection opens, and holds for both directions.
@@ -143,9 +151,11 @@ pub async fn accept_all<M: DeserializeOwned + 'static>(
             let admitted = admit(socket, &network).await;
             drop(place);
             match admitted {
-                Ok((stream, Hello { purpose: Purpose::Messages, from, address, .. })) => {
-                    carry(stream, from, address.into(), network, notices).await;
+                Ok((stream, Hello { purpose: Purpose::Messages, from, address, process, .. })) => {
+                    let far_end = FarEnd { address: address.into(), process };
+                    carry(stream, from, far_end, network, notices).await;
                 }
+                Ok((_, Hello { purpose: Purpose::Identify, .. })) => {}
                 Ok((stream, Hello { purpose: Purpose::Probe, from, .. })) => {
                     let _ = probe::echo(stream, network.delay_to(from)).await;
                 }
@@ -162,14 +172,30 @@ async fn admit(socket: TcpStream, network: &Network) -> io::Result<(Stream, Hell
         Some(tls) => timeout(HANDSHAKE_TIMEOUT, tls.accept_peer(socket)).await??,
         None => Box::new(socket),
     };
-    let is_replaced = |hello: &Hello| network.is_replaced(hello.from, &hello.address);
-    let answer = handshake::answer(&mut stream, network.me, &network.config, is_replaced);
+    let (me, check) =
+        ((network.me, network.process), async |hello: &Hello| check_caller(hello, network).await);
+    let answer = handshake::answer(&mut stream, me, &network.config, check);
     let hello = timeout(HANDSHAKE_TIMEOUT, answer).await??;
     if !stream.may_be(hello.from, network.config.cluster_id) {
         warn!(claimed = %hello.from, "turned away a node whose certificate is for another seat");
         return Err(ErrorKind::PermissionDenied.into());
     }
     Ok((stream, hello))
+}
+
+/// Only a connection for messages is checked by a call back, so no call back causes another.
+async fn check_caller(hello: &Hello, network: &Network) -> Result<(), Refusal> {
+    if hello.purpose != Purpose::Identify && network.is_replaced(hello.from, &hello.address) {
+        return Err(Refusal::Replaced);
+    }
+    if hello.purpose != Purpose::Messages {
+        return Ok(());
+    }
+    match connect(hello.from, &hello.address, Purpose::Identify, network).await {
+        Ok((_, process)) if process == hello.process => Ok(()),
+        Ok(_) => Err(Refusal::Replaced),
+        Err(_) => Err(Refusal::NotAtAddress),
+    }
 }
 
 fn tune(stream: &TcpStream) -> io::Result<()> {
@@ -189,13 +215,13 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
 async fn carry<M: DeserializeOwned>(
     stream: Stream,
     node: NodeId,
-    address: Rc<str>,
+    far_end: FarEnd,
     network: Rc<Network>,
     notices: Notices<M>,
 ) {
     let id = tokio::task::id();
     let (reader, writer) = halves::split(stream);
-    let connection = Connection::new(id, address, writer);
+    let connection = Connection::new(id, far_end, writer);
     // Of two that were dialled at once, the higher node takes to the one that the lower uses.
     let heard_at = (node < network.me).then(|| connection.favoured_at.clone());
     let _ = notices.send(Notice::Opened { node, connection });
@@ -214,7 +240,7 @@ async fn read_messages<M: DeserializeOwned>(
     heard_at: Option<Rc<Cell<Moment>>>,
     notices: &Notices<M>,
 ) -> io::Result<Infallible> {
-    let mut buffer = BytesMut::new();
+    let (mut buffer, connection) = (BytesMut::new(), tokio::task::id());
     loop {
         buffer.reserve(READ_BYTES);
         if reader.read_buf(&mut buffer).await? == 0 {
@@ -227,7 +253,7 @@ async fn read_messages<M: DeserializeOwned>(
         let has_grown = buffer.capacity() > 4 * READ_BYTES;
         while let Some((message, taken)) = frame::decode_first(&buffer)? {
             buffer.advance(taken);
-            let _ = notices.send(Notice::Message { from, message });
+            let _ = notices.send(Notice::Message { from, connection, message });
         }
         if has_grown && buffer.is_empty() {
             buffer = BytesMut::new();

@@ -1,8 +1,8 @@
 //! The way to one node: the frames that wait for it, and the connections that lead there.
 //!
-//! There is usually one connection. There are two when both ends dial at once, or when a machine
-//! comes back before its old connection has timed out. All are read, and both ends write to
-//! the same one, so that acknowledgements need no packets of their own.
+//! There is usually one connection. There are two when both ends dial at once, or when one end dials
+//! again before the other has noticed. All are read, and both ends write to the same one, so that
+//! acknowledgements need no packets of their own.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -13,6 +13,7 @@ use tokio::task::Id;
 
 use super::clog::Clog;
 use super::halves::Writer;
+use super::handshake::ProcessId;
 use crate::metrics::Metrics;
 use crate::{clock, frame};
 
@@ -43,8 +44,7 @@ pub struct Link {
 pub struct Connection {
     /// The task that reads the other half.
     id: Id,
-    /// Where the other end was dialled, or says that it listens.
-    address: Rc<str>,
+    pub far_end: FarEnd,
     writer: Writer,
     /// When it was opened or, if the other end does the choosing, when it was last heard on.
     pub favoured_at: Rc<Cell<Moment>>,
@@ -53,6 +53,12 @@ pub struct Connection {
     written: usize,
     /// All that the socket has ever taken.
     taken: u64,
+}
+
+/// A process, and the address at which it was found.
+pub struct FarEnd {
+    pub address: Rc<str>,
+    pub process: ProcessId,
 }
 
 impl Link {
@@ -83,9 +89,18 @@ impl Link {
         self.connections.is_empty() && !self.is_dialling
     }
 
+    /// An address has one process, so whichever had it before is not heard again.
     pub fn add(&mut self, connection: Connection) {
         self.failed_dials = 0;
+        let FarEnd { address, process } = &connection.far_end;
+        self.connections.retain(|Connection { far_end, .. }| {
+            far_end.address != *address || far_end.process == *process
+        });
         self.connections.push(connection);
+    }
+
+    pub fn has(&self, id: Id) -> bool {
+        self.connections.iter().any(|connection| connection.id == id)
     }
 
     /// Whether that was the last connection.
@@ -96,7 +111,7 @@ impl Link {
     }
 
     pub fn keep_only(&mut self, address: &str) {
-        self.connections.retain(|connection| *connection.address == *address);
+        self.connections.retain(|connection| *connection.far_end.address == *address);
     }
 
     /// Whether that leaves frames with no way to go. If so, they are dropped as stale.
@@ -117,7 +132,8 @@ impl Link {
         context: &mut Context<'_>,
         metrics: &Metrics,
     ) -> Poll<()> {
-        self.connections.sort_by_key(|other| (*other.address == *address, other.favoured_at.get()));
+        self.connections
+            .sort_by_key(|other| (*other.far_end.address == *address, other.favoured_at.get()));
         let Some((favoured, others)) = self.connections.split_last_mut() else {
             return Poll::Ready(());
         };
@@ -154,10 +170,10 @@ impl Link {
 }
 
 impl Connection {
-    pub fn new(id: Id, address: Rc<str>, writer: Writer) -> Self {
+    pub fn new(id: Id, far_end: FarEnd, writer: Writer) -> Self {
         Self {
             id,
-            address,
+            far_end,
             writer,
             favoured_at: Rc::new(Cell::new(clock::now())),
             batch: Vec::new(),

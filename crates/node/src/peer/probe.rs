@@ -33,7 +33,8 @@ pub async fn measure_forever(network: Rc<Network>) {
 }
 
 async fn measure(target: NodeId, network: &Network) -> io::Result<Infallible> {
-    let mut stream = connection::connect(target, Purpose::Probe, network).await?;
+    let (mut stream, _) =
+        connection::connect(target, &network.address(target), Purpose::Probe, network).await?;
     let mut alarm = Alarm::new()?;
     loop {
         let sent = clock::now();

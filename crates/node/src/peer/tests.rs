@@ -230,3 +230,48 @@ fn turn_away_a_replaced_machine(is_catalog_current: bool) {
         assert_eq!(events(&mut a, &mut replacement, 1).await, [message(A, "second")]);
     });
 }
+
+#[test]
+fn a_machine_that_claims_its_successors_address_is_turned_away() {
+    [false, true].into_iter().for_each(turn_away_a_second_process);
+}
+
+fn turn_away_a_second_process(has_heard_of_the_move: bool) {
+    on_one_thread(async move {
+        let mut config = example();
+        let elsewhere = listen(&mut config, B);
+        let (mut a, mut successor) = pair(&mut config);
+        if has_heard_of_the_move {
+            a.relocate(|node| (node == B).then_some(&*config.address(B).peer));
+            a.trust_addresses(true);
+        }
+        let mut replaced = start(&config, B, elsewhere);
+        replaced.send(A, &"I am back".into());
+        a.send(B, &"who is there?".into());
+        assert_eq!(events(&mut a, &mut replaced, 1).await, [PeerEvent::Down(A)]);
+        successor.send(A, &"the real one".into());
+        assert_eq!(events(&mut successor, &mut a, 1).await, [message(B, "the real one")]);
+    });
+}
+
+#[test]
+fn a_machine_is_not_heard_once_its_seat_has_moved() {
+    on_one_thread(async {
+        let mut config = example();
+        let (mut a, mut replaced) = pair(&mut config);
+        replaced.send(A, &"before".into());
+        events(&mut replaced, &mut a, 1).await;
+        a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+        a.trust_addresses(true);
+        replaced.send(A, &"after".into());
+        let mut heard = Vec::new();
+        poll_fn(|context| {
+            let mut told = Vec::new();
+            replaced.exchange(context, &mut told);
+            a.exchange(context, &mut heard);
+            if told.contains(&PeerEvent::Down(A)) { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        assert!(!heard.contains(&message(B, "after")));
+    });
+}
