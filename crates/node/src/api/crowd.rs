@@ -16,6 +16,7 @@ use hopwire_model::{Caller, Role};
 use tokio::sync::Notify;
 use tracing::warn;
 
+use super::inflow::Inflow;
 use super::problem::{Limit, Problem};
 use super::ration::Ration;
 use super::unsent::{Exchange, Unsent};
@@ -137,6 +138,7 @@ impl Visit {
         let ration = || rooms.rations.entry(party.clone()).or_default().clone();
         self.ration.get_or_init(|| (caller.role != Role::Operator).then(ration));
         *lock(&self.caller) = Some(party);
+        self.connection.unsent.recognise();
         Ok(())
     }
 
@@ -151,6 +153,11 @@ impl Visit {
     pub fn begin_exchange(&self) -> Exchange {
         self.crowd.free_memory();
         self.connection.unsent.begin()
+    }
+
+    pub fn count_inflow(&self, inflow: &Inflow) {
+        self.connection.unsent.count_inflow(inflow);
+        self.crowd.free_memory();
     }
 
     /// It comes before the answer is counted, so that one alone can be of any size.

@@ -82,8 +82,10 @@ async fn serve_connection(
     visit: Arc<Visit>,
 ) -> io::Result<()> {
     let (stream, is_http2) = timeout(HEADER_TIMEOUT, open(socket, tls)).await??;
-    let (stream, router) =
-        (TokioIo::new(StallGuard::new(stream, visit.clone())), TowerToHyperService::new(router));
+    let (stream, router) = (
+        TokioIo::new(StallGuard::new(stream, visit.clone(), is_http2)),
+        TowerToHyperService::new(router),
+    );
     let served = if is_http2 {
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(visit.clone());

@@ -2,6 +2,7 @@
 
 mod access;
 mod connections;
+mod strangers;
 
 use axum::body::Body;
 use hopwire_controller::{Answer, Failure, Misfit, Request as Asked};

@@ -1,5 +1,5 @@
 //! Counts the memory that each connection makes the node hold: open requests, answers that the
-//! client has not taken, and HTTP/2's tables of streams, which grow and never shrink.
+//! client has not taken, and HTTP/2's tables of streams and frames, which grow and never shrink.
 //!
 //! Refusing requests cannot bound this, since a refusal is an answer too. So when there is too
 //! much of it, the crowd closes connections.
@@ -12,6 +12,8 @@ use std::task::{Context, Poll, ready};
 use axum::body::Body;
 use bytes::Bytes;
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
+
+use super::inflow::Inflow;
 
 /// A stream, with the task that serves it.
 const BYTES_PER_STREAM: usize = 2 << 10;
@@ -30,8 +32,11 @@ pub struct Unsent {
 #[derive(Default)]
 struct Counts {
     answer_bytes: usize,
+    inflow_if_stranger: usize,
+    inflow_if_known: usize,
     streams: usize,
     streams_most: usize,
+    is_known: bool,
     is_closed: bool,
 }
 
@@ -69,6 +74,18 @@ impl Unsent {
         Exchange { connection: self.clone(), answer_bytes: 0 }
     }
 
+    pub fn count_inflow(&self, inflow: &Inflow) {
+        self.change(|counts| {
+            counts.inflow_if_stranger = inflow.held_for_stranger();
+            counts.inflow_if_known = inflow.held_for_caller();
+        });
+    }
+
+    /// It has carried a valid token.
+    pub fn recognise(&self) {
+        self.change(|counts| counts.is_known = true);
+    }
+
     /// Its memory is as good as free.
     pub fn close(&self) {
         self.change(|counts| counts.is_closed = true);
@@ -90,10 +107,11 @@ impl Counts {
     fn bytes(&self) -> usize {
         let tables =
             BYTES_PER_STREAM_EVER_OPEN * self.streams_most.saturating_sub(STREAMS_UNCOUNTED);
+        let inflow = if self.is_known { self.inflow_if_known } else { self.inflow_if_stranger };
         if self.is_closed {
             0
         } else {
-            self.answer_bytes + BYTES_PER_STREAM * self.streams + tables
+            self.answer_bytes + inflow + BYTES_PER_STREAM * self.streams + tables
         }
     }
 }
