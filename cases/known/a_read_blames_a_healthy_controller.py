@@ -10,6 +10,7 @@ from scene import await_usual_leaders, place, send, status, word
 with dev("--controllers", "2") as cluster:
     (payee,), (payer,) = place(cluster, "account", 0, balance=0), place(cluster, "account", 1, balance=100)
     await_usual_leaders(cluster)
+    cluster.drop_referrals(0)
     for name in ("c1-b", "c1-c"):
         cluster.signal(cluster.node(name), signal.SIGSTOP)
     threading.Thread(target=send, args=(cluster, "c1-a", payer, "pay", {"to": payee, "amount": 1})).start()
