@@ -45,6 +45,14 @@ impl<'a> Use<'a> {
         self.claims().any(Claim::appends)
     }
 
+    /// How many entries it appends, if it shares the object.
+    pub fn adds(self) -> usize {
+        match self.claims().any(|claim| claim.write.is_some()) {
+            true => 0,
+            false => self.claims().filter(|claim| claim.appends()).count(),
+        }
+    }
+
     /// Whether each claim is true of what those before it make of `version`. No transaction claims
     /// an object twice: it would append two entries under one identifier.
     pub fn is_valid(self, version: &Version) -> bool {
