@@ -3,10 +3,12 @@
 
 use std::time::Duration;
 
-use hopwire_controller::{Answer, Failure};
+use hopwire_check::probe;
+use hopwire_controller::{Answer, Failure, Request};
+use hopwire_directory::Command;
 use hopwire_model::ControllerId;
 use hopwire_sim::Plan;
-use hopwire_sim::world::{Death, Notice, Sign, World};
+use hopwire_sim::world::{Death, FOUNDER, Notice, Sign, World};
 
 use crate::stage::*;
 
@@ -45,4 +47,32 @@ fn a_program_that_found_no_leader_still_commits_if_there_is_one_before_its_gatew
     world.heal();
     let notices = world.run_for(ms(2_000));
     assert!(matches!(&notices[..], [Notice::Answered(_, a)] if is_committed(a)), "{notices:?}");
+}
+
+/// After each deployment, launches wait a moment for the witnesses. Some requests give up just then.
+#[test]
+fn requests_that_wait_for_it_in_vain_do_not_blame_the_directory_for_a_deployment() {
+    let mut world = stage();
+    let [.., cell] = open_cells(&mut world);
+    cut_off(&mut world, LEADERLESS.0);
+    let (gateways, mut notices) = (world.others(&LEADERLESS.replicas()), Vec::new());
+    for number in 0..1_000 {
+        if number % 50 == 0 {
+            // A custom section makes it another version.
+            let module = [probe::MODULE, &[0, 3, 1, b'v', (number / 50) as u8]].concat();
+            let deploy = Command::Deploy { module: module.into() };
+            world.request(GATEWAY, Request::Command(deploy, FOUNDER));
+        }
+        world.request(gateways[number % gateways.len()], append(&[&cell], &number.to_string()));
+        notices.extend(world.run_for(ms(5)));
+    }
+    notices.extend(world.run_for(ms(5_000)));
+    assert_eq!(notices.len(), 1_020);
+    notices.retain(|notice| match notice {
+        Notice::Answered(_, Answer::Failed(failure)) => {
+            *failure != Failure::Unreachable(LEADERLESS)
+        }
+        other => !matches!(other, Notice::Answered(_, Answer::Directory(Ok(())))),
+    });
+    assert!(notices.is_empty(), "{notices:?}");
 }
