@@ -31,11 +31,12 @@ impl Desk {
 
     /// A commit raises the floor. One that is dated ahead would push every later identifier into
     /// the future too, so it waits here, whether it came from its coordinator or from recovery. A
-    /// lane has done that waiting itself, since its next batch must find this one gone.
+    /// lane has done that waiting itself, since its next batch must find this one gone. A
+    /// leader without the time would wait for as long as it lacked it, and so does not wait at all.
     pub(super) fn is_early(&self, attempt: AttemptId, id: HistoryId, cx: &Context) -> bool {
         let is_dated = |prepare: &Prepare| prepare.now_ms.is_some() && prepare.lane().is_none();
         self.vote(attempt).is_some_and(|vote| is_dated(&vote.prepare))
-            && cx.passed_time() < Some(id.time)
+            && cx.passed_time().is_some_and(|passed| passed < id.time)
     }
 
     /// The time that must pass before the next of those is entered.
