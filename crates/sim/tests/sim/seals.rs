@@ -1,7 +1,7 @@
 //! What the second round and the directory's decisions must not cost.
 
 use hopwire_check::{Programs, probe};
-use hopwire_controller::{Counter, Limits};
+use hopwire_controller::{Answer, Counter, Found, Limits};
 use hopwire_model::{ControllerId, NodeId, Placement, Topology};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Figures, Plan, simulate_at_rate};
@@ -73,12 +73,19 @@ fn no_batch_is_referred_without_a_fault_on_the_longest_links() {
     assert_eq!(decisions_kept(&world), [0; 3]);
 }
 
-/// They all have their Yes before the first is in the backlog.
+/// They all have their Yes before the first is in the backlog. Each will copy the whole object.
 #[test]
 fn adds_that_come_together_keep_to_the_limit_behind_a_doubt() {
     let limits = Limits { backlog_bytes: 50_000, ..Limits::default() };
     let mut world = stage_planned(Plan { limits, ..Plan::ordinary(1, 3) });
     let [held, payer, far] = open_cells(&mut world);
+    settled(world.ask(GATEWAY, append(&vec![&held; 400], "grow")));
+    let Answer::Found { found: Found::Object(Some(entry)), .. } = world.ask(GATEWAY, get(&held))
+    else {
+        panic!("it was opened");
+    };
+    let size = entry.version.state.as_ref().unwrap().plain.len();
+    assert!(size > 1_024, "{size}");
     let pay =
         |from: &String, key: &str| send(from, probe::RUN, &[format!("force {from} {held} 1")], key);
     world.lose_all(Sign::Referral);
@@ -90,7 +97,7 @@ fn adds_that_come_together_keep_to_the_limit_behind_a_doubt() {
     (0..2_000).for_each(|key| _ = world.request(OTHER_GATEWAY, pay(&payer, &key.to_string())));
     world.run_for(ms(3_000));
     let adds = world.footprint(leader(&world, 0)).unwrap()["backlogged adds"];
-    assert!(512 * adds <= limits.backlog_bytes, "{adds} adds, of at least 512 bytes each");
+    assert!((1..=limits.backlog_bytes / size).contains(&adds), "{adds} adds, of {size} bytes each");
 }
 
 /// No fault, 100 requests a second, and links as long as the timeouts are said to suit.
@@ -108,11 +115,17 @@ fn contended_programs_settle_on_the_longest_links() {
 /// Its participants have aborted the attempt by then. Nothing contends, and nobody is unreachable.
 #[test]
 fn a_gateway_that_was_paused_amid_its_votes_tries_again() {
-    let mut world = stage();
-    let [first, second, _] = open_cells(&mut world);
-    world.request(GATEWAY, append(&[&first, &second], "paused"));
-    run_until_shown(&mut world, Sign::Prepare, 2);
-    world.pause(GATEWAY, ms(2_000));
-    let notices = world.run_for(ms(5_000));
-    assert!(matches!(&notices[..], [Notice::Answered(_, a)] if is_committed(a)), "{notices:?}");
+    for are_votes_lost in [false, true] {
+        let mut world = stage();
+        let [first, second, _] = open_cells(&mut world);
+        world.request(GATEWAY, append(&[&first, &second], "paused"));
+        run_until_shown(&mut world, Sign::Prepare, 2);
+        if are_votes_lost {
+            let cut = Cut { until: world.now() + ms(1_900), holds_messages: false };
+            world.cut(&world.others(&NodeId::DIRECTORY), &[GATEWAY], cut);
+        }
+        world.pause(GATEWAY, ms(2_000));
+        let notices = world.run_for(ms(5_000));
+        assert!(matches!(&notices[..], [Notice::Answered(_, a)] if is_committed(a)), "{notices:?}");
+    }
 }
