@@ -14,6 +14,8 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 const SAMPLES_TO_START: u32 = 8;
 /// Steering would take longer to close a wider gap than being set afresh does.
 const FAR_OFF: Duration = Duration::from_millis(2);
+/// A witness that is outvoted falls silent for about as long as it was ahead.
+const FAR_AHEAD: Duration = Duration::from_millis(250);
 
 /// The other witnesses that are showing a time, at one moment.
 pub(crate) struct Peers {
@@ -65,6 +67,12 @@ impl Peers {
             [peer] => self.compare(peer, own).is_gt(),
             _ => false,
         }
+    }
+
+    /// Whether `own` will be outvoted, and must then wait long for the others to reach it.
+    pub fn lag_far_behind(&self, own: Time) -> bool {
+        let lags = |peer: &Bounds| own.since(peer.upper(self.now)) > FAR_AHEAD;
+        matches!(&self.speaking[..], [a, b] if lags(a) && lags(b))
     }
 
     /// Equal unless the peer is far from `own`. This goes by the best guess and not by proof, which
