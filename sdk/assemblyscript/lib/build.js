@@ -2,15 +2,13 @@
 
 import { readFile } from "node:fs/promises";
 import path from "node:path";
-import { fileURLToPath } from "node:url";
 import { Module, TypeRef } from "assemblyscript";
 import asc from "assemblyscript/asc";
 import { correctCompiler } from "./compiler.js";
 import { FEATURES, START, makeMovable } from "./movable.js";
 import { PlaceTransform } from "./places.js";
+import { RUNTIME } from "./sources.js";
 import { ObjectTransform, entryName } from "./transform.js";
-
-const RUNTIME = fileURLToPath(new URL("../assembly", import.meta.url));
 
 correctCompiler();
 

@@ -1,11 +1,13 @@
 // Where the compiler would give a program a wrong answer without a word, this corrects it.
 //
 // The corrections reach into one version of the compiler, which package.json pins.
-// The program in test/meaning needs each of them.
+// The tests need each of them: test/meaning, test/agreement.test.js and test/build.test.js.
 
-import { BinaryOp, Compiler, Resolver, Type, TypeRef } from "assemblyscript";
-import asc from "assemblyscript/asc";
-import { complain, findTargetsOnce, isDecimal, isProgram, refuseConstantsThatWrap } from "./expressions.js";
+import { BinaryOp, Compiler, Constraints, Resolver, Type, TypeRef, UnaryOp } from "assemblyscript";
+import { checkArithmetic, refuseLiteralsThatWrap, refuseWideningTooLate } from "./arithmetic.js";
+import { complain, findTargetsOnce, isDecimal } from "./expressions.js";
+import { correctLibrary } from "./library.js";
+import { isProgram } from "./sources.js";
 
 /** A string's size in bytes is the word before it. */
 const SIZE_OFFSET = 4;
@@ -16,28 +18,12 @@ export function correctCompiler() {
   keepLargeLiteralsSigned();
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();
+  makeAssertTestAsIfDoes();
+  // Before `findTargetsOnce`, so that it sees the targets as that has rewritten them.
+  checkArithmetic();
   findTargetsOnce();
-  refuseConstantsThatWrap();
-}
-
-function correctLibrary() {
-  // The only element of an i64[] was cut to 32 bits when it was joined.
-  replace("util/string", "itoa64(<i32>value, 10)", "itoa64(<i64>value, 10)");
-  // The difference of two i32s may not fit in one.
-  replace("util/sort", "i32(a) - i32(b)", "i32(a > b) - i32(a < b)");
-  // Sets and maps compare references by id, so they must hash them by id.
-  const byAddress = "} else if (isReference<T>()) {";
-  replace("util/hash", byAddress, `} else if (isDefined(key.__hash)) { return key.__hash(); ${byAddress}`);
-  // Address zero is a hole in an array of objects, but in one of references it is the null one.
-  for (const file of ["array", "staticarray"]) {
-    replace(file, "if (!isNullable<T>()) {", "if (!isNullable<T>() && !isDefined(value.__hash)) {");
-  }
-}
-
-function replace(file, wrong, right) {
-  const text = asc.libraryFiles[file];
-  if (!text.includes(wrong)) throw new Error(`the compiler's ${file} has changed; run \`npm ci\``);
-  asc.libraryFiles[file] = text.replaceAll(wrong, right);
+  refuseWideningTooLate();
+  refuseLiteralsThatWrap();
 }
 
 /** The null reference and the null timer are at address zero, which is no mistake. */
@@ -92,5 +78,27 @@ function refuseConditionsThatAlwaysHold() {
       }
     }
     return makeIsTrueish.call(this, value, type, node);
+  };
+}
+
+/** `assert` had a test of its own, which the two corrections above did not reach. */
+function makeAssertTestAsIfDoes() {
+  const { compileCallExpressionBuiltin } = Compiler.prototype;
+  Compiler.prototype.compileCallExpressionBuiltin = function (builtin, node, wanted) {
+    const [operand, message = null, extra] = node.args;
+    if (builtin.internalName !== "~lib/builtins/assert" || !isProgram(node) || !operand || extra) {
+      return compileCallExpressionBuiltin.call(this, builtin, node, wanted);
+    }
+    const { module, currentFlow: flow } = this;
+    const [named] = node.typeArguments ?? [];
+    const given = named && this.resolver.resolveType(named, flow, flow.sourceFunction, flow.contextualTypeArguments);
+    const value = this.compileExpression(operand, given ?? Type.bool, Constraints.MustWrap | (given ? Constraints.ConvImplicit : 0));
+    const type = this.currentType;
+    if (type === Type.void) return this.convertExpression(value, type, Type.bool, false, operand);
+    const { index } = this.currentFlow.getTempLocal(type);
+    const holds = this.makeIsTrueish(module.local_tee(index, value, false, type.toRef()), type, operand);
+    const check = module.if(module.unary(UnaryOp.EqzI32, holds), this.makeAbort(message, node));
+    this.currentType = wanted === Type.void ? Type.void : type.nonNullableType;
+    return wanted === Type.void ? check : module.block(null, [check, module.local_get(index, type.toRef())], type.toRef());
   };
 }

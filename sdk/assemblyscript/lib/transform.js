@@ -4,6 +4,7 @@
 import { CommonFlags, Parser, SourceKind } from "assemblyscript";
 import { readKinds } from "./declarations.js";
 import { markPosted, postingName, rewriteSends } from "./letters.js";
+import { isProgramFile } from "./sources.js";
 
 const IMPORTS = `
   import { Heap as __Heap } from "hopwire/heap";
@@ -19,7 +20,7 @@ export class ObjectTransform {
   kinds = [];
 
   afterParse(parser) {
-    const sources = parser.sources.filter((source) => !source.isLibrary);
+    const sources = parser.sources.filter((source) => isProgramFile(source.normalizedPath));
     this.kinds = readKinds(sources);
     rewriteSends(sources, this.kinds);
     this.kinds.forEach(complete);

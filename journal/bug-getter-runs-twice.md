@@ -1,0 +1,13 @@
+# A getter in an update ran twice
+
+**Status.** Fixed.
+
+**How it showed.** `queue.next.paid += 5` read one object and wrote another.
+
+**Cause.** A target was worked out once only if a call could be seen in it. A getter, or an overloaded `[]`, looks like a field.
+
+**Fix.** The rule is turned round: a target is worked out once unless it is made of plain names.
+
+**Test.** "a getter in the target of an update runs once", in `sdk/assemblyscript/test/meaning`.
+
+**Cost.** None. A module that is already deployed keeps its old behaviour until it is built and deployed again.

@@ -1,0 +1,21 @@
+# An `i32` wrapped on its way into an `i64`
+
+**Status.** Fixed for `i32`. Plain `i64` arithmetic, and that of unsigned and smaller types, still wraps, as the SDK's guide says.
+
+**How it showed.** `now() + days * DAY` was in the past from 25 days up, and `price * quantity` was negative.
+
+**Cause.** The compiler works in the operands' type, and widens only the result.
+
+**Fix.** A program fails to build where the result of `+ - * ** <<` is widened without a cast, or a quotient of integers becomes
+an `f64`, as in `Math.ceil(a / b)`. That alone would miss `const total = price * quantity` and `i64(price * quantity)`, so an
+`i32` that overflows also traps. `>>> 0`, which left an `i32` negative, fails to build.
+Hashes mean to wrap. Arithmetic under a bitwise operator does, as in TypeScript. So does the exact form `hash = hash * 31 + next`,
+because existing programs have it without `| 0`. That form is a hole in the rule. The counter of `for (...; i < n; i++)` is not
+checked either.
+
+**Test.** "what would go wrong without a word does not build", in `sdk/assemblyscript/test/build.test.js`, and "an i32 that
+overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meaning`.
+
+**Cost.** A few instructions of fuel for each `i32` operation, and modules up to 3% larger. A hash of another form traps once it
+is built again, with advice to write `| 0`. A module that is already deployed keeps its old behaviour until it is built and
+deployed again.

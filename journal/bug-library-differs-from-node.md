@@ -1,0 +1,23 @@
+# The compiler's library differed from Node.js
+
+**Status.** Fixed, but for the last digits of a long fraction. Those may be printed otherwise than by Node.js, and read back as
+the same number.
+
+**How it showed.** Some 140 expressions were run in both, on every choice of awkward values.
+- `sort` did not keep equal elements in order beyond 48 of them, so orders at one price lost their turn.
+- `"   a".trim()` kept a space.
+- `parseInt("1\t")` was 19. `i64.parse` gave 0 for what is no number, and wrapped what is too large.
+- A whole `f64` was printed as `100.0`, and its radix was ignored.
+- `replace` took `$&` and `$$` for plain text, and `localeCompare` put `Z` before `a`.
+- Smaller ones: searching for the empty string, a negative width or range, `fromCharCode(a, 0)`, and NaN as a key.
+
+**Cause.** Faults and short cuts in the library of AssemblyScript 0.28.20.
+
+**Fix.** `lib/library.js` corrects each. `i64.parse` and its kin trap where they have no right answer, and `localeCompare` fails
+to build.
+
+**Test.** `sdk/assemblyscript/test/agreement.test.js`, and "an integer is parsed exactly, or traps", in
+`sdk/assemblyscript/test/meaning`.
+
+**Cost.** More corrections to carry over when the compiler is upgraded. A module that is already deployed keeps its old behaviour
+until it is built and deployed again.

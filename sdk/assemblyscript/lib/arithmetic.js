@@ -1,0 +1,241 @@
+// Integers that would wrap without a word. See compiler.js.
+
+import binaryen from "binaryen";
+import {
+  BinaryOp, Compiler, ExpressionRunnerFlags, LiteralKind, Node, NodeKind, Token, Type, TypeRef, UnaryOp,
+} from "assemblyscript";
+import { complain, isDecimal, withoutParentheses } from "./expressions.js";
+import { isProgram } from "./sources.js";
+
+const SUMS_AND_PRODUCTS = [Token.Plus, Token.Minus, Token.Asterisk];
+const GROWING = [...SUMS_AND_PRODUCTS, Token.Asterisk_Asterisk, Token.LessThan_LessThan];
+const UNSIGNED_SHIFTS = [Token.GreaterThan_GreaterThan_GreaterThan, Token.GreaterThan_GreaterThan_GreaterThan_Equals];
+const BITWISE = ["Ampersand", "Bar", "Caret", "LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"]
+  .flatMap((operator) => [Token[operator], Token[`${operator}_Equals`]]);
+const [I32_MIN, I32_MAX] = [-(2 ** 31), 2 ** 31 - 1];
+const OVERFLOW = "an i32 overflowed; use i64, or write `| 0` if it is meant to wrap";
+
+/** The compiler's method for each operation, its exact value, and its instruction in 64 bits. */
+const OPERATIONS = [
+  ["makeAdd", (a, b) => a + b, BinaryOp.AddI64],
+  ["makeSub", (a, b) => a - b, BinaryOp.SubI64],
+  ["makeMul", (a, b) => a * b, BinaryOp.MulI64],
+  ["makePow", (a, b) => (b < 0n ? 0n : a ** (b < 64n ? b : 64n + (b & 1n)))],
+];
+
+/** The operands of a bitwise operator. TypeScript wraps those too, and that is how a hash is written. */
+const meantToWrap = new WeakSet();
+/** Arithmetic on constants, which has been seen to fit. */
+const constants = new WeakSet();
+/** The binary expression that is being compiled. */
+let current;
+
+/**
+ * `const MONTH = 30 * 86_400_000` was negative, and so was `price * quantity`. The first fails to
+ * build, and the second traps.
+ */
+export function checkArithmetic() {
+  const { compileBinaryExpression } = Compiler.prototype;
+  Compiler.prototype.compileBinaryExpression = function (node, ...rest) {
+    if (BITWISE.includes(node.operator)) [node.left, node.right].forEach(letWrap);
+    if (isHashStep(node)) letWrap(node.right);
+    const outer = current;
+    current = node;
+    const compiled = compileBinaryExpression.call(this, node, ...rest);
+    current = outer;
+    // A shift of constants is a mask, and wraps in TypeScript too.
+    if (node.operator === Token.LessThan_LessThan && isProgram(node) && folded(this, compiled)) constants.add(node);
+    return compiled;
+  };
+  for (const [method, exactly, instruction] of OPERATIONS) {
+    const make = Compiler.prototype[method];
+    Compiler.prototype[method] = function (left, right, type, ...rest) {
+      const node = current;
+      if (!node || !isProgram(node) || meantToWrap.has(node) || !type.isIntegerValue) {
+        return make.call(this, left, right, type, ...rest);
+      }
+      const [a, b] = [left, right].map((operand) => constantValue(this, operand, type));
+      if (a !== undefined && b !== undefined) {
+        requireFit(this, node, exactly(a, b), type);
+        // Folded, or a power would not be a constant for whatever uses it.
+        return make.call(this, folded(this, left), folded(this, right), type, ...rest);
+      }
+      if (type !== Type.i32) return make.call(this, left, right, type, ...rest);
+      const wide = [left, right].map((operand) => this.module.unary(UnaryOp.ExtendI32ToI64, operand));
+      const exact = instruction === undefined ? power(this, node, wide) : this.module.binary(instruction, ...wide);
+      return narrowed(this, node, exact);
+    };
+  }
+  checkNegation();
+  checkSteps();
+  checkUnsignedShifts();
+}
+
+/** `hash = hash * 31 + next`. Programs have been written with it and no `| 0`, and must go on working. */
+function isHashStep({ operator, left: variable, right: sum }) {
+  if (operator !== Token.Equals || variable.kind !== NodeKind.Identifier || sum.operator !== Token.Plus) return false;
+  const { left: product } = sum;
+  return product?.operator === Token.Asterisk && product.left.text === variable.text && product.right.range.toString() === "31";
+}
+
+function letWrap(given) {
+  const node = withoutParentheses(given);
+  if (node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus) {
+    meantToWrap.add(node);
+    letWrap(node.operand);
+  } else if (node.kind === NodeKind.Binary && [...SUMS_AND_PRODUCTS, UNSIGNED_SHIFTS[0]].includes(node.operator)) {
+    meantToWrap.add(node);
+    [node.left, node.right].forEach(letWrap);
+  }
+}
+
+/** The least integer is its own negation, and an unsigned one has none. */
+function checkNegation() {
+  const { compileUnaryPrefixExpression } = Compiler.prototype;
+  Compiler.prototype.compileUnaryPrefixExpression = function (node, ...rest) {
+    const compiled = compileUnaryPrefixExpression.call(this, node, ...rest);
+    const type = this.currentType;
+    const isChecked = node.operator === Token.Minus && isProgram(node) && !meantToWrap.has(node);
+    if (!isChecked || !type.isIntegerValue) return compiled;
+    if (node.operand.kind === NodeKind.Literal && isDecimal(node.operand)) return compiled;
+    const value = constantValue(this, compiled, type);
+    if (value !== undefined) {
+      const operand = wrapped(-value, type);
+      if (node.operand.kind !== NodeKind.Literal || !type.isSignedIntegerValue) requireFit(this, node, -operand, type);
+      return compiled;
+    }
+    return type === Type.i32 ? trappingIf(this, node, compiled, BinaryOp.EqI32, I32_MIN) : compiled;
+  };
+}
+
+/** `++` and `--` have wrapped if what they assign is at the other end of the range. */
+function checkSteps() {
+  const wrapsTo = new WeakMap();
+  // In `for (...; i < length; i++)` the condition has just shown that there is room, so such a loop pays nothing.
+  const counters = new WeakSet();
+  const { compileForStatement } = Compiler.prototype;
+  Compiler.prototype.compileForStatement = function (node, ...rest) {
+    const { condition, incrementor: step } = node;
+    const isBounded = condition?.operator === Token.LessThan && step?.operator === Token.Plus_Plus;
+    if (isBounded && step.operand.kind === NodeKind.Identifier && step.operand.text === condition.left.text) counters.add(step);
+    return compileForStatement.call(this, node, ...rest);
+  };
+  for (const method of ["compileUnaryPrefixExpression", "compileUnaryPostfixExpression"]) {
+    const compile = Compiler.prototype[method];
+    Compiler.prototype[method] = function (node, ...rest) {
+      const end = { [Token.Plus_Plus]: I32_MIN, [Token.Minus_Minus]: I32_MAX }[node.operator];
+      if (end && isProgram(node) && !counters.has(node)) wrapsTo.set(node.operand, end);
+      return compile.call(this, node, ...rest);
+    };
+  }
+  const { makeAssignment } = Compiler.prototype;
+  Compiler.prototype.makeAssignment = function (target, value, type, node, ...rest) {
+    const end = type === Type.i32 && wrapsTo.get(node);
+    return makeAssignment.call(this, target, end ? trappingIf(this, node, value, BinaryOp.EqI32, end) : value, type, node, ...rest);
+  };
+}
+
+/** In TypeScript the result of `>>>` is never negative. Here it has the type of its operand. */
+function checkUnsignedShifts() {
+  const { makeShru } = Compiler.prototype;
+  Compiler.prototype.makeShru = function (left, right, type) {
+    const node = current;
+    const shifted = makeShru.call(this, left, right, type);
+    if (type !== Type.i32 || !UNSIGNED_SHIFTS.includes(node?.operator) || !isProgram(node) || meantToWrap.has(node)) return shifted;
+    const places = constantValue(this, right, type);
+    if (places === undefined) return trappingIf(this, node, shifted, BinaryOp.LtI32, 0);
+    if (places % 32n === 0n) complain(this, node, "`>>> 0` leaves an i32 signed; cast it with u32()");
+    return shifted;
+  };
+}
+
+/** `now() + days * DAY` multiplied in 32 bits, and widened what was left. `Math.ceil(a / b)` had no fraction to round. */
+export function refuseWideningTooLate() {
+  const { convertExpression } = Compiler.prototype;
+  Compiler.prototype.convertExpression = function (value, from, to, isExplicit, node) {
+    if (from.isIntegerValue && to.isNumericValue && to.size > from.size && !isExplicit && isProgram(node)) {
+      const culprit = narrowPart(node, to);
+      if (culprit) {
+        const advice = `write \`${to}(${culprit.left.range})\` for \`${culprit.left.range}\``;
+        complain(this, culprit, `\`${culprit.range}\` is worked out as an ${from}, and only then made an ${to}; ${advice}`);
+      }
+    }
+    return convertExpression.call(this, value, from, to, isExplicit, node);
+  };
+}
+
+/** The first operation that could have come out otherwise in the wider type. */
+function narrowPart(given, wider) {
+  const node = withoutParentheses(given);
+  const within = (part) => narrowPart(part, wider);
+  if (node.kind === NodeKind.Ternary) return within(node.ifThen) ?? within(node.ifElse);
+  if (node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus) return within(node.operand);
+  if (node.kind !== NodeKind.Binary) return undefined;
+  const isLossy = node.operator === Token.Slash ? wider.isFloatValue : GROWING.includes(node.operator) && !constants.has(node);
+  if (!isLossy && ![...GROWING, Token.Slash, Token.Percent].includes(node.operator)) return undefined;
+  return within(node.left) ?? (isLossy ? node : within(node.right));
+}
+
+/** `10_000_000_000_000_000_000` was negative. */
+export function refuseLiteralsThatWrap() {
+  const { compileLiteralExpression } = Compiler.prototype;
+  Compiler.prototype.compileLiteralExpression = function (node, wanted, constraints, isNegated) {
+    const compiled = compileLiteralExpression.call(this, node, wanted, constraints, isNegated);
+    if (node.literalKind === LiteralKind.Integer && isProgram(node) && isDecimal(node)) {
+      const value = BigInt(node.range.toString().replaceAll("_", ""));
+      const type = wanted.equals(Type.u64) && !isNegated ? Type.u64 : Type.i64;
+      requireFit(this, node, isNegated ? -value : value, type);
+    }
+    return compiled;
+  };
+}
+
+function requireFit(compiler, node, value, type) {
+  constants.add(node);
+  if (wrapped(value, type) === value) return;
+  const advice = type.size < 64 ? "; give the constant the type i64, or cast an operand with <i64>" : "";
+  complain(compiler, node, `\`${node.range}\` is ${value}, which does not fit in an ${type}${advice}`);
+}
+
+function wrapped(value, type) {
+  return type.isSignedIntegerValue ? BigInt.asIntN(type.size, value) : BigInt.asUintN(type.size, value);
+}
+
+/** Asking the compiled code covers every way of naming or making a constant. Zero if it is none. */
+function folded(compiler, value) {
+  return compiler.module.runExpression(value, ExpressionRunnerFlags.PreserveSideeffects);
+}
+
+function constantValue(compiler, value, type) {
+  const constant = folded(compiler, value);
+  return constant ? wrapped(BigInt(binaryen.getExpressionInfo(constant).value), type) : undefined;
+}
+
+function power(compiler, node, operands) {
+  const bounded = compiler.resolver.resolveFunction(compiler.program.lookup("__boundedPower"), null);
+  return compiler.makeCallDirect(bounded, operands, node);
+}
+
+/** An i64 as an i32, or a trap. */
+function narrowed(compiler, node, exact) {
+  const { module } = compiler;
+  const { index } = compiler.currentFlow.getTempLocal(Type.i64);
+  const low = () => module.unary(UnaryOp.WrapI64ToI32, module.local_get(index, TypeRef.I64));
+  const isCut = module.binary(BinaryOp.NeI64, module.local_tee(index, exact, false), module.unary(UnaryOp.ExtendI32ToI64, low()));
+  return unlessOverflowed(compiler, node, isCut, low());
+}
+
+/** An i32, or a trap if it compares so with `bound`. */
+function trappingIf(compiler, node, value, comparison, bound) {
+  const { module } = compiler;
+  const { index } = compiler.currentFlow.getTempLocal(Type.i32);
+  const hasWrapped = module.binary(comparison, module.local_tee(index, value, false), module.i32(bound));
+  return unlessOverflowed(compiler, node, hasWrapped, module.local_get(index, TypeRef.I32));
+}
+
+function unlessOverflowed(compiler, node, condition, value) {
+  const { module } = compiler;
+  const trap = compiler.makeAbort(Node.createStringLiteralExpression(OVERFLOW, node.range), node);
+  compiler.currentType = Type.i32;
+  return module.block(null, [module.if(condition, trap), value], TypeRef.I32);
+}

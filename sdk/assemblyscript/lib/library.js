@@ -1,0 +1,235 @@
+// Corrections to the compiler's library, made in its text. See compiler.js.
+
+import asc from "assemblyscript/asc";
+
+/** `MEMORY_BYTES_MAX` of crates/vm, in pages. */
+const PAGES_MAX = 128;
+
+export function correctLibrary() {
+  correctMemory();
+  correctCollections();
+  correctStrings();
+  correctNumbers();
+  correctDates();
+}
+
+/** The allocator asked for twice its memory and counted on being told no, but the host traps. */
+function correctMemory() {
+  replace("rt/stub", "max(pagesBefore, pagesNeeded)", `max(min(pagesBefore, ${PAGES_MAX} - pagesBefore), pagesNeeded)`);
+}
+
+function correctCollections() {
+  // An array that grew again had its removed elements back.
+  const clearUpTo = (end) =>
+    `if (${end} > this.length_) memory.fill(this.dataStart + (<usize>this.length_ << alignof<T>()), 0, <usize>(${end} - this.length_) << alignof<T>());`;
+  replace("array", "this.length_ = newLength;", `${clearUpTo("newLength")} this.length_ = newLength;`);
+  replace("array", "this.length_ = index + 1;", `${clearUpTo("index")} this.length_ = index + 1;`);
+  // A range that ends before it starts is empty.
+  for (const file of ["array", "staticarray", "typedarray"]) {
+    replace(file, "min(last - from, len - to)", "max(min(last - from, len - to), 0)");
+  }
+  // Beyond 48 elements, a sort did not keep equal ones in order. A merge has the second run
+  // reversed, and went on into it from the wrong end once the first was used up.
+  replace("util/sort", "if (comparator(a, b) < 0) {\n      store<T>(ptr + (<usize>k", "if (i > m || comparator(a, b) < 0) {\n      store<T>(ptr + (<usize>k");
+  // The only element of an i64[] was cut to 32 bits when it was joined.
+  replace("util/string", "itoa64(<i32>value, 10)", "itoa64(<i64>value, 10)");
+  // The difference of two i32s may not fit in one.
+  replace("util/sort", "i32(a) - i32(b)", "i32(a > b) - i32(a < b)");
+  // Sets and maps compare references by id, so they must hash them by id.
+  const byAddress = "} else if (isReference<T>()) {";
+  replace("util/hash", byAddress, `} else if (isDefined(key.__hash)) { return key.__hash(); ${byAddress}`);
+  // As keys, the two zeros are one, and so is every NaN.
+  for (const float of ["f32", "f64"]) replace("util/hash", `(${float}(key))`, `(isNaN(key) ? <${float}>NaN : ${float}(key) + 0)`);
+  const found = "entry.key == key) return entry;";
+  for (const [file, type] of [["map", "K"], ["set", "T"]]) {
+    replace(file, found, `${found} if (isFloat<${type}>()) { if (!(taggedNext & EMPTY) && isNaN(entry.key) && isNaN(key)) return entry; }`);
+  }
+  // Address zero is a hole in an array of objects, but in one of references it is the null one.
+  for (const file of ["array", "staticarray"]) {
+    replace(file, "if (!isNullable<T>()) {", "if (!isNullable<T>() && !isDefined(value.__hash)) {");
+  }
+}
+
+function correctStrings() {
+  // `replaceAll` doubled its buffer once, whatever was needed, and wrote past its end.
+  replace("string", "if (offset + chunk + replaceLen > outSize) {", "while (offset + chunk + replaceLen > outSize) {");
+  replace("string", "if (offset + rest > outSize) {", "while (offset + rest > outSize) {");
+  // `trim` counted each leading space twice, and so left some.
+  replace("string", "while (offset < size && isSpace(load<u16>(changetype<usize>(this) + offset))) {\n      offset += 2; size -= 2;",
+    "while (size && isSpace(load<u16>(changetype<usize>(this) + offset))) {\n      offset += 2; size -= 2;");
+  // The empty string is found wherever the search starts.
+  replace("string", "if (!searchLen) return 0;", "if (!searchLen) return min(max(start, 0), this.length);");
+  replace("string", "if (!searchLen) return this.length;", "if (!searchLen) return min(max(start, 0), this.length);");
+  replace("string", "let hasSur = surr > 0;", "let hasSur = surr >= 0;");
+  // A negative width pads nothing.
+  replace("string", "let targetSize = <usize>length << 1;", "let targetSize = <usize>max(length, 0) << 1;");
+  // It compared code units, which puts "Z" before "a".
+  begin("string", "localeCompare(other: String): i32 {", 'ERROR("there are no locales; compare strings with < and >");');
+  // `$$`, `$&` and the like, in a replacement, were taken for plain text.
+  for (const [method, isAll] of [["replace", false], ["replaceAll", true]]) {
+    begin("string", `${method}(search: String, replacement: String): String {`,
+      `if (replacement.includes("$")) return replaceByPattern(this, search, replacement, ${isAll});`);
+  }
+  asc.libraryFiles.string += `
+    function replaceByPattern(text: string, search: string, pattern: string, isAll: bool): string {
+      const pieces: string[] = [];
+      let done = 0;
+      for (let at = text.indexOf(search); at >= 0; ) {
+        pieces.push(text.slice(done, at));
+        done = at + search.length;
+        let from = 0;
+        for (let sign = pattern.indexOf("$"); sign >= 0; sign = pattern.indexOf("$", from)) {
+          const kind = pattern.charAt(sign + 1);
+          const piece: string | null =
+            kind == "$" ? "$" : kind == "&" ? search : kind == "\`" ? text.slice(0, at) : kind == "'" ? text.slice(done) : null;
+          pieces.push(pattern.slice(from, sign));
+          pieces.push(piece == null ? "$" : piece);
+          from = sign + (piece == null ? 1 : 2);
+        }
+        pieces.push(pattern.slice(from));
+        at = isAll && at < text.length ? text.indexOf(search, max(done, at + 1)) : -1;
+      }
+      pieces.push(text.slice(done));
+      return pieces.join("");
+    }`;
+}
+
+function correctNumbers() {
+  // Parsing took a tab for a 9, read past the end of blank text, and gave an integer of 0 for
+  // what is no number, or a wrapped one for what is too large.
+  rewrite("util/string", "export function strtol<T>(str: string, radix: i32 = 0): T {", `
+    let at = 0;
+    while (isSpace(str.charCodeAt(at))) at++;
+    const isNegative = str.charCodeAt(at) == CharCode.MINUS;
+    if (isNegative || str.charCodeAt(at) == CharCode.PLUS) at++;
+    if (str.charCodeAt(at) == CharCode._0) {
+      const mark = str.charCodeAt(at + 1) | 32;
+      let marked = mark == CharCode.x ? 16 : 0;
+      // \`parseInt\` knows no other prefix, but \`i64.parse\` does.
+      if (!isFloat<T>() && !marked) marked = mark == CharCode.b ? 2 : mark == CharCode.o ? 8 : 0;
+      if (marked && (!radix || (radix == 16 && marked == 16))) { radix = marked; at += 2; }
+    }
+    if (!radix) radix = 10;
+    const first = at;
+    let whole: u64 = 0, rough: f64 = 0, isHuge = false;
+    for (; radix >= 2 && radix <= 36; at++) {
+      const code = <u32>str.charCodeAt(at);
+      const digit: u32 = code - CharCode._0 < 10 ? code - CharCode._0 : (code | 32) - CharCode.a < 26 ? (code | 32) - CharCode.a + 10 : 36;
+      if (digit >= <u32>radix) break;
+      isHuge = isHuge || whole > (u64.MAX_VALUE - digit) / <u64>radix;
+      whole = whole * <u64>radix + digit;
+      if (isFloat<T>()) rough = isHuge ? rough * radix + digit : <f64>whole;
+    }
+    if (isFloat<T>()) {
+      if (isHuge && radix == 10) rough = strtod(str.slice(first, at));
+      return <T>(at == first ? NaN : isNegative ? -rough : rough);
+    } else {
+      if (at == first) throw new RangeError("Invalid number");
+      const value = <T>(isNegative ? 0 - whole : whole);
+      const isWhole = (isNegative ? 0 - <u64>value : <u64>value) == whole;
+      if (isHuge || !isWhole || (whole != 0 && isNegative != value < 0)) throw new RangeError("Number out of range");
+      return value;
+    }`);
+  // A whole f64 was printed as "100.0".
+  replace("util/number", 'if (value == 0) return "0.0";', 'if (value == 0) return "0";');
+  replace("util/number", "store<u16>(buffer, CharCode._0,  4);\n    return 3;", "return 1;");
+  replace("util/number", "(CharCode._0 << 16));\n    return length + 2;", "(CharCode._0 << 16));\n    return length;");
+  replace("util/number", "return kk + 2;", "return kk;");
+  // Its radix was ignored.
+  replace("number", "return dtoa(this);", 'if (radix && radix != 10) throw new RangeError("Only an integer has a radix"); return dtoa(this);');
+  // For `**` on i32s. Exact, unless it is too large for one.
+  asc.libraryFiles.math += `
+    export function __boundedPower(base: i64, exponent: i64): i64 {
+      if (exponent < 0 || abs(base) < 2) return ipow32(<i32>base, <i32>exponent);
+      let power: i64 = 1;
+      for (; exponent > 0 && abs(power) <= 0x8000_0000; exponent--) power *= base;
+      return power;
+    }`;
+}
+
+function correctDates() {
+  // Months were not carried into years, and days were counted in 32 bits.
+  rewrite("date", "function daysSinceEpoch(year: i32, month: i32, day: i32): i64 {", `
+    const sinceMarch = <i64>year * 12 + month - 3;
+    const years = floorDiv<i64>(sinceMarch, 12);
+    if (abs(years) > 100_000_000) throw new RangeError(E_INVALIDDATE);
+    const leapDays = floorDiv<i64>(years, 4) - floorDiv<i64>(years, 100) + floorDiv<i64>(years, 400);
+    return years * 365 + leapDays + (153 * (sinceMarch - years * 12) + 2) / 5 + day - 1 - EPOCH_OFFSET;`);
+  replace("date", "if (this.month == month + 1) return;", "");
+  // Hours, minutes and seconds were multiplied in 32 bits.
+  for (const unit of ["millis", "seconds", "minutes", "hours"]) {
+    replace("date", `(${unit} - this.getUTC`, `(<i64>${unit} - this.getUTC`);
+  }
+  for (const unit of ["hour", "minute", "second"]) {
+    replace("date", `    ${unit} * MILLIS_PER_`, `    <i64>${unit} * MILLIS_PER_`);
+  }
+  // Any text was some date. `epochMillis` cannot check the parts, since `Date.UTC` carries them.
+  rewrite("date", "  static fromString(dateTimeString: string): Date {", `
+    const text = new DateText(dateTimeString);
+    let year = 0, month = 1, day = 1, hour = 0, minute = 0, second = 0, millis = 0, offset = 0;
+    if (text.skip("-")) year = -text.number(6, 6, 1, 999_999);
+    else year = text.skip("+") ? text.number(6, 6, 0, 999_999) : text.number(4, 4, 0, 9999);
+    if (text.skip("-")) {
+      month = text.number(1, 2, 1, 12);
+      const days = daysSinceEpoch(year, month + 1, 1) - daysSinceEpoch(year, month, 1);
+      if (text.skip("-")) day = text.number(1, 2, 1, <i32>days);
+    }
+    if (text.skip("T") || text.skip(" ")) {
+      hour = text.number(2, 2, 0, 24);
+      if (!text.skip(":")) throw new RangeError(E_INVALIDDATE);
+      minute = text.number(2, 2, 0, hour == 24 ? 0 : 59);
+      if (text.skip(":")) {
+        second = text.number(2, 2, 0, hour == 24 ? 0 : 59);
+        if (text.skip(".")) {
+          let worth = 100;
+          do {
+            millis += worth * text.number(1, 1, 0, hour == 24 ? 0 : 9);
+            worth /= 10;
+          } while (text.isAtDigit);
+        }
+      }
+      const sign = text.skip("+") ? 1 : text.skip("-") ? -1 : 0;
+      if (sign) {
+        offset = sign * 60 * text.number(2, 2, 0, 23);
+        if (text.skip(":") || text.isAtDigit) offset += sign * text.number(2, 2, 0, 59);
+      } else text.skip("Z");
+    }
+    if (text.at < dateTimeString.length) throw new RangeError(E_INVALIDDATE);
+    return new Date(epochMillis(year, month, day, hour, minute - offset, second, millis));`);
+  asc.libraryFiles.date += `
+    class DateText {
+      at: i32 = 0;
+      constructor(private text: string) {}
+      get isAtDigit(): bool { return <u32>(this.text.charCodeAt(this.at) - 48) < 10; }
+      skip(sign: string): bool {
+        const isThere = this.text.startsWith(sign, this.at);
+        if (isThere) this.at++;
+        return isThere;
+      }
+      number(fewestDigits: i32, mostDigits: i32, least: i32, most: i32): i32 {
+        let value = 0, digits = 0;
+        for (; digits < mostDigits && this.isAtDigit; digits++) value = value * 10 + this.text.charCodeAt(this.at++) - 48;
+        if (digits < fewestDigits || value < least || value > most) throw new RangeError(E_INVALIDDATE);
+        return value;
+      }
+    }`;
+}
+
+/** Puts a statement at the start of a function. */
+function begin(file, heading, statement) {
+  replace(file, heading, `${heading} ${statement}`);
+}
+
+/** Gives a function another body. The old one ends at the first brace that is indented as its heading is. */
+function rewrite(file, heading, body) {
+  const text = asc.libraryFiles[file];
+  const end = `\n${heading.match(/^ */)[0]}}`;
+  const start = text.indexOf(heading);
+  replace(file, start < 0 ? heading : text.slice(start, text.indexOf(end, start)), heading + body);
+}
+
+function replace(file, wrong, right) {
+  const text = asc.libraryFiles[file];
+  if (!text.includes(wrong)) throw new Error(`the compiler's ${file} has changed; run \`npm ci\``);
+  asc.libraryFiles[file] = text.replaceAll(wrong, () => right);
+}

@@ -1,0 +1,22 @@
+// Whose code a source file is. The compiler puts a program's packages under `~lib/`, beside its own
+// library and this SDK's runtime, but they are the program's.
+
+import { readdirSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import asc from "assemblyscript/asc";
+
+export const RUNTIME = fileURLToPath(new URL("../assembly", import.meta.url));
+
+const LIBRARY = new Set([
+  "~lib/native.ts",
+  ...Object.keys(asc.libraryFiles).map((name) => `~lib/${name}.ts`),
+  ...readdirSync(RUNTIME, { recursive: true }).map((name) => `~lib/${name}`),
+]);
+
+export function isProgramFile(normalizedPath) {
+  return !LIBRARY.has(normalizedPath);
+}
+
+export function isProgram(node) {
+  return isProgramFile(node.range.source.normalizedPath);
+}
