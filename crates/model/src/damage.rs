@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::{StoreError, StoreResult};
 
 /// Where damage lies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Part {
-    /// At or soon after this offset.
+    /// In the frame that holds this offset.
     History(u64),
     /// Of the block of history with this number.
     Summary(u64),
@@ -48,6 +48,7 @@ pub struct Repair {
 /// A store's condition. The counts are since it was opened.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
+    /// Oldest first. Of very many, not all: `found` less `repaired` is their number.
     pub repairs: Vec<Repair>,
     pub found: u64,
     pub repaired: u64,

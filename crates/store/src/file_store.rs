@@ -182,8 +182,8 @@ impl FileStore {
             Report::Waiting { part, wanted, is_stuck } => {
                 self.findings.note_waiting(part, wanted, is_stuck);
             }
-            Report::Repaired(repaired) => self.findings.note_repaired(|part| part == repaired),
-            Report::Scrubbed => self.findings.0.scrubs += 1,
+            Report::Repaired(repaired) => self.findings.note_repaired(repaired),
+            Report::Scrubbed => self.findings.health.scrubs += 1,
             Report::Stopped(error) => return Err(error),
         }
         Ok(())
@@ -303,7 +303,7 @@ impl Checkpoints for FileStore {
 
     fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
         let Some(export) = self.exports.get_mut(&peer) else { return Ok(None) };
-        if export.awaits.is_some_and(|part| self.findings.0.is_damaged(part)) {
+        if export.awaits.is_some_and(|part| self.findings.is_damaged(part)) {
             return Ok(None);
         }
         let chunk = export.chunk(number);

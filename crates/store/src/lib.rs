@@ -6,6 +6,7 @@
 //!   log/N-SALT          segments of the Raft log, the only thing synced before an answer
 //!   manifest            the last checkpoint: what counts of the files below
 //!   manifest.copy       the same again
+//!   scrubbed            how far the scrubber has come; only a hint
 //!   archive/
 //!     history           every entry and record, append-only, and the same on every replica
 //!     blocks            a summary of each stretch of `history`

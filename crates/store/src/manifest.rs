@@ -13,7 +13,8 @@ use crate::block::Extent;
 use crate::directory::sync_directory;
 use crate::fault::{At, Within, damaged};
 use crate::index::Description;
-use crate::repair::sound_frame;
+use crate::repair::{Opinion, blend};
+use crate::sectors::read_device;
 use crate::{frame, sealed};
 
 /// They are read in this order and written in the other, so the second is never the older.
@@ -42,7 +43,7 @@ impl Manifest {
         intact.try_for_each(|body| Self::check_format(body, data))?;
         let corrected =
             copies.iter().find_map(|copy| Some(sealed::get(copy, 0)?.body.into_owned()));
-        let joined = || Some(sound_frame(&copies, 0)?.split_off(frame::HEADER_BYTES));
+        let joined = || Self::join(copies);
         let manifest =
             corrected.or_else(joined).map(|body| Self::decode(&body, data)).transpose()?;
         let (checked, are_alike) = (Self::check(data), copies[0] == copies[1]);
@@ -55,10 +56,22 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// A body out of two damaged copies, if the seal of either confirms it.
+    fn join(copies: [&[u8]; 2]) -> Option<Vec<u8>> {
+        let opinion_of = |body: &[u8]| {
+            let is_sealed = copies.iter().any(|copy| sealed::has_seal_of(copy, body, 0));
+            if is_sealed { Opinion::Confirmed } else { Opinion::Wrong }
+        };
+        // A copy that is cut short within its seal is whole all the same.
+        let whole = copies.iter().find_map(|copy| frame::whole(copy, 0)).map(Vec::from);
+        Some(whole.or_else(|| blend(&copies, 0, opinion_of))?.split_off(frame::HEADER_BYTES))
+    }
+
     /// That both copies are as they were written. Returns how much it read.
     pub fn check(data: &Path) -> StoreResult<u64> {
         let check = |path: PathBuf| {
-            let bytes = fs::read(&path).read_from(&path)?;
+            let bytes = File::open(&path).and_then(|file| read_device(&file, 0..u64::MAX)?.whole());
+            let bytes = bytes.read_from(&path)?;
             let is_intact = sealed::get(&bytes, 0).is_some_and(|frame| frame.is_intact);
             is_intact.then_some(bytes.len() as u64).ok_or_else(|| damaged(&path, "bad manifest"))
         };

@@ -85,7 +85,7 @@ impl Saver {
         Self {
             scrubber: options.scrub_bytes_per_second.map(|rate| Scrubber::new(rate, &data, log)),
             manifest: from.manifest.clone(),
-            repairs: UnderWay::default(),
+            repairs: UnderWay::new(options.block_bytes),
             reports,
             data,
             indexes: Indexes::new(indexes, &shelf, options.receipt_retention),

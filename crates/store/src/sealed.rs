@@ -12,7 +12,7 @@ use crate::frame::{self, HEADER_BYTES};
 
 const SEAL_BYTES: usize = 8;
 /// CRC-32's, lowest term first.
-const POLYNOMIAL: u32 = 0xEDB8_8320;
+pub(crate) const POLYNOMIAL: u32 = 0xEDB8_8320;
 
 pub(crate) struct Unsealed<'a> {
     pub body: Cow<'a, [u8]>,
@@ -57,6 +57,11 @@ pub(crate) fn get(bytes: &[u8], place: u64) -> Option<Unsealed<'_>> {
     let mut body = body.to_vec();
     body[bit / 8] ^= 1 << (bit % 8);
     (found == seal(&body, place)).then_some(body.into()).and_then(corrected)
+}
+
+/// Whether the seal in `bytes` is that of `body`, whatever has become of the frame before it.
+pub(crate) fn has_seal_of(bytes: &[u8], body: &[u8], place: u64) -> bool {
+    bytes.get(HEADER_BYTES + body.len()..).is_some_and(|rest| rest.starts_with(&seal(body, place)))
 }
 
 fn seal(body: &[u8], place: u64) -> [u8; SEAL_BYTES] {

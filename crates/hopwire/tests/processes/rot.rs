@@ -208,6 +208,47 @@ async fn a_sector_that_each_disk_refuses_to_read_is_written_again_from_the_other
     check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
 }
 
+/// Gives each replica of controller 1 the faults of `worn_device.c`, and waits until none is left.
+async fn check_that_worn_devices_are_mended(faults: impl Fn(usize, &[u8], &Library) -> String) {
+    let cluster = TestCluster::start_with_probe().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let library = Library::fill(&cluster).await;
+    replicas(1).iter().for_each(|name| cluster.kill(name).unwrap());
+    let list_of = |name: &str| cluster.folder().path().join(format!("{name}.worn"));
+    for (number, name) in replicas(1).iter().enumerate() {
+        let history = &damage::files_named("history", &cluster.folder().data_dir(name))[0];
+        fs::write(list_of(name), faults(number, &fs::read(history).unwrap(), &library)).unwrap();
+        cluster.restart_preloading(
+            name,
+            "worn_device",
+            format!("WORN={}", list_of(name).display()),
+        );
+    }
+    cluster.wait_ready().await.unwrap();
+    for name in replicas(1) {
+        await_repaired(&cluster.client_of(&name)).await;
+        let list = fs::read_to_string(list_of(&name)).unwrap();
+        assert!(list.lines().all(|line| line.contains("mended")), "{list}");
+    }
+    check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
+}
+
+#[tokio::test]
+async fn unreadable_sectors_in_one_entry_and_at_the_edges_of_frames_are_written_again() {
+    check_that_worn_devices_are_mended(|number, history, library| {
+        let start = |text: &str| history.windows(32).position(|it| it == &text.as_bytes()[..32]);
+        let in_one_entry = start(library.text(0)).unwrap() + 4096 * (number + 1);
+        let at_an_edge = start(library.text(number + 1)).unwrap() - 512;
+        [in_one_entry, at_an_edge].map(|at| format!("{} unreadable\n", at / 512 * 512)).concat()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rot_under_a_cached_page_is_found_and_mended_from_the_cache() {
+    check_that_worn_devices_are_mended(|_, _, _| "0 rotten\n".into()).await;
+}
+
 #[tokio::test]
 async fn the_only_copy_of_a_history_is_mended_by_a_laggard_that_its_log_brings_forward() {
     let cluster = TestCluster::start_with_probe().await;

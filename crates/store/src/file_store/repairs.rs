@@ -21,12 +21,17 @@ impl Repairs for FileStore {
 
     fn poll_repairs(&mut self) -> StoreResult<()> {
         // Once consensus has written the log again, the damaged segment is not needed.
-        self.findings.note_repaired(|part| matches!(part, Part::Log(n) if !self.log.is_needed(n)));
+        let parts = self.findings.health.repairs.iter().map(|repair| repair.damage.part);
+        let left_behind =
+            parts.filter(|&part| matches!(part, Part::Log(n) if !self.log.is_needed(n)));
+        for part in left_behind.collect::<Vec<_>>() {
+            self.findings.note_repaired(part);
+        }
         self.take_reports()
     }
 
     fn health(&self) -> Health {
-        self.findings.0.clone()
+        self.findings.health.clone()
     }
 
     fn copy(&self, range: Range<u64>) -> Bytes {

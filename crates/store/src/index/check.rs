@@ -27,6 +27,10 @@ impl RunCheck {
         Arc::ptr_eq(&self.run, run)
     }
 
+    pub fn number(&self) -> u64 {
+        self.run.label().number
+    }
+
     /// Returns how much it read, which is nothing once the run is found sound.
     pub fn step(&mut self) -> StoreResult<u64> {
         let (path, range) = (&self.run.path, self.offset..self.offset + Self::STEP_BYTES);

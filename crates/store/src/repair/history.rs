@@ -2,20 +2,24 @@
 //!
 //! The unit is the frame and not the block: replicas end their blocks in different places, and all
 //! three may be damaged within one. A frame's checksum covers its offset, so a peer's is checked
-//! before it is written. The checksum of the whole file, in the summary that follows, confirms it.
+//! before it is written. The summary's checksum then shows that the frames are this history's. It
+//! is the same CRC as theirs, and so no second opinion of any one of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use hopwire_model::{HistoryId, Part, REPLICAS, StoreResult};
 
-use super::vote;
+use super::mend::Mending;
 use crate::block::{BlockFiles, Extent, Prefix, Summary};
 use crate::{frame, scan};
 
 /// No frame comes near this, and it fits in a message to a peer.
 pub(crate) const COPY_BYTES_MAX: u64 = 32 << 20;
+/// A turn is counted in answers, so that it ends even if one peer is down, and lasts for several
+/// rounds of asking.
+const ANSWERS_PER_TURN: usize = 6;
 
 /// What a peer has of a range of the history.
 pub(crate) struct PeerCopy {
@@ -34,34 +38,35 @@ pub(crate) struct Extents {
 pub(crate) enum Progress {
     Busy,
     /// Nothing more can be done until a copy comes.
-    Waiting {
-        wanted: Option<Range<u64>>,
-        is_stuck: bool,
-    },
+    Waiting,
     Done,
 }
 
 pub(crate) struct HistoryRepair {
     block_bytes: u64,
-    /// One block, or all the neighbours whose summaries were lost.
-    blocks: Range<u64>,
-    /// All before this is sound.
-    reached: Prefix,
+    /// One block, or all the neighbours whose summaries are still lost, and where they begin and end.
+    pub blocks: Range<u64>,
+    start: Prefix,
     end: Prefix,
-    lost: Option<LostSummaries>,
-    has_written: bool,
+    are_summaries_lost: bool,
+    /// All before this is sound, and has these identifiers since `start`.
+    reached: Prefix,
+    ids: Option<(HistoryId, HistoryId)>,
+    /// What is looked at next. It is beyond `reached` once a hole has been passed over.
+    next: u64,
+    /// What was not sound when it was last looked at, or has not been looked at.
+    unsound: Vec<Range<u64>>,
+    /// Where reads have met damage.
+    starts: BTreeSet<u64>,
+    pub has_written: bool,
     /// How much is read, or asked for, at once.
     window: u64,
     wanted: Range<u64>,
     copies: BTreeMap<u8, Bytes>,
+    answers: usize,
     pub is_waiting: bool,
-}
-
-/// The next summary to be written again: its number, its start, and the identifiers in it so far.
-struct LostSummaries {
-    next: u64,
-    start: Prefix,
-    ids: Option<(HistoryId, HistoryId)>,
+    /// Both peers have answered, and that did not help.
+    pub is_stuck: bool,
 }
 
 impl HistoryRepair {
@@ -80,8 +85,8 @@ impl HistoryRepair {
             return None;
         }
         let sound = |number| Some((number, files.summary(number).ok()?));
-        let (blocks, start, end, lost) = match sound(number) {
-            Some((_, summary)) => (number..number + 1, summary.start, summary.end(), None),
+        let (blocks, start, end, are_summaries_lost) = match sound(number) {
+            Some((_, summary)) => (number..number + 1, summary.start, summary.end(), false),
             None => {
                 // A block must still end where the manifest says that one does.
                 let (floor, ceiling) = if number < saved.blocks {
@@ -95,130 +100,196 @@ impl HistoryRepair {
                     before.map_or((floor.blocks, floor.end), |(n, it)| (n + 1, it.end()));
                 let (beyond, end) =
                     after.map_or((ceiling.blocks, ceiling.end), |(n, it)| (n, it.start));
-                (next..beyond, start, end, Some(LostSummaries { next, start, ids: None }))
+                (next..beyond, start, end, true)
             }
         };
-        Some(Self {
+        let window = if are_summaries_lost { block_bytes } else { end.bytes - start.bytes };
+        let mut repair = Self {
             block_bytes,
             blocks,
-            reached: start,
+            start,
             end,
-            lost,
+            are_summaries_lost,
+            reached: start,
+            ids: None,
+            next: start.bytes,
+            unsound: std::iter::once(start.bytes..end.bytes).collect(),
+            starts: BTreeSet::new(),
             has_written: false,
-            window: block_bytes,
+            window: window.min(COPY_BYTES_MAX),
             wanted: 0..0,
             copies: BTreeMap::new(),
+            answers: 0,
             is_waiting: false,
-        })
+            is_stuck: false,
+        };
+        repair.take_on(part);
+        Some(repair)
+    }
+
+    /// Whether `part` lies in what this repairs. If so, it is looked at afresh.
+    pub fn take_on(&mut self, part: Part) -> bool {
+        match part {
+            Part::History(offset) if (self.start.bytes..self.end.bytes).contains(&offset) => {
+                if !self.lacks(part) {
+                    self.unsound.push(offset..offset + 1);
+                }
+                self.starts.insert(offset);
+                if offset < self.reached.bytes {
+                    self.rewind();
+                }
+            }
+            Part::Summary(_) if self.lacks(part) => {}
+            _ => return false,
+        }
+        self.is_waiting = false;
+        true
+    }
+
+    /// Whether `part` is still to be repaired by this.
+    pub fn lacks(&self, part: Part) -> bool {
+        match part {
+            Part::History(offset) => self.unsound.iter().any(|it| it.contains(&offset)),
+            Part::Summary(number) => self.are_summaries_lost && self.blocks.contains(&number),
+            _ => false,
+        }
+    }
+
+    /// Where each hole begins that it is waiting for, and the first summary that it still lacks.
+    pub fn lacking(&self) -> impl Iterator<Item = (Part, Range<u64>)> {
+        let seen = self.range();
+        // What reaches the end of a window may only have been cut short by it.
+        let is_hole = move |it: &&Range<u64>| {
+            it.start <= seen.start || it.end < seen.end || seen.end == self.end.bytes
+        };
+        let holes = self.unsound.iter().filter(is_hole);
+        let summary = self.are_summaries_lost.then_some((Part::Summary(self.blocks.start), 0..0));
+        holes.map(|hole| (Part::History(hole.start), hole.clone())).chain(summary)
+    }
+
+    /// What the peers are to be asked for, while it is waiting.
+    pub fn wanted(&self) -> Option<Range<u64>> {
+        Some(self.wanted.clone()).filter(|wanted| !wanted.is_empty())
     }
 
     pub fn take_copy(&mut self, copy: &PeerCopy) {
         if copy.range == self.wanted {
             self.copies.insert(copy.peer, copy.bytes.clone());
+            self.answers += 1;
             self.is_waiting = false;
         }
     }
 
-    pub fn step(&mut self, files: &BlockFiles, extents: Extents) -> StoreResult<Progress> {
-        let range = self.reached.bytes..self.end.bytes.min(self.reached.bytes + self.window);
-        if range.is_empty() {
-            return self.finish(files, extents);
+    pub fn drop_copies(&mut self) {
+        self.copies.clear();
+    }
+
+    pub fn has_had_its_turn(&self) -> bool {
+        self.answers >= ANSWERS_PER_TURN
+    }
+
+    /// Goes on to what follows the window, or after the last one looks at everything again.
+    pub fn end_turn(&mut self) {
+        let Range { start, end } = self.range();
+        (self.answers, self.is_waiting) = (0, false);
+        if end == self.end.bytes {
+            return self.rewind();
         }
-        let mut own = files.read_what_is_there(range.clone());
-        own.resize((range.end - range.start) as usize, 0);
-        if self.mend(&mut own, files)? {
+        let cut_short = self.unsound.iter().find(|it| it.start > start && it.end == end);
+        self.next = cut_short.map_or(end, |it| it.start);
+    }
+
+    pub fn step(&mut self, files: &BlockFiles) -> StoreResult<Progress> {
+        let range = self.range();
+        if range.is_empty() {
+            return self.finish(files);
+        }
+        let copies = self.copies.clone();
+        let skipped = range.start.checked_sub(self.wanted.start);
+        let theirs = copies.values().filter_map(|copy| copy.get(skipped? as usize..));
+        let mended = Mending::run(files, range.clone(), theirs, &self.starts)?;
+        self.has_written |= mended.has_written;
+        self.note_holes(&range, &mended.holes);
+        let sound_until = mended.holes.first().map_or(range.end, |hole| hole.start);
+        if sound_until > range.start {
+            if self.reached.bytes == range.start {
+                self.pass(&mended.own[..(sound_until - range.start) as usize], files)?;
+            }
+            self.next = sound_until;
             return Ok(Progress::Busy);
         }
-        let claims = vote::claimed_sizes(&self.versions(&own)).into_iter();
         let largest = (self.end.bytes - range.start).min(COPY_BYTES_MAX);
-        let size = claims.map(|size| size as u64).filter(|&size| size <= largest).max();
-        if let Some(size) = size.filter(|&size| size > self.window) {
+        let claims = mended.claimed_sizes().into_iter().map(|size| size as u64);
+        if let Some(size) = claims.filter(|&it| self.window < it && it <= largest).max() {
             self.window = size;
             return Ok(Progress::Busy);
         }
-        if self.wanted != range {
-            self.wanted = range.clone();
+        if range.start < self.wanted.start || self.wanted.end < range.end {
+            (self.wanted, self.answers) = (range, 0);
             self.copies.clear();
         }
+        self.is_stuck = self.copies.len() + 1 == usize::from(REPLICAS);
         self.is_waiting = true;
-        let is_stuck = self.copies.len() + 1 == usize::from(REPLICAS);
-        Ok(Progress::Waiting { wanted: Some(range), is_stuck })
+        Ok(Progress::Waiting)
     }
 
-    /// Passes as many frames of `own` as are sound or can be made so. Returns whether any were.
-    fn mend(&mut self, own: &mut [u8], files: &BlockFiles) -> StoreResult<bool> {
-        let (start, mut done, mut is_changed) = (self.reached.bytes, 0, false);
-        loop {
-            let (rest, offset) = (&mut own[done..], self.reached.bytes);
-            if frame::whole(rest, offset).is_none()
-                && let Some(sound) = vote::sound_frame(&self.versions(rest), offset)
-            {
-                rest[..sound.len()].copy_from_slice(&sound);
-                is_changed = true;
+    fn range(&self) -> Range<u64> {
+        self.next..self.end.bytes.min(self.next + self.window)
+    }
+
+    fn rewind(&mut self) {
+        (self.reached, self.ids, self.next) = (self.start, None, self.start.bytes);
+    }
+
+    fn note_holes(&mut self, seen: &Range<u64>, holes: &[Range<u64>]) {
+        let outside =
+            |it: &Range<u64>| [it.start..it.end.min(seen.start), it.start.max(seen.end)..it.end];
+        let unseen = self.unsound.iter().flat_map(outside).filter(|it| !it.is_empty());
+        self.unsound = unseen.chain(holes.iter().cloned()).collect();
+    }
+
+    fn pass(&mut self, mut frames: &[u8], files: &BlockFiles) -> StoreResult<()> {
+        while let Some(size) = frame::claimed_size(frames) {
+            let frame;
+            (frame, frames) = frames.split_at(size);
+            self.reached = self.reached.followed_by(frame);
+            if let Some(id) = scan::identifier_of(&frame[frame::HEADER_BYTES..]) {
+                let (lowest, highest) = self.ids.unwrap_or((id, id));
+                self.ids = Some((lowest.min(id), highest.max(id)));
             }
-            let Some(sound) = frame::whole(rest, offset) else { break };
-            done += sound.len();
-            self.pass(sound, files)?;
-        }
-        if is_changed {
-            files.overwrite(&own[..done], start)?;
-            self.has_written = true;
-        }
-        Ok(done > 0)
-    }
-
-    /// `own`, which begins at the next frame, and what the peers have of the same bytes.
-    fn versions<'a>(&'a self, own: &'a [u8]) -> Vec<&'a [u8]> {
-        let skipped = (self.reached.bytes - self.wanted.start) as usize;
-        let theirs = self.copies.values().filter_map(|copy| copy.get(skipped..));
-        let theirs = theirs.map(|copy| &copy[..copy.len().min(own.len())]);
-        [own].into_iter().chain(theirs).filter(|copy| !copy.is_empty()).collect()
-    }
-
-    fn pass(&mut self, frame: &[u8], files: &BlockFiles) -> StoreResult<()> {
-        self.reached = self.reached.followed_by(frame);
-        let Some(lost) = &mut self.lost else { return Ok(()) };
-        if let Some(id) = scan::identifier_of(&frame[frame::HEADER_BYTES..]) {
-            let (lowest, highest) = lost.ids.unwrap_or((id, id));
-            lost.ids = Some((lowest.min(id), highest.max(id)));
-        }
-        let is_full = self.reached.bytes - lost.start.bytes >= self.block_bytes;
-        if is_full && lost.next + 1 < self.blocks.end {
-            lost.write_next(self.reached, files)?;
+            let is_full = self.reached.bytes - self.start.bytes >= self.block_bytes;
+            if is_full && self.blocks.start + 1 < self.blocks.end {
+                self.write_summary(files)?;
+            }
         }
         Ok(())
     }
 
-    fn finish(&mut self, files: &BlockFiles, extents: Extents) -> StoreResult<Progress> {
+    fn finish(&mut self, files: &BlockFiles) -> StoreResult<Progress> {
+        if self.reached.bytes < self.end.bytes {
+            // It has passed over a hole.
+            self.rewind();
+            return Ok(Progress::Busy);
+        }
         if self.reached != self.end {
             // Sound frames, but not those that were written here.
-            self.is_waiting = true;
-            return Ok(Progress::Waiting { wanted: None, is_stuck: true });
+            self.unsound = std::iter::once(self.start.bytes..self.end.bytes).collect();
+            (self.wanted, self.answers, self.is_waiting, self.is_stuck) = (0..0, 0, true, true);
+            return Ok(Progress::Waiting);
         }
         // Checkpoints ended some blocks early, at places now forgotten. So the last may be empty.
-        while let Some(lost) = self.lost.as_mut().filter(|lost| lost.next < self.blocks.end) {
-            lost.write_next(self.end, files)?;
+        while self.are_summaries_lost && !self.blocks.is_empty() {
+            self.write_summary(files)?;
         }
-        if !self.has_written && self.lost.is_none() {
-            return Ok(Progress::Done);
-        }
-        files.sync()?;
-        // Damage to one block often reaches into the next.
-        let next = Self::of(Part::Summary(self.blocks.end), files, extents, self.block_bytes);
-        Ok(next.map(|next| *self = next).map_or(Progress::Done, |()| Progress::Busy))
+        Ok(Progress::Done)
     }
 
-    /// Two repairs must not write the same summaries, for each would end its blocks elsewhere.
-    pub fn rewrites_summaries(&self) -> bool {
-        self.lost.is_some()
-    }
-}
-
-impl LostSummaries {
-    fn write_next(&mut self, end: Prefix, files: &BlockFiles) -> StoreResult<()> {
-        let summary = Summary::spanning(self.start, end, self.ids.take().unwrap_or_default());
-        files.rewrite_summary(self.next, summary)?;
-        (self.next, self.start) = (self.next + 1, end);
+    fn write_summary(&mut self, files: &BlockFiles) -> StoreResult<()> {
+        let ids = self.ids.take().unwrap_or_default();
+        files
+            .rewrite_summary(self.blocks.start, Summary::spanning(self.start, self.reached, ids))?;
+        (self.blocks.start, self.start) = (self.blocks.start + 1, self.reached);
+        self.has_written = true;
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 //!
 //! | Damaged | Repaired |
 //! |---|---|
-//! | History | From the peers' copies, a frame at a time (`history`) |
+//! | History | From the peers' copies, a frame at a time (`sites`, `history`, `mend`) |
 //! | Summaries | From the history (`history`) |
 //! | A run of an index | From the part of the history that it covers (`index`) |
 //! | The manifest | From memory, or at a start from its second copy |
@@ -12,11 +12,14 @@
 mod findings;
 mod history;
 mod index;
+mod mend;
 mod scrub;
+mod sites;
 mod vote;
 
 pub(crate) use self::findings::Findings;
-pub(crate) use self::history::{COPY_BYTES_MAX, Extents, HistoryRepair, PeerCopy, Progress};
+pub(crate) use self::history::{COPY_BYTES_MAX, Extents, PeerCopy};
 pub(crate) use self::index::IndexRepair;
 pub(crate) use self::scrub::{Scrubbed, Scrubber};
-pub(crate) use self::vote::sound_frame;
+pub(crate) use self::sites::Sites;
+pub(crate) use self::vote::{Opinion, blend};

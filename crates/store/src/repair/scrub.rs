@@ -1,15 +1,22 @@
 //! Reads everything that the replica keeps, over and over and at a limited rate, so that damage is
 //! found while the peers still have a sound copy, and before a client needs it.
+//!
+//! It reads the device and not the cache. It notes its place in a file, and a start goes on from
+//! there. That file is only a hint: it is never synced, and without it a new pass begins.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use hopwire_model::StoreResult;
+use serde::{Deserialize, Serialize};
 
 use crate::block::{BlockFiles, Extent};
+use crate::frame;
 use crate::index::{Indexes, RunCheck};
 use crate::log::Segments;
 use crate::manifest::Manifest;
@@ -18,6 +25,9 @@ use crate::manifest::Manifest;
 const REST: Duration = Duration::from_secs(2);
 /// What a read costs, however little it reads.
 const STEP_BYTES_MIN: u64 = 4096;
+const PLACE_FILE: &str = "scrubbed";
+/// A whole page is written without being read.
+const PLACE_BYTES: usize = 4096;
 
 pub(crate) struct Scrubber {
     bytes_per_second: NonZeroU64,
@@ -25,6 +35,9 @@ pub(crate) struct Scrubber {
     log: Segments,
     /// What is left of this pass.
     tasks: VecDeque<Task>,
+    /// Where the last life had come to. What is left of its pass comes first.
+    resumed: Option<Place>,
+    place_file: Option<File>,
     pub due: Instant,
 }
 
@@ -35,15 +48,26 @@ enum Task {
     Blocks(Range<u64>),
 }
 
+/// What is to be read next.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Place {
+    Segment(u64),
+    Run(u64),
+    Block { next: u64, end: u64 },
+}
+
 pub(crate) enum Scrubbed {
     Something,
+    /// Since the start.
     Everything,
 }
 
 impl Scrubber {
     pub fn new(bytes_per_second: NonZeroU64, data: &Path, log: Segments) -> Self {
-        let (data, tasks) = (data.into(), VecDeque::new());
-        Self { bytes_per_second, data, log, tasks, due: Instant::now() }
+        let noted = std::fs::read(data.join(PLACE_FILE)).unwrap_or_default();
+        let resumed = frame::get(&noted, 0).flatten();
+        let (data, tasks, due) = (data.into(), VecDeque::new(), Instant::now());
+        Self { bytes_per_second, data, log, tasks, resumed, place_file: None, due }
     }
 
     /// Reads about a block. After an error it goes on with what follows the damage.
@@ -54,10 +78,7 @@ impl Scrubber {
         indexes: &Indexes,
     ) -> StoreResult<Scrubbed> {
         if self.tasks.is_empty() {
-            self.tasks.push_back(Task::Manifest);
-            self.tasks.extend(self.log.numbers().into_iter().map(Task::Segment));
-            self.tasks.extend(indexes.all().map(|run| Task::Run(RunCheck::new(run).into())));
-            self.tasks.push_back(Task::Blocks(0..extent.blocks));
+            self.plan(extent, indexes);
         }
         let checked = match self.tasks.pop_front().expect("a pass has tasks") {
             Task::Manifest => files.check_in_place().and_then(|()| Manifest::check(&self.data)),
@@ -72,18 +93,60 @@ impl Scrubber {
             Task::Run(_) => Ok(0),
             Task::Blocks(mut numbers) => {
                 let Some(number) = numbers.next() else {
+                    self.note_place();
+                    if self.resumed.take().is_some() {
+                        return Ok(Scrubbed::Something);
+                    }
                     self.due = Instant::now() + REST;
                     return Ok(Scrubbed::Everything);
                 };
                 self.tasks.push_front(Task::Blocks(numbers));
-                let block = files.summary(number).and_then(|summary| files.block(summary));
-                block.map(|block| block.data.len() as u64)
+                files.check_on_device(number)
             }
         };
+        self.note_place();
         // How much a read that failed had read is not known.
         let bytes = checked.as_ref().map_or(RunCheck::STEP_BYTES, |&it| it.max(STEP_BYTES_MIN));
         let seconds = bytes as f64 / self.bytes_per_second.get() as f64;
         self.due = Instant::now() + Duration::from_secs_f64(seconds);
         checked.map(|_| Scrubbed::Something)
+    }
+
+    fn plan(&mut self, extent: Extent, indexes: &Indexes) {
+        let mut runs: Vec<_> = indexes.all().collect();
+        runs.sort_by_key(|run| run.label().number);
+        let (first_segment, first_run, blocks) = match self.resumed {
+            None => (0, 0, 0..extent.blocks),
+            Some(Place::Segment(number)) => (number, 0, 0..extent.blocks),
+            Some(Place::Run(number)) => (u64::MAX, number, 0..extent.blocks),
+            Some(Place::Block { next, end }) => (u64::MAX, u64::MAX, next..end.min(extent.blocks)),
+        };
+        let segments = self.log.numbers().into_iter().filter(|&number| number >= first_segment);
+        let runs = runs.into_iter().filter(|run| run.label().number >= first_run);
+        self.tasks.push_back(Task::Manifest);
+        self.tasks.extend(segments.map(Task::Segment));
+        self.tasks.extend(runs.map(|run| Task::Run(RunCheck::new(run).into())));
+        self.tasks.push_back(Task::Blocks(blocks));
+        let path = self.data.join(PLACE_FILE);
+        self.place_file = File::options().write(true).create(true).truncate(false).open(path).ok();
+    }
+
+    fn note_place(&self) {
+        let place = self.tasks.front().and_then(|task| match task {
+            Task::Manifest => None,
+            Task::Segment(number) => Some(Place::Segment(*number)),
+            // A run is checked from its beginning. If a second start cuts that short too, the third
+            // goes on to the next, so that one large run cannot keep the scrub from all else.
+            Task::Run(check) => {
+                let is_second = self.resumed == Some(Place::Run(check.number()));
+                Some(Place::Run(check.number() + u64::from(is_second)))
+            }
+            Task::Blocks(numbers) => Some(Place::Block { next: numbers.start, end: numbers.end }),
+        });
+        let mut page = Vec::with_capacity(PLACE_BYTES);
+        frame::put(&place, 0, &mut page);
+        page.resize(PLACE_BYTES, 0);
+        // A disk that is full or failing is reported by the writes that matter.
+        drop(self.place_file.as_ref().map(|file| file.write_all_at(&page, 0)));
     }
 }

@@ -6,24 +6,31 @@ use std::time::Instant;
 use hopwire_model::{Part, StoreError, StoreResult};
 
 use super::{Report, Saver};
-use crate::repair::{Extents, HistoryRepair, IndexRepair, PeerCopy, Progress, Scrubbed};
+use crate::repair::{Extents, IndexRepair, PeerCopy, Scrubbed, Sites};
 
-#[derive(Default)]
 pub(super) struct UnderWay {
-    history: Vec<(Part, HistoryRepair)>,
-    /// Their summaries are lost, and another repair is writing summaries.
-    postponed: Vec<Part>,
+    history: Sites,
     index: Vec<IndexRepair>,
+}
+
+impl UnderWay {
+    pub fn new(block_bytes: usize) -> Self {
+        Self { history: Sites::new(block_bytes as u64), index: Vec::new() }
+    }
 }
 
 impl Saver {
     pub(super) fn begin_repair(&mut self, part: Part) -> StoreResult<()> {
         // Its folder may be gone too, where a repair would write.
         self.files.put_back()?;
-        let block_bytes = self.options.block_bytes as u64;
-        if let Some(repair) = HistoryRepair::of(part, &self.files, self.extents(), block_bytes) {
-            self.continue_history_repair(part, repair);
-        } else if let Part::Index(number) = part
+        if let Part::Summary(number) = part {
+            self.files.write_back_summary(number)?;
+        }
+        let extents = self.extents();
+        if self.repairs.history.add(part, &self.files, extents) {
+            return Ok(());
+        }
+        if let Part::Index(number) = part
             && let Some(repair) = IndexRepair::of(number, &mut self.indexes)?
         {
             self.repairs.index.push(repair);
@@ -34,12 +41,12 @@ impl Saver {
     }
 
     pub(super) fn take_copy(&mut self, copy: &PeerCopy) {
-        self.repairs.history.iter_mut().for_each(|(_, repair)| repair.take_copy(copy));
+        self.repairs.history.take_copy(copy);
     }
 
     /// Returns whether there was anything to do.
     pub(super) fn repair_a_little(&mut self) -> StoreResult<bool> {
-        Ok(self.repair_history_a_little()? || self.repair_index_a_little()?)
+        Ok(self.repair_history_a_little()? | self.repair_index_a_little()?)
     }
 
     pub(super) fn scrub_if_due(&mut self) -> StoreResult<()> {
@@ -65,34 +72,16 @@ impl Saver {
         Extents { saved: self.synced, written: self.written }
     }
 
-    fn continue_history_repair(&mut self, part: Part, repair: HistoryRepair) {
-        let UnderWay { history, postponed, .. } = &mut self.repairs;
-        if repair.rewrites_summaries() && history.iter().any(|(_, it)| it.rewrites_summaries()) {
-            postponed.push(part);
-        } else {
-            history.push((part, repair));
-        }
-    }
-
     fn repair_history_a_little(&mut self) -> StoreResult<bool> {
-        let Some(place) = self.repairs.history.iter().position(|(_, it)| !it.is_waiting) else {
+        self.files.take_blanked().into_iter().for_each(|it| self.report(Report::Found(it)));
+        let extents = self.extents();
+        let Some(reports) = self.repairs.history.step(&self.files, extents)? else {
             return Ok(false);
         };
-        let (part, mut repair) = self.repairs.history.remove(place);
-        match repair.step(&self.files, self.extents())? {
-            Progress::Busy => self.continue_history_repair(part, repair),
-            Progress::Waiting { wanted, is_stuck } => {
-                self.report(Report::Waiting { part, wanted, is_stuck });
-                self.repairs.history.push((part, repair));
-            }
-            Progress::Done => {
-                self.report(Report::Repaired(part));
-                self.repairs.index.iter_mut().for_each(|repair| repair.is_waiting = false);
-                for part in std::mem::take(&mut self.repairs.postponed) {
-                    self.begin_repair(part)?;
-                }
-            }
+        if reports.iter().any(|report| matches!(report, Report::Repaired(_))) {
+            self.repairs.index.iter_mut().for_each(|repair| repair.is_waiting = false);
         }
+        reports.into_iter().for_each(|report| self.report(report));
         Ok(true)
     }
 

@@ -1,7 +1,9 @@
 //! Three stores with the same history, all damaged at once, and only each other to turn to.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -199,6 +201,147 @@ fn damage_that_every_replica_shares_is_reported_and_costs_only_its_frame() {
     });
     history[5000] ^= 1;
     assert!(group.iter().all(|replica| replica.history() == history));
+}
+
+fn frames_in(history: &[u8]) -> Vec<Range<usize>> {
+    let at = |start: usize| {
+        let length = u32::from_le_bytes(*history.get(start..)?.first_chunk()?);
+        Some(start..start + 8 + length as usize)
+    };
+    std::iter::successors(at(0), |last| at(last.end)).collect()
+}
+
+fn with_history(replica: Replica, spoil: impl FnOnce(&mut Vec<u8>)) -> Replica {
+    let mut history = replica.history();
+    spoil(&mut history);
+    replica.restarted_after(|dir| fs::write(dir.join("data/archive/history"), history).unwrap())
+}
+
+fn report(replica: &mut Replica, offset: usize) -> Part {
+    let part = Part::History(offset as u64);
+    replica.disk.store.repair(Damage { part, what: "a read met it".into() }).unwrap();
+    part
+}
+
+#[test]
+fn two_copies_with_neighbouring_sectors_zeroed_make_a_sound_history() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let [own, peer] = [(); 2].map(|()| Replica::filled(0, rng));
+    let history = own.history();
+    let zeroed = |first: usize| {
+        move |it: &mut Vec<u8>| it.chunks_mut(512).skip(first).step_by(16).for_each(|it| it.fill(0))
+    };
+    let mut group = [with_history(own, zeroed(0)), with_history(peer, zeroed(1))];
+    exchange_copies(&mut group, is_repaired_after(1));
+    assert_sound(group, &history, rng);
+}
+
+#[test]
+fn a_blend_that_passes_the_checksum_is_not_taken_for_an_entry_whose_hash_it_fails() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let [own, peer] = [(); 2].map(|()| Replica::filled(0, rng));
+    let history = own.history();
+    // In each entry's hash, a bit on one disk, and on the other what undoes it for a CRC.
+    let entries = frames_in(&history).into_iter().filter(|frame| history[frame.start + 8] == 0);
+    let places: Vec<_> = entries.map(|frame| frame.end - 8).collect();
+    let own = with_history(own, |it| places.iter().for_each(|&at| it[at] ^= 0x80));
+    let peer = with_history(peer, |it| {
+        for (at, by) in places.iter().flat_map(|at| (at + 1..).zip(0xEDB8_8320u32.to_le_bytes())) {
+            it[at] ^= by;
+        }
+    });
+    let mut group = [own, peer];
+    exchange_copies(&mut group, is_repaired_after(1));
+    assert_sound(group, &history, rng);
+}
+
+#[test]
+fn damage_behind_a_lost_frame_is_repaired_and_waited_for_no_longer_even_with_a_peer_down() {
+    for replicas in [2, 3] {
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        let group: Vec<_> = (0..replicas).map(|_| Replica::filled(0, rng)).collect();
+        let mut history = group[0].history();
+        let frames = frames_in(&history);
+        history[frames[0].clone()].fill(0);
+        let lose = |it| with_history(it, |it| it.clone_from(&history));
+        let mut group: Vec<_> = group.into_iter().map(lose).collect();
+        let victim = with_history(group.remove(0), |it| it[frames[1].start..frames[3].end].fill(0));
+        group.push(victim);
+        let awaited = report(&mut group[replicas - 1], frames[2].start);
+        exchange_copies(&mut group, |group| {
+            let health = group[replicas - 1].disk.store.health();
+            !health.is_damaged(awaited) && health.is_damaged(Part::History(0))
+        });
+        assert!(group[replicas - 1].history() == history);
+    }
+}
+
+#[test]
+fn any_amount_of_lost_history_is_counted_and_keeps_no_other_from_being_repaired() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let group = [(); 3].map(|()| Replica::filled(0, rng));
+    let mut history = group[0].history();
+    let frames = frames_in(&history);
+    let (lost, last) = (&frames[..400], &frames[frames.len() - 1]);
+    assert!(lost[399].end > 17 * tiny().block_bytes);
+    history[..lost[399].end].fill(0);
+    let mut group = group.map(|replica| with_history(replica, |it| it.clone_from(&history)));
+    for frame in lost {
+        report(&mut group[0], frame.start);
+    }
+    flip(&group[0].dir.path().join("data/archive/history"), last.end as u64 - 1, 0).unwrap();
+    exchange_copies(&mut group, |group| {
+        let health = group[0].disk.store.health();
+        group[0].history() == history
+            && health.found - health.repaired == 400
+            && health.repairs.iter().all(|repair| repair.is_stuck)
+    });
+
+    // A backup comes back, on another replica.
+    let sound = Replica::filled(0, rng).history();
+    let file = File::options().write(true).open(group[1].dir.path().join("data/archive/history"));
+    file.unwrap().write_all_at(&sound, 0).unwrap();
+    exchange_copies(&mut group, is_repaired_after(1));
+    assert_sound(group, &sound, rng);
+}
+
+#[test]
+fn a_lost_frame_among_lost_summaries_keeps_no_later_frame_from_being_repaired() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let group = [(); 3].map(|()| Replica::filled(0, rng));
+    let mut history = group[0].history();
+    history[5000] ^= 1;
+    let [own, one, other] = group.map(|it| with_history(it, |it| it.clone_from(&history)));
+    let own = with_history(own, |it| it[20_000..30_000].fill(0));
+    let own = own.restarted_after(|dir| fs::write(dir.join("data/archive/blocks"), "").unwrap());
+    exchange_copies(&mut [own, one, other], |group| group[0].history() == history);
+}
+
+#[test]
+fn a_start_goes_on_with_the_scrub_where_the_last_life_left_it() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let Replica { disk, dir, .. } = Replica::filled(0, rng);
+    drop(disk);
+    let path = dir.path().join("data/archive/history");
+    let length = fs::metadata(&path).unwrap().len();
+    [0, length / 2, length - 1].into_iter().for_each(|offset| flip(&path, offset, 0).unwrap());
+    // Each life ends at its first finding, after which a scrubber this slow rests for five seconds.
+    let options = Options { scrub_bytes_per_second: NonZeroU64::new(100_000), ..tiny() };
+    let mut found = BTreeSet::new();
+    for _ in 0..12 {
+        let (mut disk, began) = (hopwire_store::open(dir.path(), options.clone()), Instant::now());
+        let store = &mut disk.as_mut().unwrap().store;
+        while store.health().found == 0 {
+            assert!(began.elapsed() < Duration::from_secs(90));
+            std::thread::sleep(Duration::from_millis(1));
+            store.poll_repairs().unwrap();
+        }
+        found.extend(store.health().repairs.iter().map(|repair| repair.damage.part));
+        if found.len() == 3 {
+            return;
+        }
+    }
+    panic!("twelve lives found only {found:?}");
 }
 
 #[test]

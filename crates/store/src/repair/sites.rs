@@ -1,0 +1,183 @@
+//! All the repairs of history that are under way, and whose turn it is to ask the peers.
+//!
+//! A site is a block, with every finding in it. Any number are kept. Only asking is limited, since
+//! the answers take memory, and a site that the peers cannot help gives way to the others.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hopwire_model::{Part, StoreError, StoreResult};
+
+use super::history::{Extents, HistoryRepair, PeerCopy, Progress};
+use crate::block::BlockFiles;
+use crate::saver::Report;
+
+/// Each may hold a few blocks in memory.
+const PLACES: usize = 16;
+
+pub(crate) struct Sites {
+    block_bytes: u64,
+    all: Vec<Site>,
+    turns: u64,
+}
+
+/// What was last reported of a finding: the bytes that it wants, and whether it is stuck.
+type Said = Option<(Option<Range<u64>>, bool)>;
+
+struct Site {
+    repair: HistoryRepair,
+    parts: BTreeMap<Part, Said>,
+    has_place: bool,
+    /// The number of its last turn, or zero.
+    last_turn: u64,
+}
+
+impl Sites {
+    pub fn new(block_bytes: u64) -> Self {
+        Self { block_bytes, all: Vec::new(), turns: 0 }
+    }
+
+    /// Returns false if `part` is not in the history that is kept.
+    pub fn add(&mut self, part: Part, files: &BlockFiles, extents: Extents) -> bool {
+        if let Some(place) = self.all.iter_mut().position(|site| site.repair.take_on(part)) {
+            self.all[place].parts.entry(part).or_default();
+            self.all[place].last_turn = 0;
+        } else if let Some(repair) = HistoryRepair::of(part, files, extents, self.block_bytes) {
+            self.open(repair, [(part, None)].into(), false);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub fn take_copy(&mut self, copy: &PeerCopy) {
+        self.all.iter_mut().filter(|it| it.has_place).for_each(|it| it.repair.take_copy(copy));
+    }
+
+    /// What there is to report, or `None` if there was nothing to do.
+    pub fn step(
+        &mut self,
+        files: &BlockFiles,
+        extents: Extents,
+    ) -> StoreResult<Option<Vec<Report>>> {
+        self.fill_a_place();
+        let Some(place) = self.all.iter().position(|site| !site.repair.is_waiting) else {
+            return Ok(None);
+        };
+        let (mut site, mut reports) = (self.all.remove(place), Vec::new());
+        match site.repair.step(files)? {
+            Progress::Busy => self.all.push(site),
+            Progress::Waiting => {
+                if site.repair.is_stuck || site.repair.has_had_its_turn() {
+                    site.sort_out(files, extents, &mut reports)?;
+                }
+                if site.repair.has_had_its_turn() {
+                    self.turns += 1;
+                    (site.has_place, site.last_turn) = (false, self.turns);
+                    site.repair.end_turn();
+                } else {
+                    site.say_what_it_waits_for(&mut reports);
+                }
+                self.all.push(site);
+            }
+            Progress::Done => {
+                let mut next = None;
+                if site.repair.has_written {
+                    files.sync()?;
+                    // Damage to one block often reaches into the next.
+                    let part = Part::Summary(site.repair.blocks.end);
+                    next = HistoryRepair::of(part, files, extents, self.block_bytes);
+                }
+                match next.filter(|next| !self.all.iter().any(|it| overlap(&it.repair, next))) {
+                    Some(next) => self.open(next, site.parts, site.has_place),
+                    None => reports.extend(site.parts.into_keys().map(Report::Repaired)),
+                }
+            }
+        }
+        Ok(Some(reports))
+    }
+
+    /// Two repairs must not write the same summaries, for each would end its blocks elsewhere. So
+    /// the new one, which has seen the summaries as they are now, takes over from any other.
+    fn open(
+        &mut self,
+        mut repair: HistoryRepair,
+        mut parts: BTreeMap<Part, Said>,
+        has_place: bool,
+    ) {
+        for mut other in
+            self.all.extract_if(.., |it| overlap(&it.repair, &repair)).collect::<Vec<_>>()
+        {
+            repair.has_written |= other.repair.has_written;
+            parts.append(&mut other.parts);
+        }
+        self.all.push(Site { repair, parts, has_place, last_turn: 0 });
+    }
+
+    /// Damage that no peer has yet been asked about goes first.
+    fn fill_a_place(&mut self) {
+        if self.all.iter().filter(|site| site.has_place).count() < PLACES {
+            let queue =
+                self.all.iter_mut().filter(|it| !it.has_place && it.repair.wanted().is_some());
+            if let Some(site) = queue.min_by_key(|site| site.last_turn) {
+                (site.has_place, site.repair.is_waiting) = (true, false);
+            }
+        }
+    }
+}
+
+impl Site {
+    /// The block may never be whole. So whoever waits for a frame that is sound by now is let go,
+    /// and each hole becomes a finding of its own.
+    fn sort_out(
+        &mut self,
+        files: &BlockFiles,
+        extents: Extents,
+        reports: &mut Vec<Report>,
+    ) -> StoreResult<()> {
+        let Self { repair, parts, .. } = self;
+        if std::mem::take(&mut repair.has_written) {
+            files.sync()?;
+            let next = repair.blocks.end;
+            if next < extents.written.blocks
+                && let Err(StoreError::Damaged(damage)) = files.check_on_device(next)
+            {
+                reports.push(Report::Found(damage));
+            }
+        }
+        for (part, hole) in repair.lacking() {
+            let is_listed = |&listed: &Part| match (listed, part) {
+                (Part::History(offset), _) => hole.contains(&offset),
+                (_, Part::Summary(_)) => repair.lacks(listed),
+                _ => false,
+            };
+            if !parts.keys().any(is_listed) {
+                parts.insert(part, None);
+                reports.push(Report::Found(files.damage(part)));
+            }
+        }
+        let sound = parts.extract_if(.., |&part, _| !repair.lacks(part));
+        reports.extend(sound.map(|(part, _)| Report::Repaired(part)));
+        Ok(())
+    }
+
+    /// One of its findings asks for all.
+    fn say_what_it_waits_for(&mut self, reports: &mut Vec<Report>) {
+        let mut wanted = self.repair.wanted().filter(|_| self.has_place);
+        if wanted.is_none() {
+            self.has_place = false;
+            self.repair.drop_copies();
+        }
+        for (&part, said) in &mut self.parts {
+            let was_stuck = matches!(said, Some((_, true)));
+            let now = (wanted.take(), was_stuck || self.repair.is_stuck);
+            if said.replace(now.clone()).as_ref() != Some(&now) {
+                reports.push(Report::Waiting { part, wanted: now.0, is_stuck: now.1 });
+            }
+        }
+    }
+}
+
+fn overlap(one: &HistoryRepair, other: &HistoryRepair) -> bool {
+    one.blocks.start < other.blocks.end && other.blocks.start < one.blocks.end
+}
