@@ -93,7 +93,7 @@ node ended with the right balances. We also read the rebuilding of indexes again
 - A replica that starts again inside its process trusts its log if it has as many batches as before. Were its last entries lost, with only
   a trim or a vote after them, that would be wrong. We found no way to bring it about.
 - A log that is written afresh is one batch, so a second flipped bit in it, while the node is down, costs all of it.
-- A real disk may refuse a write to part of an unreadable page, which stops the node. Our sector was a preloaded library's.
+- A real disk refuses a write to part of an unreadable page, which stopped the node: [since fixed](bug-unreadable-sectors-of-history.md).
 - Worse damage than a bit to the end of a stopped log still looks like a torn write. The scrubber's cost is still not measured.
 
 ## Keys, clocks, tokens and `now()`

@@ -105,9 +105,7 @@ replaced or emptied first, and the stamp and the cached catalog are read only at
 
 ## What is left
 
-- What the scrubber costs at full load is not measured. It reads through the page cache, so it sees rot under a cached page only
-  after that page is evicted. Each start begins a new pass.
+- What the scrubber costs at full load is not measured.
 - A sector that cannot be read still stops a node at its start, if it is in the log or a manifest.
 - If both manifests are beyond repair, the history is set aside and fetched again, though it may be sound.
-- A frame that nobody can repair hides any other damage after it in the same block.
 - Two replicas that each lose more than a bit of the same last batch are two old disks.

@@ -35,7 +35,7 @@ pub(crate) struct Scrubber {
     log: Segments,
     /// What is left of this pass.
     tasks: VecDeque<Task>,
-    /// Where the last life had come to. What is left of its pass comes first.
+    /// Where the last life had come to. The first pass goes round from there.
     resumed: Option<Place>,
     place_file: Option<File>,
     pub due: Instant,
@@ -45,11 +45,13 @@ enum Task {
     Manifest,
     Segment(u64),
     Run(Box<RunCheck>),
-    Blocks(Range<u64>),
+    /// With the block at which a later life is to turn round.
+    Blocks(Range<u64>, u64),
+    Rest,
 }
 
-/// What is to be read next.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+/// What is to be read next, in the order of a pass.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
 enum Place {
     Segment(u64),
     Run(u64),
@@ -58,7 +60,6 @@ enum Place {
 
 pub(crate) enum Scrubbed {
     Something,
-    /// Since the start.
     Everything,
 }
 
@@ -80,6 +81,7 @@ impl Scrubber {
         if self.tasks.is_empty() {
             self.plan(extent, indexes);
         }
+        let began = Instant::now();
         let checked = match self.tasks.pop_front().expect("a pass has tasks") {
             Task::Manifest => files.check_in_place().and_then(|()| Manifest::check(&self.data)),
             Task::Segment(number) => self.log.check(number),
@@ -91,62 +93,78 @@ impl Scrubber {
                 })
             }
             Task::Run(_) => Ok(0),
-            Task::Blocks(mut numbers) => {
-                let Some(number) = numbers.next() else {
-                    self.note_place();
-                    if self.resumed.take().is_some() {
-                        return Ok(Scrubbed::Something);
-                    }
-                    self.due = Instant::now() + REST;
-                    return Ok(Scrubbed::Everything);
-                };
-                self.tasks.push_front(Task::Blocks(numbers));
-                files.check_on_device(number)
+            Task::Blocks(Range { start, end }, turn) => {
+                if start + 1 < end {
+                    self.tasks.push_front(Task::Blocks(start + 1..end, turn));
+                }
+                files.check_on_device(start)
+            }
+            Task::Rest => {
+                (self.resumed, self.due) = (None, began + REST);
+                return Ok(Scrubbed::Everything);
             }
         };
         self.note_place();
         // How much a read that failed had read is not known.
         let bytes = checked.as_ref().map_or(RunCheck::STEP_BYTES, |&it| it.max(STEP_BYTES_MIN));
         let seconds = bytes as f64 / self.bytes_per_second.get() as f64;
-        self.due = Instant::now() + Duration::from_secs_f64(seconds);
+        let share = Duration::from_secs_f64(seconds);
+        // However slow the device, merges get some of the time.
+        self.due = (began + share).max(Instant::now() + share / 2);
         checked.map(|_| Scrubbed::Something)
     }
 
     fn plan(&mut self, extent: Extent, indexes: &Indexes) {
         let mut runs: Vec<_> = indexes.all().collect();
         runs.sort_by_key(|run| run.label().number);
-        let (first_segment, first_run, blocks) = match self.resumed {
-            None => (0, 0, 0..extent.blocks),
-            Some(Place::Segment(number)) => (number, 0, 0..extent.blocks),
-            Some(Place::Run(number)) => (u64::MAX, number, 0..extent.blocks),
-            Some(Place::Block { next, end }) => (u64::MAX, u64::MAX, next..end.min(extent.blocks)),
+        let all = extent.blocks;
+        let (next, end) = match self.resumed {
+            Some(Place::Block { next, end }) => (next.min(end).min(all), end.min(all)),
+            _ => (0, all),
         };
-        let segments = self.log.numbers().into_iter().filter(|&number| number >= first_segment);
-        let runs = runs.into_iter().filter(|run| run.label().number >= first_run);
-        self.tasks.push_back(Task::Manifest);
-        self.tasks.extend(segments.map(Task::Segment));
-        self.tasks.extend(runs.map(|run| Task::Run(RunCheck::new(run).into())));
-        self.tasks.push_back(Task::Blocks(blocks));
+        let blocks = |numbers: Range<u64>, turn| {
+            (!numbers.is_empty()).then_some(Task::Blocks(numbers, turn))
+        };
+        self.tasks.extend(self.log.numbers().into_iter().map(Task::Segment));
+        self.tasks.extend(runs.into_iter().map(|run| Task::Run(RunCheck::new(run).into())));
+        self.tasks.extend(blocks(0..next, all));
+        let is_behind = |task: &&Task| match (task.place(), self.resumed) {
+            (_, Some(Place::Block { .. })) => true,
+            (place, resumed) => place < resumed,
+        };
+        let behind = self.tasks.iter().take_while(is_behind).count();
+        self.tasks.extend(blocks(next..end, end));
+        self.tasks.rotate_left(behind);
+        self.tasks.extend(blocks(end..all, all).into_iter().chain([Task::Rest]));
+        self.tasks.push_front(Task::Manifest);
         let path = self.data.join(PLACE_FILE);
         self.place_file = File::options().write(true).create(true).truncate(false).open(path).ok();
     }
 
     fn note_place(&self) {
-        let place = self.tasks.front().and_then(|task| match task {
-            Task::Manifest => None,
-            Task::Segment(number) => Some(Place::Segment(*number)),
+        let place = match self.tasks.front().and_then(Task::place) {
             // A run is checked from its beginning. If a second start cuts that short too, the third
             // goes on to the next, so that one large run cannot keep the scrub from all else.
-            Task::Run(check) => {
-                let is_second = self.resumed == Some(Place::Run(check.number()));
-                Some(Place::Run(check.number() + u64::from(is_second)))
+            Some(run @ Place::Run(number)) if self.resumed == Some(run) => {
+                Some(Place::Run(number + 1))
             }
-            Task::Blocks(numbers) => Some(Place::Block { next: numbers.start, end: numbers.end }),
-        });
+            place => place,
+        };
         let mut page = Vec::with_capacity(PLACE_BYTES);
         frame::put(&place, 0, &mut page);
         page.resize(PLACE_BYTES, 0);
         // A disk that is full or failing is reported by the writes that matter.
         drop(self.place_file.as_ref().map(|file| file.write_all_at(&page, 0)));
+    }
+}
+
+impl Task {
+    fn place(&self) -> Option<Place> {
+        match self {
+            Self::Manifest | Self::Rest => None,
+            Self::Segment(number) => Some(Place::Segment(*number)),
+            Self::Run(check) => Some(Place::Run(check.number())),
+            Self::Blocks(numbers, end) => Some(Place::Block { next: numbers.start, end: *end }),
+        }
     }
 }

@@ -1,0 +1,19 @@
+# An unreadable sector of history cost what followed it, or stopped the node
+
+**Status.** Fixed.
+
+**How it showed.** Three disks that each refused another sector of one large entry could not repair it. And on ext4, the repair
+of a sector in the page where a block ends made the node exit, at every start.
+
+**Cause.** A read took an error for the end of the file, both for the replica itself and for the copy that it gave a peer. A
+repair wrote from one frame's edge to another's. Linux first reads a page that is partly written, so that write failed.
+
+**Fix.** `sectors.rs` goes on after a refusal, by pages and then by sectors, past the cache, with zeros for what cannot be read.
+A frame with such a sector is written again even if zeros happen to be right. A write that is refused is made again in whole
+pages, with all that can be read of them; so is an append, and a summary. What was unreadable beside it is then zeros, and is
+at once listed as damage and fetched. A repair counts only once the device has given it back.
+
+**Test.** `rot::unreadable_sectors_in_one_entry_and_at_the_edges_of_frames_are_written_again`, whose `worn_device.c` refuses
+reads and partial writes as Linux does, and `a_read_loses_only_the_sectors_that_are_refused`.
+
+**Cost.** None.
