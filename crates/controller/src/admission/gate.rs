@@ -90,12 +90,8 @@ impl Gate {
         self.bar.is_some() || !self.is_trickle()
     }
 
-    /// Whether it has refused all that it can.
-    pub fn is_shut(&self) -> bool {
-        self.bar.is_some() && self.is_trickle()
-    }
-
-    fn is_trickle(&self) -> bool {
+    /// Whether it admits too little to be the cause of any lag.
+    pub fn is_trickle(&self) -> bool {
         self.flow <= self.tolerance.trickle
     }
 

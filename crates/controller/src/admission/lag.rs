@@ -1,7 +1,7 @@
 //! How long messages are queueing, here and at the replica that this one's votes depend on.
 //!
 //! A probe to a sibling waits in the same queues as real work, on both nodes, so its round trip
-//! less the shortest ever seen is their lag. A follower probes its leader, which is how an
+//! less the shortest is their lag. A follower probes its leader, which is how an
 //! overloaded leader slows every region. A dead sibling gives no reading, and so causes no alarm.
 //!
 //! A node that is far behind gets no readings either, so it also times its own turns. And no probe
@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use hopwire_model::{Moment, REPLICAS};
 
+use crate::timing::TICK;
+
 const PROBE_WHEN_BUSY: Duration = Duration::from_millis(25);
 const PROBE_WHEN_QUIET: Duration = Duration::from_millis(1_000);
 /// What a commit may take beyond its round trip. It leaves room for slow disks and a distant
@@ -20,6 +22,9 @@ const COMMIT_SLACK: Duration = Duration::from_millis(200);
 const READING_LIFE: Duration = Duration::from_millis(500);
 /// A round trip that is shorter than all before by more than this must be seen twice.
 const SURPRISE: Duration = Duration::from_millis(4);
+/// Lag that outlasts so much time with next to no work is not a queue. The link has got longer, or
+/// our clock ran slow when the shortest round trip was measured.
+const IDLE_LAG_LASTS: Duration = Duration::from_millis(1_500);
 
 #[derive(Default)]
 pub struct Lag {
@@ -31,6 +36,8 @@ pub struct Lag {
     /// How late the last two ticks were.
     lateness: [Duration; 2],
     arrears: Duration,
+    /// Whether this node admits next to no work, for lack of any or because it refuses it.
+    is_idle: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +45,8 @@ struct Sibling {
     shortest: Duration,
     /// A far shorter one that has yet to be seen again, and when it ended.
     surprise: Option<(Duration, Moment)>,
+    /// The least round trip since the shortest was last matched, and how long we were idle since.
+    longer: Option<(Duration, Duration)>,
     /// Two, so that one hiccup is not taken for a queue.
     latest: [Duration; 2],
     heard_at: Moment,
@@ -49,6 +58,10 @@ struct Sibling {
 impl Lag {
     pub fn watch_closely(&mut self, is_worth_it: bool, now: Moment) {
         self.watching_since = is_worth_it.then(|| self.watching_since.unwrap_or(now));
+    }
+
+    pub fn note_idle(&mut self, is_idle: bool) {
+        self.is_idle = is_idle;
     }
 
     /// Whether to send probes now.
@@ -82,25 +95,22 @@ impl Lag {
         let first = Sibling {
             shortest: round_trip,
             surprise: None,
+            longer: None,
             latest: [round_trip; 2],
             heard_at: now,
             lateness,
             arrears,
         };
+        // A node that runs late has work, even if none of it came through this gate.
+        let is_idle = self.is_idle && self.lateness().max(lateness) <= TICK;
         let sibling = self.siblings[usize::from(replica)].get_or_insert(first);
         sibling.note_round_trip(sent, now);
+        sibling.note_longer(round_trip, is_idle, now);
         (sibling.latest, sibling.arrears) = match self.watching_since {
             Some(since) if sent >= since => ([sibling.latest[1], round_trip], arrears),
             _ => ([sibling.shortest; 2], Duration::ZERO),
         };
         (sibling.heard_at, sibling.lateness) = (now, lateness);
-    }
-
-    /// Lag that outlasts the refusal of nearly all work is not a queue: the link has got longer.
-    pub fn excuse(&mut self) {
-        for sibling in self.siblings.iter_mut().flatten() {
-            sibling.shortest += sibling.lag() / 64;
-        }
     }
 
     /// A leader needs only the quicker of its followers.
@@ -149,6 +159,22 @@ impl Sibling {
         }
     }
 
+    /// A plain moving minimum would adopt the queue of a lasting overload. This one moves only
+    /// while the node is idle. If it errs it errs long, and the next two probes correct that.
+    fn note_longer(&mut self, round_trip: Duration, is_idle: bool, now: Moment) {
+        let (least, idle_for) = self.longer.take().unwrap_or((round_trip, Duration::ZERO));
+        let least = least.min(round_trip);
+        let idle_for = idle_for + if is_idle { now.since(self.heard_at) } else { Duration::ZERO };
+        if least <= self.shortest + SURPRISE {
+            return;
+        }
+        if idle_for >= IDLE_LAG_LASTS {
+            self.shortest = least;
+        } else {
+            self.longer = Some((least, idle_for));
+        }
+    }
+
     fn is_fresh(&self, now: Moment) -> bool {
         now < self.heard_at + READING_LIFE
     }
@@ -179,6 +205,31 @@ mod tests {
         assert_eq!(lag.current(at(150)), Duration::ZERO);
         lag.handle_echo(0, at(100), Duration::ZERO, ARREARS, at(160));
         assert_eq!(lag.current(at(160)), ARREARS);
+    }
+
+    /// After round trips of 60 ms, those of 180 for ten seconds.
+    fn after_longer_round_trips(is_idle: bool, probe_every: usize) -> Lag {
+        let mut lag = Lag::default();
+        lag.note_idle(is_idle);
+        lag.watch_closely(true, at(0));
+        lag.handle_echo(0, at(0), Duration::ZERO, Duration::ZERO, at(60));
+        for sent in (100..10_000).step_by(probe_every) {
+            lag.handle_echo(0, at(sent), Duration::ZERO, Duration::ZERO, at(sent + 180));
+        }
+        lag
+    }
+
+    #[test]
+    fn a_link_that_is_longer_while_there_is_no_work_has_no_queue() {
+        for probe_every in [25, 1_000] {
+            let lag = after_longer_round_trips(true, probe_every);
+            assert_eq!(lag.shortest_round_trip().as_millis(), 180);
+        }
+    }
+
+    #[test]
+    fn the_queue_of_a_lasting_overload_is_not_taken_for_the_link() {
+        assert_eq!(after_longer_round_trips(false, 25).current(at(10_200)).as_millis(), 120);
     }
 
     #[test]
