@@ -34,6 +34,10 @@ impl<S: Store> Owner<S> {
             answer(&fetch, Err(Failure::DiskFull(cx.me.controller())), cx);
             return Ok(());
         }
+        if fetch.deployment.is_some_and(|deployment| deployment < self.ledger.deployment()) {
+            answer(&fetch, Err(Failure::OutOfDate), cx);
+            return Ok(());
+        }
         let mut copies = Vec::new();
         let ended = self.copy(&fetch, &mut copies, cx);
         let cost = fuel::for_copies(fetch.needs.len(), &copies);

@@ -118,6 +118,7 @@ impl Gathering {
                 asker: cx.me,
                 payer: self.run.payer().clone(),
                 needs: piece.needs.iter().map(pinned).collect(),
+                deployment: journey.cut.map(|_| journey.deployment),
                 room: piece.room,
                 may_wait: !journey.is_for_a_lane(),
                 is_new_work: self.run.rank != Rank::FIRST && !journey.sources().any(has_begun),

@@ -62,7 +62,8 @@ impl Commit {
         for source in sources {
             cx.tell_leader(source, Errand::RaiseFloor(cut.time));
         }
-        let journey = Journey { cut: Some(cut), ..Journey::new(self.plan.journey.transaction, 0) };
+        let Journey { transaction, deployment, .. } = self.plan.journey;
+        let journey = Journey { cut: Some(cut), deployment, ..Journey::new(transaction, 0) };
         let invocation = Invocation { now: cut.time, ..self.plan.invocation.clone() };
         let run = Run::new(cx.me, invocation, journey, Rank::FIRST);
         if let Some(first_stop) = cx.next_stop(&run) {
