@@ -213,7 +213,7 @@ not confuse two. `batches` now has that rule.
 - Tallies and plain fields on one object, as when an add races a destruction. A batch of more than
   two adds is left to the property test in `escrow.rs`.
 - The order of letters on a line, timers, and the room for letters.
-- How the clock's bounds are kept, and the second machine that vouches for a request's time.
+- How the clock's bounds are kept, and the majority of witnesses that dates a request.
 - Retention. `hand_over` has a receipt expire at a fixed time, and leaves out the controller's own No
   to a request that is too old, which may make the deadline's rule needless.
 - In `rejoin`: the handshake that admits a life, snapshots, delayed votes, more than one delayed
