@@ -1,21 +1,17 @@
-# A link that gets longer keeps an idle cluster overloaded
+# A link that got longer was taken for a queue
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** The round trip between regions grows for good, from 60 ms to 120 and 180, inside the 200 ms that the timeouts
-suit. A cluster with processor to spare then answers `overloaded` to a large share of a steady load. It recovers by itself, but
-only after 30 s or more of that.
+**How it showed.** The round trip between regions grew for good, and a cluster with processor to spare answered `overloaded` to a third of its
+load for half a minute. In the simulator, about one seed in 500 with wrong clocks ended with a healed cluster that turned a lone request away.
 
-**Cause.** crates/controller/src/admission/lag.rs takes all above that for a queue. `excuse` raises it only while the gate is shut
-(crates/controller/src/replica.rs), so it stops with the lag near the target, where the gate hardly moves
-(crates/controller/src/admission/gate.rs).
+**Cause.** A node takes its lag to be a probe's round trip less the shortest ever seen. After a change of route, or a spell in which its clock
+ran slow, that is too short. It was raised only while nearly all work was refused, which ended as soon as the lag was near its target.
 
-**Fix.** Not tried yet. This is the plan. If the lag has not fallen while the gate was shut for several round trips, take the
-least of those as the new length, in one step. A plain moving minimum is unsafe: under lasting overload it would adopt the queue.
-Forgetting at a reconnection would pass the case, but miss a real change of route. Arrears (lag.rs) use the same length.
+**Fix.** If no probe has matched the shortest during 1.5 s in which the node admitted next to nothing, and neither end ran late, the least of those probes is the
+new length (`admission/lag.rs`). So an idle node learns it before the load comes. A plain moving minimum would adopt the queue of a lasting overload.
 
-**Test.**
-[`scale/a_link_that_gets_longer_keeps_an_idle_cluster_overloaded`](../cases/scale/a_link_that_gets_longer_keeps_an_idle_cluster_overloaded.py),
-expected to fail.
+**Test.** `wrong_clocks::a_clock_that_once_ran_slow_does_not_make_an_idle_cluster_overloaded` in the simulator, and
+`a_link_that_is_longer_while_there_is_no_work_has_no_queue`.
 
-**Cost.** Not known yet.
+**Cost.** A link that grows under load still causes refusals, until the node has been shut for 1.5 s in all.
