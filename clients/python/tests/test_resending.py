@@ -80,6 +80,16 @@ def test_a_proxys_503_does_not_pass_for_an_abort() -> None:
         client.send("a:b", "m")
 
 
+@pytest.mark.parametrize("body", [{"status": "maintenance"}, [], SAVED | {"outcome": "queued"}])
+def test_a_proxys_200_does_not_pass_for_a_commit(body: Any) -> None:
+    with serve((200, body, {})) as (proxy, keys), serve(COMMITTED) as (url, _):
+        with Client(proxy, "t", patience=0) as client, pytest.raises(Unknown) as unknown:
+            client.send("a:b", "m")
+        assert unknown.value.key == keys[0]
+        with Client([proxy, url], "t") as client:
+            assert client.send("a:b", "m").history_id == "0a"
+
+
 def test_an_overloaded_cluster_is_left_alone_for_as_long_as_it_asks() -> None:
     with serve(OVERLOADED, COMMITTED) as (url, _), Client([url, url], "t") as client:
         began = time.monotonic()

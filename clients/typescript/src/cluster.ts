@@ -79,13 +79,19 @@ export class Cluster {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
       if (this.#nodes.length > 1) for (const node of this.#nodes) node.probeIfDue(this.#headers);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers } };
-      const response = await this.#bestNode().exchange(signed, this.#timeoutMs + GRACE_MS);
+      const node = this.#bestNode();
+      const response = await node.exchange(signed, this.#timeoutMs + GRACE_MS);
       if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
       if (response.status < 500 || this.#bestNode().standingFailure > -Infinity) {
         waitMs = response.retryAfterMs;
       }
-      return { body: success(response) };
+      try {
+        return { body: success(response, request.members) };
+      } catch (failure) {
+        if (failure instanceof Unknown) node.noteFailure();
+        throw failure;
+      }
     } catch (error) {
       const failure = error instanceof HopwireError ? error : new Unknown("no_answer", `${error}`);
       return { failure, waitMs };

@@ -178,16 +178,20 @@ impl Client {
         endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await
     }
 
-    /// Makes a request that is safe to repeat, until some node gives a lasting answer.
+    /// Makes a request that is safe to repeat, until some node gives a lasting answer. Once a try of
+    /// a change may have been applied, every ending but a success leaves that in doubt.
     pub(crate) async fn request_patiently(
         &self,
         method: Method,
         path: &str,
         body: Bytes,
     ) -> Result<Response, Error> {
-        let mut backoff = Backoff::new(self);
+        let (mut backoff, mut doubt) = (Backoff::new(self), None);
         loop {
             let result = self.request(method.clone(), path, None, body.clone()).await;
+            if method != Method::GET {
+                doubt = doubt_in(&result).or(doubt);
+            }
             let may_pass = match &result {
                 Ok(response) => matches!(response.status, 429 | 502..=504),
                 Err(error) => matches!(error, Error::Unreachable { .. } | Error::NoAnswer { .. }),
@@ -195,13 +199,31 @@ impl Client {
             let problem =
                 result.as_ref().ok().filter(|_| may_pass).and_then(|it| it.problem().ok());
             if !may_pass || !backoff.pause(problem.as_ref()).await {
-                return result;
+                let is_success = result.as_ref().is_ok_and(|response| response.status < 300);
+                return doubt.filter(|_| !is_success).map_or(result, Err);
             }
         }
     }
 
     pub(crate) async fn fetch(&self, path: &str) -> Result<Response, Error> {
         self.request_patiently(Method::GET, path, Bytes::new()).await
+    }
+}
+
+/// Why a change may have been applied, though this is no success.
+fn doubt_in(result: &Result<Response, Error>) -> Option<Error> {
+    match result {
+        Ok(Response { status: ..300, .. }) => None,
+        Ok(response) => match (response.status, response.problem()) {
+            (400..=499 | 503, Ok(_)) => None,
+            (_, Ok(problem)) => Some(Error::Answered(Box::new(problem))),
+            // Only a node's own word proves that nothing was applied.
+            (status, Err(_)) => Some(Error::NoAnswer {
+                url: "the cluster".into(),
+                reason: format!("HTTP {status}, and not from a Hopwire node"),
+            }),
+        },
+        Err(error) => matches!(error, Error::NoAnswer { .. }).then(|| error.clone()),
     }
 }
 

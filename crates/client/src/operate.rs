@@ -5,7 +5,7 @@ use http::Method;
 use serde_json::{Value, json};
 
 use crate::client::escaped;
-use crate::{Client, Cluster, Deployed, Error};
+use crate::{Client, Cluster, Deployed, Error, Response};
 
 impl Client {
     /// Deploys a WebAssembly module. Deploying the same one again changes nothing.
@@ -22,13 +22,13 @@ impl Client {
     pub async fn relocate(&self, name: &str, peer: &str, url: &str) -> Result<(), Error> {
         let path = format!("/v1/members/{}", escaped(name));
         let body = json!({"peer": peer, "url": url}).to_string();
-        self.request_patiently(Method::PUT, &path, body.into()).await?.success().map(drop)
+        confirmed(self.request_patiently(Method::PUT, &path, body.into()).await?, "peer")
     }
 
     /// Lets the cluster's time follow the wall clocks up to `to`, which is in RFC 3339.
     pub async fn allow_leap(&self, to: &str) -> Result<(), Error> {
         let body = json!({"to": to}).to_string();
-        self.request_patiently(Method::PUT, "/v1/time/leap", body.into()).await?.success().map(drop)
+        confirmed(self.request_patiently(Method::PUT, "/v1/time/leap", body.into()).await?, "to")
     }
 
     /// Every node's role and health.
@@ -52,4 +52,10 @@ impl Client {
         let answer = self.request(Method::GET, "/readyz", None, Bytes::new()).await;
         answer.is_ok_and(|response| response.status == 200)
     }
+}
+
+/// A node's success has this member. A proxy may answer 200 too.
+fn confirmed(response: Response, member: &str) -> Result<(), Error> {
+    let body: Value = response.success()?.json()?;
+    body.get(member).map(drop).ok_or_else(|| Error::Malformed(format!("it has no `{member}`")))
 }

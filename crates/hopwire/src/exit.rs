@@ -11,13 +11,13 @@ Exit codes:
   2  bad input: nothing was applied
   3  the program refused, or there is no such object
   4  aborted or unreachable: nothing was applied, and trying again may work
-  5  unknown: send again with the same key
+  5  unknown: it may have been applied; send again, with the same key
   6  the audit found the record unsound";
 
 const REJECTED: u8 = 2;
 pub const NO: u8 = 3;
 const ABORTED: u8 = 4;
-const UNKNOWN: u8 = 5;
+pub const UNKNOWN: u8 = 5;
 pub const UNSOUND: u8 = 6;
 
 pub fn for_outcome(outcome: &Outcome) -> ExitCode {

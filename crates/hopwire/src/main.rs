@@ -33,6 +33,7 @@ mod status;
 mod test;
 mod token;
 
+use std::io::ErrorKind;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -128,10 +129,16 @@ fn main() -> ExitCode {
         Command::Explain(args) => explain::run(args),
         Command::Completions(args) => completions::run(args, Cli::command()),
     };
-    result.unwrap_or_else(|error| {
+    let code = result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         exit::for_error(&error)
-    })
+    });
+    // A reader that has gone away, as `head` does, has all that it wanted.
+    let Some(loss) = output::loss().filter(|loss| loss.kind() != ErrorKind::BrokenPipe) else {
+        return code;
+    };
+    eprintln!("error: the output was lost ({loss}); that undoes nothing that this command did");
+    if code == ExitCode::SUCCESS { ExitCode::FAILURE } else { code }
 }
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -8,7 +8,8 @@ use hopwire_client::{Client, Issued, Token};
 use serde_json::json;
 
 use crate::connection::Connection;
-use crate::output::{Table, say_json};
+use crate::exit;
+use crate::output::{self, Table, say_json};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,7 +67,10 @@ struct Shared {
 pub async fn run(Args { action }: Args) -> Result<ExitCode> {
     match action {
         Action::Issue { role, names, expires_in, shared } => {
-            shared.show_secrets(&shared.client()?.issue_tokens(&role, &names, expires_in).await?)
+            let issued = shared.client()?.issue_tokens(&role, &names, expires_in).await;
+            let issued = issued.map_err(|error| with_advice(error.into()))?;
+            shared.show_secrets(&issued)?;
+            check_shown(&issued)
         }
         Action::List { shared } => shared.show(&shared.client()?.tokens().await?),
         Action::Expire { id, grace, shared } => {
@@ -75,6 +79,25 @@ pub async fn run(Args { action }: Args) -> Result<ExitCode> {
         Action::Revoke { id, shared } => shared.show(&[shared.client()?.revoke_token(&id).await?]),
     }?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn with_advice(error: anyhow::Error) -> anyhow::Error {
+    match exit::for_error(&error) == exit::UNKNOWN.into() {
+        true => {
+            error.context("`hopwire token list` may show new tokens that nobody has; revoke those")
+        }
+        false => error,
+    }
+}
+
+/// A secret cannot be asked for again, so here even a closed pipe is a loss.
+fn check_shown(issued: &[Issued]) -> Result<()> {
+    let Some(loss) = output::loss() else { return Ok(()) };
+    let ids: Vec<_> = issued.iter().map(|issued| issued.about.id.as_str()).collect();
+    anyhow::bail!(
+        "these tokens were issued, but not shown ({loss}); revoke them: {}",
+        ids.join(" ")
+    )
 }
 
 impl Shared {

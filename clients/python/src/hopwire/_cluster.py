@@ -111,7 +111,11 @@ class Cluster:
             # A node in trouble speaks only for itself. Overload and contention are everywhere.
             if response.status < 500 or self._best_node().standing_failure() > -math.inf:
                 wait = response.retry_after
-            return response.success(), 0
+            try:
+                return response.success(request.members), 0
+            except Unknown:
+                node.note_failure()
+                raise
         except HopwireError as failure:
             return failure, wait
 

@@ -56,8 +56,11 @@ class Node:
             answer.cancel()
             silence.cancel()
         if response.status >= 500:
-            self._failed_at = monotonic()
+            self.note_failure()
         return response
+
+    def note_failure(self) -> None:
+        self._failed_at = monotonic()
 
     def probe_if_due(self, session: aiohttp.ClientSession) -> None:
         if monotonic() >= self._probe_at and (self._probe is None or self._probe.done()):

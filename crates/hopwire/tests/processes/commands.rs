@@ -118,3 +118,21 @@ async fn init_and_node_make_a_working_cluster_with_private_keys() {
         run(command.args(["--cluster", ".", "--patience", "90s"]).current_dir(&dir)).expect_code(0);
     }
 }
+
+#[tokio::test]
+async fn a_command_whose_output_is_lost_fails_and_names_the_tokens_that_it_could_not_show() {
+    let cluster = TestCluster::start().await;
+    cluster.commit("account:a", "open", json!({"balance": 1})).await;
+    let full = || fs::File::options().write(true).open("/dev/full").unwrap();
+    for line in ["digest", "history account:a --json", "audit --json"] {
+        run(cluster.hopwire(line.split(' ')).stdout(full())).expect_code(1).expect_text("was lost");
+    }
+    run(cluster.hopwire(["get", "account:nobody"]).stdout(full())).expect_code(3);
+
+    let closed = || std::io::pipe().unwrap().1;
+    run(cluster.hopwire(["history", "account:a"]).stdout(closed())).expect_code(0);
+    let issued = run(cluster.hopwire(["token", "issue", "member", "acme"]).stdout(closed()));
+    let tokens = cluster.client.tokens().await.unwrap();
+    let lost = tokens.iter().find(|token| token.name == "acme").unwrap();
+    issued.expect_code(1).expect_text(&format!("revoke them: {}", lost.id));
+}
