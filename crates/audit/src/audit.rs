@@ -28,7 +28,7 @@ pub struct Audit {
     pub from: HistoryId,
     pub sums: Vec<Sum>,
     pub against: Option<KeptDigest>,
-    /// Whether an export may hold transactions that the kept digest cannot vouch for.
+    /// Whether an export may go on after the kept digest's cut.
     pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
@@ -78,21 +78,31 @@ impl Audit {
         };
         progress.receipt_retention = self.receipt_retention;
         let mut pass = Pass::new(end, watcher);
+        // The digest may be what is wrong, so this is not saved with the record's own faults.
+        let mut mismatch = Vec::new();
         if let Some(kept) = self.unchecked_digest(&progress) {
             self.advance(kept.at, source, &mut pass, &mut workspace, &mut progress)?;
             if progress.digest.at == kept.at {
-                progress.findings.extend(kept.check(&progress.digest, source)?);
-                progress.held_against.push((kept.root(), progress.digest.transactions));
+                mismatch = kept.check(&progress.digest, source)?;
+                if mismatch.is_empty() {
+                    progress.held_against.push((kept.name(), progress.digest.transactions));
+                }
             }
         }
-        self.advance(end, source, &mut pass, &mut workspace, &mut progress)?;
+        let found_before_mismatch = progress.findings.len();
+        // A work folder stays at that cut, where the same digest or a mended one can be tried again.
+        if mismatch.is_empty() || self.is_temporary {
+            self.advance(end, source, &mut pass, &mut workspace, &mut progress)?;
+        }
         workspace.leave(&progress)?;
 
         let covered = self.covered_by_kept_digest(&progress);
         let Progress { digest, entries, replayed, totals, reuses, mut findings, .. } = progress;
+        findings.splice(found_before_mismatch..found_before_mismatch, mismatch);
         source.check_the_rest()?.into_iter().for_each(|finding| note(&mut findings, finding));
         if let Some(kept) = self.against.as_ref().filter(|_| !self.allows_later) {
-            findings.extend(source.first_shown_after(kept.at)?.map(unvouched));
+            let later_cut = source.cut_shown().filter(|&cut| cut > kept.at).map(unvouched_cut);
+            findings.extend(source.first_shown_after(kept.at)?.map(unvouched).or(later_cut));
         }
         if digest.at == end {
             findings.extend(self.sums.iter().zip(&totals).filter_map(|(sum, at)| sum.check(at)));
@@ -120,8 +130,8 @@ impl Audit {
 
     /// How many transactions it is a digest of, once the record has been held against it.
     fn covered_by_kept_digest(&self, progress: &Progress) -> Option<u64> {
-        let kept = self.against.as_ref()?.root();
-        progress.held_against.iter().find(|(root, _)| *root == kept).map(|(_, count)| *count)
+        let kept = self.against.as_ref()?.name();
+        progress.held_against.iter().find(|(name, _)| *name == kept).map(|(_, count)| *count)
     }
 
     fn resume(
@@ -241,6 +251,14 @@ fn unvouched(first: HistoryId) -> Finding {
     let detail = "this is after the kept digest's cut, so anyone could have added it; use a digest \
                   at the export's own cut, or give --allow-later to check only the past";
     Check::Digest.failed(detail).in_transaction(first)
+}
+
+fn unvouched_cut(cut: HistoryId) -> Finding {
+    Check::Digest.failed(format!(
+        "the export's cut, {cut}, is after the kept digest's cut, so anyone could have left out \
+         what came between; use a digest at the export's own cut, or give --allow-later to check \
+         only the past"
+    ))
 }
 
 /// A cluster is known again by its last transaction. An export has to be read again.

@@ -34,8 +34,8 @@ pub(crate) struct Progress {
     pub reuses: Reuses,
     /// By which those were judged.
     pub receipt_retention: Duration,
-    /// The root of each kept digest that the record has been held against, and how many
-    /// transactions there were by its cut.
+    /// The name of each kept digest that the record has matched, and how many transactions there
+    /// were by its cut.
     pub held_against: Vec<(Digest, u64)>,
     pub findings: Vec<Finding>,
 }

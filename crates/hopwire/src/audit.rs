@@ -155,6 +155,8 @@ impl<'a> View<'a> {
             say!("\nUp to {}, it is the record that the kept digest was made from.", kept.at);
             if let Some(later @ 1..) = self.beyond_kept_digest {
                 say!("That digest does NOT vouch for the {later} transactions after its cut.");
+            } else if *at != kept.at.to_string() {
+                say!("That digest does NOT vouch that nothing happened after its cut.");
             }
         }
         say!("\nThe record is sound. Its digest is\n  {}", self.digest);

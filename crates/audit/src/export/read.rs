@@ -164,6 +164,10 @@ impl Source for Export {
         Ok(findings)
     }
 
+    fn cut_shown(&self) -> Option<HistoryId> {
+        Some(self.manifest.cut())
+    }
+
     fn first_shown_after(&self, cut: HistoryId) -> Result<Option<HistoryId>> {
         for number in self.part_after(cut)..self.manifest.parts.len() {
             let mut ids = self.read_part(number)?.transactions.into_iter().map(|found| found.id);

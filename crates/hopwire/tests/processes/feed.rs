@@ -116,3 +116,20 @@ async fn a_list_has_exactly_the_objects_that_lived_at_its_cut() {
     let unknown = cluster.client.list("cel", Cursor::default()).await.unwrap_err();
     assert_eq!(unknown.problem().unwrap().code, "unknown_kind");
 }
+
+#[tokio::test]
+async fn a_place_in_the_future_is_rejected_and_one_beyond_a_pinned_cut_is_not() {
+    let cluster = TestCluster::start().await;
+    let first = cluster.commit("account:a", "open", json!({"balance": 1})).await.history_id;
+    let second = cluster.commit("account:b", "open", json!({"balance": 1})).await.history_id;
+    let beyond = Cursor { after: Some(&second), limit: None, at: Some(&first) };
+    assert!(cluster.client.feed(beyond).await.unwrap().transactions.is_empty());
+
+    let mut future: hopwire_model::HistoryId = second.parse().unwrap();
+    future.time = future.time + std::time::Duration::from_secs(3600);
+    let future = future.to_string();
+    for at in [None, Some(first.as_str())] {
+        let page = cluster.client.feed(Cursor { after: Some(&future), limit: None, at }).await;
+        assert_eq!(page.unwrap_err().problem().unwrap().code, "future_identifier");
+    }
+}
