@@ -55,9 +55,9 @@ impl Call {
 
     /// Whether or not it has been abridged.
     pub fn has_arguments(&self, arguments: &[u8]) -> bool {
-        match self.arguments.first() {
-            Some(&ABRIDGED) => self.arguments == abridged(arguments),
-            _ => self.arguments == arguments,
+        match is_abridged(&self.arguments) {
+            true => self.arguments == abridged(arguments),
+            false => self.arguments == arguments,
         }
     }
 
@@ -65,6 +65,10 @@ impl Call {
     pub fn is_under_key(&self, object: &ObjectId, caller: &Caller, key: &str) -> bool {
         (&self.object, &self.caller, self.key.as_str()) == (object, caller, key)
     }
+}
+
+pub(crate) fn is_abridged(arguments: &[u8]) -> bool {
+    arguments.first() == Some(&ABRIDGED)
 }
 
 fn abridged(arguments: &[u8]) -> Vec<u8> {

@@ -8,6 +8,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::Value as Json;
 
+use crate::record::is_abridged;
 use crate::value::{DEPTH_MAX, Reader, Token};
 use crate::{ObjectId, State, letter};
 
@@ -194,8 +195,9 @@ impl Message {
         format!("{{{}}}", self.parameters.iter().map(spell).collect::<Vec<_>>().join(","))
     }
 
+    /// Each is null if only their hash was kept.
     pub fn render_arguments(&self, arguments: &[u8]) -> Json {
-        let mut reader = Reader::new(arguments);
+        let mut reader = Reader::new(if is_abridged(arguments) { &[] } else { arguments });
         let render = |field: &Field| (field.name.to_string(), reader.json().unwrap_or_default());
         Json::Object(self.parameters.iter().map(render).collect())
     }
@@ -303,6 +305,16 @@ mod tests {
         let bytes = encode(json!({"amount": "-5", "to": "account:a"})).unwrap();
         assert_eq!(schema().kinds[0].messages[0].render_arguments(&bytes), plain);
         assert_eq!(encode(plain), Ok(bytes));
+    }
+
+    #[test]
+    fn the_hash_of_abridged_arguments_is_not_read_as_arguments() {
+        let schema = schema();
+        for number in 0..3000_u32 {
+            let abridged = [&[0xff][..], &crate::Digest::of(&number.to_le_bytes()).0].concat();
+            let shown = schema.kinds[0].messages[0].render_arguments(&abridged);
+            assert_eq!(shown, json!({"to": null, "amount": null, "tags": null}));
+        }
     }
 
     #[test]

@@ -22,6 +22,11 @@ pub enum IncompatibleSchema {
     )]
     DefaultChanged { kind: CompactString, field: CompactString },
     #[error(
+        "{kind}.{field} names an owner by default, but objects written before that field was added \
+         belong to nobody; leave it empty, and set it in a message"
+    )]
+    OwnerByDefault { kind: CompactString, field: CompactString },
+    #[error(
         "letters for {kind}.{message} may still be waiting; keep the message and its parameters, \
          and give any new parameter a default"
     )]
@@ -39,7 +44,9 @@ impl Schema {
             };
             let past = || past.iter().filter_map(|schema| schema.kind(&old.name));
             let fewest_fields = past().map(|kind| kind.fields.len()).min();
-            check_fields(new, old, fewest_fields.unwrap_or(old.fields.len()))?;
+            let always_stored = fewest_fields.unwrap_or(old.fields.len());
+            check_fields(new, old, always_stored)?;
+            check_owner(new, always_stored)?;
             past().try_for_each(|earlier| check_letters(new, earlier))?;
         }
         Ok(())
@@ -58,6 +65,19 @@ fn check_fields(new: &Kind, old: &Kind, always_stored: usize) -> Checked {
         }
     }
     Ok(())
+}
+
+/// Ownership goes by what is stored, while reads and programs fill in a default.
+fn check_owner(new: &Kind, always_stored: usize) -> Checked {
+    let mut added = new.fields.iter().skip(always_stored);
+    let owner = added.find(|field| Some(&field.name) == new.owner.as_ref());
+    match owner.filter(|field| field.default_json().is_some_and(|name| name != "")) {
+        Some(field) => Err(IncompatibleSchema::OwnerByDefault {
+            kind: new.name.clone(),
+            field: field.name.clone(),
+        }),
+        None => Ok(()),
+    }
 }
 
 fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
@@ -128,6 +148,21 @@ mod tests {
         let after = |new| last_after_the_rest(&["a=1", "a=1 b=2", new].map(|f| version(f, None)));
         assert_eq!(after("a=5 b=2"), Ok(()));
         assert!(matches!(after("a=1 b=3"), Err(DefaultChanged { .. })));
+    }
+
+    #[test]
+    fn an_owner_that_stored_objects_lack_has_no_default() {
+        let after = |earlier: &[&str], fields| {
+            let mut versions: Vec<_> = earlier.iter().map(|f| version(f, None)).collect();
+            versions.push(version(fields, None));
+            versions.last_mut().unwrap().kinds[0].owner = Some("o".into());
+            last_after_the_rest(&versions)
+        };
+        assert_eq!(after(&["a"], r#"a o="""#), Ok(()));
+        assert_eq!(after(&["a o"], r#"a o="acme""#), Ok(()));
+        for earlier in [&["a"][..], &["a", r#"a o="acme""#]] {
+            assert!(matches!(after(earlier, r#"a o="acme""#), Err(OwnerByDefault { .. })));
+        }
     }
 
     #[test]

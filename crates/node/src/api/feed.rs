@@ -98,6 +98,7 @@ pub async fn feed(
     let wanted_of_each = Scan::Stretch { after, bytes: share.max(SHARE_BYTES_MIN) };
     let Pages { at, pages } =
         scan::everywhere(&api, wanted_of_each, wanted.at.as_deref(), timeout).await?;
+    scan::check_after(&api, after, at, timeout).await?;
     // Thousands of transactions take milliseconds to render, and payments share this thread.
     let (transactions, next) = aside(move || merge(pages, limit as usize)).await?;
     let catalog = catalog_for(&api, &transactions).await?;

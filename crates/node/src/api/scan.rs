@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use futures_util::future::try_join_all;
-use hopwire_controller::{Answer, Found, Query, Rank, Request, Scan};
+use hopwire_controller::{Answer, FUTURE_SLACK, Failure, Found, Query, Rank, Request, Scan};
 use hopwire_model::encoding::encode;
 use hopwire_model::{ControllerId, Entry, HistoryId, NodeId, ObjectId, Stretch};
 use http::header;
@@ -147,6 +147,7 @@ pub async fn stretch(
     let controller = ControllerId(controller);
     let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
     let at = cut(&api, wanted.at.as_deref(), timeout).await?;
+    check_after(&api, after, at, timeout).await?;
     let found =
         ask(&api, controller, Scan::Stretch { after, bytes: u32::MAX }, at, timeout).await?;
     let (replica, stretch) = stretch_in(found);
@@ -176,6 +177,19 @@ pub async fn everywhere(
     let controllers = api.config.topology().controller_ids();
     let asked = controllers.map(|controller| ask(api, controller, scan.clone(), at, timeout));
     Ok(Pages { at, pages: try_join_all(asked).await? })
+}
+
+/// A reader whose place is in the future would miss all up to there, and be told that it had caught up.
+pub async fn check_after(
+    api: &Api,
+    after: HistoryId,
+    at: HistoryId,
+    timeout: Duration,
+) -> Result<(), Problem> {
+    if after > at && after.time > cut(api, None, timeout).await?.time + FUTURE_SLACK {
+        return Err(Problem::instead_of(Answer::Failed(Failure::FutureCut)));
+    }
+    Ok(())
 }
 
 /// The given cut, or else a fresh one.
