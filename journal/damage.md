@@ -106,6 +106,5 @@ replaced or emptied first, and the stamp and the cached catalog are read only at
 ## What is left
 
 - What the scrubber costs at full load is not measured.
-- A sector that cannot be read still stops a node at its start, if it is in the log or a manifest.
-- If both manifests are beyond repair, the history is set aside and fetched again, though it may be sound.
+- If both manifests are beyond repair, the history is fetched again, though it may be sound. [It stays meanwhile](bug-start-cuts-off-history.md).
 - Two replicas that each lose more than a bit of the same last batch are two old disks.

@@ -21,6 +21,11 @@ pub enum NodeError {
     DirectoryInUse(PathBuf),
     #[error("{path} belongs to node {owner}; start that node on it, or choose another directory")]
     OtherSeat { path: PathBuf, owner: NodeId },
+    #[error(
+        "{0} belongs to another node or cluster, and has been left as it is; put this node's own \
+         files back, or start it with an empty directory"
+    )]
+    OtherOwner(PathBuf),
     #[error("{path} belongs to another cluster ({owner}); choose another directory")]
     OtherCluster { path: PathBuf, owner: ClusterId },
     #[error(

@@ -1,8 +1,9 @@
 //! Opening a data directory, whatever has happened to it.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::num::NonZeroU64;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +12,13 @@ use hopwire_model::{Checkpoint, Damage, SavedLog, StoreError, StoreResult};
 use tracing::error;
 
 use crate::fault::At;
-use crate::index::Shelf;
 use crate::manifest::Manifest;
-use crate::{FileStore, Log};
+use crate::{FileStore, Log, Owner};
 
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// Files that name another are refused.
+    pub owner: Owner,
     /// About how long receipts are kept, which shapes their index. The replica says when they expire.
     pub receipt_retention: Duration,
     /// Memory for the latest entries of objects, and for pieces of the indexes.
@@ -34,6 +36,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
+            owner: Owner::default(),
             receipt_retention: Duration::from_secs(24 * 60 * 60),
             cache_bytes: 240 << 20,
             log_segment_bytes: 8 << 20,
@@ -57,6 +60,8 @@ pub struct Opened {
 pub enum OpenError {
     #[error("another node is using {0}; stop it, or give this one a data directory of its own")]
     InUse(PathBuf),
+    #[error("{0} belongs to another node, and has been left as it is")]
+    OtherOwner(PathBuf),
     #[error("stored data is damaged ({0})")]
     Damaged(Damage),
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
@@ -78,53 +83,31 @@ impl From<StoreError> for OpenError {
 /// Locks `dir` and reads it. A missing or empty directory is an empty disk. Damage is listed
 /// in the store's health, and all that is sound is kept.
 pub fn open(dir: &Path, options: Options) -> Result<Opened, OpenError> {
-    fs::create_dir_all(dir).at(dir)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)?;
     let lock = Arc::new(lock(dir).at(dir)?.ok_or_else(|| OpenError::InUse(dir.into()))?);
-    let data = dir.join("data");
+    let (data, owner) = (dir.join("data"), options.owner);
     if !data.try_exists().at(&data)? {
-        create_empty(dir, &data)?;
+        create_empty(dir, &data, owner)?;
     }
     // A process that died may have left renames that only the page cache knows of.
     sync_directory(dir)?;
     sync_directory(&data)?;
     let mut found = Vec::new();
-    let manifest = Manifest::load(&data, &mut found)?.map_or_else(|| begin_again(&data), Ok)?;
+    // Nothing is written until every file is known not to be another's.
+    Log::check_owner(&data.join("log"), owner)?;
+    let manifest = Manifest::load(&data, owner, &mut found)?;
+    let manifest = manifest.map_or_else(|| begin_again(&data, owner), Ok)?;
     let checkpoint = manifest.checkpoint.clone();
-    let (log, saved_log) =
-        Log::open(data.join("log"), options.log_segment_bytes, lock.clone(), &mut found)?;
+    let (log, saved_log) = Log::open(data.join("log"), &options, lock.clone(), &mut found)?;
     let store = FileStore::open(data, manifest, &options, log.segments(), lock, found)?;
     Ok(Opened { log, saved_log, store, checkpoint })
 }
 
 /// Without a manifest nothing says how much of the archive counts. The log is kept, and consensus
-/// fetches the checkpoint that it continues.
-fn begin_again(data: &Path) -> StoreResult<Manifest> {
-    let (archive, aside) = (Shelf::directory(data), data.join("archive.lost"));
-    error!(kept_in = %aside.display(), "both manifests are lost; the archive will be fetched again");
-    if archive.try_exists().at(&archive)? {
-        create_afresh(&aside)?;
-        fs::rename(&archive, &aside).at(&aside)?;
-    }
-    FileStore::create(data).map(|()| Manifest::default())
-}
-
-/// Moves the data in `dir` aside, where an operator can still look at it, leaving an empty disk.
-/// Whatever was opened from it must not be used again.
-///
-/// Three copies are kept at most: the latest, and the first two, since on a failing disk the later
-/// ones hold only what peers had just sent.
-pub fn quarantine(dir: &Path) -> io::Result<()> {
-    let data = dir.join("data");
-    if !data.try_exists()? {
-        return Ok(());
-    }
-    let [first, second, latest] = [1, 2, 3].map(|number| dir.join(format!("damaged-{number}")));
-    let place = [first, second].into_iter().find(|place| !place.exists()).unwrap_or(latest);
-    if place.try_exists()? {
-        fs::remove_dir_all(&place)?;
-    }
-    fs::rename(data, place)?;
-    File::open(dir)?.sync_all()
+/// fetches the checkpoint that it continues. Meanwhile the history still serves the peers' repairs.
+fn begin_again(data: &Path, owner: Owner) -> StoreResult<Manifest> {
+    error!("both manifests are lost; the archive will be fetched again");
+    FileStore::create(data, owner).map(|()| Manifest::default())
 }
 
 /// `None` if another holds the lock. The kernel releases it however its holder ends.
@@ -138,11 +121,11 @@ fn lock(dir: &Path) -> io::Result<Option<File>> {
 }
 
 /// `data` appears whole or not at all, so anything later found missing from it was lost.
-fn create_empty(dir: &Path, data: &Path) -> StoreResult<()> {
+fn create_empty(dir: &Path, data: &Path, owner: Owner) -> StoreResult<()> {
     let draft = dir.join("data.new");
     create_afresh(&draft)?;
-    Log::create(&draft.join("log"))?;
-    FileStore::create(&draft)?;
+    Log::create(&draft.join("log"), owner)?;
+    FileStore::create(&draft, owner)?;
     fs::rename(&draft, data).at(data)?;
     // The directory may be as new as its contents.
     sync_directory(&dir.join(".."))
@@ -156,12 +139,14 @@ fn create_afresh(dir: &Path) -> StoreResult<()> {
     fs::create_dir(dir).at(dir)
 }
 
-/// Makes `dir` again if it has been deleted.
+/// Makes `dir` again if it has been deleted, and its parents too.
 pub(crate) fn restore_directory(dir: &Path) -> StoreResult<()> {
     if dir.try_exists().at(dir)? {
         return Ok(());
     }
-    fs::create_dir(dir).at(dir)?;
+    dir.parent().filter(|parent| *parent != Path::new("")).map_or(Ok(()), restore_directory)?;
+    // Recursive only because another thread may be making it too.
+    DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)?;
     sync_directory(&dir.join(".."))
 }
 

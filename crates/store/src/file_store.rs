@@ -15,7 +15,6 @@ use hopwire_model::{
     Stretch, Time, Version,
 };
 
-use crate::Options;
 use crate::chain::{self, Chain, Linked, Stored};
 use crate::changes::Changes;
 use crate::export::{Export, Piece};
@@ -30,6 +29,7 @@ use crate::saver_link::SaverLink;
 use crate::scan::{Groups, Scan};
 use crate::scanner::Scanner;
 use crate::snapshot::Snapshot;
+use crate::{Options, Owner};
 
 /// The indexes get one part in this many of the cache, and heads the rest.
 const INDEX_CACHE_SHARE: usize = 8;
@@ -109,8 +109,8 @@ impl Live {
 }
 
 impl FileStore {
-    pub(crate) fn create(data: &Path) -> StoreResult<()> {
-        Manifest::default().save(data)
+    pub(crate) fn create(data: &Path, owner: Owner) -> StoreResult<()> {
+        Manifest { owner, ..Manifest::default() }.save(data)
     }
 
     pub(crate) fn open(

@@ -2,7 +2,7 @@
 //!
 //! Replicas append the same frames in the same order, so the history file of one that lags is the
 //! beginning of its peers'. That is checked and not assumed. The blocks go straight to their place
-//! in the file, beyond what any checkpoint counts, where a start would cut them off.
+//! in the file, beyond what any checkpoint counts.
 
 use std::sync::Arc;
 

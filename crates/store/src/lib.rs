@@ -3,7 +3,8 @@
 //! ```text
 //! lock                  held while a node runs here
 //! data/
-//!   log/N-SALT          segments of the Raft log, the only thing synced before an answer
+//!   log/N-SALT-OWNER    segments of the Raft log, the only thing synced before an answer
+//!   log.end             a note of where the log ends
 //!   manifest            the last checkpoint: what counts of the files below
 //!   manifest.copy       the same again
 //!   scrubbed            how far the scrubber has come; only a hint
@@ -11,12 +12,10 @@
 //!     history           every entry and record, append-only, and the same on every replica
 //!     blocks            a summary of each stretch of `history`
 //!     run-N             immutable pieces of the two indexes
-//!   archive.lost/       a former `archive`, whose manifests were both lost
-//! damaged-N/            a former `data`, set aside because nothing said whose it was
 //! ```
 //!
-//! Replacing the manifest is the archive's one commit point. Whatever it does not name is cut off
-//! or deleted at the next start, and the log brings the archive forward again.
+//! Replacing the manifest is the archive's one commit point. The next start counts nothing that it
+//! does not name, and the log brings the archive forward again.
 //!
 //! Damage costs only what is damaged, and the store stays in use meanwhile: see `repair`.
 
@@ -36,6 +35,7 @@ mod import;
 mod index;
 mod log;
 mod manifest;
+mod owner;
 mod repair;
 mod saver;
 mod saver_link;
@@ -45,6 +45,7 @@ mod sealed;
 mod sectors;
 mod snapshot;
 
-pub use directory::{OpenError, Opened, Options, open, quarantine};
+pub use directory::{OpenError, Opened, Options, open};
 pub use file_store::FileStore;
 pub use log::Log;
+pub use owner::Owner;

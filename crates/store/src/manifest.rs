@@ -2,7 +2,7 @@
 //! the same one, and without it the archive cannot be read.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use hopwire_model::encoding::{FORMAT, decode};
@@ -10,12 +10,12 @@ use hopwire_model::{Checkpoint, Damage, Part, StoreError, StoreResult, Time, dec
 use serde::{Deserialize, Serialize};
 
 use crate::block::Extent;
-use crate::directory::sync_directory;
+use crate::directory::{restore_directory, sync_directory};
 use crate::fault::{At, Within, damaged};
 use crate::index::Description;
 use crate::repair::{Opinion, blend};
-use crate::sectors::read_device;
-use crate::{frame, sealed};
+use crate::sectors::{read_device, read_file_around};
+use crate::{OpenError, Owner, frame, sealed};
 
 /// They are read in this order and written in the other, so the second is never the older.
 const COPIES: [&str; 2] = ["manifest", "manifest.copy"];
@@ -29,23 +29,31 @@ pub(crate) struct Manifest {
     pub heads: Vec<Description>,
     pub receipts: Vec<Description>,
     pub next_run: u64,
+    pub owner: Owner,
 }
 
 impl Manifest {
     /// Makes both copies sound and alike. `None` if not even the two together can be read.
-    pub fn load(data: &Path, found: &mut Vec<Damage>) -> StoreResult<Option<Self>> {
-        let read = |name| match fs::read(data.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            read => read.at(&data.join(name)),
-        };
-        let copies = [&read(COPIES[0])?[..], &read(COPIES[1])?];
+    pub fn load(
+        data: &Path,
+        owner: Owner,
+        found: &mut Vec<Damage>,
+    ) -> Result<Option<Self>, OpenError> {
+        let read = |name| read_file_around(&data.join(name)).at(&data.join(name));
+        let copies = [&read(COPIES[0])?.bytes[..], &read(COPIES[1])?.bytes];
         let mut intact = copies.iter().filter_map(|copy| frame::body(copy, 0));
         intact.try_for_each(|body| Self::check_format(body, data))?;
+        for (copy, name) in copies.iter().zip(COPIES) {
+            if let Some(frame) = sealed::get(copy, 0) {
+                owner.check(Self::decode(&frame.body, data)?.owner, &data.join(name))?;
+            }
+        }
         let corrected =
             copies.iter().find_map(|copy| Some(sealed::get(copy, 0)?.body.into_owned()));
         let joined = || Self::join(copies);
         let manifest =
             corrected.or_else(joined).map(|body| Self::decode(&body, data)).transpose()?;
+        manifest.iter().try_for_each(|joined| owner.check(joined.owner, data))?;
         let (checked, are_alike) = (Self::check(data), copies[0] == copies[1]);
         if let Some(manifest) = manifest.as_ref().filter(|_| checked.is_err() || !are_alike) {
             manifest.save(data)?;
@@ -82,6 +90,7 @@ impl Manifest {
     pub fn save(&self, data: &Path) -> StoreResult<()> {
         let (draft, mut bytes) = (data.join("manifest.new"), Vec::new());
         sealed::put(&(FORMAT, self), 0, &mut bytes);
+        restore_directory(data)?;
         for name in COPIES.iter().rev() {
             let mut file = File::create(&draft).at(&draft)?;
             file.write_all(&bytes).and_then(|()| file.sync_data()).at(&draft)?;

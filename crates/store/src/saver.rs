@@ -5,12 +5,13 @@ mod repairing;
 
 use std::any::Any;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::Instant;
 
 use hopwire_model::{Checkpoint, Damage, Part, StoreError, StoreResult, Time};
+use tracing::error;
 
 use self::repairing::UnderWay;
 use crate::Options;
@@ -104,6 +105,20 @@ impl Saver {
         if let Err(error) = self.serve(jobs) {
             self.report(Report::Stopped(error));
         }
+        if let Err(error) = self.leave_files_in_place() {
+            error!(%error, "cannot write the deleted archive again");
+        }
+    }
+
+    /// A history that was deleted would go with its last descriptor. It may, if the store's whole
+    /// directory has just gone too.
+    fn leave_files_in_place(&self) -> StoreResult<()> {
+        let is_kept = !self.options.is_scratch && self.data.parent().is_some_and(Path::exists);
+        if is_kept && self.files.check_in_place().is_err() {
+            self.files.put_back()?;
+            self.manifest.save(&self.data)?;
+        }
+        Ok(())
     }
 
     fn report(&self, report: Report) {
@@ -187,7 +202,7 @@ impl Saver {
         let (heads, receipts) =
             (self.indexes.heads.index.clone(), self.indexes.receipts.index.clone());
         (manifest.heads, manifest.receipts) = (heads.describe(), receipts.describe());
-        manifest.next_run = self.numbers.0;
+        (manifest.next_run, manifest.owner) = (self.numbers.0, self.options.owner);
         manifest.save(&self.data)?;
         self.indexes.delete_retired()?;
         self.manifest = manifest.clone();

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use rustix::io::Errno;
 
@@ -39,6 +40,14 @@ pub(crate) fn read_around(file: &File, range: Range<u64>) -> io::Result<Salvaged
         }
         read => read,
     })
+}
+
+/// The same of a whole file. One that is missing is empty.
+pub(crate) fn read_file_around(path: &Path) -> io::Result<Salvaged> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Salvaged::default()),
+        file => read_around(&file?, 0..u64::MAX),
+    }
 }
 
 /// The same from the device, where the file system allows that. The cache is left as it is, for it

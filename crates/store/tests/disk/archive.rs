@@ -35,12 +35,15 @@ fn a_crash_just_before_the_manifest_is_replaced_leaves_the_checkpoint_before() {
     reference.change(&mut store, rng, 200);
     save(&mut store, 1).unwrap();
     let sizes = || files_under(dir.path()).into_iter().map(|p| p.metadata().unwrap().len());
-    let sizes_before: Vec<_> = sizes().collect();
+    let mut sizes_before: Vec<_> = sizes().collect();
     let manifest = std::fs::read(dir.path().join("data/manifest")).unwrap();
     reference.clone().change(&mut store, rng, 200);
     save(&mut store, 2).unwrap();
     drop(store);
     std::fs::write(dir.path().join("data/manifest"), manifest).unwrap();
+    // History alone is never cut.
+    let history = files_under(dir.path()).iter().position(|p| p.ends_with("history")).unwrap();
+    sizes_before[history] = sizes().nth(history).unwrap();
 
     reference.check(&mut open(dir.path()).store, rng).unwrap();
     assert_eq!(sizes().collect::<Vec<_>>(), sizes_before);

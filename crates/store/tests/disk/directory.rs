@@ -1,8 +1,12 @@
+use std::os::unix::fs::MetadataExt;
+
 use hopwire_model::SavedLog;
-use hopwire_store::{OpenError, Opened, quarantine};
+use hopwire_store::{OpenError, Opened};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::files::{open, scratch, tiny};
-use crate::reference::save;
+use crate::reference::{Reference, save};
 
 #[test]
 fn a_missing_directory_is_an_empty_disk() {
@@ -27,26 +31,21 @@ fn a_directory_is_in_use_until_both_log_and_store_are_gone() {
 }
 
 #[test]
-fn quarantine_keeps_the_data_and_leaves_an_empty_disk() {
-    let dir = scratch();
-    for kept in ["damaged-1", "damaged-2"] {
-        save(&mut open(dir.path()).store, 1).unwrap();
-        quarantine(dir.path()).unwrap();
-        assert_eq!(open(dir.path()).checkpoint, None);
-        assert!(dir.path().join(kept).join("manifest").exists());
-    }
+fn a_history_that_is_deleted_just_before_the_store_closes_is_put_back() {
+    let (dir, rng) = (scratch(), &mut ChaCha8Rng::seed_from_u64(0));
+    let (mut store, mut reference) = (open(dir.path()).store, Reference::default());
+    reference.change(&mut store, rng, 100);
+    save(&mut store, 1).unwrap();
+    let history = dir.path().join("data/archive/history");
+    let written = std::fs::read(&history).unwrap();
+    std::fs::remove_file(&history).unwrap();
+    drop(store);
+    assert!(std::fs::read(&history).unwrap() == written);
 }
 
 #[test]
-fn repeated_quarantines_do_not_fill_the_disk() {
-    let dir = tempfile::tempdir().unwrap();
-    for round in 1..=5 {
-        std::fs::create_dir(dir.path().join("data")).unwrap();
-        std::fs::write(dir.path().join("data/round"), [round]).unwrap();
-        quarantine(dir.path()).unwrap();
-    }
-    let round = |copy: std::fs::DirEntry| std::fs::read(copy.path().join("round")).unwrap()[0];
-    let mut kept: Vec<u8> = dir.path().read_dir().unwrap().flatten().map(round).collect();
-    kept.sort();
-    assert_eq!(kept, [1, 2, 5]);
+fn a_stores_files_are_closed_to_other_users() {
+    let dir = scratch();
+    drop(open(&dir.path().join("new")));
+    assert_eq!(dir.path().join("new").metadata().unwrap().mode() & 0o077, 0);
 }

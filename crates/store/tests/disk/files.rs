@@ -11,6 +11,7 @@ pub const RETENTION: Duration = Duration::from_nanos(4000);
 /// Sizes at which a short test evicts, seals, recycles and forgets all the time.
 pub fn tiny() -> Options {
     Options {
+        owner: Default::default(),
         receipt_retention: RETENTION,
         cache_bytes: 0,
         log_segment_bytes: 1500,

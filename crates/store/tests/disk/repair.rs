@@ -356,6 +356,8 @@ fn summaries_that_are_made_again_still_end_where_the_checkpoint_does() {
         let repair = |part| Damage { part, what: "made up".into() };
         disk.store.repair(repair(Part::Checkpoint)).unwrap();
         exchange_copies(&mut alone, is_repaired_after(0));
+        assert!(alone[0].history().starts_with(&history));
+        let history = alone[0].history();
 
         fs::write(alone[0].dir.path().join("data/archive/blocks"), "").unwrap();
         alone[0].disk.store.repair(repair(Part::Summary(0))).unwrap();
@@ -379,13 +381,14 @@ fn two_manifests_that_are_each_beyond_correction_make_a_sound_one() {
 
 #[test]
 fn files_that_are_deleted_or_replaced_under_a_running_replica_are_there_at_its_next_start() {
-    let spoilers: [fn(&Path); 3] = [
+    let spoilers: [fn(&Path); 4] = [
         |data| files_under(data).iter().for_each(|path| drop(fs::remove_file(path))),
         |data| ["archive", "log"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap()),
         |data| {
             fs::write(data.join("other"), "other").unwrap();
             fs::rename(data.join("other"), data.join("archive/history")).unwrap();
         },
+        |data| fs::rename(data, data.with_extension("gone")).unwrap(),
     ];
     for (seed, spoil) in (0..).zip(spoilers) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
