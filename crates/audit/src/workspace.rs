@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -140,7 +141,13 @@ impl Workspace {
 
     fn write_standing(&self, body: &[u8]) -> Result<()> {
         let draft = self.path.with_extension("new");
-        let mut file = File::create(&draft).at(&draft)?;
+        let mut file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&draft)
+            .at(&draft)?;
         file.write_all(&[&Digest::of(body).0[..], body].concat()).at(&draft)?;
         file.sync_all().and_then(|()| fs::rename(&draft, &self.path)).at(&draft)
     }
