@@ -19,7 +19,7 @@ compared versions, except after a resend had been rejected, and then only on the
 
 A query under a bookmark changes nothing, so it does not by itself shut out an older try that had already begun.
 
-**Test.** `replaced_versions.rs` in the simulator has one for each of the rules, and
+**Test.** `replaced_versions.rs` in the simulator has one for each of the rules, `deployments::a_letter_is_not_delivered_by_the_version_that_its_sender_replaced`, and
 `frozen::a_node_that_comes_back_does_not_run_a_superseded_program`.
 
 **Cost.** A round trip for each further try. At a deployment, transactions of every program that are on their way to a vote run again, and an add

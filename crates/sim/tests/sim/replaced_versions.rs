@@ -72,7 +72,8 @@ fn it_does_not_follow_the_new_one_on_a_controller_that_it_did_not_address() {
     world.deploy(probe::NEXT_MODULE);
     let new = receipt(world.ask(GATEWAY, append(&[&shared], "new")));
     let late = await_receipt(&mut world, ticket);
-    assert!(is_new(&new) && is_new(&late) && late.history_id > new.history_id);
+    assert!(is_new(&new) && late.history_id > new.history_id);
+    assert!(is_new(&late));
 }
 
 /// It loses its vote to its own version, and its bookmark is placed after the new one's commit.
@@ -94,9 +95,10 @@ fn nor_does_it_read_under_a_bookmark_what_the_new_one_wrote() {
     world.freeze(gateway, HELD);
     world.deploy(probe::NEXT_MODULE);
     let new = receipt(world.ask(GATEWAY, append(&[&shared], "new")));
-    world.request(GATEWAY, get(&home));
+    world.request(leader(&world, 1), get(&home));
     let late = await_receipt(&mut world, ticket);
-    assert!(is_new(&new) && is_new(&late) && late.history_id > new.history_id);
+    assert!(is_new(&new) && late.history_id > new.history_id);
+    assert!(is_new(&late));
 }
 
 /// Its prepare to the payer's controller is held up, and there it gets a late proposal.
@@ -115,7 +117,7 @@ fn an_add_of_the_new_version_is_not_ordered_before_a_pending_one_of_the_old() {
     world.deploy(probe::NEXT_MODULE);
     let new = world.request(OTHER_GATEWAY, force(&other, "new")).unwrap();
     let early = world.run_for(ms(500));
-    world.request(GATEWAY, get(&payer));
+    world.request(leader(&world, 1), get(&payer));
     let mut receipts = Vec::new();
     for notice in early.into_iter().chain(world.run_for(ms(5_000))) {
         match notice {
