@@ -6,7 +6,7 @@ from .deployments import is_misfit
 
 OUTCOMES = {200: "committed", 422: "refused", 429: "aborted", 503: "aborted", 504: "unknown"}
 OUTCOMES |= dict.fromkeys([400, 401, 403, 404, 409, 413], "rejected")
-ABORT_CODES = ("contended", "unreachable", "overloaded", "not_ready")
+ABORT_CODES = ("contended", "unreachable", "overloaded", "not_ready", "too_old")
 LIMITS = ("fuel_quota", "memory_quota", "connection_quota", "disk_space")
 
 

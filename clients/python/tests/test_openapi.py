@@ -139,6 +139,7 @@ def operate(api: Api) -> None:
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
+    api.expect(200, "GET /v1/catalog")
     api.expect(200, "PUT /v1/time/leap", {"to": "2020-01-01T00:00:00Z"})
     api.expect(200, "PUT /v1/quotas", {"connections": 1000})
     api.expect(200, "PUT /v1/quotas/{member}", {"fuel_per_second": 1})

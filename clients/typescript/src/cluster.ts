@@ -26,6 +26,8 @@ export class Cluster {
   readonly #timeoutMs: number;
   readonly #patienceMs: number;
   readonly #budget = new ResendBudget();
+  /** Cluster time, as the latest answer told it. It dates a send, which no clock here could. */
+  #told = "0";
   #isClosed = false;
 
   constructor(options: Options) {
@@ -50,7 +52,11 @@ export class Cluster {
     const deadline = performance.now() + this.#patienceMs;
     let doubt: Unknown | undefined;
     for (let longest = PAUSE_FIRST_MS; ; longest = Math.min(longest * 2, PAUSE_MAX_MS)) {
-      const attempt = await this.#askOnce(request);
+      let attempt = await this.#askOnce(request);
+      // A client that has been idle is told the time this way. After a doubt, patience comes first.
+      if ("failure" in attempt && attempt.failure.code === "too_old" && !doubt) {
+        attempt = await this.#askOnce(request);
+      }
       if ("body" in attempt) return attempt.body;
       const { failure, waitMs } = attempt;
       if (failure instanceof Refused) throw failure;
@@ -78,9 +84,11 @@ export class Cluster {
     try {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
       if (this.#nodes.length > 1) for (const node of this.#nodes) node.probeIfDue(this.#headers);
-      const signed = { ...request, headers: { ...this.#headers, ...request.headers } };
+      const date = request.method === "POST" && { "hopwire-sent-after": this.#told };
+      const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...date } };
       const node = this.#bestNode();
       const response = await node.exchange(signed, this.#timeoutMs + GRACE_MS);
+      this.#told = response.time ?? this.#told;
       if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
       if (response.status < 500 || this.#bestNode().standingFailure > -Infinity) {

@@ -62,7 +62,7 @@ export class Connection {
   #transmit({ method, path, headers, body }: Request, waitMs: number): Promise<Response> {
     return new Promise((resolve, reject) => {
       const stream = this.#session.request({ ":method": method, ":path": path, ...headers });
-      const response = { status: 0, retryAfterMs: 0, body: "" };
+      const response: Response = { status: 0, retryAfterMs: 0, body: "" };
       const fail = (reason: string) => {
         clearTimeout(timer);
         reject(new Unknown("no_answer", `no answer from ${this.#url}: ${reason}`));
@@ -74,6 +74,7 @@ export class Connection {
       stream.on("response", (answer) => {
         response.status = Number(answer[":status"]);
         response.retryAfterMs = Math.max(Number(answer["retry-after"]) * 1000 || 0, 0);
+        response.time = /^\d{1,18}$/.exec(String(answer["hopwire-time"]))?.[0];
       });
       stream.setEncoding("utf8").on("data", (text: string) => {
         response.body += text;

@@ -15,6 +15,8 @@ export interface Request {
 export interface Response {
   status: number;
   retryAfterMs: number;
+  /** A time that the cluster's had reached, as the node wrote it. */
+  time?: string | undefined;
   body: string;
 }
 

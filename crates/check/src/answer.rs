@@ -145,7 +145,9 @@ fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
     Some(match (call, status, outcome) {
         (_, 429 | 503, Some("aborted")) => {
             let code = body["code"].as_str()?;
-            ["contended", "unreachable", "overloaded"].contains(&code).then_some(Answer::Aborted)?
+            ["contended", "unreachable", "overloaded", "too_old"]
+                .contains(&code)
+                .then_some(Answer::Aborted)?
         }
         (_, 504, Some("unknown")) => Answer::Unknown,
         (Call::Send { .. } | Call::Receipt { .. }, 200, Some("committed")) => {

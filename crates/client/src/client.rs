@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,8 @@ use crate::{Error, Problem, ResendBudget, Trust};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
+const SENT_AFTER: HeaderName = HeaderName::from_static("hopwire-sent-after");
+const SEEN: HeaderName = HeaderName::from_static("hopwire-seen");
 /// Time for a node's own `unknown` to arrive, before the client stops listening.
 const GRACE: Duration = Duration::from_secs(1);
 /// With no other node to turn to, hanging up on a busy one gains nothing.
@@ -31,6 +34,10 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 pub struct Client {
     pub(crate) endpoints: Arc<[Endpoint]>,
     pub(crate) budget: Arc<ResendBudget>,
+    /// Cluster time, as the latest answer told it. It dates a send, which no clock here could.
+    told: Arc<AtomicU64>,
+    /// The version of the catalog that changes are made against, if it has been fixed.
+    pub(crate) seen: Option<u64>,
     authorization: HeaderValue,
     timeout: Duration,
     timeout_header: HeaderValue,
@@ -48,6 +55,8 @@ pub struct Response {
     pub body: Bytes,
     /// How long the node asks to be left alone.
     pub retry_after: Option<Duration>,
+    /// A time that the cluster's had reached, in milliseconds.
+    pub time: Option<u64>,
 }
 
 impl Client {
@@ -66,6 +75,8 @@ impl Client {
             silence: silence_for(&endpoints),
             endpoints,
             budget: Arc::default(),
+            told: Arc::default(),
+            seen: None,
             authorization: authorization(token.as_ref())?,
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
@@ -174,8 +185,19 @@ impl Client {
             // Keeps a value that never repeats out of HTTP/2's table of those that do.
             key.set_sensitive(true);
             headers.insert(IDEMPOTENCY_KEY, key);
+            let mut told = HeaderValue::from(self.told.load(Relaxed));
+            told.set_sensitive(true);
+            headers.insert(SENT_AFTER, told);
         }
-        endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await
+        if let Some(seen) = self.seen {
+            headers.insert(SEEN, seen.into());
+        }
+        let response =
+            endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await?;
+        if let Some(time) = response.time {
+            self.told.store(time, Relaxed);
+        }
+        Ok(response)
     }
 
     /// Makes a request that is safe to repeat, until some node gives a lasting answer. Once a try of

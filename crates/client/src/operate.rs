@@ -2,15 +2,40 @@
 
 use bytes::Bytes;
 use http::Method;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::client::escaped;
 use crate::{Client, Cluster, Deployed, Error, Response};
 
 impl Client {
+    /// A client whose deployments, relocations, quotas and leaps replace only what has not changed
+    /// from now on, and are otherwise `overtaken`. For a change that rests on what is read first.
+    pub async fn as_of_now(&self) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        struct Catalog {
+            version: u64,
+        }
+        let Catalog { version } = self.fetch("/v1/catalog").await?.success()?.json()?;
+        let mut client = self.clone();
+        client.seen = Some(version);
+        Ok(client)
+    }
+
+    /// Every try names one version of the catalog, so that none can arrive late and undo a later change.
+    pub(crate) async fn replace(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Response, Error> {
+        let client = if self.seen.is_some() { self.clone() } else { self.as_of_now().await? };
+        client.request_patiently(method, path, body).await
+    }
+
     /// Deploys a WebAssembly module. Deploying the same one again changes nothing.
     pub async fn deploy(&self, module: impl Into<Bytes>) -> Result<Deployed, Error> {
-        self.request_patiently(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
+        self.replace(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
     }
 
     /// The deployed programs, with their kinds and messages.
@@ -22,13 +47,13 @@ impl Client {
     pub async fn relocate(&self, name: &str, peer: &str, url: &str) -> Result<(), Error> {
         let path = format!("/v1/members/{}", escaped(name));
         let body = json!({"peer": peer, "url": url}).to_string();
-        confirmed(self.request_patiently(Method::PUT, &path, body.into()).await?, "peer")
+        confirmed(self.replace(Method::PUT, &path, body.into()).await?, "peer")
     }
 
     /// Lets the cluster's time follow the wall clocks up to `to`, which is in RFC 3339.
     pub async fn allow_leap(&self, to: &str) -> Result<(), Error> {
         let body = json!({"to": to}).to_string();
-        confirmed(self.request_patiently(Method::PUT, "/v1/time/leap", body.into()).await?, "to")
+        confirmed(self.replace(Method::PUT, "/v1/time/leap", body.into()).await?, "to")
     }
 
     /// Every node's role and health.

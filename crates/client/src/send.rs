@@ -33,7 +33,11 @@ impl Client {
         let mut backoff = Backoff::new(self);
         let mut doubt = None;
         loop {
-            let outcome = self.send_once(object, message, arguments, key).await;
+            let outcome = match doubt {
+                None => self.send_once(object, message, arguments, key).await,
+                // If this process has slept, its patience must be looked at before a new date is.
+                Some(_) => self.send_dated(object, message, arguments, key).await,
+            };
             let problem = match &outcome {
                 Outcome::Committed(_) | Outcome::Refused(_) => return outcome,
                 Outcome::Rejected(_) => return doubt.unwrap_or(outcome),
@@ -50,9 +54,26 @@ impl Client {
         }
     }
 
-    /// Sends exactly once, to the most preferred node that has not failed lately. A failure to
+    /// Sends once, to the most preferred node that has not failed lately. A failure to
     /// connect is `Aborted` with the code `unreachable`; any later silence is `Unknown`.
+    ///
+    /// A client that has been idle is told `too_old`, and the time. It then sends once more.
     pub async fn send_once(
+        &self,
+        object: &str,
+        message: &str,
+        arguments: &impl Serialize,
+        key: &str,
+    ) -> Outcome {
+        match self.send_dated(object, message, arguments, key).await {
+            Outcome::Aborted(problem) if problem.code == "too_old" => {
+                Box::pin(self.send_dated(object, message, arguments, key)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn send_dated(
         &self,
         object: &str,
         message: &str,

@@ -1,4 +1,4 @@
-//! `hopwire leap`: an operator's word that wall clocks which are over 30 days ahead are right.
+//! `hopwire leap`: an operator's word that wall clocks which are ahead of the cluster's time are right.
 
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};

@@ -92,7 +92,7 @@ enum Command {
     Node(node::Args),
     /// Put this machine in the seat of a dead node, and run it
     Replace(replace::Args),
-    /// Let the cluster's time leap ahead by over 30 days, after a long outage
+    /// Let the cluster's time leap to its wall clocks, when `hopwire status` asks for it
     Leap(leap::Args),
     /// Do harm to a cluster under load, and check what its clients saw against every promise
     Chaos(hopwire_chaos::Args),

@@ -70,6 +70,7 @@ pub async fn run(Args { action }: Args) -> Result<ExitCode> {
     let list = match &action {
         Action::List { .. } => client.quotas().await?,
         Action::Set { member, changes, .. } => {
+            let client = client.as_of_now().await?;
             let QuotaList { all, members, .. } = client.quotas().await?;
             let before = member.as_ref().map_or(Some(all), |member| members.get(member).copied());
             client.set_quotas(member.as_deref(), changes.over(before.unwrap_or_default())).await?

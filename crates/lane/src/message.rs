@@ -97,6 +97,8 @@ pub enum Return {
     Unreachable(ControllerId),
     /// This node has no lane, or not yet. With the leader of its controller, if it knows one.
     NoLane(Option<NodeId>),
+    /// Its key's receipt may have expired while it was on its way.
+    TooOld,
 }
 
 /// To a leader: all that has changed in what a lane wants there.

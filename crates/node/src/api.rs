@@ -10,6 +10,7 @@ mod enquiries;
 mod feed;
 mod inflow;
 mod input;
+mod lookout;
 mod openapi;
 mod places;
 mod privacy;
@@ -40,6 +41,7 @@ use serde::Serialize;
 
 use self::door::Door;
 use self::enquiries::Enquiries;
+use self::lookout::Lookout;
 use self::places::{Place, Places};
 use self::problem::Problem;
 pub use self::problem::error_codes;
@@ -57,6 +59,7 @@ pub struct Api {
     /// For transactions and reads only: an overloaded node must still obey its operator.
     places: Places,
     door: Door,
+    lookout: Arc<Lookout>,
     enquiries: Enquiries,
     failed_logins: FailedLogins,
 }
@@ -79,6 +82,7 @@ impl Api {
             metrics,
             places,
             door,
+            lookout: Arc::default(),
             enquiries: Enquiries::default(),
             failed_logins: FailedLogins::default(),
         })

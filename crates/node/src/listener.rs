@@ -1,8 +1,10 @@
 //! A listening socket that survives a flood of connections.
 
+use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -43,9 +45,24 @@ impl Listener {
     }
 
     pub async fn accept(&self) -> (TcpStream, OwnedSemaphorePermit) {
+        self.accept_watched(|| {}, || {}).await
+    }
+
+    /// Calls `look` before each look at the backlog, and `found_empty` if nobody is there.
+    pub async fn accept_watched(
+        &self,
+        look: impl Fn(),
+        found_empty: impl Fn(),
+    ) -> (TcpStream, OwnedSemaphorePermit) {
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
+        let poll = |context: &mut Context| {
+            look();
+            let polled = self.socket.poll_accept(context);
+            polled.is_pending().then(&found_empty);
+            polled
+        };
         loop {
-            match self.socket.accept().await {
+            match poll_fn(poll).await {
                 Ok((stream, _)) => return (stream, place),
                 // Usually there are no descriptors left. Trying again at once would spin.
                 Err(error) => {

@@ -130,6 +130,7 @@ fn failed(failure: &Failure) -> (u16, Value) {
         Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate => {
             problem(503, "aborted", "unreachable")
         }
+        Failure::TooOld => problem(429, "aborted", "too_old"),
         Failure::Unknown => problem(504, "unknown", "undecided"),
         Failure::KeyReused => problem(409, "rejected", "key_reused"),
         Failure::Misfit(misfit) if **misfit == Misfit::Forbidden => {

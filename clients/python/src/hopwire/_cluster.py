@@ -6,6 +6,7 @@ import os
 import random
 import ssl
 from collections.abc import Iterable
+from dataclasses import replace
 from time import monotonic
 from typing import Any, TypedDict
 
@@ -63,6 +64,8 @@ class Cluster:
         self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
         self._budget = ResendBudget()
         self._session: aiohttp.ClientSession | None = None
+        #: Cluster time, as the latest answer told it. It dates a send, which no clock here could.
+        self._told = "0"
         self._is_closed = False
 
     async def ask(self, request: Request) -> dict[str, Any]:
@@ -71,6 +74,9 @@ class Cluster:
         doubt: Unknown | None = None
         while True:
             answer, wait = await self._ask_once(request)
+            # A client that was idle is told the time this way. After a doubt, patience comes first.
+            if isinstance(answer, Aborted) and answer.code == "too_old" and not doubt:
+                answer, wait = await self._ask_once(request)
             if isinstance(answer, dict):
                 return answer
             if isinstance(answer, Refused):
@@ -105,7 +111,11 @@ class Cluster:
                 for node in self._nodes if len(self._nodes) > 1 else ():
                     node.probe_if_due(session)
                 node = self._best_node()
+                if request.method == "POST":
+                    date = {"Hopwire-Sent-After": self._told}
+                    request = replace(request, headers={**request.headers, **date})
                 response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+            self._told = response.time or self._told
             if response.status < 500 and response.status != 429:
                 self._budget.earn()
             # A node in trouble speaks only for itself. Overload and contention are everywhere.

@@ -30,6 +30,8 @@ class Response:
     status: int
     retry_after: float
     body: bytes
+    #: A time that the cluster's had reached, as the node wrote it.
+    time: str | None = None
 
     def success(self, members: tuple[str, ...]) -> dict[str, Any]:
         """The body of a node's success. Anything else is raised."""

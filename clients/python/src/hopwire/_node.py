@@ -94,7 +94,9 @@ class Node:
             raise Unknown("no_answer", f"no answer from {self.url}: {error!r}") from error
         self._heard_at = monotonic()
         retry_after = response.headers.get("Retry-After", "")
-        return Response(response.status, float(retry_after) if retry_after.isdecimal() else 0, body)
+        wait = float(retry_after) if retry_after.isdecimal() else 0
+        time = response.headers.get("Hopwire-Time", "")
+        return Response(response.status, wait, body, time if time.isdecimal() else None)
 
     async def _until_silent(self, session: aiohttp.ClientSession) -> None:
         """A paused process closes nothing, and a slow transaction looks the same. A ping tells."""

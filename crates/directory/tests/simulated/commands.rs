@@ -104,7 +104,8 @@ fn a_deployed_program_reaches_every_node_even_one_that_starts_later() {
     world.run_for(seconds(1));
     for (node, _) in world.running() {
         assert_eq!(node.catalog().program_for("account").unwrap().hash, Digest::of(&module));
-        assert_eq!(node.catalog().version().0, 1);
+        // The second changed no program, and only shut out older commands.
+        assert_eq!((node.catalog().last_deployment().0, node.catalog().version().0), (1, 2));
     }
 }
 

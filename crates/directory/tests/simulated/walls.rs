@@ -45,6 +45,11 @@ fn offset(world: &World) -> WallOffset {
     directory.unwrap().wall_offset().unwrap()
 }
 
+fn allow_leap(world: &mut World, nanos: i64) {
+    let to = Time((EPOCH.0 + world.real).strict_add_signed(nanos));
+    assert_eq!(ask(world, 4, Some(Command::AllowLeap(to))), Ok(()));
+}
+
 #[test]
 fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
     for seed in 0..6 {
@@ -54,6 +59,10 @@ fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
         assert!(world.error() < seconds(2), "seed {seed}: off by {:?}", world.error());
         world.run_for(seconds(60));
         assert!(world.error() < seconds(2), "seed {seed}: off by {:?}", world.error());
+        step_walls(&mut world, WITNESSES, 2 * DAY_NANOS);
+        restart_all(&mut world);
+        assert_ahead_by(&world, 2 * DAY_NANOS);
+        allow_leap(&mut world, 30 * DAY_NANOS);
         step_walls(&mut world, WITNESSES, 29 * DAY_NANOS);
         restart_all(&mut world);
         assert_ahead_by(&world, 29 * DAY_NANOS);
@@ -61,8 +70,8 @@ fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
 }
 
 #[test]
-fn a_leap_of_over_thirty_days_waits_for_an_operator() {
-    for days in [31, 200 * 365] {
+fn a_leap_of_over_three_days_waits_for_an_operator() {
+    for days in [4, 31, 200 * 365] {
         let mut world = settled_world(0);
         step_walls(&mut world, EVERYONE, days * DAY_NANOS);
         restart_all(&mut world);
@@ -79,10 +88,31 @@ fn a_leap_of_over_thirty_days_waits_for_an_operator() {
 }
 
 #[test]
+fn wall_clocks_alone_move_a_running_cluster_by_a_minute_at_most() {
+    const SECOND_NANOS: i64 = 1_000_000_000;
+    for steps in [&[0, 29 * 86_400][..], &[0, 61], &[25, 50, 75]] {
+        let mut world = settled_world(0);
+        for step in steps {
+            step_walls(&mut world, EVERYONE, step * SECOND_NANOS);
+            world.run_for(seconds(60));
+        }
+        let &[.., followed, last] = steps else { unreachable!() };
+        assert_ahead_by(&world, followed * SECOND_NANOS);
+        assert!(offset(&world).needs_operator);
+        allow_leap(&mut world, last * SECOND_NANOS + HOUR_NANOS);
+        world.run_for(seconds(10));
+        assert_ahead_by(&world, last * SECOND_NANOS);
+    }
+}
+
+#[test]
 fn a_cluster_that_started_behind_catches_up_once_and_hardly_stops_for_it() {
     for seed in 0..24 {
         let mut world = settled_world(seed);
         let behind = [5_000_000_000, HOUR_NANOS][seed as usize % 2];
+        if behind == HOUR_NANOS {
+            allow_leap(&mut world, 2 * HOUR_NANOS);
+        }
         // As after an outage of that length, from which one witness came back with a wrong date.
         step_walls(&mut world, EVERYONE, behind);
         world.machines[seed as usize % 3].wall_error_nanos = -DAY_NANOS;
@@ -101,6 +131,7 @@ fn a_cluster_that_started_behind_catches_up_once_and_hardly_stops_for_it() {
 #[test]
 fn wall_clocks_that_are_few_or_soon_put_right_move_nothing() {
     let mut world = settled_world(0);
+    allow_leap(&mut world, 2 * DAY_NANOS);
     step_walls(&mut world, 0..4, DAY_NANOS);
     world.run_for(seconds(60));
     step_walls(&mut world, EVERYONE, DAY_NANOS);
@@ -114,6 +145,10 @@ fn wall_clocks_that_are_few_or_soon_put_right_move_nothing() {
 fn no_fault_makes_a_leap_break_the_promise_or_go_too_far() {
     for seed in seeds() {
         let mut world = rough_world(seed);
+        let network = std::mem::take(&mut world.network);
+        world.run_for(seconds(5));
+        allow_leap(&mut world, DAY_NANOS);
+        world.network = network;
         let (mut nemesis, mut ahead) = (Nemesis::new(&mut world), 0);
         for _ in 0..4 {
             ahead += world.random.random_range(3..100) * 1_000_000_000;

@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
+use hopwire_directory::CatalogVersion;
 use hopwire_model::value::DEPTH_MAX;
-use hopwire_model::{HistoryId, ObjectId, RequestKey};
-use http::HeaderMap;
+use hopwire_model::{HistoryId, ObjectId, RequestKey, Time};
 use http::request::Parts;
+use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 
 use super::Api;
+use super::lookout::Note;
 use super::places::Place;
 use super::problem::{Code, Problem};
 
@@ -98,6 +100,27 @@ pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
         Some(milliseconds @ 1..) => Ok(Duration::from_millis(milliseconds).min(TIMEOUT_MAX)),
         _ => Err(Code::InvalidParameter.because("`Hopwire-Timeout-Ms` must be a positive integer")),
     }
+}
+
+/// Headers that hand back to a node what a node has told.
+pub struct SentAfter;
+pub struct Seen;
+
+/// The client's own word is best, since only it knows of time spent in a proxy.
+pub fn sent_after(headers: &HeaderMap, note: Option<&Note>) -> Result<Option<Time>, Problem> {
+    let given = number(headers, "hopwire-sent-after")?;
+    let given = given.map(|milliseconds| Time(milliseconds.saturating_mul(1_000_000)));
+    Ok(given.or(note.map(|note| note.time)))
+}
+
+pub fn seen(headers: &HeaderMap) -> Result<Option<CatalogVersion>, Problem> {
+    Ok(number(headers, "hopwire-seen")?.map(CatalogVersion))
+}
+
+fn number(headers: &HeaderMap, name: &'static str) -> Result<Option<u64>, Problem> {
+    let invalid = || Code::InvalidParameter.because(format_args!("`{name}` must be an integer"));
+    let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+    headers.get(name).map(|value| parse(value).ok_or_else(invalid)).transpose()
 }
 
 /// An empty body is `null`. What it returns can take a few megabytes that no place accounts for,

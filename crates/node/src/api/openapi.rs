@@ -11,7 +11,7 @@ use utoipa::openapi::{
 };
 use utoipa::{IntoParams, Modify, OpenApi};
 
-use super::input::Timeout;
+use super::input::{Seen, SentAfter, Timeout};
 use super::{activity, catalog, cluster, feed, quotas, read, scan, send, tokens};
 
 #[derive(OpenApi)]
@@ -19,7 +19,7 @@ use super::{activity, catalog, cluster, feed, quotas, read, scan, send, tokens};
     info(title = "Hopwire", description = "Send messages to objects, and read their histories."),
     paths(
         document, send::send, read::object, read::history, read::receipt, read::owner, read::now,
-        catalog::programs, catalog::deploy, catalog::relocate,
+        catalog::programs, catalog::deploy, catalog::relocate, catalog::version,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,
         quotas::list, quotas::set_for_all, quotas::set_for_one,
         feed::feed, scan::kind, scan::stretch, cluster::controllers,
@@ -82,6 +82,36 @@ impl IntoParams for Timeout {
             .schema(Some(ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1))));
         vec![parameter.build()]
     }
+}
+
+impl IntoParams for SentAfter {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        number_header(
+            "Hopwire-Sent-After",
+            "The `Hopwire-Time` header of the latest answer from any node, or else 0. With it, a \
+             send that a proxy holds for longer than keys are kept cannot run twice",
+        )
+    }
+}
+
+impl IntoParams for Seen {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        number_header(
+            "Hopwire-Seen",
+            "The `version` from `/v1/catalog`, the same for every try. With it, a copy that \
+             arrives late cannot undo a later change",
+        )
+    }
+}
+
+fn number_header(name: &str, description: &str) -> Vec<Parameter> {
+    let parameter = ParameterBuilder::new()
+        .name(name)
+        .parameter_in(ParameterIn::Header)
+        .required(Required::False)
+        .description(Some(description))
+        .schema(Some(ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(0))));
+    vec![parameter.build()]
 }
 
 /// This document.

@@ -40,6 +40,7 @@ pub enum Code {
     TooLarge,
     Contended,
     Overloaded,
+    TooOld,
     Unreachable,
     NotReady,
     Undecided,
@@ -134,7 +135,7 @@ impl Code {
             }
             KeyReused | Overtaken => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Contended | Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Contended | Overloaded | TooOld => StatusCode::TOO_MANY_REQUESTS,
             Unreachable | NotReady => StatusCode::SERVICE_UNAVAILABLE,
             UnsoundRecord => StatusCode::INTERNAL_SERVER_ERROR,
             Undecided => StatusCode::GATEWAY_TIMEOUT,
@@ -175,6 +176,10 @@ impl Problem {
         self.code == Code::Unauthorized
     }
 
+    pub fn is_overtaken(&self) -> bool {
+        self.code == Code::Overtaken
+    }
+
     pub fn is_undecided(&self) -> bool {
         self.code == Code::Undecided
     }
@@ -211,6 +216,7 @@ impl From<Failure> for Problem {
                 Limit::FuelQuota.met(&failure).at(Some(*on)).retry_after(seconds)
             }
             Failure::DiskFull(group) => Limit::DiskSpace.met(&failure).at(*group),
+            Failure::TooOld => Code::TooOld.because(failure),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),
             Failure::Misfit(misfit) => Code::of_misfit(misfit).because(misfit),

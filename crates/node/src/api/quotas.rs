@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use axum::body::Body;
 use axum::extract::State;
 use hopwire_directory::{Catalog, Command, QuotaSettings, Quotas};
-use http::HeaderMap;
+use http::request::Parts;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -81,33 +81,32 @@ pub async fn list(State(api): Shared) -> Reply {
 
 /// Replaces what is set for all members. `{}` brings back the built-in quotas.
 #[utoipa::path(
-    put, path = "/v1/quotas", tag = "quotas", request_body = Settings,
+    put, path = "/v1/quotas", tag = "quotas", params(input::Seen), request_body = Settings,
     responses((status = 200, body = QuotaList, description = "The directory has saved them")),
 )]
-pub async fn set_for_all(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
-    set(&api, None, &headers, body).await
+pub async fn set_for_all(State(api): Shared, head: Parts, body: Body) -> Reply {
+    set(&api, None, &head, body).await
 }
 
 /// Replaces what is set for one member. `{}` leaves it with the defaults.
 #[utoipa::path(
     put, path = "/v1/quotas/{member}", tag = "quotas",
-    params(("member" = String, Path, example = "acme")), request_body = Settings,
+    params(("member" = String, Path, example = "acme"), input::Seen), request_body = Settings,
     responses((status = 200, body = QuotaList, description = "The directory has saved them")),
 )]
 pub async fn set_for_one(
     State(api): Shared,
     InPath(member): InPath<String>,
-    headers: HeaderMap,
+    head: Parts,
     body: Body,
 ) -> Reply {
     tokens::check_names(std::slice::from_ref(&member))?;
-    set(&api, Some(member), &headers, body).await
+    set(&api, Some(member), &head, body).await
 }
 
-async fn set(api: &Api, member: Option<String>, headers: &HeaderMap, body: Body) -> Reply {
+async fn set(api: &Api, member: Option<String>, head: &Parts, body: Body) -> Reply {
     let settings: Settings =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
-    catalog::command(api, headers, Command::SetQuotas { member, settings: settings.into() })
-        .await?;
+    catalog::replace(api, head, Command::SetQuotas { member, settings: settings.into() }).await?;
     ok(&QuotaList::of(&api.replica.catalog()))
 }

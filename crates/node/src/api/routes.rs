@@ -46,6 +46,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/controllers/{controller}/stretch", Auditors, scan::stretch),
         route(Method::GET, "/v1/modules", Auditors, catalog::modules),
         route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
+        route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
         route(Method::PUT, "/v1/members/{name}", Operators, catalog::relocate),
         route(Method::PUT, "/v1/time/leap", Operators, cluster::allow_leap),
@@ -91,7 +92,7 @@ fn route<T: 'static>(
         let (mut parts, body) = request.into_parts();
         // One that nobody will read would pile up while the request waits.
         let body = Some(body).filter(|_| ![Method::GET, Method::HEAD].contains(&parts.method));
-        let answer = match rule.enforce(&api, &mut parts).await {
+        let mut answer = match rule.enforce(&api, &mut parts).await {
             Ok(_inside) => {
                 let span = (rule == Rule::Operators).then(|| security_log::span(&api, &parts));
                 let reader = rule.reader(&parts);
@@ -112,6 +113,7 @@ fn route<T: 'static>(
         if let Some(limit) = answer.extensions().get::<Limit>() {
             api.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
         }
+        answer.headers_mut().insert("hopwire-time", (api.replica.said().0 / 1_000_000).into());
         answer
     };
     let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");

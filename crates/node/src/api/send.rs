@@ -6,7 +6,7 @@ use axum::extract::{Request as HttpRequest, State};
 use axum::response::Response;
 use bytes::Bytes;
 use hopwire_controller::{Answer, Failure, NamedCall, Receipt, Request};
-use hopwire_model::{Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Verdict, value};
+use hopwire_model::{Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Time, Verdict, value};
 use http::StatusCode;
 use serde::{Serialize, Serializer};
 use serde_json::Value;
@@ -68,6 +68,7 @@ struct Sending {
     body: Vec<u8>,
     key: RequestKey,
     origin: Origin,
+    sent_after: Option<Time>,
 }
 
 /// Runs a transaction, exactly once for each key.
@@ -78,6 +79,7 @@ struct Sending {
         ("message" = String, Path, example = "pay"),
         ("Idempotency-Key" = String, Header, description = "New for each request; kept for resends"),
         input::Timeout,
+        input::SentAfter,
         ("traceparent" = Option<String>, Header, description = "W3C Trace Context"),
     ),
     request_body(content = Object, description = "The message's arguments, by name"),
@@ -85,7 +87,7 @@ struct Sending {
         (status = 200, body = Committed, description = "Saved"),
         (status = 422, body = Refused, description = "Refused by the program"),
         (status = 409, body = Problem, description = "The key was used with other arguments"),
-        (status = 429, body = Problem, description = "Aborted: contended or overloaded. `limit` names a quota or a full disk"),
+        (status = 429, body = Problem, description = "Aborted: contended, overloaded or too old. `limit` names a quota or a full disk"),
         (status = 503, body = Problem, description = "Aborted: unreachable"),
         (status = 504, body = Problem, description = "Unknown: send again with the same key"),
     ),
@@ -102,10 +104,11 @@ pub async fn send(
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
     let origin =
         Origin { token: token_hash(request.headers())?, parent: Parent::of(request.headers()) };
+    let sent_after = input::sent_after(request.headers(), request.extensions().get());
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
-    let sending = Sending { object, message, body, key, origin };
+    let sending = Sending { object, message, body, key, origin, sent_after: sent_after? };
     let role = caller.role;
     let answer = sending.put(&api, &caller, timeout).await.inspect_err(|problem| {
         if problem.is_overloaded() {
@@ -123,12 +126,13 @@ pub async fn send(
 impl Sending {
     /// The body is parsed only once there is room, so that a refusal costs little.
     async fn put(self, api: &Api, caller: &Caller, timeout: Duration) -> Result<Answer, Problem> {
-        let Self { object, message, body, key, origin } = self;
+        let Self { object, message, body, key, origin, sent_after } = self;
         let owner = api.config.topology().owner(&object);
         let mut knock = api.door.knock(caller, Some(owner), timeout).with_key(&key);
         let mut pass = knock.enter().await?;
         let body = Bytes::from(body);
         let mut call = NamedCall::new(object, &message, body.clone(), caller.clone(), key);
+        call.sent_after = sent_after;
         call.encode_ahead(&input::parse_json(&body)?, &api.replica.catalog());
         loop {
             let Pass { rank, timeout } = pass;

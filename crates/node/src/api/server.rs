@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::crowd::{Crowd, Visit};
+use super::lookout::Watch;
 use super::problem::Limit;
 use super::stall::StallGuard;
 use super::unread::LentBody;
@@ -42,18 +43,20 @@ const HTTP2_PREFACE: &[u8; 24] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 pub async fn serve(listener: Listener, tls: Option<Tls>, api: Arc<Api>) {
     let nodes = api.config.nodes.len();
+    let backlog = api.lookout.start(api.replica.clone());
     let (router, crowd) = (super::routes::router(api), Arc::<Crowd>::default());
     loop {
-        let (socket, place) = listener.accept().await;
+        let (socket, place) =
+            listener.accept_watched(|| backlog.look(), || backlog.found_empty()).await;
         let Ok(address) = socket.peer_addr() else { continue };
         let visit = Arc::new(crowd.enter(address, Shares::current(nodes).clients));
-        let (router, tls) = (router.clone(), tls.clone());
+        let (router, tls, watch) = (router.clone(), tls.clone(), Arc::new(backlog.of_connection()));
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 () = visit.dismissed() => {}
                 // A client that leaves or talks nonsense harms nobody but itself.
-                _ = serve_connection(socket, tls, router, visit.clone()) => {}
+                _ = serve_connection(socket, tls, router, visit.clone(), watch) => {}
             }
             drop(place);
         });
@@ -80,15 +83,15 @@ async fn serve_connection(
     tls: Option<Tls>,
     router: Router,
     visit: Arc<Visit>,
+    watch: Arc<Watch>,
 ) -> io::Result<()> {
     let (stream, is_http2) = timeout(HEADER_TIMEOUT, open(socket, tls)).await??;
-    let (stream, router) = (
-        TokioIo::new(StallGuard::new(stream, visit.clone(), is_http2)),
-        TowerToHyperService::new(router),
-    );
+    let stream = TokioIo::new(StallGuard::new(stream, visit.clone(), watch.clone(), is_http2));
+    let router = TowerToHyperService::new(router);
     let served = if is_http2 {
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(visit.clone());
+            request.extensions_mut().insert(watch.note());
             let (answer, visit) = (router.call(request), visit.clone());
             let exchange = visit.begin_exchange();
             async move {
@@ -111,6 +114,7 @@ async fn serve_connection(
     } else {
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(visit.clone());
+            request.extensions_mut().insert(watch.note());
             let request = request.map(LentBody::new);
             let (body, answer) = (request.body().clone(), router.call(request));
             let (exchange, visit) = (visit.begin_exchange(), visit.clone());

@@ -17,6 +17,7 @@ use tokio::time::{Sleep, sleep};
 
 use super::crowd::Visit;
 use super::inflow::Inflow;
+use super::lookout::Watch;
 use crate::tls::Stream;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,6 +31,7 @@ pub struct StallGuard {
     deadline: Option<Pin<Box<Sleep>>>,
     read_this_turn: usize,
     visit: Arc<Visit>,
+    watch: Arc<Watch>,
     opening_left: usize,
     /// While its party's ration is spent.
     turn: Option<JoinHandle<()>>,
@@ -38,9 +40,18 @@ pub struct StallGuard {
 }
 
 impl StallGuard {
-    pub fn new(stream: Stream, visit: Arc<Visit>, is_http2: bool) -> Self {
+    pub fn new(stream: Stream, visit: Arc<Visit>, watch: Arc<Watch>, is_http2: bool) -> Self {
         let (opening_left, inflow) = (OPENING_BYTES, is_http2.then(Inflow::new));
-        Self { stream, deadline: None, read_this_turn: 0, visit, opening_left, turn: None, inflow }
+        Self {
+            stream,
+            deadline: None,
+            read_this_turn: 0,
+            visit,
+            watch,
+            opening_left,
+            turn: None,
+            inflow,
+        }
     }
 
     fn count_inflow(&mut self, bytes: &[u8]) {
@@ -50,10 +61,18 @@ impl StallGuard {
         }
     }
 
+    fn read(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
+        if read.is_pending() {
+            self.watch.found_empty();
+        }
+        read
+    }
+
     fn read_opening(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let room = self.opening_left.min(buffer.remaining());
         let mut opening = ReadBuf::new(buffer.initialize_unfilled_to(room));
-        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut opening))?;
+        ready!(self.read(cx, &mut opening))?;
         self.count_inflow(opening.filled());
         let bytes = opening.filled().len();
         buffer.advance(bytes);
@@ -77,6 +96,7 @@ impl StallGuard {
     ) -> Poll<io::Result<T>> {
         let written = write(Pin::new(&mut self.stream), cx);
         if written.is_pending() {
+            self.watch.look_away();
             let deadline = self.deadline.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT)));
             ready!(deadline.as_mut().poll(cx));
             return Poll::Ready(Err(ErrorKind::TimedOut.into()));
@@ -95,6 +115,7 @@ impl AsyncRead for StallGuard {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        self.watch.look();
         if self.deadline.is_some() {
             return Poll::Pending;
         }
@@ -108,7 +129,7 @@ impl AsyncRead for StallGuard {
         }
         ready!(self.poll_ration(cx));
         let room = buffer.remaining();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        ready!(self.read(cx, buffer))?;
         let bytes = room - buffer.remaining();
         self.count_inflow(&buffer.filled()[buffer.filled().len() - bytes..]);
         self.read_this_turn = read_before + bytes;

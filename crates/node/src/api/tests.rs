@@ -2,6 +2,7 @@
 
 mod access;
 mod connections;
+mod late;
 mod strangers;
 
 use axum::body::Body;

@@ -61,9 +61,9 @@ impl Ending {
             Answer::Failed(
                 Failure::Overloaded(_) | Failure::OverFuelQuota { .. } | Failure::DiskFull(_),
             ) => Self::Overloaded,
-            Answer::Failed(Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate) => {
-                Self::Unreachable
-            }
+            Answer::Failed(
+                Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate | Failure::TooOld,
+            ) => Self::Unreachable,
             Answer::Failed(Failure::Unknown) => Self::Unknown,
             _ => Self::Rejected,
         }

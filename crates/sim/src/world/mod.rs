@@ -188,6 +188,17 @@ impl World {
         assert!(matches!(answer, Answer::Directory(Ok(()))), "could not deploy: {answer:?}");
     }
 
+    /// The operator's word that wall clocks may be followed for up to 30 days.
+    pub fn word_to_leap(&self) -> Request {
+        let limit = clocks::Clocks::default().wall(self.now) + Duration::from_secs(30 * 86_400);
+        Request::Command(Command::AllowLeap(limit), FOUNDER)
+    }
+
+    pub fn allow_leap(&mut self) {
+        let answer = self.ask(NodeId::DIRECTORY[0], self.word_to_leap());
+        assert!(matches!(answer, Answer::Directory(Ok(()))), "could not allow a leap: {answer:?}");
+    }
+
     /// Each message on its way, with its sender and its receiver.
     pub fn in_flight(&self) -> impl Iterator<Item = (NodeId, NodeId, &[u8])> {
         self.events.values().filter_map(|(to, event)| match event {

@@ -175,6 +175,7 @@ fn they_settle_across_a_leap() {
     let mut world = stage_auction(plan(Placement::Homed, 30));
     let (lots, purses) = (open(&mut world, "lot", 101), open(&mut world, "purse", 808));
     let leap = Duration::from_secs(29 * 86_400);
+    world.allow_leap();
     world.topology().nodes().for_each(|node| world.set_wall_error(node, leap.as_nanos() as i64));
     world.run_for(ms(15_000));
     let touch = |number: usize, key: &str| {

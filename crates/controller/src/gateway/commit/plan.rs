@@ -70,7 +70,7 @@ impl Plan {
         attempt.push(
             record,
             std::mem::take(&mut self.finished.claims),
-            self.journey.transaction.began,
+            self.journey.sent_after,
             self.journey.deployment,
         );
         self.coordinate(attempt, gateway, cx)

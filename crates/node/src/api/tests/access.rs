@@ -30,6 +30,7 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("GET /v1/modules/{hash}", AUDITORS),
     ("POST /v1/programs", OPERATORS),
     ("PUT /v1/members/{name}", OPERATORS),
+    ("GET /v1/catalog", OPERATORS),
     ("PUT /v1/time/leap", OPERATORS),
     ("GET /v1/tokens", OPERATORS),
     ("POST /v1/tokens", OPERATORS),

@@ -1,0 +1,54 @@
+"""A send is dated by the cluster time that its client was last told."""
+
+import json
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+import pytest
+
+from hopwire import Client, Unknown
+
+Answer = tuple[int, dict[str, Any]]
+SAVED = {"outcome": "committed", "history_id": "0" * 32, "result": None, "hops": 1, "attempts": 1}
+COMMITTED: Answer = (200, SAVED)
+UNKNOWN: Answer = (504, {"outcome": "unknown", "code": "undecided"})
+TOO_OLD: Answer = (429, {"outcome": "aborted", "code": "too_old"})
+
+
+@contextmanager
+def serve(*script: Answer) -> Iterator[tuple[str, list[str]]]:
+    """Gives the answers in turn, then repeats the last. Each tells its own number as the time."""
+    dates: list[str] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            dates.append(self.headers["Hopwire-Sent-After"])
+            status, body = script[min(len(dates), len(script)) - 1]
+            self.send_response_only(status)
+            self.send_header("Hopwire-Time", str(len(dates)))
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}", dates
+        finally:
+            server.shutdown()
+
+
+def test_a_send_bears_the_time_last_told_and_is_dated_again_if_that_is_too_old() -> None:
+    with serve(TOO_OLD, COMMITTED) as (url, dates), Client(url, "t", patience=0) as client:
+        client.send("a:b", "m")
+        client.send("a:b", "m")
+    assert dates == ["0", "1", "2"]
+
+
+def test_too_old_does_not_outweigh_an_unknown() -> None:
+    node = serve(UNKNOWN, TOO_OLD)
+    with node as (url, _), Client(url, "t", patience=0.5) as client, pytest.raises(Unknown):
+        client.send("a:b", "m")

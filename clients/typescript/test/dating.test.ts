@@ -1,0 +1,46 @@
+// A send is dated by the cluster time that its client was last told.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { test } from "node:test";
+
+import { Client } from "@hopwire/client";
+
+type Answer = [status: number, body: object];
+
+const ID = "0".repeat(32);
+const COMMITTED: Answer = [
+  200,
+  { outcome: "committed", history_id: ID, result: null, hops: 1, attempts: 1 },
+];
+const UNKNOWN: Answer = [504, { outcome: "unknown", code: "undecided" }];
+const TOO_OLD: Answer = [429, { outcome: "aborted", code: "too_old" }];
+
+/** Gives the answers in turn, then repeats the last. Each tells its own number as the time. */
+async function serve(script: Answer[]): Promise<{ urls: string; dates: unknown[] }> {
+  const dates: unknown[] = [];
+  const server = createServer((request, response) => {
+    const seen = dates.push(request.headers["hopwire-sent-after"]);
+    const [status, body] = script[Math.min(seen, script.length) - 1];
+    response.writeHead(status, { "hopwire-time": String(seen) }).end(JSON.stringify(body));
+  });
+  server.on("session", (session) => session.unref());
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return { urls: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, dates };
+}
+
+test("a send bears the time last told, and is dated again if that is too old", async () => {
+  const { urls, dates } = await serve([TOO_OLD, COMMITTED]);
+  const client = new Client({ urls, token: "t", patienceMs: 0 });
+  await client.send("a:b", "m");
+  await client.send("a:b", "m");
+  assert.deepEqual(dates, ["0", "1", "2"]);
+});
+
+test("too old does not outweigh an unknown", async () => {
+  const { urls } = await serve([UNKNOWN, TOO_OLD]);
+  const sending = new Client({ urls, token: "t", patienceMs: 500 }).send("a:b", "m");
+  await assert.rejects(sending, { name: "Unknown" });
+});

@@ -1,0 +1,61 @@
+//! What the client gives a node, so that a request which arrives late can be told from a new one.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::http::{HeaderMap, StatusCode};
+use hopwire_client::{Client, Outcome};
+use serde_json::json;
+use tokio::net::TcpListener;
+
+const COMMITTED: (u16, &str) = (
+    200,
+    r#"{"outcome":"committed","history_id":"00000000000000000000000000000000","result":1,"hops":1,"attempts":1}"#,
+);
+const UNKNOWN: (u16, &str) = (504, r#"{"outcome":"unknown","code":"undecided"}"#);
+const TOO_OLD: (u16, &str) = (429, r#"{"outcome":"aborted","code":"too_old"}"#);
+
+/// Gives the answers in turn, then repeats the last. Each tells its own number as the time.
+/// Returns what each request had for `header`.
+async fn serve(
+    header: &'static str,
+    script: &'static [(u16, &'static str)],
+) -> (Client, Arc<Mutex<Vec<String>>>) {
+    let values = Arc::new(Mutex::new(Vec::new()));
+    let seen = values.clone();
+    let app = axum::Router::new().fallback(async move |headers: HeaderMap, _body: String| {
+        let mut values = seen.lock().unwrap();
+        let (status, body) = script[values.len().min(script.len() - 1)];
+        values.push(headers.get(header).map_or("", |value| value.to_str().unwrap()).to_owned());
+        (StatusCode::from_u16(status).unwrap(), [("hopwire-time", values.len().to_string())], body)
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, app).into_future());
+    (Client::new([url], "token").unwrap(), values)
+}
+
+#[tokio::test]
+async fn a_send_bears_the_time_last_told_and_is_dated_again_if_that_is_too_old() {
+    let (client, dates) = serve("hopwire-sent-after", &[TOO_OLD, COMMITTED]).await;
+    let client = client.with_patience(Duration::ZERO);
+    for _ in 0..2 {
+        assert!(client.send("a:b", "m", &json!({})).await.is_settled());
+    }
+    assert_eq!(*dates.lock().unwrap(), ["0", "1", "2"]);
+}
+
+#[tokio::test]
+async fn too_old_does_not_outweigh_an_unknown() {
+    let (client, _) = serve("hopwire-sent-after", &[UNKNOWN, TOO_OLD]).await;
+    let client = client.with_patience(Duration::from_millis(200));
+    assert!(matches!(client.send("a:b", "m", &json!({})).await, Outcome::Unknown(_)));
+}
+
+#[tokio::test]
+async fn every_try_of_a_command_names_the_version_that_was_read_before_the_first() {
+    let script = &[(200, r#"{"version":7}"#), UNKNOWN, (200, r#"{"to":"2031-05-17T12:00:00Z"}"#)];
+    let (client, versions) = serve("hopwire-seen", script).await;
+    client.allow_leap("2031-05-17T12:00:00Z").await.unwrap();
+    assert_eq!(*versions.lock().unwrap(), ["", "7", "7"]);
+}

@@ -1,0 +1,75 @@
+//! Requests that lie in a socket while the node stands still, or in a proxy.
+
+use std::io::Write;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hopwire_directory::CatalogVersion;
+use hopwire_model::HistoryId;
+
+use super::*;
+use crate::listener::Listener;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+const SEND: &str = "POST /v1/objects/account:a/pay HTTP/1.1\r\nidempotency-key: k\r\n";
+const SET_QUOTAS: &str = "PUT /v1/quotas HTTP/1.1\r\n";
+
+/// What the replica is asked, if an hour and a change of the catalog pass between the request's
+/// arrival and the node's next turn. No clock of the node's shows that.
+async fn asked_after_a_pause(head: &str, is_connected_before: bool) -> Asked {
+    let operator_token_hash = Digest::of(b"sesame");
+    let config = ClusterConfig { operator_token_hash, ..crate::config::tests::example() };
+    let (replica, mut inbox) = inbox::channel();
+    inbox.touch.send_replace(Some(Touch { at: Moment::MAX, time: Time(9) }));
+    let listener = Listener::bind("127.0.0.1", 0, 8).unwrap();
+    let port = listener.port();
+    let connect = || std::net::TcpStream::connect(("127.0.0.1", port)).unwrap();
+    let connected = is_connected_before.then(connect);
+    let api = Api::new(NodeId(3), Arc::new(config), replica, Arc::default());
+    tokio::spawn(serve(listener, None, api));
+    tokio::time::sleep(Duration::from_millis(300)).await;
+
+    // The node runs on this thread, so it stands still until the next `await`.
+    let mut socket = connected.unwrap_or_else(connect);
+    let request = format!("{head}authorization: Bearer sesame\r\ncontent-length: 2\r\n\r\n{{}}");
+    socket.write_all(request.as_bytes()).unwrap();
+    let (time, mut changed) = (Time(0) + HOUR, Catalog::default());
+    let caller = Caller { role: Role::Member, name: "acme".into() };
+    let (hash, expires) = (Digest::of(b"new"), Time::MAX);
+    changed
+        .record(vec![Credential { hash, caller, issued: time, expires, revoked: false }])
+        .unwrap();
+    inbox.catalog.send_replace(Arc::new(changed));
+    inbox.said.store(time.0, Relaxed);
+    loop {
+        let Some(Input::Request(request, _, reply)) = inbox.inputs.recv().await else { continue };
+        let _ = reply.send(match *request {
+            Asked::Refresh => Answer::Directory(Ok(())),
+            Asked::Now { .. } => Answer::Now(HistoryId { time, ..Default::default() }),
+            asked => return asked,
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_send_is_dated_before_the_pause_unless_its_client_gives_a_date() {
+    for is_connected_before in [false, true] {
+        for (header, date) in [("", 0), ("hopwire-sent-after: 7\r\n", 7_000_000)] {
+            let asked = asked_after_a_pause(&format!("{SEND}{header}"), is_connected_before).await;
+            let Asked::Send { call, .. } = asked else { panic!("{asked:?}") };
+            assert_eq!(call.sent_after, Some(Time(date)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_command_goes_by_the_catalog_of_before_the_pause_unless_its_client_names_one() {
+    for is_connected_before in [false, true] {
+        for (header, version) in [("", 0), ("hopwire-seen: 7\r\n", 7)] {
+            let head = format!("{SET_QUOTAS}{header}");
+            let asked = asked_after_a_pause(&head, is_connected_before).await;
+            let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
+            assert_eq!(seen, CatalogVersion(version));
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# A late command undid a later one
+
+**Status.** Fixed for `hopwire`, the Rust client, and whoever gives `Hopwire-Seen`. Without that header, a node guards against
+its own pause, from a quarter of a second, or about a second if its clock stood still. It cannot know of a proxy.
+
+**How it showed.** A deployment stalled in a proxy or a paused node. Its sender turned to another node, and later deployed
+a second version. The first request then arrived, and put the first version back. In the same way, a mistyped limit on leaps
+replaced its correction, and time later leapt by 400 days.
+
+**Cause.** A command may replace only what has not changed since a version of the catalog, but the node took that version
+when it read the request. The limit on leaps ignored it. And a command that asked for what was in force left no mark.
+
+**Fix.** The client reads the version once, from `GET /v1/catalog`, and gives it with every try. `hopwire quota set` reads it before
+the quotas that it changes. The limit on leaps is a setting like the others. Asking for what is in force shuts out older commands too.
+A node that has stood still takes, for a request with no version, the one that it had before (`api/lookout.rs`), and answers
+`too_old` if that is overtaken. Revocations never wait for any of this.
+
+**Test.** `a_late_command_undoes_no_later_one` on processes, `a_late_copy_of_a_command_does_not_undo_a_later_one` in the directory,
+`a_command_goes_by_the_catalog_of_before_the_pause_unless_its_client_names_one` in the node, and
+`every_try_of_a_command_names_the_version_that_was_read_before_the_first` in the client.
+
+**Cost.** One more request for each such command, or two more waits for the directory without the header. Repeating a command raises the
+catalog's version, though not that of the last deployment. The catalog has two more fields (format and protocol).
