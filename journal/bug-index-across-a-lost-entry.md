@@ -12,6 +12,9 @@ stop the controller once it has logged 64 MB more.
 the hole, as [an export must](bug-lost-entry-keeps-disks-empty.md). Only skipping the frame is unsafe: a lost head or receipt
 would give an old balance or a second payment.
 
+The peer's index is of another checkpoint. If that is later, it may have replaced a key that points into the hole with one that
+points beyond this replica's history, so the keys in the hole are not enough.
+
 **Test.**
 [`storage/index_is_not_made_again_across_a_lost_entry`](../cases/storage/index_is_not_made_again_across_a_lost_entry.py), expected
 to fail.

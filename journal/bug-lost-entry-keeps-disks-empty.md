@@ -13,6 +13,9 @@ The receiver lists that as its own damage, and keeps any bytes that it has there
 receipt would vanish silently, giving an old balance or a second payment. So also send the sender's index keys that point into the
 hole.
 
+A stuck repair does not prove the entry lost: the receiver's own log may still hold it, and an import clears that log. So a hole
+may be sent only to a replica that cannot make the entry again. And a run of receipts must not expire before a lost record would.
+
 **Test.** [`storage/one_lost_entry_keeps_every_new_disk_empty`](../cases/storage/one_lost_entry_keeps_every_new_disk_empty.py),
 expected to fail.
 

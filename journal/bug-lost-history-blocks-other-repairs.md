@@ -18,7 +18,8 @@ The summaries of a stretch are still not made again beyond a lost entry, if both
 checksum of all before it. The frames beyond it are repaired, and the replica says `CANNOT REPAIR`.
 
 **Test.** In the store's `tests/disk/repair.rs`: `any_amount_of_lost_history_is_counted_and_keeps_no_other_from_being_repaired`,
-`damage_behind_a_lost_frame_is_repaired_and_waited_for_no_longer_even_with_a_peer_down` and
+`damage_behind_a_lost_frame_is_repaired_and_waited_for_no_longer_even_with_a_peer_down`,
+`whatever_else_is_lost_each_frame_that_one_replica_has_comes_back_to_all` and
 `a_lost_frame_among_lost_summaries_keeps_no_later_frame_from_being_repaired`.
 
 **Cost.** About 300 bytes of memory for each lost entry that a read has met. `/v1/node` lists the oldest 256 findings.

@@ -306,6 +306,40 @@ fn any_amount_of_lost_history_is_counted_and_keeps_no_other_from_being_repaired(
 }
 
 #[test]
+fn whatever_else_is_lost_each_frame_that_one_replica_has_comes_back_to_all() {
+    for seed in 0..20 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let group = [(); 3].map(|()| Replica::filled(seed, rng));
+        let sound = group[0].history();
+        let mut group = group.map(|replica| {
+            with_history(replica, |history| {
+                for _ in 0..30 {
+                    let (start, length) =
+                        (rng.random_range(0..sound.len()), rng.random_range(1..4000));
+                    let is_zeroed = rng.random();
+                    let spoil = |byte: &mut u8| *byte = if is_zeroed { 0 } else { rng.random() };
+                    history[start..].iter_mut().take(length).for_each(spoil);
+                }
+            })
+        });
+        let histories = group.each_ref().map(Replica::history);
+        let has =
+            |history: &[u8], frame: &Range<usize>| history[frame.clone()] == sound[frame.clone()];
+        let mut kept = frames_in(&sound);
+        kept.retain(|frame| histories.iter().any(|history| has(history, frame)));
+        exchange_copies(&mut group, |group| {
+            group.iter().all(|replica| {
+                let (history, health) = (replica.history(), replica.disk.store.health());
+                kept.iter().all(|frame| has(&history, frame))
+                    && health.scrubs > 0
+                    && health.repairs.iter().all(|repair| repair.is_stuck)
+                    && health.repairs.is_empty() == (history == sound)
+            })
+        });
+    }
+}
+
+#[test]
 fn a_lost_frame_among_lost_summaries_keeps_no_later_frame_from_being_repaired() {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
     let group = [(); 3].map(|()| Replica::filled(0, rng));
