@@ -5,6 +5,7 @@ import {
   BinaryOp, Compiler, ExpressionRunnerFlags, LiteralKind, Node, NodeKind, Token, Type, TypeRef, UnaryOp,
 } from "assemblyscript";
 import { complain, isDecimal, withoutParentheses } from "./expressions.js";
+import { OVERFLOW } from "./library.js";
 import { isProgram } from "./sources.js";
 
 const SUMS_AND_PRODUCTS = [Token.Plus, Token.Minus, Token.Asterisk];
@@ -13,7 +14,6 @@ const UNSIGNED_SHIFTS = [Token.GreaterThan_GreaterThan_GreaterThan, Token.Greate
 const BITWISE = ["Ampersand", "Bar", "Caret", "LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"]
   .flatMap((operator) => [Token[operator], Token[`${operator}_Equals`]]);
 const [I32_MIN, I32_MAX] = [-(2 ** 31), 2 ** 31 - 1];
-const OVERFLOW = "an i32 overflowed; use i64, or write `| 0` if it is meant to wrap";
 
 /** The compiler's method for each operation, its exact value, and its instruction in 64 bits. */
 const OPERATIONS = [
@@ -62,7 +62,7 @@ export function checkArithmetic() {
       }
       if (type !== Type.i32) return make.call(this, left, right, type, ...rest);
       const wide = [left, right].map((operand) => this.module.unary(UnaryOp.ExtendI32ToI64, operand));
-      const exact = instruction === undefined ? power(this, node, wide) : this.module.binary(instruction, ...wide);
+      const exact = instruction === undefined ? callLibrary(this, node, "__boundedPower", wide) : this.module.binary(instruction, ...wide);
       return narrowed(this, node, exact);
     };
   }
@@ -211,13 +211,18 @@ function constantValue(compiler, value, type) {
   return constant ? wrapped(BigInt(binaryen.getExpressionInfo(constant).value), type) : undefined;
 }
 
-function power(compiler, node, operands) {
-  const bounded = compiler.resolver.resolveFunction(compiler.program.lookup("__boundedPower"), null);
-  return compiler.makeCallDirect(bounded, operands, node);
+function callLibrary(compiler, node, name, operands) {
+  return compiler.makeCallDirect(compiler.resolver.resolveFunction(compiler.program.lookup(name), null), operands, node);
+}
+
+/** A lazy global takes its locals from one file's start function and may run in another's, so it must have none. */
+function isOutsideFunctions({ currentFlow: { targetFunction } }) {
+  return targetFunction === targetFunction.file.startFunction;
 }
 
 /** An i64 as an i32, or a trap. */
 function narrowed(compiler, node, exact) {
+  if (isOutsideFunctions(compiler)) return callLibrary(compiler, node, "__narrowed", [exact]);
   const { module } = compiler;
   const { index } = compiler.currentFlow.getTempLocal(Type.i64);
   const low = () => module.unary(UnaryOp.WrapI64ToI32, module.local_get(index, TypeRef.I64));
@@ -228,6 +233,9 @@ function narrowed(compiler, node, exact) {
 /** An i32, or a trap if it compares so with `bound`. */
 function trappingIf(compiler, node, value, comparison, bound) {
   const { module } = compiler;
+  if (isOutsideFunctions(compiler)) {
+    return callLibrary(compiler, node, comparison === BinaryOp.EqI32 ? "__otherThan" : "__atLeast", [value, module.i32(bound)]);
+  }
   const { index } = compiler.currentFlow.getTempLocal(Type.i32);
   const hasWrapped = module.binary(comparison, module.local_tee(index, value, false), module.i32(bound));
   return unlessOverflowed(compiler, node, hasWrapped, module.local_get(index, TypeRef.I32));

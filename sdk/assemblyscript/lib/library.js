@@ -5,6 +5,8 @@ import asc from "assemblyscript/asc";
 /** `MEMORY_BYTES_MAX` of crates/vm, in pages. */
 const PAGES_MAX = 128;
 
+export const OVERFLOW = "an i32 overflowed; use i64, or write `| 0` if it is meant to wrap";
+
 export function correctLibrary() {
   correctMemory();
   correctCollections();
@@ -137,8 +139,11 @@ function correctNumbers() {
   replace("util/number", "return kk + 2;", "return kk;");
   // Its radix was ignored.
   replace("number", "return dtoa(this);", 'if (radix && radix != 10) throw new RangeError("Only an integer has a radix"); return dtoa(this);');
-  // For `**` on i32s. Exact, unless it is too large for one.
+  // For arithmetic.js. A power is exact, unless it is too large for an i32.
   asc.libraryFiles.math += `
+    export function __narrowed(value: i64): i32 { assert(value == <i64><i32>value, "${OVERFLOW}"); return <i32>value; }
+    export function __otherThan(value: i32, bound: i32): i32 { assert(value != bound, "${OVERFLOW}"); return value; }
+    export function __atLeast(value: i32, bound: i32): i32 { assert(value >= bound, "${OVERFLOW}"); return value; }
     export function __boundedPower(base: i64, exponent: i64): i64 {
       if (exponent < 0 || abs(base) < 2) return ipow32(<i32>base, <i32>exponent);
       let power: i64 = 1;

@@ -9,6 +9,9 @@ const SEATS: i64[] = [1, -OVERDRAFT];
 const ROWS: i32[][] = [[1], []];
 const NOBODY = new Ref<Box>();
 
+let dozen = 12;
+@lazy const GROSS = max(-(dozen * -dozen), 0) >>> (dozen / 12);
+
 namespace Office {
   export namespace Desk {
     export let visits = 0;
@@ -171,6 +174,10 @@ class Queue {
 
   @message multiplyThenCast(price: i32, quantity: i32): i64 {
     return <i64>(price * quantity);
+  }
+
+  @message halfGross(): i32 {
+    return GROSS;
   }
 
   @message hash(text: string): i32 {
