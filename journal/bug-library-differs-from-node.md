@@ -3,12 +3,13 @@
 **Status.** Fixed, but for the last digits of a long fraction. Those may be printed otherwise than by Node.js, and read back as
 the same number.
 
-**How it showed.** Some 140 expressions were run in both, on every choice of awkward values.
+**How it showed.** Over 130 expressions were run in both, on every choice of awkward values.
 - `sort` did not keep equal elements in order beyond 48 of them, so orders at one price lost their turn.
 - `"   a".trim()` kept a space.
 - `parseInt("1\t")` was 19. `i64.parse` gave 0 for what is no number, and wrapped what is too large.
 - A whole `f64` was printed as `100.0`, and its radix was ignored.
 - `replace` took `$&` and `$$` for plain text, and `localeCompare` put `Z` before `a`.
+- In a condition, `(limit || 100) > amount` compared `true` with the amount. That is corrected in `lib/expressions.js`.
 - Smaller ones: searching for the empty string, a negative width or range, `fromCharCode(a, 0)`, and NaN as a key.
 
 **Cause.** Faults and short cuts in the library of AssemblyScript 0.28.20.

@@ -5,7 +5,7 @@
 
 import { BinaryOp, Compiler, Constraints, Resolver, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { checkArithmetic, refuseLiteralsThatWrap, refuseWideningTooLate } from "./arithmetic.js";
-import { complain, findTargetsOnce, isDecimal } from "./expressions.js";
+import { complain, findTargetsOnce, isDecimal, keepOperandsWhole } from "./expressions.js";
 import { correctLibrary } from "./library.js";
 import { isProgram } from "./sources.js";
 
@@ -22,6 +22,7 @@ export function correctCompiler() {
   // Before `findTargetsOnce`, so that it sees the targets as that has rewritten them.
   checkArithmetic();
   findTargetsOnce();
+  keepOperandsWhole();
   refuseWideningTooLate();
   refuseLiteralsThatWrap();
 }

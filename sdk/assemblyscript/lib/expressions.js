@@ -50,6 +50,16 @@ export function findTargetsOnce() {
   }
 }
 
+/** `if ((limit || 100) > amount)` compared `true`: an operand was made a bool because the result was to be one. */
+export function keepOperandsWhole() {
+  const others = [Token.Ampersand_Ampersand, Token.Bar_Bar, Token.Equals];
+  const { compileBinaryExpression } = Compiler.prototype;
+  Compiler.prototype.compileBinaryExpression = function (node, wanted, ...rest) {
+    const isMisleading = wanted === Type.bool && isProgram(node) && !others.includes(node.operator);
+    return compileBinaryExpression.call(this, node, isMisleading ? Type.auto : wanted, ...rest);
+  };
+}
+
 /** A namespace, a class or `super` cannot be kept in a local, and a number is better left to take its type. */
 function isValue(compiler, given) {
   const node = withoutParentheses(given);

@@ -10,7 +10,7 @@ const ROWS: i32[][] = [[1], []];
 const NOBODY = new Ref<Box>();
 
 let dozen = 12;
-@lazy const GROSS = max(-(dozen * -dozen), 0) >>> (dozen / 12);
+@lazy const GROSS = -(dozen * -dozen) >>> (dozen / 12);
 
 namespace Office {
   export namespace Desk {
