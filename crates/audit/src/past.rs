@@ -130,7 +130,11 @@ impl Shard {
         self.saved_through = self.saved_through.max(through);
         self.position.index += 1;
         let memory = encode(&self.saved_through).into();
-        Ok(self.store.begin_checkpoint(Checkpoint { position: self.position, memory })?)
+        Ok(self.store.begin_checkpoint(Checkpoint {
+            position: self.position,
+            memory,
+            ..Checkpoint::default()
+        })?)
     }
 
     fn is_saving(&mut self) -> Result<bool> {

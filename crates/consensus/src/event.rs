@@ -1,7 +1,7 @@
 //! What a replica asks of its owner.
 
 use bytes::Bytes;
-use hopwire_model::{Checkpoint, LogPosition, LogWrite};
+use hopwire_model::{Checkpoint, LogWrite};
 
 use crate::Message;
 
@@ -21,6 +21,9 @@ pub enum Event {
     Follow,
     /// A peer's checkpoint has replaced the store. Load its memory before touching the store.
     Restore(Checkpoint),
-    /// Begin a checkpoint now, of the state after the entries applied so far.
-    Checkpoint(LogPosition),
+    /// Begin a checkpoint now, of the state after the entries applied so far. It lacks only its memory.
+    Checkpoint(Checkpoint),
+    /// Comes among the entries, where the log goes on after an operator has accepted a loss. This term
+    /// is later than any that was lost.
+    LossAccepted { term: u64 },
 }

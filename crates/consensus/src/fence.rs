@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::SEATS;
 use crate::message::{Body, Message};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Life(#[serde(with = "postcard::fixint::le")] u64);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -36,6 +36,10 @@ pub(crate) struct Fences {
 impl Fences {
     pub fn new(random: &mut impl Rng) -> Self {
         Self { life: Life(random.random()), admitted: [None; SEATS], challenges: random.random() }
+    }
+
+    pub fn life(&self) -> Life {
+        self.life
     }
 
     pub fn admitted(&self, peer: u8) -> Option<Life> {
@@ -71,6 +75,6 @@ impl Fences {
     }
 
     pub fn address(&self, peer: u8, body: Body) -> Message {
-        Message { from: self.life, to: self.admitted(peer), body }
+        Message { from: self.life, to: self.admitted(peer), body, lineage: None }
     }
 }

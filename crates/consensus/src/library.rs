@@ -3,6 +3,7 @@
 //! `Raft` is driven directly, without `RawNode`, whose fixed order of sending and syncing is not
 //! the one in `outbox`.
 
+use bytes::Bytes;
 use hopwire_model::{LogEntry, LogPosition};
 use raft::eraftpb::{ConfState, Entry, Message, MessageType, Snapshot};
 use raft::{Config, GetEntriesContext, RaftState, Storage, StorageError};
@@ -63,6 +64,24 @@ pub(crate) fn take_new_entries(raft: &mut Raft) -> Vec<LogEntry> {
     }
     entries.iter().for_each(|entry| raft.mut_store().push(entry.clone()));
     entries
+}
+
+/// Those that the library has accepted too, and not yet handed over.
+pub(crate) fn entries_after(raft: &Raft, index: u64) -> Vec<Entry> {
+    let entries = raft.raft_log.entries(index + 1, None, GetEntriesContext::empty(false));
+    entries.expect("only applied entries are trimmed")
+}
+
+/// A new leader's first entry is the library's own, and empty. It is already in its first appends.
+pub(crate) fn fill_opening_entry(raft: &mut Raft, data: Bytes) {
+    let (term, unstable) = (raft.term, &mut raft.raft_log.unstable);
+    unstable.entries_size += data.len();
+    let sent = raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
+    for entry in raft.r.raft_log.unstable.entries.iter_mut().chain(sent) {
+        if entry.term == term {
+            entry.data = data.clone();
+        }
+    }
 }
 
 pub(crate) fn local_message(kind: MessageType, from: u8) -> Message {

@@ -52,10 +52,12 @@ impl Parcel {
             bytes += program.module.len();
             programs.push(Arc::clone(program));
         }
+        let is_outdated = held.version < catalog.listing.renewed_in;
+        let after = if is_outdated { CatalogVersion(0) } else { held.version };
         let rest = lacking.next().is_none().then(|| Rest {
             listing: catalog.listing.clone(),
-            credentials: catalog.credentials.changed_after(held.version),
-            after: held.version,
+            credentials: catalog.credentials.changed_after(after),
+            after,
         });
         Self { programs, rest, version: catalog.version() }
     }
@@ -118,7 +120,8 @@ impl Mirror {
         // The parcel may have been packed for an earlier process in this seat, which held more.
         let version = self.catalog.version();
         let is_whole = |rest: &Rest| {
-            rest.after <= version && rest.listing.deployed.iter().all(|h| self.held.contains_key(h))
+            let kept = if version < rest.listing.renewed_in { CatalogVersion(0) } else { version };
+            rest.after <= kept && rest.listing.deployed.iter().all(|h| self.held.contains_key(h))
         };
         let newer = parcel.rest.filter(|rest| rest.listing.version > version);
         let Some(Rest { listing, credentials: changes, .. }) = newer.filter(is_whole) else {
@@ -127,7 +130,8 @@ impl Mirror {
         self.next_fetch = now;
         let arrived = self.awaited.extract_if(..=listing.version, |_, _| true);
         self.as_of = arrived.map(|(_, as_of)| as_of).fold(self.as_of, Time::max);
-        let mut credentials = self.catalog.credentials.clone();
+        let kept = (version >= listing.renewed_in).then(|| self.catalog.credentials.clone());
+        let mut credentials = kept.unwrap_or_default();
         credentials.adopt(changes);
         let programs = listing.deployed.iter().map(|hash| (*hash, Arc::clone(&self.held[hash])));
         self.catalog = Arc::new(Catalog { programs: programs.collect(), listing, credentials });

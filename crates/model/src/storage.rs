@@ -90,6 +90,8 @@ pub trait Archive {
 pub struct Checkpoint {
     pub position: LogPosition,
     pub memory: Bytes,
+    /// Where each term of the log began, in an encoding of consensus's own.
+    pub lineage: Bytes,
 }
 
 /// A piece of a checkpoint on its way to a peer. Only the store knows what is in it.

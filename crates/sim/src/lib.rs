@@ -27,7 +27,7 @@ pub mod world;
 
 pub use batch::{Batch, fresh_seeds};
 pub use coverage::Coverage;
-pub use disk::MemoryStore;
+pub use disk::{Disk, MemoryStore};
 pub use healing::{await_drained, await_service};
 pub use plan::Plan;
 pub use simulation::rate::{Figures, Throughput, simulate_at_rate};

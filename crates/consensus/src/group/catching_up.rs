@@ -4,6 +4,7 @@ use hopwire_model::{Checkpoints, LogPosition, Moment, Part, StoreError, StoreRes
 use raft::ProgressState;
 
 use super::Group;
+use crate::lineage::Lineage;
 use crate::log::Log;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
@@ -174,7 +175,7 @@ impl Group {
                 "a peer's checkpoint is not the one it named",
             ));
         }
-        self.applied = position;
+        (self.applied, self.lineage) = (position, Lineage::decode(&checkpoint.lineage));
         self.continue_with(Log::after(position));
         self.snapshots.archived = store.archived();
         self.checkpoints.note_imported(position);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_model::{Checkpoints, LogPosition, Moment, StoreResult};
+use hopwire_model::{Checkpoint, Checkpoints, LogPosition, Moment, StoreResult};
 use rand::Rng;
 
 use super::Group;
@@ -80,7 +80,9 @@ impl Group {
         }
         if self.checkpoints.saving.is_none() && self.now >= self.checkpoints.due_at {
             self.checkpoints.start_afresh(Some((self.applied, look_at)));
-            self.events.push_back(Event::Checkpoint(self.applied));
+            let (position, lineage) = (self.applied, self.lineage.encode());
+            let checkpoint = Checkpoint { position, lineage, ..Checkpoint::default() };
+            self.events.push_back(Event::Checkpoint(checkpoint));
         }
         Ok(())
     }

@@ -223,3 +223,25 @@ fn a_trusted_disk_does_not_wait_for_a_dead_peer() {
     world.start(0);
     assert_heals(&mut world);
 }
+
+#[test]
+fn a_rejection_that_comes_after_a_snapshot_does_not_have_it_sent_for_ever() {
+    let mut world = settled();
+    for _ in 0..2 {
+        world.propose(0);
+        world.run(30_000);
+    }
+    world.set_link(2, 0, Link::Holding);
+    world.restart_with(2, Disk::default());
+    // Each time that the follower speaks, all that it has said before arrives again behind it.
+    let mut said = Vec::new();
+    for _ in 0..3000 {
+        world.run(1);
+        if !world.held.is_empty() {
+            said.append(&mut world.held);
+            said.iter().rev().for_each(|packet| world.deliver(packet.clone()));
+        }
+    }
+    assert_eq!(world.status(2).counters.snapshots_installed, 1);
+    assert_heals(&mut world);
+}

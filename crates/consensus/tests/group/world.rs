@@ -5,7 +5,9 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use hopwire_consensus::{Event, Group, Message, Role, Settings, Status, Tuning, founding_log};
+use hopwire_consensus::{
+    Event, Group, Landmark, Message, Role, Settings, Status, Tuning, founding_log,
+};
 use hopwire_model::{Checkpoint, Checkpoints, LogWrite, Moment, SavedLog};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -100,6 +102,8 @@ pub struct World {
     pub preferred_leader: u8,
     pub snapshot_chunks: usize,
     pub ledger: Ledger,
+    /// If set, it stands for nodes outside the group, which hear from all and tell all at once.
+    pub landmark: Option<Landmark>,
     pub messages_sent: u64,
     pub held: Vec<Packet>,
     in_flight: BTreeMap<u64, Vec<Packet>>,
@@ -121,6 +125,7 @@ impl World {
             preferred_leader: 0,
             snapshot_chunks: 20,
             ledger: Ledger::default(),
+            landmark: None,
             messages_sent: 0,
             held: Vec::new(),
             in_flight: BTreeMap::new(),
@@ -177,7 +182,7 @@ impl World {
         };
         self.serial += 1;
         let process = Process {
-            group: Group::new(settings, disk.log.clone(), disk.checkpoint.position, self.now()),
+            group: Group::new(settings, disk.log.clone(), &disk.checkpoint, self.now()),
             store: MemoryStore::open(disk.checkpoint.clone(), self.snapshot_chunks),
             state: State::decode(&disk.checkpoint.memory),
             is_leading: false,
@@ -267,8 +272,17 @@ impl World {
                 if self.random.random_bool(self.weather.load) {
                     self.propose(seat);
                 }
+                self.exchange_landmarks(seat);
                 self.advance(seat);
             }
+        }
+    }
+
+    fn exchange_landmarks(&mut self, seat: u8) {
+        let process = &mut self.machines[usize::from(seat)].process;
+        if let (Some(known), Some(Process { group, .. })) = (&mut self.landmark, process) {
+            *known = group.landmark().unwrap_or_default().max(*known);
+            group.handle_landmark(*known);
         }
     }
 
@@ -345,9 +359,10 @@ impl World {
                     process.state = State::decode(&checkpoint.memory);
                     machine.disk.checkpoint = checkpoint;
                 }
-                Event::Checkpoint(position) => {
+                Event::LossAccepted { .. } => {}
+                Event::Checkpoint(checkpoint) => {
                     let memory = process.state.encode();
-                    process.store.begin_checkpoint(Checkpoint { position, memory }).unwrap();
+                    process.store.begin_checkpoint(Checkpoint { memory, ..checkpoint }).unwrap();
                 }
             }
             self.ledger.check_state(process.state);

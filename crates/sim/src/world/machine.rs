@@ -26,6 +26,8 @@ pub struct Machine {
     pub(super) process: Option<Process>,
     /// What ended the last process, for the next to repair first, and whether its log was whole.
     pub(super) damage_met: Option<(Damage, bool)>,
+    /// Its next start is with the override.
+    pub(super) is_overridden: bool,
     /// At its next turn, the scrubber has found all the rot that there is.
     pub(super) is_scrub_due: bool,
     pub(super) down_until: Duration,

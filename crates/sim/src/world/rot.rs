@@ -1,10 +1,11 @@
-//! Damage to a part of a disk.
+//! Damage to a disk, and what an operator may do about it.
 
 use std::ops::Range;
 
 use hopwire_model::NodeId;
 
-use super::World;
+use super::{Event, World};
+use crate::disk::Disk;
 
 impl World {
     /// How many entries and records a running `node` has in its checkpoint.
@@ -43,5 +44,33 @@ impl World {
     pub fn empty_disk(&mut self, node: NodeId) {
         self.trace(format_args!("FAULT {node}'s disk is emptied"));
         self.machine_mut(node).disk = Default::default();
+    }
+
+    pub fn copy_disk(&self, node: NodeId) -> Disk {
+        self.machine(node).backup()
+    }
+
+    /// For a node that is down.
+    pub fn put_disk(&mut self, node: NodeId, disk: Disk) {
+        self.trace(format_args!("FAULT {node} is given another disk"));
+        self.machine_mut(node).disk = disk;
+    }
+
+    /// For a node that is down.
+    pub fn accept_loss(&mut self, node: NodeId) {
+        self.trace(format_args!("FAULT {node} accepts a loss"));
+        self.chronicles.remove(&node.controller());
+        hopwire_consensus::accept_loss(&mut self.machine_mut(node).disk.log);
+    }
+
+    pub fn start_now(&mut self, node: NodeId) {
+        self.machine_mut(node).down_until = self.now;
+        self.schedule(self.now, node, Event::Start);
+    }
+
+    pub fn start_with_override(&mut self, node: NodeId) {
+        self.trace(format_args!("FAULT {node}'s disk is trusted"));
+        self.machine_mut(node).is_overridden = true;
+        self.start_now(node);
     }
 }

@@ -67,7 +67,7 @@ pub fn entry_after(
 
 pub fn checkpoint(index: u64) -> Checkpoint {
     let memory = vec![index as u8; (index as usize * 700) % 5000].into();
-    Checkpoint { position: LogPosition { term: 1, index }, memory }
+    Checkpoint { position: LogPosition { term: 1, index }, memory, lineage: "terms".into() }
 }
 
 pub fn wait_for_checkpoint(store: &mut FileStore, index: u64) -> StoreResult<()> {

@@ -1,0 +1,139 @@
+//! What stops a group whose own disks cannot tell that they have lost commits.
+//!
+//! An old disk beside an empty one looks like a power cut beside an empty one. Two things can still
+//! show the loss. Nodes outside the group remember a [`Landmark`], and no log below it is elected.
+//! Or the real disk comes back, and the leader's [`Lineage`] lacks what that disk has.
+
+use hopwire_model::LogPosition;
+
+use super::Group;
+use crate::fence::Life;
+use crate::library;
+use crate::lineage::{Landmark, Lineage, Opening};
+use crate::message::can_be_committed;
+use crate::rejoin::Report;
+
+impl Group {
+    /// For an owner that is sure to call [`Self::handle_landmark`]. Until it has, or this replica
+    /// has caught up with a leader, it helps to elect nobody.
+    pub fn await_landmark(&mut self) {
+        self.awaits_landmark = true;
+    }
+
+    /// For nodes outside the group to remember. Only what was committed in its own term will do,
+    /// since a leader of any later term has that, even one that has been deposed since.
+    pub fn landmark(&self) -> Option<Landmark> {
+        let position = self.applied;
+        let is_led = self.raft.leader_id != raft::INVALID_ID;
+        let mark = self.lineage.mark_of(position.term)?;
+        (self.is_ready() && is_led && position.term == self.raft.term)
+            .then_some(Landmark { position, mark })
+    }
+
+    /// One that others remember of this group.
+    pub fn handle_landmark(&mut self, landmark: Landmark) {
+        self.awaits_landmark = false;
+        if landmark > self.remembered && can_be_committed(landmark.position) {
+            self.remembered = landmark;
+            self.needs_advance |= self.leadership.is_none() || self.is_leading_without(landmark);
+        }
+    }
+
+    pub(super) fn may_elect(&self, last: LogPosition) -> bool {
+        let is_enough = self.accepts_loss || last >= self.remembered.position;
+        is_enough && !self.awaits_landmark && self.rejoin.may_elect(last)
+    }
+
+    /// Whether the peers are to be asked if they have what is remembered.
+    pub(super) fn misses_landmark(&self) -> bool {
+        !self.accepts_loss && self.last() < self.remembered.position
+    }
+
+    pub(super) fn advance_remembering(&mut self) {
+        let remembered = self.remembered;
+        if self.leader(self.now).is_some() && self.rejoin.is_whole() {
+            self.awaits_landmark = false;
+            self.accepts_loss &= self.applied.term < self.raft.term;
+        }
+        if self.is_leading_without(remembered) {
+            if remembered.position.term > self.raft.term {
+                // It has been deposed, or else nobody will be elected again.
+                self.step_down(self.raft.term);
+            } else {
+                self.stop_for(remembered.position);
+            }
+        }
+        // The term that accepts a loss must come after every term that was lost.
+        let is_behind = self.raft.term < remembered.position.term;
+        if self.accepts_loss && is_behind && self.rejoin.is_finished() {
+            self.step_down(remembered.position.term);
+        }
+    }
+
+    /// A peer has stopped. The group must not go on without it, unless the loss has been accepted.
+    pub(super) fn note_stop(&mut self, Report { extent, .. }: Report) {
+        let is_leading = self.leadership.is_some();
+        let contradicted = (extent.is_contradicted && is_leading).then_some(extent.committed);
+        if let Some(lost) = extent.went_on_without.or(contradicted)
+            && (is_leading || !self.accepts_loss)
+            && !self.lineage_of_log().has_accepted_loss_of(lost)
+        {
+            self.stop_for(lost);
+        }
+    }
+
+    pub(super) fn has_stopped(&self) -> bool {
+        self.is_contradicted || self.went_on_without.is_some()
+    }
+
+    /// Whether this life of a leader is known to continue this replica's history. If it is shown
+    /// not to, this may be the only true copy, and the replica stops.
+    pub(super) fn may_follow(&mut self, leader: (u64, Life), theirs: Option<Lineage>) -> bool {
+        if self.followed != Some(leader) {
+            let Some(theirs) = theirs else { return false };
+            let known = self.extent().committed;
+            if theirs.lacks(known) || theirs.reuses_a_term_of(&self.lineage_of_log()) {
+                self.is_contradicted = true;
+                self.step_down(self.raft.term);
+                return false;
+            }
+            self.followed = Some(leader);
+        }
+        true
+    }
+
+    /// Marks the entry with which the library has just opened this replica's term.
+    pub(super) fn open_term(&mut self) -> Lineage {
+        let opening = Opening { mark: self.fences.life(), accepts_loss: self.accepts_loss };
+        library::fill_opening_entry(&mut self.raft, opening.encode());
+        self.lineage_of_log()
+    }
+
+    fn lineage_of_log(&self) -> Lineage {
+        let (mut lineage, mut term) = (self.lineage.clone(), self.applied.term);
+        for entry in library::entries_after(&self.raft, self.applied.index) {
+            if std::mem::replace(&mut term, entry.term) != entry.term {
+                lineage
+                    .open(LogPosition { term, index: entry.index }, Opening::decode(&entry.data));
+            }
+        }
+        lineage
+    }
+
+    fn is_leading_without(&self, landmark: Landmark) -> bool {
+        self.leadership.as_ref().is_some_and(|it| {
+            it.lineage.lacks_landmark(landmark)
+                && !it.lineage.has_accepted_loss_of(landmark.position)
+        })
+    }
+
+    fn stop_for(&mut self, lost: LogPosition) {
+        self.went_on_without.get_or_insert(lost);
+        self.step_down(self.raft.term);
+    }
+
+    fn step_down(&mut self, term: u64) {
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.note_role();
+    }
+}

@@ -1,0 +1,257 @@
+//! Several disks of one group forget at once. Every commit is kept, or the group stops and says so.
+
+use hopwire_consensus::Loss;
+use hopwire_controller::Answer;
+use hopwire_model::{ControllerId, Digest, NodeId};
+use hopwire_sim::world::{Death, World};
+use hopwire_sim::{Disk, await_drained, await_service};
+
+use crate::stage::*;
+
+const GROUP: ControllerId = ControllerId(0);
+const PAYMENTS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Forgets {
+    Nothing,
+    Everything,
+    /// It is restored from before the payments.
+    TheLatest,
+    /// Only the note of the log's end, or a later vote, is left of the payments.
+    TheEnd,
+    /// The entries of the first payment, and not those after it.
+    TheMiddle,
+    /// The whole log but for its note.
+    AllEntries,
+}
+
+/// Only the first two replicas have the payments, each of which also appends on another controller.
+struct Scene {
+    world: World,
+    cells: [String; 2],
+    old: [Disk; 3],
+    real: [Disk; 3],
+    /// The first index that the third replica lacks.
+    unshared: u64,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut world = stage();
+        let [own, other, _] = open_cells(&mut world);
+        let laggard = GROUP.replicas()[2];
+        world.crash(laggard, Death::PowerCut, FOR_GOOD);
+        let old = GROUP.replicas().map(|node| world.copy_disk(node));
+        let unshared = last_index(&world, laggard) + 1;
+        for key in 0..PAYMENTS {
+            assert!(is_committed(&world.ask(GATEWAY, append(&[&other, &own], &key.to_string()))));
+        }
+        world.run_for(ms(1_500));
+        stop(&mut world, GROUP.replicas());
+        let real = GROUP.replicas().map(|node| world.copy_disk(node));
+        Self { world, cells: [own, other], old, real, unshared }
+    }
+
+    fn forget(&mut self, seat: usize, forgets: Forgets) {
+        let (node, world, from) = (GROUP.replicas()[seat], &mut self.world, self.unshared);
+        match forgets {
+            Forgets::Nothing => {}
+            Forgets::Everything => world.empty_disk(node),
+            Forgets::TheLatest => world.put_disk(node, self.old[seat].clone()),
+            Forgets::TheEnd => world.lose_entries(node, from..u64::MAX),
+            Forgets::TheMiddle => world.lose_entries(node, from..from + 2),
+            Forgets::AllEntries => world.lose_entries(node, 0..u64::MAX),
+        }
+    }
+
+    fn old_beside_empty() -> Self {
+        let mut scene = Self::new();
+        scene.forget(0, Forgets::Everything);
+        scene.forget(1, Forgets::TheLatest);
+        scene
+    }
+
+    fn assert_heals_once_real_disk_is_back(&mut self, seat: usize) {
+        let node = GROUP.replicas()[seat];
+        stop(&mut self.world, [node]);
+        self.world.put_disk(node, self.real[seat].clone());
+        self.assert_heals();
+    }
+
+    fn assert_heals(&mut self) {
+        self.world.heal();
+        await_service(&mut self.world, |_, _| {});
+        for cell in &self.cells {
+            assert_eq!(history(&mut self.world, cell).len(), 1 + PAYMENTS);
+        }
+        assert_eq!(self.world.laggard(), None);
+    }
+}
+
+fn last_index(world: &World, node: NodeId) -> u64 {
+    world.log(node).entries.last().unwrap().position.index
+}
+
+fn stop(world: &mut World, nodes: impl IntoIterator<Item = NodeId>) {
+    nodes.into_iter().for_each(|node| world.crash(node, Death::PowerCut, FOR_GOOD));
+}
+
+#[track_caller]
+fn assert_stops_and_says_so(world: &mut World, group: [NodeId; 3]) {
+    world.run_for(ms(8_000));
+    let statuses = Vec::from_iter(group.iter().filter_map(|&node| world.status(node)));
+    assert!(statuses.iter().all(|status| status.leader.is_none()), "it went on");
+    let mut logs = statuses.iter().map(|status| &status.consensus);
+    assert!(logs.any(|log| log.loss.is_some() || log.gap.is_some_and(|gap| gap.is_stuck)));
+}
+
+const LOSSES: [Forgets; 5] = [
+    Forgets::Everything,
+    Forgets::TheLatest,
+    Forgets::TheEnd,
+    Forgets::TheMiddle,
+    Forgets::AllEntries,
+];
+
+#[test]
+fn whatever_both_holders_of_a_commit_forget_the_group_waits_for_a_real_disk() {
+    for (number, one) in LOSSES.into_iter().enumerate() {
+        for other in LOSSES {
+            println!("{one:?} and {other:?}");
+            let mut scene = Scene::new();
+            scene.forget(0, one);
+            scene.forget(1, other);
+            scene.world.heal();
+            assert_stops_and_says_so(&mut scene.world, GROUP.replicas());
+            scene.assert_heals_once_real_disk_is_back(number % 2);
+        }
+    }
+}
+
+#[test]
+fn one_holder_and_the_laggard_may_both_forget_unless_both_are_empty() {
+    for holder in LOSSES {
+        for laggard in [Forgets::Nothing, Forgets::AllEntries, Forgets::Everything] {
+            println!("{holder:?} and {laggard:?}");
+            let mut scene = Scene::new();
+            scene.forget(0, holder);
+            scene.forget(2, laggard);
+            if [holder, laggard] == [Forgets::Everything; 2] {
+                scene.world.heal();
+                assert_stops_and_says_so(&mut scene.world, GROUP.replicas());
+                scene.assert_heals_once_real_disk_is_back(2);
+            }
+            scene.assert_heals();
+        }
+    }
+}
+
+#[test]
+fn the_override_loses_nothing_whatever_the_trusted_disk_has_forgotten() {
+    for forgets in LOSSES.into_iter().chain([Forgets::Nothing]) {
+        println!("{forgets:?}");
+        let (mut scene, [_, trusted, laggard]) = (Scene::new(), GROUP.replicas());
+        scene.forget(1, forgets);
+        [trusted, laggard].into_iter().for_each(|node| scene.world.start_with_override(node));
+        scene.world.run_for(ms(8_000));
+        let status = scene.world.status(laggard).unwrap();
+        assert_eq!(status.leader.is_some(), forgets == Forgets::Nothing);
+        if forgets == Forgets::TheLatest {
+            assert!(matches!(status.consensus.loss, Some(Loss::UpTo(_))));
+        }
+        scene.assert_heals();
+    }
+}
+
+#[test]
+fn the_directory_remembers_how_far_a_controller_had_come_through_a_restart_of_everything() {
+    let mut scene = Scene::old_beside_empty();
+    let nodes = scene.world.topology().nodes();
+    stop(&mut scene.world, nodes);
+    // However long the directory takes.
+    GROUP.replicas().into_iter().for_each(|node| scene.world.start_now(node));
+    scene.world.run_for(ms(20_000));
+    scene.world.heal();
+    assert_stops_and_says_so(&mut scene.world, GROUP.replicas());
+    scene.assert_heals_once_real_disk_is_back(0);
+}
+
+#[test]
+fn a_controller_goes_on_once_its_loss_is_accepted_and_is_not_stopped_for_it_again() {
+    let Scene { mut world, cells: [own, _], .. } = Scene::old_beside_empty();
+    world.heal();
+    assert_stops_and_says_so(&mut world, GROUP.replicas());
+    stop(&mut world, GROUP.replicas());
+    GROUP.replicas().into_iter().for_each(|node| world.accept_loss(node));
+    for key in ["accepted", "restarted"] {
+        world.heal();
+        await_service(&mut world, |_, _| {});
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&own], key))));
+        let nodes = world.topology().nodes();
+        stop(&mut world, nodes);
+    }
+}
+
+/// The directory's first two replicas alone have tokens 1 to 5. The second's disk is from before.
+fn directory_with_an_old_and_an_empty_disk() -> (World, Disk) {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    world.record_token(a, 0, false);
+    world.run_for(ms(1_000));
+    stop(&mut world, [c]);
+    let old = world.copy_disk(b);
+    for number in 1..=5 {
+        world.record_token(a, number, false);
+        world.run_for(ms(500));
+    }
+    stop(&mut world, [a, b]);
+    let real = world.copy_disk(a);
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    (world, real)
+}
+
+/// On each node, whether it is revoked, if it is known.
+fn token(world: &World, number: u32) -> Vec<Option<bool>> {
+    let hash = Digest::of(&number.to_le_bytes());
+    let known = |node| Some(world.catalog(node)?.credential(&hash)?.revoked);
+    world.topology().nodes().map(known).collect()
+}
+
+#[test]
+fn the_other_nodes_remember_how_far_the_directory_had_come() {
+    let (mut world, real) = directory_with_an_old_and_an_empty_disk();
+    world.heal();
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+    stop(&mut world, [NodeId::DIRECTORY[0]]);
+    world.put_disk(NodeId::DIRECTORY[0], real);
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    await_drained(&mut world);
+    assert_eq!(token(&world, 5), [Some(false); 12]);
+}
+
+#[test]
+fn every_node_heeds_the_directory_after_it_has_accepted_a_loss() {
+    let (mut world, _) = directory_with_an_old_and_an_empty_disk();
+    let away = GROUP.replicas()[2];
+    stop(&mut world, [away]);
+    for node in NodeId::DIRECTORY {
+        world.accept_loss(node);
+        world.start_now(node);
+    }
+    world.run_for(ms(15_000));
+    world.record_token(GATEWAY, 0, true);
+    world.run_for(ms(1_000));
+    // The directory has then made as many changes as it lost.
+    for number in 6..12 {
+        world.record_token(GATEWAY, number, false);
+        world.run_for(ms(500));
+    }
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    world.run_for(ms(2_000));
+    assert_eq!((token(&world, 0), token(&world, 5)), (vec![Some(true); 12], vec![None; 12]));
+    let cell = cells(&world, 0).next().unwrap();
+    let answer = world.ask(away, send(&cell, hopwire_check::probe::OPEN, &[], "open"));
+    assert!(matches!(answer, Answer::Settled { .. }), "{answer:?}");
+}
