@@ -1,7 +1,8 @@
 //! What stops a group whose own disks cannot tell that they have lost commits.
 //!
 //! An old disk beside an empty one looks like a power cut beside an empty one. Two things can still
-//! show the loss. Nodes outside the group remember a [`Landmark`], and no log below it is elected.
+//! show the loss. Nodes outside the group remember a [`Landmark`] of each seat. A disk that is below
+//! its own is known to be old, and no log below the highest is elected.
 //! Or the real disk comes back, and the leader's [`Lineage`] lacks what that disk has.
 
 use hopwire_model::LogPosition;
@@ -14,8 +15,8 @@ use crate::message::can_be_committed;
 use crate::rejoin::Report;
 
 impl Group {
-    /// For an owner that is sure to call [`Self::handle_landmark`]. Until it has, or this replica
-    /// has caught up with a leader, it helps to elect nobody.
+    /// For an owner that is sure to call [`Self::handle_own_landmark`]. Until it has, or this replica
+    /// has caught up with a leader, it vouches for nothing and helps to elect nobody.
     pub fn await_landmark(&mut self) {
         self.awaits_landmark = true;
     }
@@ -30,9 +31,18 @@ impl Group {
             .then_some(Landmark { position, mark })
     }
 
-    /// One that others remember of this group.
+    /// The highest that others remember of this seat. It was on this disk, if the disk is current.
+    pub fn handle_own_landmark(&mut self, landmark: Landmark) {
+        if std::mem::take(&mut self.awaits_landmark) {
+            self.needs_advance = true;
+            if self.reach_at_start < landmark.position && !self.accepts_loss {
+                self.rejoin.forget_reach();
+            }
+        }
+    }
+
+    /// One that others remember of any seat.
     pub fn handle_landmark(&mut self, landmark: Landmark) {
-        self.awaits_landmark = false;
         if landmark > self.remembered && can_be_committed(landmark.position) {
             self.remembered = landmark;
             self.needs_advance |= self.leadership.is_none() || self.is_leading_without(landmark);

@@ -102,8 +102,8 @@ pub struct World {
     pub preferred_leader: u8,
     pub snapshot_chunks: usize,
     pub ledger: Ledger,
-    /// If set, it stands for nodes outside the group, which hear from all and tell all at once.
-    pub landmark: Option<Landmark>,
+    /// If set, they stand for the directory, which each seat polls now and then.
+    pub landmarks: Option<[Landmark; 3]>,
     pub messages_sent: u64,
     pub held: Vec<Packet>,
     in_flight: BTreeMap<u64, Vec<Packet>>,
@@ -125,7 +125,7 @@ impl World {
             preferred_leader: 0,
             snapshot_chunks: 20,
             ledger: Ledger::default(),
-            landmark: None,
+            landmarks: None,
             messages_sent: 0,
             held: Vec::new(),
             in_flight: BTreeMap::new(),
@@ -181,7 +181,7 @@ impl World {
             tuning: self.tuning.clone(),
         };
         self.serial += 1;
-        let process = Process {
+        let mut process = Process {
             group: Group::new(settings, disk.log.clone(), &disk.checkpoint, self.now()),
             store: MemoryStore::open(disk.checkpoint.clone(), self.snapshot_chunks),
             state: State::decode(&disk.checkpoint.memory),
@@ -190,6 +190,9 @@ impl World {
             unsynced: VecDeque::new(),
             proposed: VecDeque::new(),
         };
+        if self.landmarks.is_some() {
+            process.group.await_landmark();
+        }
         self.machine(seat).process = Some(process);
     }
 
@@ -280,9 +283,13 @@ impl World {
 
     fn exchange_landmarks(&mut self, seat: u8) {
         let process = &mut self.machines[usize::from(seat)].process;
-        if let (Some(known), Some(Process { group, .. })) = (&mut self.landmark, process) {
-            *known = group.landmark().unwrap_or_default().max(*known);
-            group.handle_landmark(*known);
+        if let (Some(known), Some(Process { group, .. })) = (&mut self.landmarks, process)
+            && self.random.random_ratio(1, 250)
+        {
+            let own = &mut known[usize::from(seat)];
+            *own = group.landmark().unwrap_or_default().max(*own);
+            group.handle_own_landmark(*own);
+            known.iter().for_each(|landmark| group.handle_landmark(*landmark));
         }
     }
 

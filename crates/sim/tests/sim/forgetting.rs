@@ -128,15 +128,17 @@ fn whatever_both_holders_of_a_commit_forget_the_group_waits_for_a_real_disk() {
     }
 }
 
+/// Neither an empty disk nor an old one knows what it had. The third may lack the last commits, of
+/// which the directory has yet to hear.
 #[test]
-fn one_holder_and_the_laggard_may_both_forget_unless_both_are_empty() {
+fn one_holder_and_the_laggard_may_both_forget_if_either_knows_how_much() {
     for holder in LOSSES {
         for laggard in [Forgets::Nothing, Forgets::AllEntries, Forgets::Everything] {
             println!("{holder:?} and {laggard:?}");
             let mut scene = Scene::new();
             scene.forget(0, holder);
             scene.forget(2, laggard);
-            if [holder, laggard] == [Forgets::Everything; 2] {
+            if laggard == Forgets::Everything && [laggard, Forgets::TheLatest].contains(&holder) {
                 scene.world.heal();
                 assert_stops_and_says_so(&mut scene.world, GROUP.replicas());
                 scene.assert_heals_once_real_disk_is_back(2);
