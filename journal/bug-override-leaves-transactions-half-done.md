@@ -1,0 +1,22 @@
+# The operator's two flags could leave transactions half done
+
+**Status.** Partly fixed. The override is now safe but for [a disk that has lost only its last moment](bug-old-disk-beside-an-empty-one.md).
+`--accept-loss-of-commits` still leaves the other controllers' halves.
+
+**How it showed.** With one replica down, a second was restored from a backup and started with `--trust-disk-and-risk-losing-commits`. It
+elected a laggard. Payments had left the payer, and never reached the payee.
+
+**Cause.** The override took the operator's word for the disk, and nothing could contradict it.
+
+**Fix.** It now only excuses a peer's silence. A disk that is damaged or half filled [knows it](bug-vouching-for-a-forgotten-log.md), and
+the directory tells one that is old. Such a replica goes on waiting for the absent peer. If the group does go on without a commit, and the
+disk that has it comes back, [that disk is kept and the group stops](bug-returning-disk-overwritten.md).
+
+**Why the rest cannot be fixed.** A loss is accepted when no copy is left. The other controllers have their own halves, but not what the
+lost objects held, nor the transactions that touched only those, so the lost halves cannot be run again. To undo the surviving halves would
+undo more acknowledged commits, and all that have read them since. So the group stops, and goes on only at the operator's word.
+
+**Test.** `the_override_loses_nothing_whatever_the_trusted_disk_has_forgotten`, in the simulator.
+`cases/storage/accepted_loss_leaves_payments_half_done.py` shows what is left.
+
+**Cost.** The override no longer starts a group from a disk that is known to be old. Accepting the loss does.

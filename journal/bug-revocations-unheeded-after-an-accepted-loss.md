@@ -1,0 +1,17 @@
+# After a loss was accepted in the directory, a revoked token went on working
+
+**Status.** Fixed.
+
+**How it showed.** The directory lost five changes, and was started with `--accept-loss-of-commits`. A revocation was then answered, and
+every controller's nodes went on taking the token.
+
+**Cause.** A node fetches the catalog only if the directory's version is above its own. The nodes still had the lost one, which was higher.
+Once the directory had passed it, they fetched only what had changed after it.
+
+**Fix.** The first entry of the term that accepts a loss says so, and that term is above every lost one. On applying it, the directory
+raises the catalog's version by 2^20 times the term, and notes that it was renewed there (`Catalog::renew`). A node with an earlier version
+replaces its whole copy, even if it was down meanwhile. So all nodes agree that the lost changes are gone, lost revocations included.
+
+**Test.** `every_node_heeds_the_directory_after_it_has_accepted_a_loss`, in the simulator.
+
+**Cost.** After an accepted loss, terms are above 4,096 and the catalog's version is above four billion. The catalog's format changed.
