@@ -10,7 +10,8 @@ the payments, and nothing said so.
 
 **Fix.** Somebody outside the group remembers (`consensus/src/group/remembering.rs`). Each poll of the directory carries the replica's
 *landmark*, the last entry that it has applied, and the directory logs these twice a second. A replica that starts helps to elect nobody,
-and vouches for nothing, until two directory replicas have answered or it has caught up with a leader. Then:
+and vouches for nothing, until two directory replicas have answered or it has caught up with a leader. It follows no leader before that
+either, unless both peers are sound: the model found an old disk following a leader that it had helped to depose. Then:
 
 - A disk that is below its own seat's landmark is old. It counts as an empty one does: alone it is filled, and two stop the group.
 - No log below the highest landmark of the three seats is elected. Once a real disk is back, the group goes on, with everything.
@@ -30,6 +31,6 @@ majority of the directory has saved its position, which makes the directory a fo
 `a_landmark_that_comes_late_still_stops_a_group_that_went_on_without_it`. In the model, `ElectNothingBelowTheLandmark`.
 `cases/storage/disk_that_lost_its_last_moment_passes_for_current.py` shows what is left.
 
-**Cost.** Availability: an old disk beside an empty or old one now stops its group even if the third has everything. A controller whose
-replicas have restarted elects no leader while the directory has no majority, in which time it could not serve anyway. Polls and
+**Cost.** Availability: an old disk beside an empty or old one now stops its group even if the third has everything. Two restarted
+replicas of a controller, or one with the override, do not rejoin while the directory has no majority, in which time it could not serve anyway. Polls and
 bulletins grow by about 35 bytes, and the directory logs at most two more entries a second. Its checkpoint's format changed.
