@@ -15,6 +15,8 @@ use crate::cluster::Cluster;
 pub const NODE: NodeId = NodeId(3);
 pub const PEER: NodeId = NodeId(4);
 pub const PATIENCE: Duration = Duration::from_millis(10);
+const MESSAGES: u8 = 0;
+const PROBE: u8 = 1;
 /// Stands for the operator's token, and is as long.
 const TOKEN: &str = "TOKENTOKENTOKENTOKENTOKENTOKENTOKENTOKENTOKENTOK";
 
@@ -128,14 +130,18 @@ impl Target for Handshake {
     fn seeds(&mut self) -> Vec<Vec<u8>> {
         let config = &self.0.config;
         let hello = hello(config);
-        // A refusal takes a few bytes, and a challenge with its proof takes 49.
+        // A refusal takes a few bytes, and a challenge with its proof takes 65.
         let socket = config.address(NODE).peer_socket().unwrap();
         let is_challenged = (0..600).any(|_| {
             thread::sleep(PATIENCE);
-            self.0.exchange(socket.clone(), &frame(&hello), PATIENCE).len() > 49
+            self.0.exchange(socket.clone(), &frame(&hello), PATIENCE).len() > 65
         });
         assert!(is_challenged, "this is no longer how a node says hello");
-        vec![[&[1], &hello[..]].concat(), [vec![0], frame(&hello), frame(&[0; 32])].concat()]
+        vec![
+            [vec![1], hello_for(MESSAGES, config)].concat(),
+            [&[1], &hello[..]].concat(),
+            [vec![0], frame(&hello), frame(&[0; 32])].concat(),
+        ]
     }
 
     fn feed(&mut self, input: &[u8]) {
@@ -145,10 +151,15 @@ impl Target for Handshake {
     }
 }
 
-/// What `PEER` first says to `NODE`.
+/// What `PEER` first says to `NODE`, as a probe: that is challenged without being called back.
 pub fn hello(config: &ClusterConfig) -> Vec<u8> {
-    let hello = encode(&(PROTOCOL, config.cluster_id, config.topology(), PEER, NODE, 0_u8));
-    [hello, encode("127.0.0.1:1"), vec![7; 16]].concat()
+    hello_for(PROBE, config)
+}
+
+fn hello_for(purpose: u8, config: &ClusterConfig) -> Vec<u8> {
+    let hello = encode(&(PROTOCOL, config.cluster_id, config.topology(), PEER, NODE, purpose));
+    let (nonce, process) = (vec![7; 16], vec![8; 16]);
+    [hello, encode("127.0.0.1:1"), nonce, process].concat()
 }
 
 pub fn frame(payload: &[u8]) -> Vec<u8> {
