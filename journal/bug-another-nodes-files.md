@@ -1,7 +1,8 @@
 # A node took another node's files for its own
 
-**Status.** Fixed for the log, its note, the manifests and the archive's folder. A single `history` or run file
-from elsewhere still names no owner, and is taken for damage.
+**Status.** Fixed for the log, its note, the manifests and the archive's folder. A single file within the archive names
+no owner, and is taken for damage. With another's `history` alone the answers stayed right, but the replica said
+`CANNOT REPAIR`, although its peers were sound.
 
 **How it showed.** A node was given another controller's `replica` folder, or just its `log`. It gave wrong answers, or
 ruined its two sound peers.

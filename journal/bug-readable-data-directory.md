@@ -1,17 +1,18 @@
-# A data directory can be left readable
+# Other users of a machine could read a node's data
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** A node that is given an empty data directory which already exists, as a new disk's mount point does, leaves it
-open to every user of the machine, and writes every firm's histories there with mode 644. The threat model says 700.
+**How it showed.** A node was given an empty directory that already existed, as a new disk's mount point does. Every
+user of the machine could then read every firm's histories.
 
-**Cause.** `crates/node/src/data_dir.rs` gives mode 700 only to what it creates, and the store's files take the umask.
+**Cause.** Mode 700 was given only to a directory that the node had made itself. Exports and an audit's working
+folder, which hold the same histories, took the umask.
 
-**Fix.** Not tried yet. This is the plan. Once the stamps have been checked, so that another's directory is left alone, set it to
-700, and refuse to start if that fails. Give the node a umask of 077 as well. Twins: `crates/local/src/folder.rs`,
-`crates/node/src/tls/authority.rs`, and exports and `--work` folders, which hold the same histories
-(`crates/audit/src/export/write.rs`).
+**Fix.** Once it knows the data to be its own, a node sets its directory and `replica` to 700, and writes
+`catalog` with 600. If the directory is another user's to change it warns, and if `replica` is it does not start. The
+folders that an export or an audit makes have mode 700, and their own files 600. Keys and tokens already had 600, whatever their folder.
 
-**Test.** [`security/data_directory_is_left_readable`](../cases/security/data_directory_is_left_readable.py), expected to fail.
+**Test.** `a_directory_that_was_open_to_others_is_closed_to_them` and
+`a_stores_files_are_closed_to_other_users`.
 
-**Cost.** Not known yet.
+**Cost.** A backup that runs as another user needs the rights to read it, and so does the reader of an export.

@@ -1,19 +1,17 @@
-# A second damaged place waits for the dead replica
+# A process forgot that it had had its disk all along
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** With one replica dead, a replica that meets two damaged places in a row stops its controller until an operator
-acts.
+**How it showed.** With one replica dead, another met two damaged places in a row, under load. It started again inside
+its process each time. The second time it waited for both peers, so the controller stopped.
 
-**Cause.** crates/node/src/event_loop.rs judges by this life's rejoin alone (crates/consensus/src/status.rs). A life that began
-trusted, but is still below the leader's end, counts as having forgotten, so crates/node/src/process.rs withdraws the trust.
+**Cause.** A life handed trust on only if it had caught up with the leader's log. One that began trusted, and met damage
+before it caught up, counted as having forgotten.
 
-**Fix.** Not tried yet. This is the plan. A life hands trust on if it became whole *or* began trusted, provided that the count of
-batches still matches. Carry it across a failed start too (process.rs). Use the trust that the life really had (process.rs), not
-the operator's flag, or an empty disk becomes trusted at its second start.
+**Fix.** A life hands trust on if it became whole or began trusted, as long as the log still has the same number of
+batches. A start that fails changes nothing. An empty disk is never trusted, whatever the operator says.
 
-**Test.**
-[`storage/second_damaged_place_waits_for_the_dead_replica`](../cases/storage/second_damaged_place_waits_for_the_dead_replica.py),
-expected to fail.
+**Test.** `trust_outlasts_lives_that_do_not_catch_up_but_not_a_log_that_has_changed`. The simulator's nodes still follow
+the older, more cautious rule.
 
-**Cost.** Not known yet.
+**Cost.** None.
