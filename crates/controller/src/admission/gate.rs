@@ -24,6 +24,8 @@ const STEP_MAX: f32 = 2.0;
 /// The bar is lifted once it is this many times the worst rank that comes.
 const CLEARANCE: u32 = 8;
 const PERIODS_OF_FLOW: f32 = 4.0;
+/// A bar that is down to a trickle is raised, and comes back within this if the lag is still there.
+const SHUT_FOR: Duration = Duration::from_secs(1);
 
 /// The share of the admitted to drop in a period for each target's worth of lag above the target,
 /// and for each by which the lag has risen. Both are small, because the window does the quick part.
@@ -58,6 +60,7 @@ pub struct Gate {
     /// For how many periods there has been no queue to speak of.
     calm_for: f32,
     period_began: Moment,
+    shut_until: Moment,
 }
 
 impl Gate {
@@ -70,6 +73,7 @@ impl Gate {
             last_strain: 0.0,
             calm_for: 0.0,
             period_began: Moment(0),
+            shut_until: Moment(0),
         }
     }
 
@@ -90,8 +94,13 @@ impl Gate {
         self.bar.is_some() || !self.is_trickle()
     }
 
-    /// Whether it admits too little to be the cause of any lag.
-    pub fn is_trickle(&self) -> bool {
+    /// Whether it admits too little to be the cause of any lag, for lack of work or because it
+    /// has refused all that it can.
+    pub fn is_idle(&self, now: Moment) -> bool {
+        self.is_trickle() || now < self.shut_until
+    }
+
+    fn is_trickle(&self) -> bool {
         self.flow <= self.tolerance.trickle
     }
 
@@ -108,6 +117,9 @@ impl Gate {
         let strain = lag.div_duration_f32(self.tolerance.lag);
         self.flow += (self.admitted.len() as f32 - self.flow) / PERIODS_OF_FLOW;
         self.calm_for = if strain < 0.5 { self.calm_for + 1.0 } else { 0.0 };
+        if self.bar.is_some() && self.is_trickle() && strain > 1.0 {
+            self.shut_until = now + SHUT_FOR;
+        }
         let factor = self.factor(strain, periods);
         self.bar = match self.bar {
             None if strain <= 1.0 || self.is_trickle() => None,

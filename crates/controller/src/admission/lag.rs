@@ -45,7 +45,7 @@ struct Sibling {
     shortest: Duration,
     /// A far shorter one that has yet to be seen again, and when it ended.
     surprise: Option<(Duration, Moment)>,
-    /// The least round trip since the shortest was last matched, and how long we were idle since.
+    /// The least round trip since one was too long though we were idle, and how long we were idle since.
     longer: Option<(Duration, Duration)>,
     /// Two, so that one hiccup is not taken for a queue.
     latest: [Duration; 2],
@@ -162,7 +162,8 @@ impl Sibling {
     /// A plain moving minimum would adopt the queue of a lasting overload. This one moves only
     /// while the node is idle. If it errs it errs long, and the next two probes correct that.
     fn note_longer(&mut self, round_trip: Duration, is_idle: bool, now: Moment) {
-        let (least, idle_for) = self.longer.take().unwrap_or((round_trip, Duration::ZERO));
+        let first = is_idle.then_some((round_trip, Duration::ZERO));
+        let Some((least, idle_for)) = self.longer.take().or(first) else { return };
         let least = least.min(round_trip);
         let idle_for = idle_for + if is_idle { now.since(self.heard_at) } else { Duration::ZERO };
         if least <= self.shortest + SURPRISE {
