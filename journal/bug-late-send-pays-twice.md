@@ -14,7 +14,7 @@ And that No gave no reason, so the gateway blamed the object and tried again in 
   latest back as `Hopwire-Sent-After`. No clock of the client's takes part, not even to add the time since.
 - For plain HTTP, the thread that reads the sockets notes that time ten times a second (`api/lookout.rs`). A request bears a
   note from before its socket, or the listener's queue, was last found empty. Notes age by ticks, and not by a clock.
-- The No has a reason, and is answered at once as `aborted`, with the new code `too_old`. A send that has used half the
+- The No has a reason, and is answered at once as `aborted`, with the new code `too_old`, unless it grew old by real contention. A send that has used half the
   grace before it arrives is turned away before it runs, so no client can fell a lane's batches by its dates.
   A send whose receipt is still there gets that. After an `unknown`, the clients still report `unknown`.
 
