@@ -44,8 +44,10 @@ impl Rulings {
             make_requests(&mut world, key);
             world.run_for(SETTLING);
         }
-        let entries = world.log(NodeId(3)).entries.iter().map(|entry| entry.data.to_vec());
-        Self { log: entries.filter(|data| !data.is_empty()).collect() }
+        // The first entry of a term is consensus's own.
+        let terms =
+            world.log(NodeId(3)).entries.chunk_by(|a, b| a.position.term == b.position.term);
+        Self { log: terms.flat_map(|term| &term[1..]).map(|entry| entry.data.to_vec()).collect() }
     }
 }
 
