@@ -10,7 +10,7 @@
 //! No delayed message can bring an earlier life back, or lock out the present one.
 //!
 //! None of this is saved. A replica that starts has admitted nobody, so its fences outlast even
-//! the loss of its disk. It does assume that a seat has one process at a time that peers can reach.
+//! the loss of its disk. It needs the lives of a seat to follow one another: see [`crate::seating`].
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -21,10 +21,17 @@ use crate::message::{Body, Message};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Life(#[serde(with = "postcard::fixint::le")] u64);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The default asks nothing, and proves nothing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Hello {
     challenge: Option<u64>,
     echo: Option<u64>,
+}
+
+impl Hello {
+    pub fn wants_reply(&self) -> bool {
+        self.challenge.is_some()
+    }
 }
 
 pub(crate) struct Fences {
@@ -44,6 +51,11 @@ impl Fences {
 
     pub fn admitted(&self, peer: u8) -> Option<Life> {
         self.admitted[usize::from(peer)]
+    }
+
+    pub fn shut_out(&mut self, peer: u8, random: &mut impl Rng) {
+        self.admitted[usize::from(peer)] = None;
+        self.challenges[usize::from(peer)] = random.random();
     }
 
     /// Opens the exchange after which each side has admitted the other.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hopwire_consensus::{
-    Event, Group, Landmark, Message, Role, Settings, Status, Tuning, founding_log,
+    Event, Group, Landmark, Message, Occupant, Role, Settings, Status, Tuning, founding_log,
 };
 use hopwire_model::{Checkpoint, Checkpoints, LogWrite, Moment, SavedLog};
 use rand::{Rng, SeedableRng};
@@ -40,6 +40,8 @@ pub struct Machine {
     pub disk: Disk,
     pub process: Option<Process>,
     pub trust_disk: bool,
+    /// What its configuration says.
+    pub occupants: [Occupant; 3],
     pub paused_until: u64,
     pub disk_stalled_until: u64,
     /// Added to every sync.
@@ -193,6 +195,7 @@ impl World {
         if self.landmarks.is_some() {
             process.group.await_landmark();
         }
+        process.group.handle_occupants(self.machine(seat).occupants);
         self.machine(seat).process = Some(process);
     }
 

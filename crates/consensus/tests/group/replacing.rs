@@ -1,0 +1,99 @@
+//! Seat 0 is given to another machine while the old one is only paused.
+
+use std::mem;
+
+use hopwire_consensus::{Occupant, Role, Tuning};
+
+use crate::world::{Disk, Machine, SEATS, World};
+
+const SUCCESSOR: u64 = 7;
+
+fn moved(as_of: u64) -> [Occupant; 3] {
+    [Occupant { machine: SUCCESSOR, as_of }, Occupant::default(), Occupant::default()]
+}
+
+/// Starts a successor that has not yet heard of its own move. Returns the old machine.
+fn replace(world: &mut World) -> Machine {
+    let old = mem::take(world.machine(0));
+    world.machine(0).occupants = moved(0);
+    world.start(0);
+    old
+}
+
+/// As the directory does. No configuration has it, so a restart forgets all that was not saved.
+fn tell_of_the_move(world: &mut World, seat: u8) {
+    world.machine(seat).process.as_mut().unwrap().group.handle_occupants(moved(1));
+}
+
+fn restart(world: &mut World, seat: u8) {
+    world.crash(seat);
+    world.start(seat);
+}
+
+#[test]
+fn a_replaced_machine_does_not_vouch_for_a_peer_that_has_forgotten_the_move() {
+    for story in 0..8 {
+        let [is_emptied, third_restarts, old_restarts] = [1, 2, 4].map(|bit| story & bit != 0);
+        let mut world = World::settled(story, Tuning::default());
+        let old_disk = world.machine(1).disk.clone();
+        let old = replace(&mut world);
+        SEATS.into_iter().for_each(|seat| tell_of_the_move(&mut world, seat));
+        world.run(8000);
+        world.isolate(2);
+        (0..3).for_each(|_| world.propose(0));
+        world.run(500);
+        assert_eq!([world.applied(1), world.applied(2)], [3, 0]);
+
+        let successor = mem::replace(world.machine(0), old);
+        world.restart_with(1, if is_emptied { Disk::default() } else { old_disk });
+        for (seat, restarts) in [(2, third_restarts), (0, old_restarts)] {
+            restarts.then(|| restart(&mut world, seat));
+        }
+        // It has the old machine's report before it hears of the move.
+        world.open_links();
+        world.cut_between(1, 2);
+        world.run(1000);
+        world.open_links();
+        world.run(5000);
+        assert_eq!(world.status(1).role, Role::Rejoining, "story {story}");
+
+        *world.machine(0) = successor;
+        world.run(8000);
+        assert_eq!(SEATS.map(|seat| world.applied(seat)), [3; 3], "story {story}");
+    }
+}
+
+#[test]
+fn a_successor_waits_until_both_peers_have_saved_the_move() {
+    let mut world = World::settled(1, Tuning::default());
+    replace(&mut world);
+    world.run(3000);
+    assert_eq!(world.status(0).waiting_for, [1, 2], "it was taken for the old machine");
+
+    world.machine(2).disk_stalled_until = u64::MAX;
+    tell_of_the_move(&mut world, 1);
+    world.run(3000);
+    assert_eq!(world.status(0).waiting_for, [2]);
+
+    world.machine(2).disk_stalled_until = 0;
+    tell_of_the_move(&mut world, 0);
+    world.run_until(5000, |world| world.status(0).ready).unwrap();
+}
+
+#[test]
+fn a_cold_start_needs_only_one_replica_that_has_saved_the_move() {
+    for knows in SEATS {
+        let mut world = World::settled(1, Tuning::default());
+        world.propose(0);
+        world.run(500);
+        world.isolate(knows);
+        replace(&mut world);
+        tell_of_the_move(&mut world, knows);
+        world.run(10);
+        world.machine(0).occupants = moved((knows == 0).into());
+        SEATS.into_iter().for_each(|seat| restart(&mut world, seat));
+        world.open_links();
+        world.run(5000);
+        assert_eq!(SEATS.map(|seat| world.applied(seat)), [1; 3], "{knows} knew");
+    }
+}
