@@ -158,8 +158,8 @@ pub fn hello(config: &ClusterConfig) -> Vec<u8> {
 
 fn hello_for(purpose: u8, config: &ClusterConfig) -> Vec<u8> {
     let hello = encode(&(PROTOCOL, config.cluster_id, config.topology(), PEER, NODE, purpose));
-    let (nonce, process) = (vec![7; 16], vec![8; 16]);
-    [hello, encode("127.0.0.1:1"), nonce, process].concat()
+    let (nonce, process, signature) = (vec![7; 16], vec![8; 16], vec![0; 32]);
+    [hello, encode("127.0.0.1:1"), nonce, process, signature].concat()
 }
 
 pub fn frame(payload: &[u8]) -> Vec<u8> {
