@@ -28,6 +28,8 @@ const LEAVING_PART: usize = 32;
 /// Over HTTP/2 a stranger could ask for thousands of answers at once, and read none.
 const STRANGER_REQUESTS_MAX: u32 = 256;
 const UNSENT_BYTES_MAX: usize = 128 << 20;
+/// No caller has a space in its name.
+const STRANGERS: &str = "all strangers";
 
 #[derive(Default)]
 pub struct Crowd {
@@ -95,19 +97,22 @@ impl Crowd {
 
     /// Closes the connections of whoever holds most: all of them, since the rest may have as much
     /// on its way. Strangers count as one party, or with enough addresses each could hold less than
-    /// a firm does.
+    /// a firm does. With more than their part they go first, or they could tip a firm over the limit.
     fn free_memory(&self) {
         if self.unsent_bytes.load(Relaxed) <= UNSENT_BYTES_MAX {
             return;
         }
         let Rooms { strangers, callers, .. } = &*lock(&self.rooms);
-        let strangers = ("strangers", strangers.parties.values().collect());
+        let strangers = (STRANGERS, strangers.parties.values().collect());
         let callers = callers.parties.iter().map(|((_, name), own)| (name.as_str(), vec![own]));
         let parties = callers.chain([strangers]).map(|(name, connections): (_, Vec<_>)| {
             let all: Vec<_> = connections.into_iter().flat_map(BTreeMap::values).collect();
             (all.iter().map(|one| one.unsent.bytes()).sum::<usize>(), name, all)
         });
-        if let Some((bytes, of, all)) = parties.max_by_key(|&(bytes, ..)| bytes) {
+        let goes_first =
+            |name, bytes| name == STRANGERS && bytes > UNSENT_BYTES_MAX / STRANGERS_PART;
+        let greediest = parties.max_by_key(|&(bytes, name, _)| (goes_first(name, bytes), bytes));
+        if let Some((bytes, of, all)) = greediest {
             warn!(of, bytes, count = all.len(), "closing connections that hold too much memory");
             all.into_iter().for_each(Connection::dismiss);
         }

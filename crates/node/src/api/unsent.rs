@@ -20,6 +20,8 @@ const BYTES_PER_STREAM: usize = 2 << 10;
 /// An answer's head, and its place in the queue.
 const BYTES_PER_ANSWER: usize = 2 << 10;
 const BYTES_PER_STREAM_EVER_OPEN: usize = 512;
+/// The most that one set unpacks to. An open stream can hold one, and this API uses none.
+const BYTES_PER_TRAILERS: usize = 96 << 10;
 /// Thousands of firms each have a small burst now and then.
 const STREAMS_UNCOUNTED: usize = 64;
 
@@ -34,6 +36,7 @@ struct Counts {
     answer_bytes: usize,
     inflow_if_stranger: usize,
     inflow_if_known: usize,
+    trailers: usize,
     streams: usize,
     streams_most: usize,
     is_known: bool,
@@ -78,6 +81,7 @@ impl Unsent {
         self.change(|counts| {
             counts.inflow_if_stranger = inflow.held_for_stranger();
             counts.inflow_if_known = inflow.held_for_caller();
+            counts.trailers = inflow.trailers();
         });
     }
 
@@ -108,10 +112,11 @@ impl Counts {
         let tables =
             BYTES_PER_STREAM_EVER_OPEN * self.streams_most.saturating_sub(STREAMS_UNCOUNTED);
         let inflow = if self.is_known { self.inflow_if_known } else { self.inflow_if_stranger };
+        let trailers = BYTES_PER_TRAILERS * self.trailers.min(self.streams);
         if self.is_closed {
             0
         } else {
-            self.answer_bytes + inflow + BYTES_PER_STREAM * self.streams + tables
+            self.answer_bytes + inflow + trailers + BYTES_PER_STREAM * self.streams + tables
         }
     }
 }

@@ -87,45 +87,70 @@ async fn a_replica_that_has_stopped_turning_is_not_ready() {
     assert_eq!(get(&api, "/readyz", 60_000).await.unwrap(), 503);
 }
 
-fn frame(sort: u8, flags: u8, stream: u8, payload: &[u8]) -> Vec<u8> {
-    [&[0, 0, payload.len() as u8, sort, flags, 0, 0, 0, stream], payload].concat()
+fn frame(sort: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[sort, flags], &stream.to_be_bytes(), payload].concat()
 }
 
-/// Fails if the node closes the connection before it has queued all of a body in one-byte frames.
-async fn send_crumbs(socket: &mut TcpStream) -> std::io::Result<()> {
-    let (data, headers, settings, ping) = (0, 1, 4, 6);
-    // POST, http, a path, a token and a timeout, as HPACK has them.
-    let head =
-        b"\x83\x86\x04\x11/v1/objects/a:b/c\x0f\x08\x08Bearer x\0\x12hopwire-timeout-ms\x0560000";
-    let request = [
-        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
-        frame(settings, 0, 0, b""),
-        frame(headers, 4, 1, head),
-        frame(data, 0, 1, b"x").repeat(15_000),
-        frame(ping, 0, 0, b"all read"),
-    ];
-    socket.write_all(&request.concat()).await?;
-    let mut said = Vec::new();
-    while !said.windows(8).any(|window| window == b"all read") {
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+/// Fails if the node closes the connection before it has taken all of these.
+async fn send_frames(socket: &mut TcpStream, frames: &[u8]) -> std::io::Result<()> {
+    socket.write_all(&[frames, &frame(PING, 0, 0, b"all read")].concat()).await?;
+    let (mut said, mut socket) = (Vec::new(), tokio::io::BufReader::new(socket));
+    while !said.ends_with(b"all read") {
         said.push(socket.read_u8().await?);
     }
     Ok(())
 }
 
-#[tokio::test]
-async fn strangers_lose_their_connections_before_small_frames_take_much_memory() {
-    let ((api, _inbox), listener) = (node(), Listener::bind("127.0.0.1", 0, 64).unwrap());
+/// How many connections can each send `frames` and stay open, if that is under `limit`.
+async fn connections_kept(frames: &[u8], limit: usize) -> usize {
+    let ((api, _inbox), listener) = (node(), Listener::bind("127.0.0.1", 0, 1024).unwrap());
     let address = ("127.0.0.1", listener.port());
     tokio::spawn(serve(listener, None, api));
-    // Each holds about 4 MB.
+    let opening = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", frames].concat();
     let mut kept = Vec::new();
     loop {
         let mut socket = TcpStream::connect(address).await.unwrap();
-        if send_crumbs(&mut socket).await.is_err() {
-            break;
+        if send_frames(&mut socket, &opening).await.is_err() {
+            return kept.len();
         }
         kept.push(socket);
-        assert!(kept.len() <= 32, "strangers hold more than 128 MB");
+        assert!(kept.len() <= limit, "strangers hold more than 128 MB");
     }
-    assert!(kept.len() > 8, "the node closed them for another reason");
+}
+
+#[tokio::test]
+async fn strangers_lose_their_connections_before_small_frames_take_much_memory() {
+    // POST, http, a path, a token and a timeout, as HPACK has them.
+    let head =
+        b"\x83\x86\x04\x11/v1/objects/a:b/c\x0f\x08\x08Bearer x\0\x12hopwire-timeout-ms\x0560000";
+    let frames = [
+        frame(SETTINGS, 0, 0, b""),
+        frame(HEADERS, END_HEADERS, 1, head),
+        frame(DATA, 0, 1, b"x").repeat(15_000),
+    ];
+    // Each holds about 4 MB.
+    let kept = connections_kept(&frames.concat(), 32).await;
+    assert!(kept > 8, "the node closed them for another reason");
+}
+
+#[tokio::test]
+async fn strangers_lose_their_connections_before_trailers_take_much_memory() {
+    // With a window of nothing no answer can leave, so every stream stays open.
+    let mut frames = frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    for stream in (1..400).step_by(2) {
+        frames.extend(frame(HEADERS, END_HEADERS, stream, b"\x82\x86\x04\x08/healthz"));
+        // One field is put in HPACK's table, and each further byte repeats it.
+        let trailers = [&b"\x40\x01a\0"[..], &[0xbe; 480]].concat();
+        frames.extend(frame(HEADERS, END_HEADERS | END_STREAM, stream, &trailers));
+    }
+    // Each holds about 9 MB.
+    assert!(connections_kept(&frames, 14).await > 3, "the node closed them for another reason");
 }
