@@ -1,19 +1,29 @@
 # Two machines can hold one seat
 
-**Status.** Partly fixed. A node whose disk has not heard of a move still lets the old machine in at its old address, until it reaches
-the directory. It has nothing by which to tell that machine from the right one.
+**Status.** Fixed.
 
-**How it showed.** A machine was replaced. The old one was then given the newer `cluster.toml` and started, and the cluster let it in beside its successor.
-Two processes that vote under one name can elect two leaders, and lose commits.
+**How it showed.** In two ways. A replaced machine was given the newer `cluster.toml` and started, and the cluster let it in beside its successor.
+And a paused machine was replaced, its successor and one peer committed twenty payments, and that peer restarted on an empty or old disk. It rejoined on the word of
+the old machine, which had woken, and of the third replica, which lagged. The payments stayed credited and were no longer debited.
 
-**Cause.** Nodes compared only the address that a caller claimed, which it takes from its configuration. The secret and the certificate prove the seat, and
-not the machine. Also, a connection that had been dropped at a move was still read until its other end closed it.
+**Cause.** The secret and the certificate prove a seat, and not a machine. Nodes took a caller's word for its address. And only a node's
+own copy of the catalog told it of a move, so it forgot the move with its disk, and could let a successor take part before it had heard of one.
 
-**Fix.** Each process draws an id, and both ends give theirs in the handshake. A caller is let in only if a call back to the address that it claims finds
-the same process. That holds for every seat, moved or not, so it also stops a second machine that is started under a name by mistake. A new process at an address
-ends the connections of the last, and nothing more is taken from a connection that has been dropped.
+**Fix.** A machine is known by its address, and two rules make that count.
 
-**Test.** `a_machine_that_claims_its_successors_address_is_turned_away` and `a_machine_is_not_heard_once_its_seat_has_moved`, in `crates/node`.
+- A caller is let in only if a call back to the address that it claims finds the same process (`crates/node/src/peer`). Its first words are signed with the
+  secret, or a stranger could have a node dial anywhere. Nothing more is taken from a connection that has been dropped.
+- A replica admits a peer's life only if the two agree on the machines in all three seats, and only once that is saved with its term and vote
+  (`crates/consensus/src/seating.rs`). Their greetings pass on the latest moves, and a move shuts out the old machine and voids its report. A successor needs both
+  peers' reports, so both have saved the move before it takes part. One that forgets needs the other's report, and is told.
 
-**Cost.** The handshake between nodes has changed. Each connection takes a second, short one to open, so about twice as long. A node that cannot be dialled at
-its own address is no longer let in when it dials out.
+The second is inside consensus, so it holds for the directory too, and through a bearer. Waiting for the directory's word at each start would not serve the directory itself.
+
+**Test.** `crates/consensus/tests/group/replacing.rs`. In `crates/node`: `a_machine_that_claims_its_successors_address_is_turned_away`,
+`a_machine_is_not_heard_once_its_seat_has_moved` and `a_stranger_cannot_have_a_node_call_an_address_of_its_choosing`.
+
+**Cost.** The handshake between nodes and the greeting between replicas have changed, and a group with a moved seat saves about 30 bytes more with each write.
+Each connection takes a second, short one to open. A node that cannot be dialled at its own address is not let in. Replicas whose configurations differ on
+a seat's address wait for each other, unless `replace` moved it. A replica that has forgotten a move and reaches the old machine waits until it
+reaches the directory, or that machine is stopped. If both other directory replicas stop before either has saved a move of the third, and the
+successor has not either, they need the override, as they would have a moment before the move.

@@ -71,12 +71,11 @@ fn a_successor_waits_until_both_peers_have_saved_the_move() {
     assert_eq!(world.status(0).waiting_for, [1, 2], "it was taken for the old machine");
 
     world.machine(2).disk_stalled_until = u64::MAX;
-    tell_of_the_move(&mut world, 1);
+    tell_of_the_move(&mut world, 0);
     world.run(3000);
     assert_eq!(world.status(0).waiting_for, [2]);
 
     world.machine(2).disk_stalled_until = 0;
-    tell_of_the_move(&mut world, 0);
     world.run_until(5000, |world| world.status(0).ready).unwrap();
 }
 
