@@ -12,6 +12,9 @@ Once the directory had passed it, they fetched only what had changed after it.
 raises the catalog's version by 2^20 times the term, and notes that it was renewed there (`Catalog::renew`). A node with an earlier version
 replaces its whole copy, even if it was down meanwhile. So all nodes agree that the lost changes are gone, lost revocations included.
 
-**Test.** `every_node_heeds_the_directory_after_it_has_accepted_a_loss`, in the simulator.
+The renewal also counts as a deployment (`Catalog::last_deployment`). Controllers [shut out what is older than the last one that they have
+logged](bug-replaced-program-runs.md). If the directory had lost that one, they ran no transaction of any program until the next.
+
+**Test.** `every_node_heeds_the_directory_after_it_has_accepted_a_loss` and `transactions_go_on_after_the_directory_has_lost_a_deployment`, in the simulator.
 
 **Cost.** After an accepted loss, terms are above 4,096 and the catalog's version is above four billion. The catalog's format changed.

@@ -257,3 +257,25 @@ fn every_node_heeds_the_directory_after_it_has_accepted_a_loss() {
     let answer = world.ask(away, send(&cell, hopwire_check::probe::OPEN, &[], "open"));
     assert!(matches!(answer, Answer::Settled { .. }), "{answer:?}");
 }
+
+/// The controllers have logged that nothing from before that deployment may commit.
+#[test]
+fn transactions_go_on_after_the_directory_has_lost_a_deployment() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    let cells = open_cells(&mut world);
+    stop(&mut world, [c]);
+    let old = world.copy_disk(b);
+    world.deploy(hopwire_check::probe::NEXT_MODULE);
+    settled(world.ask(a, append(&cells.each_ref(), "by the lost version")));
+    stop(&mut world, [a, b]);
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    for node in NodeId::DIRECTORY {
+        world.accept_loss(node);
+        world.start_now(node);
+    }
+    world.run_for(ms(15_000));
+    let answer = world.ask(GATEWAY, append(&cells.each_ref(), "after"));
+    let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
+    assert_eq!(receipt.record.program, Digest::of(hopwire_check::probe::MODULE));
+}

@@ -76,3 +76,30 @@ fn requests_that_wait_for_it_in_vain_do_not_blame_the_directory_for_a_deployment
     });
     assert!(notices.is_empty(), "{notices:?}");
 }
+
+/// It wakes without the time, which the directory gives it as soon as it asks.
+#[test]
+fn a_gateway_that_was_paused_does_not_blame_the_directory() {
+    for paused_after in [10, 100, 700] {
+        let mut world = stage();
+        let [healthy, _, lost] = open_cells(&mut world);
+        cut_off(&mut world, LEADERLESS.0);
+        let gateway = ControllerId(1).replicas()[1];
+        let [_, in_vain] = [&healthy, &lost].map(|cell| {
+            let mut request = append(&[cell], "patient");
+            let Request::Send { timeout, .. } = &mut request else { unreachable!() };
+            *timeout = ms(30_000);
+            world.request(gateway, request).unwrap()
+        });
+        let mut notices = world.run_for(ms(paused_after));
+        world.pause(gateway, ms(10_000));
+        notices.extend(world.run_for(ms(14_000)));
+        let is_right = |notice: &Notice| match notice {
+            Notice::Answered(ticket, Answer::Failed(failure)) => {
+                (*ticket, failure) == (in_vain, &Failure::Unreachable(LEADERLESS))
+            }
+            other => matches!(other, Notice::Answered(_, answer) if is_committed(answer)),
+        };
+        assert!(notices.len() == 2 && notices.iter().all(is_right), "{paused_after}: {notices:?}");
+    }
+}

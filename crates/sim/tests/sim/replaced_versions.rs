@@ -196,3 +196,45 @@ fn a_first_stop_starts_no_version_that_has_been_replaced_or_may_have_been() {
         assert_eq!(world.coverage().times(started), before, "after {on_its_way:?}");
     }
 }
+
+/// As if something else had used up their time. Some are stopped at a first stop, and some at the vote.
+#[test]
+fn a_request_that_a_deployment_overtakes_is_run_again_however_long_it_has_taken() {
+    let timing = Timing { give_up_after: ms(1), ..Timing::default() };
+    let mut world = stage_planned(Plan { timing, ..Plan::ordinary(1, 3) });
+    let (nodes, mut notices) = (world.others(&[]), Vec::new());
+    for (number, cell) in cells(&world, 0).take(1_000).enumerate() {
+        if number % 100 == 0 {
+            // A custom section makes it another version.
+            let module = [probe::MODULE, &[0, 3, 1, b'v', (number / 100) as u8]].concat();
+            let deploy = Command::Deploy { module: module.into() };
+            world.request(GATEWAY, Request::Command(deploy, FOUNDER));
+        }
+        world.request(nodes[number % nodes.len()], send(&cell, probe::OPEN, &[], "open"));
+        notices.extend(world.run_for(ms(5)));
+    }
+    notices.extend(world.run_for(ms(5_000)));
+    assert_eq!(notices.len(), 1_010);
+    notices.retain(|notice| match notice {
+        Notice::Answered(_, Answer::Directory(Ok(()))) => false,
+        other => !matches!(other, Notice::Answered(_, answer) if is_committed(answer)),
+    });
+    assert!(notices.is_empty(), "{notices:?}");
+}
+
+/// Its first stop takes a run that is so old for one that may have been replaced.
+#[test]
+fn nor_is_the_directory_blamed_for_a_run_that_was_held_up() {
+    let (relaunch_after, suspect_after) = (ms(20_000), ms(20_000));
+    let timing = Timing { relaunch_after, suspect_after, ..Timing::default() };
+    let mut world = stage_planned(Plan { timing, ..Plan::ordinary(1, 3) });
+    let [cell, ..] = open_cells(&mut world);
+    let (gateway, mut request) = (follower(&world, 2), append(&[&cell], "k"));
+    let Request::Send { timeout, .. } = &mut request else { unreachable!() };
+    *timeout = ms(30_000);
+    let held = Cut { until: world.now() + ms(10_000), holds_messages: true };
+    world.cut(&[gateway], &ControllerId(0).replicas(), held);
+    let ticket = world.request(gateway, request).unwrap();
+    world.run_for(ms(9_000));
+    await_receipt(&mut world, ticket);
+}
