@@ -9,13 +9,15 @@
 **Fix.** A program fails to build where the result of `+ - * ** <<` is widened without a cast, or a quotient of integers becomes
 an `f64`, as in `Math.ceil(a / b)`. That alone would miss `const total = price * quantity` and `i64(price * quantity)`, so an
 `i32` that overflows also traps. `>>> 0`, which left an `i32` negative, fails to build.
-Hashes mean to wrap. Arithmetic under a bitwise operator does, as in TypeScript. So does the exact form `hash = hash * 31 + next`,
-because existing programs have it without `| 0`. That form is a hole in the rule. The counter of `for (...; i < n; i++)` is not
-checked either.
+Hashes mean to wrap. Arithmetic under a bitwise operator does, as in TypeScript, `~` included, and so does an assignment that is
+followed at once by `hash |= 0`. The counter of `for (...; i < n; i++)` is not checked if `n` is an `i32`, since the condition has
+shown that there is room, unless the body itself moves the counter to the largest `i32`.
+At first the bare form `hash = hash * 31 + next` wrapped too. But `total = total * 31 + fee` is a month's money, so it now traps.
 
 **Test.** "what would go wrong without a word does not build", in `sdk/assemblyscript/test/build.test.js`, and "an i32 that
-overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meaning`.
+overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meaning`. "wraps mean what they do in Node.js", in
+`sdk/assemblyscript/test/agreement.test.js`.
 
-**Cost.** A few instructions of fuel for each `i32` operation, and modules up to 3% larger. A hash of another form traps once it
-is built again, with advice to write `| 0`. A module that is already deployed keeps its old behaviour until it is built and
-deployed again.
+**Cost.** A few instructions of fuel for each `i32` operation, and modules up to 3% larger. A hash without `| 0` traps once it
+is built again, with advice to write that. Some sound code, such as `items.length - 1` given to an `i64`, needs a cast to build.
+A module that is already deployed keeps its old behaviour until it is built and deployed again.

@@ -38,7 +38,6 @@ export function checkArithmetic() {
   const { compileBinaryExpression } = Compiler.prototype;
   Compiler.prototype.compileBinaryExpression = function (node, ...rest) {
     if (BITWISE.includes(node.operator)) [node.left, node.right].forEach(letWrap);
-    if (isHashStep(node)) letWrap(node.right);
     const outer = current;
     current = node;
     const compiled = compileBinaryExpression.call(this, node, ...rest);
@@ -66,16 +65,32 @@ export function checkArithmetic() {
       return narrowed(this, node, exact);
     };
   }
+  findOtherWraps();
   checkNegation();
   checkSteps();
   checkUnsignedShifts();
 }
 
-/** `hash = hash * 31 + next`. Programs have been written with it and no `| 0`, and must go on working. */
-function isHashStep({ operator, left: variable, right: sum }) {
-  if (operator !== Token.Equals || variable.kind !== NodeKind.Identifier || sum.operator !== Token.Plus) return false;
-  const { left: product } = sum;
-  return product?.operator === Token.Asterisk && product.left.text === variable.text && product.right.range.toString() === "31";
+/** `~` is bitwise too, and a hash is often written as `hash = hash * 31 + next; hash |= 0;`. */
+function findOtherWraps() {
+  const { compileUnaryPrefixExpression, compileStatements } = Compiler.prototype;
+  Compiler.prototype.compileUnaryPrefixExpression = function (node, ...rest) {
+    if (node.operator === Token.Tilde) letWrap(node.operand);
+    return compileUnaryPrefixExpression.call(this, node, ...rest);
+  };
+  Compiler.prototype.compileStatements = function (statements, ...rest) {
+    const steps = statements.map((statement) => (statement.kind === NodeKind.Expression ? statement.expression : {}));
+    steps.forEach(({ operator, left, right }, index) => {
+      const isAssignment = operator === Token.Equals && left.kind === NodeKind.Identifier;
+      if (isAssignment && onlyWraps(steps[index + 1], left.text)) letWrap(right);
+    });
+    return compileStatements.call(this, statements, ...rest);
+  };
+}
+
+function onlyWraps(step, name) {
+  const text = step?.range?.toString().replace(/\s/g, "");
+  return [`${name}|=0`, `${name}=${name}|0`, `${name}&=${name}`, `${name}=${name}&${name}`].includes(text);
 }
 
 function letWrap(given) {
@@ -83,6 +98,8 @@ function letWrap(given) {
   if (node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus) {
     meantToWrap.add(node);
     letWrap(node.operand);
+  } else if (node.kind === NodeKind.Ternary) {
+    [node.ifThen, node.ifElse].forEach(letWrap);
   } else if (node.kind === NodeKind.Binary && [...SUMS_AND_PRODUCTS, UNSIGNED_SHIFTS[0]].includes(node.operator)) {
     meantToWrap.add(node);
     [node.left, node.right].forEach(letWrap);
@@ -113,12 +130,21 @@ function checkSteps() {
   const wrapsTo = new WeakMap();
   // In `for (...; i < length; i++)` the condition has just shown that there is room, so such a loop pays nothing.
   const counters = new WeakSet();
-  const { compileForStatement } = Compiler.prototype;
+  const stepOf = new WeakMap();
+  const { compileForStatement, convertExpression } = Compiler.prototype;
   Compiler.prototype.compileForStatement = function (node, ...rest) {
     const { condition, incrementor: step } = node;
     const isBounded = condition?.operator === Token.LessThan && step?.operator === Token.Plus_Plus;
-    if (isBounded && step.operand.kind === NodeKind.Identifier && step.operand.text === condition.left.text) counters.add(step);
+    if (isBounded && step.operand.kind === NodeKind.Identifier && step.operand.text === condition.left.text) {
+      counters.add(step);
+      stepOf.set(condition.left, step);
+    }
     return compileForStatement.call(this, node, ...rest);
+  };
+  // Unless the bound is of a wider type.
+  Compiler.prototype.convertExpression = function (value, from, to, isExplicit, node) {
+    if (to.size > from.size) counters.delete(stepOf.get(node));
+    return convertExpression.call(this, value, from, to, isExplicit, node);
   };
   for (const method of ["compileUnaryPrefixExpression", "compileUnaryPostfixExpression"]) {
     const compile = Compiler.prototype[method];
@@ -215,7 +241,7 @@ function callLibrary(compiler, node, name, operands) {
   return compiler.makeCallDirect(compiler.resolver.resolveFunction(compiler.program.lookup(name), null), operands, node);
 }
 
-/** A lazy global takes its locals from one file's start function and may run in another's, so it must have none. */
+/** A lazy enum takes its locals from one file's start function and may run in another's, so it must have none. */
 function isOutsideFunctions({ currentFlow: { targetFunction } }) {
   return targetFunction === targetFunction.file.startFunction;
 }

@@ -3,7 +3,8 @@
 // The corrections reach into one version of the compiler, which package.json pins.
 // The tests need each of them: test/meaning, test/agreement.test.js and test/build.test.js.
 
-import { BinaryOp, Compiler, Constraints, Resolver, Type, TypeRef, UnaryOp } from "assemblyscript";
+import binaryen from "binaryen";
+import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, Resolver, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { checkArithmetic, refuseLiteralsThatWrap, refuseWideningTooLate } from "./arithmetic.js";
 import { complain, findTargetsOnce, isDecimal, keepOperandsWhole } from "./expressions.js";
 import { correctLibrary } from "./library.js";
@@ -19,6 +20,7 @@ export function correctCompiler() {
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();
   makeAssertTestAsIfDoes();
+  giveLazyGlobalsTheirOwnLocals();
   // Before `findTargetsOnce`, so that it sees the targets as that has rewritten them.
   checkArithmetic();
   findTargetsOnce();
@@ -93,7 +95,9 @@ function makeAssertTestAsIfDoes() {
     const { module, currentFlow: flow } = this;
     const [named] = node.typeArguments ?? [];
     const given = named && this.resolver.resolveType(named, flow, flow.sourceFunction, flow.contextualTypeArguments);
-    const value = this.compileExpression(operand, given ?? Type.bool, Constraints.MustWrap | (given ? Constraints.ConvImplicit : 0));
+    // Where the value is used, `assert(limit || 100)` must not be `true`.
+    const likely = [Type.void, Type.bool].includes(wanted) ? Type.bool : Type.auto;
+    const value = this.compileExpression(operand, given ?? likely, Constraints.MustWrap | (given ? Constraints.ConvImplicit : 0));
     const type = this.currentType;
     if (type === Type.void) return this.convertExpression(value, type, Type.bool, false, operand);
     const { index } = this.currentFlow.getTempLocal(type);
@@ -101,5 +105,32 @@ function makeAssertTestAsIfDoes() {
     const check = module.if(module.unary(UnaryOp.EqzI32, holds), this.makeAbort(message, node));
     this.currentType = wanted === Type.void ? Type.void : type.nonNullableType;
     return wanted === Type.void ? check : module.block(null, [check, module.local_get(index, type.toRef())], type.toRef());
+  };
+}
+
+/**
+ * The initializer of a lazy global or a static field took its locals from one start function and
+ * ran in another, so `static most = max(a, b)` crashed the build. It is given a function of its own.
+ */
+function giveLazyGlobalsTheirOwnLocals() {
+  const { compileGlobal } = Compiler.prototype;
+  Compiler.prototype.compileGlobal = function (global) {
+    const { initializerNode, file } = global;
+    const isDue = global.hasDecorator(DecoratorFlags.Lazy) && !global.is(CommonFlags.Compiled);
+    if (!isDue || !initializerNode || !isProgram(initializerNode)) return compileGlobal.call(this, global);
+    const { module, currentBody: body } = this;
+    const { startFunction } = file;
+    const own = this.program.makeNativeFunction(`start:${global.internalName}~lazy`, startFunction.signature, file);
+    file.startFunction = own;
+    const isCompiled = compileGlobal.call(this, global);
+    file.startFunction = startFunction;
+    const locals = own.localsByIndex.map(({ type }) => type.toRef());
+    // One that has become a constant has added nothing to the body.
+    const isSetAtStart = isCompiled && binaryen.getExpressionInfo(body.at(-1) ?? module.nop()).name === global.internalName;
+    if (isSetAtStart && locals.length > 0) {
+      own.finalize(module, module.addFunction(own.internalName, TypeRef.None, TypeRef.None, locals, body.pop()));
+      body.push(module.call(own.internalName, null, TypeRef.None));
+    }
+    return isCompiled;
   };
 }

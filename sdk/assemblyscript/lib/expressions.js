@@ -1,6 +1,8 @@
 // Corrections to how the compiler treats whole expressions. See compiler.js.
 
-import { Compiler, DiagnosticCode, ElementKind, Node, NodeKind, ReportMode, Token, Type } from "assemblyscript";
+import {
+  Compiler, Constraints, DiagnosticCode, ElementKind, Node, NodeKind, OperatorKind, ReportMode, Token, Type,
+} from "assemblyscript";
 import { isProgram } from "./sources.js";
 
 const STEPS = [Token.Plus_Plus, Token.Minus_Minus];
@@ -35,29 +37,39 @@ export function findTargetsOnce() {
       // Anything but a name may run code: a getter looks like a field.
       if (parts.every((part) => PLAIN.includes(target[part].kind))) return compile.call(this, node, ...rest);
       const steps = [];
-      const keep = (part) => {
-        const value = this.compileExpression(part, Type.auto);
+      const keep = (part, wanted) => {
+        const value = this.compileExpression(part, wanted ?? Type.auto, wanted ? Constraints.ConvImplicit : Constraints.None);
         const type = this.currentType;
         const known = this.currentFlow.isNonnull(value, type) ? type.nonNullableType : type;
         const local = this.currentFlow.addScopedLocal(`~target${names++}`, known);
         steps.push(this.makeLocalAssignment(local, value, known, false));
         return Node.createIdentifierExpression(local.name, part.range);
       };
-      const found = changed(target, Object.fromEntries(parts.map((part) => [part, keep(target[part])])));
+      const found = changed(target, {});
+      if (parts.includes("expression")) found.expression = keep(target.expression);
+      if (parts.includes("elementExpression")) found.elementExpression = keep(target.elementExpression, keyType(this, found.expression));
       steps.push(compile.call(this, changed(node, { [side]: found }), ...rest));
       return this.module.flatten(steps, this.currentType.toRef());
     };
   }
 }
 
+/** A key is worked out in the type that `[]` takes, or `dues[1 << 40] += 1` would not change what `dues[1 << 40]` reads. */
+function keyType(compiler, collection) {
+  const type = compiler.resolver.resolveExpression(collection, compiler.currentFlow, Type.auto, ReportMode.Swallow);
+  return type?.getClassOrWrapper(compiler.program)?.lookupOverload(OperatorKind.IndexedGet)?.signature.parameterTypes[0];
+}
+
 /** `if ((limit || 100) > amount)` compared `true`: an operand was made a bool because the result was to be one. */
 export function keepOperandsWhole() {
-  const others = [Token.Ampersand_Ampersand, Token.Bar_Bar, Token.Equals];
-  const { compileBinaryExpression } = Compiler.prototype;
-  Compiler.prototype.compileBinaryExpression = function (node, wanted, ...rest) {
-    const isMisleading = wanted === Type.bool && isProgram(node) && !others.includes(node.operator);
-    return compileBinaryExpression.call(this, node, isMisleading ? Type.auto : wanted, ...rest);
-  };
+  const others = [Token.Ampersand_Ampersand, Token.Bar_Bar, Token.Equals, Token.Exclamation];
+  for (const method of ["compileBinaryExpression", "compileUnaryPrefixExpression"]) {
+    const compile = Compiler.prototype[method];
+    Compiler.prototype[method] = function (node, wanted, ...rest) {
+      const isMisleading = wanted === Type.bool && isProgram(node) && !others.includes(node.operator);
+      return compile.call(this, node, isMisleading ? Type.auto : wanted, ...rest);
+    };
+  }
 }
 
 /** A namespace, a class or `super` cannot be kept in a local, and a number is better left to take its type. */

@@ -132,6 +132,11 @@ function correctNumbers() {
       if (isHuge || !isWhole || (whole != 0 && isNegative != value < 0)) throw new RangeError("Number out of range");
       return value;
     }`);
+  // Other integers were parsed as an i32 or an i64, whose range is not theirs, and then cut.
+  for (const type of ["i8", "i16", "isize", "u8", "u16", "u32", "u64", "usize"]) {
+    const parsed = /64|size/.test(type) ? "i64" : "i32";
+    for (const file of ["builtins", "number"]) replace(file, `<${type}>strtol<${parsed}>`, `strtol<${type}>`);
+  }
   // A whole f64 was printed as "100.0".
   replace("util/number", 'if (value == 0) return "0.0";', 'if (value == 0) return "0";');
   replace("util/number", "store<u16>(buffer, CharCode._0,  4);\n    return 3;", "return 1;");

@@ -56,6 +56,11 @@ const SHARED = `
   function countKeys(first: f64, second: f64): string {
     return new Set<f64>().add(first).add(second).size.toString() + new Map<f64, i32>().set(first, 1).has(second).toString();
   }
+  function hashStep(hash: i32, next: i32): i32 {
+    hash = hash * 31 + next;
+    hash = hash & hash;
+    return hash;
+  }
   function choose(text: string): i32 {
     let found = 0;
     switch (text) { case "a": found += 1; case "": found += 2; break; default: found += 4; case "a" + "b": found += 8; }
@@ -85,8 +90,9 @@ const EXPRESSIONS = {
     p + q; p - q; p * q; -p; p % q; (p + q) | 0; (p * i + q) & 255; -p | 0; p << q; p >> q; p >>> q; ~p; p ^ q; i ** l; p ** 2; p || q; p && q
     (p += q, p); (p -= q, p); (p *= q, p); (p++, p); (--p, p); (a[0] += p, a); (a[0]++, a); i + (i = j) + i; i++ + i++; (i += i++, i); (a.push(i), a[0] = a.pop(), a)
     (a[i & 0] = (i = j)) + i; [i++, i++, i]; (p >>>= q, p); (p << q) | (p >>> -q); (a[0] = p, a[0]++, a); (a[0] = p, --a[0])
-    ((i || j) > k ? 1 : 2); ((i && j) == k ? 1 : 2); ((i || j) - 1 ? 1 : 2); !((i || j) & 2); (1 + 1 == i ? 1 : 2)
+    ((i || j) > k ? 1 : 2); ((i && j) == k ? 1 : 2); ((i || j) - 1 ? 1 : 2); !((i || j) & 2); (1 + 1 == i ? 1 : 2); (~(i || j) ? 1 : 2); !~(i && j)
     1 + i == 2; 1 << (l & 31) > 1; (1 - i ? 1 : 2); s + (s = t) < (s = u) + s; (s = t) > (s = u) == (s == u); \`\${i++} \${i++}\`; i < (i = j); i == (i = j); (s += s += t, s)`,
+  wraps: `~(p + q); ~~(p * i); (i > 0 ? p + q : p * i) | 0; hashStep(p, q)`,
   dates: `
     time(d); new Date(w).toISOString(); new Date(w).toUTCString(); new Date(w).getUTCDay(); Date.UTC(2030, m, i); Date.UTC(i, j, m); Date.UTC(2030, 0, 1, m, m, m, p)
     ${["Month", "Date", "Hours", "Minutes", "Seconds", "Milliseconds"].map((unit) => `(date = new Date(w), date.setUTC${unit}(m), date.getTime())`).join(";")}

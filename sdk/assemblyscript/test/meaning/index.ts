@@ -10,7 +10,7 @@ const ROWS: i32[][] = [[1], []];
 const NOBODY = new Ref<Box>();
 
 let dozen = 12;
-@lazy const GROSS = -(dozen * -dozen) >>> (dozen / 12);
+@lazy const GROSS = max(-(dozen * -dozen), 0) >>> (dozen / 12);
 
 namespace Office {
   export namespace Desk {
@@ -176,6 +176,33 @@ class Queue {
     return <i64>(price * quantity);
   }
 
+  @message addMonth(total: i32, fee: i32): i32 {
+    total = total * 31 + fee;
+    return total;
+  }
+
+  @message lastStep(first: i32, end: i64): i32 {
+    let last = first;
+    for (let step = first; step < end; step++) if ((last = step) < 0) break;
+    return last;
+  }
+
+  @message addUnderKeys(bit: i32): i32[] {
+    const dues = new Map<i64, i32>().set(1 << 40, 10).set(256, 20);
+    dues[1 << bit] += 1;
+    const shares = new Map<f64, i32>().set(0.5, 30).set(0, 40);
+    shares[1 / 2]++;
+    return dues.values().concat(shares.values());
+  }
+
+  @message limitOr(limit: i32): i32 {
+    return assert(limit || 100);
+  }
+
+  @message parseUnsigned(small: string, middling: string, large: string): string {
+    return `${u8.parse(small)} ${u32.parse(middling)} ${u64.parse(large)}`;
+  }
+
   @message halfGross(): i32 {
     return GROSS;
   }
@@ -185,7 +212,8 @@ class Queue {
     let bare = 0;
     for (let i = 0; i < text.length; i++) {
       hash = (hash * 31 + text.charCodeAt(i)) | 0;
-      bare = bare * 31 + text.charCodeAt(i);
+      bare = (bare << 5) - bare + text.charCodeAt(i);
+      bare |= 0;
     }
     assert(bare == hash);
     return hash;
