@@ -120,7 +120,7 @@ pub(crate) fn write_privately(path: &Path, bytes: &[u8]) -> Result<(), LocalErro
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
-        Ok(())
+        hopwire_node::sync_path(path)
     };
     write().map_err(LocalError::file(path))
 }

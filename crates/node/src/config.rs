@@ -252,7 +252,8 @@ pub(crate) fn write_privately(path: &Path, bytes: &[u8]) -> io::Result<()> {
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    hopwire_store::sync_path(path)
 }
 
 impl fmt::Display for ClusterId {

@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::num::NonZeroU64;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,8 +89,8 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened, OpenError> {
     if !data.try_exists().at(&data)? {
         create_empty(dir, &data, owner)?;
     }
-    // A process that died may have left renames that only the page cache knows of.
-    sync_directory(dir)?;
+    // A process that died may have left names that only the page cache knows of.
+    sync_path(&data).at(&data)?;
     sync_directory(&data)?;
     let mut found = Vec::new();
     // Nothing is written until every file is known not to be another's.
@@ -126,9 +126,7 @@ fn create_empty(dir: &Path, data: &Path, owner: Owner) -> StoreResult<()> {
     create_afresh(&draft)?;
     Log::create(&draft.join("log"), owner)?;
     FileStore::create(&draft, owner)?;
-    fs::rename(&draft, data).at(data)?;
-    // The directory may be as new as its contents.
-    sync_directory(&dir.join(".."))
+    fs::rename(&draft, data).at(data)
 }
 
 /// Makes an empty directory, in place of any that a crash left.
@@ -151,7 +149,31 @@ pub(crate) fn restore_directory(dir: &Path) -> StoreResult<()> {
 }
 
 pub(crate) fn sync_directory(dir: &Path) -> StoreResult<()> {
-    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
+    sync_names_in(dir).at(dir)
+}
+
+/// Makes the name of `path` durable, and that of each folder above it on its file system. Nothing
+/// says which of them are new: a process may have made one, and died before it synced it.
+pub fn sync_path(path: &Path) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    let device = fs::metadata(&path)?.dev();
+    for above in path.ancestors().skip(1) {
+        if fs::metadata(above)?.dev() != device {
+            break;
+        }
+        match sync_names_in(above) {
+            // It is another user's, and so holds no name that a node has made.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            synced => synced?,
+        }
+    }
+    Ok(())
+}
+
+fn sync_names_in(dir: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    tests::SYNCED.with_borrow_mut(|synced| synced.extend(dir.canonicalize()));
+    File::open(dir)?.sync_all()
 }
 
 /// The paths in `dir` whose names start with `prefix`.
@@ -164,4 +186,29 @@ pub(crate) fn list(dir: &Path, prefix: &str) -> StoreResult<Vec<PathBuf>> {
         }
     }
     Ok(paths)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    thread_local! {
+        pub static SYNCED: RefCell<Vec<PathBuf>> = const { RefCell::new(Vec::new()) };
+    }
+
+    #[test]
+    fn every_start_syncs_every_folder_above_the_log() {
+        let top = tempfile::tempdir().unwrap();
+        let top = top.path().canonicalize().unwrap();
+        let dir = top.join("cluster/node/replica");
+        for start in 0..2 {
+            drop(open(&dir, Options::default()).unwrap());
+            let synced = SYNCED.take();
+            for folder in dir.join("data/log").ancestors().filter(|it| it.starts_with(&top)) {
+                assert!(synced.iter().any(|it| it == folder), "start {start}: {folder:?}");
+            }
+        }
+    }
 }

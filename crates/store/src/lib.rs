@@ -45,7 +45,7 @@ mod sealed;
 mod sectors;
 mod snapshot;
 
-pub use directory::{OpenError, Opened, Options, open};
+pub use directory::{OpenError, Opened, Options, open, sync_path};
 pub use file_store::FileStore;
 pub use log::Log;
 pub use owner::Owner;
