@@ -10,17 +10,22 @@ use rand::Rng;
 
 use crate::{SEATS, Settings};
 
+/// The most that chance adds to a wait, in election timeouts.
+const TIMEOUTS_OF_CHANCE_MAX: u32 = 3;
+
 pub(crate) struct ElectionTimer {
     settings: Settings,
     deadline: Moment,
     last_leader: Option<u8>,
     /// When the last leader was heard, unless there is reason to think it gone.
     heard_at: Option<Moment>,
+    /// How often it has stood since it last knew of a leader.
+    candidacies: u32,
 }
 
 impl ElectionTimer {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, deadline: Moment::MAX, last_leader: None, heard_at: None }
+        Self { settings, deadline: Moment::MAX, last_leader: None, heard_at: None, candidacies: 0 }
     }
 
     pub fn deadline(&self) -> Moment {
@@ -39,6 +44,19 @@ impl ElectionTimer {
         self.deadline = now + self.settings.tuning.election_timeout + self.turn(random);
     }
 
+    /// If it has to stand again, the vote may have been split, and must not be split in the same way.
+    pub fn note_candidacy(&mut self, now: Moment, random: &mut impl Rng) {
+        // A rival that has started again does not know who led, so both count their turns without.
+        self.last_leader = None;
+        self.restart(now, random);
+        // Turns may be too close for a long link. Then chance decides, as in plain Raft.
+        let most = self.settings.tuning.election_timeout * self.candidacies;
+        if !most.is_zero() {
+            self.deadline = self.deadline + random.random_range(Duration::ZERO..=most);
+        }
+        self.candidacies = TIMEOUTS_OF_CHANCE_MAX.min(self.candidacies + 1);
+    }
+
     /// A trial is cheap, and is often ignored only because a peer's loyalty has yet to run out.
     pub fn retry_soon(&mut self, now: Moment, random: &mut impl Rng) {
         self.deadline = now + self.settings.tuning.heartbeat + self.jitter(random);
@@ -46,7 +64,7 @@ impl ElectionTimer {
 
     pub fn hear_leader(&mut self, leader: u8, now: Moment, random: &mut impl Rng) {
         self.last_leader = Some(leader);
-        self.heard_at = Some(now);
+        (self.heard_at, self.candidacies) = (Some(now), 0);
         self.restart(now, random);
     }
 

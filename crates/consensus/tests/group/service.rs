@@ -253,3 +253,58 @@ fn a_follower_that_lost_a_long_run_of_appends_catches_up_at_once() {
     world.weather = CALM;
     world.run_until(3_000, |world| world.applied(2) == world.applied(0)).unwrap();
 }
+
+/// One that has started again does not know who led, so it and its peer may count the same turn as
+/// theirs. The longer links are those of a detour.
+#[test]
+fn two_survivors_do_not_split_the_vote_again_and_again() {
+    for (delay_ms, restarted) in [30, 60, 100, 200].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let terms_and_ms = |seed| {
+            let mut world = World::settled(seed, Tuning::default());
+            world.weather.delay_ms = delay_ms;
+            world.run(1000 + seed);
+            let term = world.status(0).term;
+            // Seats 0 and 1 are left, or 1 and 2.
+            world.crash(if restarted == 0 { 2 } else { 0 });
+            world.crash(restarted);
+            world.run(1000);
+            world.machine(restarted).trust_disk = true;
+            world.start(restarted);
+            let took = world.run_until(120_000, |world| world.leader().is_some()).unwrap();
+            (world.status(1).term - term, took)
+        };
+        let worst = (0..100).map(terms_and_ms).max().unwrap();
+        println!("{delay_ms} ms links, seat {restarted}: at worst {worst:?} terms and ms");
+        assert!(worst.0 <= if delay_ms > 100 { 10 } else { 5 });
+    }
+}
+
+/// What it makes of its log may be the only sound copy of history that the snapshot needs.
+#[test]
+fn a_follower_that_waits_for_a_snapshot_applies_its_own_log_meanwhile() {
+    for has_new_term in [false, true] {
+        let tuning = Tuning { checkpoint_every_bytes: 20_000, ..small_log() };
+        let mut world = World::new(1);
+        (world.tuning, world.snapshot_chunks) = (tuning, 2000);
+        SEATS.into_iter().for_each(|seat| world.start(seat));
+        world.weather.load = 0.2;
+        world.run(1000);
+        let applied = world.applied(2);
+        world.crash(2);
+        assert!(applied > 50 && world.machine(2).disk.checkpoint.position.index == 0);
+        if has_new_term {
+            world.set_link(1, 0, Link::Cut);
+            world.run(2000);
+            world.open_links();
+        }
+        world.run(10_000);
+        let own_term = world.machine(2).disk.log.entries.last().unwrap().position.term;
+        assert_eq!(world.status(0).term > own_term, has_new_term);
+        world.start(2);
+        world.run_until(2000, |world| world.status(2).receiving.is_some()).unwrap();
+        world.run(500);
+        assert_eq!(world.status(2).counters.snapshots_installed, 0);
+        let lacking = applied.saturating_sub(world.applied(2));
+        assert!(lacking <= if has_new_term { 2 } else { 0 }, "{lacking} of {applied} entries");
+    }
+}
