@@ -1,0 +1,37 @@
+# Tests that changed with the fixes
+
+Five commits, from 29b3df1 to f4a2887, added the reach of a log, dating by the witnesses, detours and seals. Someone who had written
+none of them compared every test, limit and judge that they changed with its original.
+
+**Decision.** A limit may grow by one round trip for the date (`DATING`) and one for the seal (`SEALING`), and by nothing else. All
+kept to that. Six scenes or judges had become easier, and are **mended**. Tests are in `crates/sim/tests/sim` unless a crate is named.
+
+| Test | Change | Why it is as strict, or how it was mended |
+|---|---|---|
+| `ahead::a_trip_to_one…` | Limit + `DATING` + half of `SEALING` | Less than was added, and a fourth crossing is still too much |
+| `gathering::ten_thousand…` | Limit + both | Just what was added |
+| `lane::two_that_each_need…`, `lane_neighbours::a_firm_that_has_no_room…` | Limit + one of them | Less than was added |
+| `one_way::a_gateway_or_a_hop…` | Spans + `DATING`, and the last + 50 ms. Two nodes are found deaf, not one | Less than was added. The count is still exact: both ends now knock |
+| `backlog::programs_that_waited…` | The pause and the wait + `DATING` | The same scene, a round trip later |
+| `lane_faults::transactions_that_a_cut…` | Limit + `DATING`, and a later cut | **Mended.** The new request met the lane 90 ms longer after the held ones than before. The old gap is back |
+| `lane_faults::a_lane_that_is_late…` | No assertion on `SealWithheld`, which is gone | **Mended.** Nothing showed that the lane was late. It now demands a logged doubt |
+| `clock::a_clock_that_stays_blurred…` | The cut from the directory ended after 1.8 s, since a request needs a date | **Mended.** The clock no longer stayed blurred. Now the node's polls are lost for good, and its questions pass |
+| `clock::identifiers_follow_real_time…` | The same, after 0.6 s | **Mended** in the same way |
+| `clock::a_read_far_ahead…` | A pinned read, in place of a blurred clock | The same bounds, of which the lower proves the scene |
+| `lost_coordinator::amid_its_prepares…` | All abort, and `amid_its_seals…` has the old demand | **Mended.** No attempt had reached just one participant any more. `one_whose_seal_reached…` has one |
+| `letters::the_transactions_of_one_batch…` | 2 to 8 letters, and then exactly 8 | Too many still fail at once, and unused room fails in the end. That one batch filled the room was the seed's luck |
+| `deployments::a_resend_is_not_rejected…`, `retention::a_payment_that_was_long…`, `lost_coordinator::a_yes_that…`, four in `unreachable` | Referrals are lost, and some wait for seals and not prepares | That is what a lasting doubt now takes. The assertions are the same |
+| `unreachable::a_gateway_whose_clock…` | The cut comes after the date | The same bounds, of which the lower proves the scene |
+| `frozen::not_even_a_receipt…` | Removed, and since written again | Stricter: three gateways, and a token that really is revoked |
+| `frozen::a_program_that_starts…` | Removed. Its successor is `the_stops_of_a_program…` | No stop asks the time, as before. That the gateway asks nobody is false by design. It asks no more for 100 requests than for one |
+| The storms' last audit | In 5 seeds of 13 it ran over links that had been halved for the detours | **Mended.** The links have their length back first |
+| The storms' partitions | They break links, and messages may go round | The same fault. `BrokenLinks` adds cuts that nothing gets round |
+| The storms' draws and judges | New faults, a limit in bytes for adds, envelopes opened, `Doubting` names no outcome | No check was lost. But seeds that once failed now play other storms, so only scenarios pin those bugs |
+| `hopwire`: `doubt` | Payers 5 ms apart, not 2, and referrals dropped | The 2 ms are back. A scene that left no doubt is set again, but no failed assertion is. Each key that had committed must now be answered from its receipt |
+| `hopwire`: `unreachable::holds_that_must_stay…`, the harness's `cut`, two faults in `outside/drive` | Referrals dropped, and cuts by every way | That keeps the scenes as they were |
+| `store`: `log::a_torn_batch…` | Puts `log.end` back | A batch that is torn was never noted. The assertions are the same |
+| `store`: `log::a_shortened_or_missing…` | Only the last state may pass unreported | Stricter |
+| `clock`: `proof_that_the_bounds_are_wrong…` | Wrong bounds are replaced, not dropped | It still counts the proof, and demands that the bound is true at once |
+| `consensus`: `faults`; `fuzz`; `directory`: `simulated`; the pinned digests | New faults, files, events and formats | The old seeds and checks are as they were |
+| `spec`: `commit` | Five rules are gone, two promises of progress are one, and some rules are shown to be needed with a sole participant | The promises of safety are the same. Progress now needs the directory and no other participant. That is the new design, and it costs progress where a seal meets a doubt and the directory is lost |
+| `spec`: `rejoin` | More settings | The old cases have the old bounds |
