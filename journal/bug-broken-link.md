@@ -25,3 +25,8 @@ to fail.
 **Cost.** The protocol changed. Simulated messages a second at 183 nodes rose from 7,400 to 10,000 when idle, and from 62,000 to
 82,000 at 2,000 transactions a second. With a link between regions down they rose from 114,000, when half of the transactions
 failed, to 127,000, and none fails. At 12 nodes under load the rise is 3% to 10%. The cost in CPU was lost in noise.
+
+**Review.** Someone else then read it for lost data and wrong answers, and found none. A paused bearer can deliver a message long
+after later ones, and after either end has started again. So 500 storms were run with broken links, in which half of all envelopes and
+3% of other messages came a second time, up to a minute late. All passed. That run is not among the tests. A bearer keeps
+nothing but the queues of its own links, which are bounded.
