@@ -13,7 +13,10 @@ cut. Unreadable sectors become zeros, for the peers to repair. While the node ho
 second, and does not exit. A store that closes puts it back first. A `kill -9` in the middle still loses what had not
 been written.
 
-**Test.** `without_room_for_two_a_deleted_file_is_moved_and_a_renamed_one_is_left_whole`,
+A file that has taken its place may be a backup. It used to be written over, and is now kept as `history.found-N`.
+
+**Test.** `a_file_that_was_put_in_place_of_the_history_is_not_written_over`,
+`without_room_for_two_a_deleted_file_is_moved_and_a_renamed_one_is_left_whole`,
 `the_only_copy_is_held_until_it_can_be_put_back` and
 `a_history_that_is_deleted_just_before_the_store_closes_is_put_back`.
 

@@ -1,6 +1,6 @@
 # History that nobody had kept other history from being repaired
 
-**Status.** Fixed.
+**Status.** Partly fixed. Summaries that are lost together with an entry are not made again beyond it: see below.
 
 **How it showed.** After reads of 16 lost entries, a replica dropped every further finding: it was not repaired, listed, logged
 or counted. And damage behind a lost entry, in the same block, stayed though both peers had sound copies. A replica that needed
@@ -16,6 +16,7 @@ frame is sound, and each hole that is left is a finding.
 
 The summaries of a stretch are still not made again beyond a lost entry, if both are lost together, since each holds the
 checksum of all before it. The frames beyond it are repaired, and the replica says `CANNOT REPAIR`.
+`summaries_beyond_a_lost_entry_are_made_again` shows that, and is expected to fail.
 
 **Test.** In the store's `tests/disk/repair.rs`: `any_amount_of_lost_history_is_counted_and_keeps_no_other_from_being_repaired`,
 `damage_behind_a_lost_frame_is_repaired_and_waited_for_no_longer_even_with_a_peer_down`,

@@ -11,9 +11,11 @@ repair wrote from one frame's edge to another's. Linux first reads a page that i
 **Fix.** `sectors.rs` goes on after a refusal, by pages and then by sectors, past the cache, with zeros for what cannot be read.
 A frame with such a sector is written again even if zeros happen to be right. A write that is refused is made again in whole
 pages, with all that can be read of them; so is an append, and a summary. What was unreadable beside it is then zeros, and is
-at once listed as damage and fetched. A repair counts only once the device has given it back.
+at once listed as damage and fetched. A refusal may pass, so a sector is tried four times in 0.6 s before it is given up: here, at a
+start, and when a deleted file is put back. One that would have been readable later still is lost to this replica. A repair counts only once the device has given it back.
 
 **Test.** `rot::unreadable_sectors_in_one_entry_and_at_the_edges_of_frames_are_written_again`, whose `worn_device.c` refuses
-reads and partial writes as Linux does, and `a_read_loses_only_the_sectors_that_are_refused`.
+reads and partial writes as Linux does, `a_read_loses_only_the_sectors_that_are_refused` and
+`a_sector_is_not_given_up_at_its_first_refusals`.
 
-**Cost.** None.
+**Cost.** A write beside a bad sector waits up to 1.2 s, and a start 0.6 s for each file that has one.

@@ -10,9 +10,13 @@ pub(crate) const HEADER_BYTES: usize = 8;
 
 /// Appends a frame to `bytes`.
 pub(crate) fn put(value: &impl Serialize, place: u64, bytes: &mut Vec<u8>) {
+    put_with(place, bytes, |bytes| encoding::encode_into(value, bytes));
+}
+
+pub(crate) fn put_with(place: u64, bytes: &mut Vec<u8>, put_body: impl FnOnce(&mut Vec<u8>)) {
     let start = bytes.len();
     bytes.extend([0; HEADER_BYTES]);
-    encoding::encode_into(value, bytes);
+    put_body(bytes);
     let (header, body) = bytes[start..].split_at_mut(HEADER_BYTES);
     let length = u32::try_from(body.len()).expect("no value comes near 4 GB");
     header[..4].copy_from_slice(&length.to_le_bytes());
@@ -57,5 +61,9 @@ pub(crate) fn for_each(
 }
 
 pub(crate) fn checksum(body: &[u8], place: u64) -> u32 {
-    crc32fast::hash(body) ^ place as u32 ^ (place >> 32) as u32
+    placed(crc32fast::hash(body), place)
+}
+
+pub(crate) fn placed(crc: u32, place: u64) -> u32 {
+    crc ^ place as u32 ^ (place >> 32) as u32
 }

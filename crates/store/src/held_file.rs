@@ -18,7 +18,7 @@ use tracing::{error, warn};
 
 use crate::directory::{restore_directory, sync_directory};
 use crate::fault::At;
-use crate::sectors::read_around;
+use crate::sectors::read_patiently;
 
 const PIECE_BYTES: u64 = 4 << 20;
 /// A copy leaves this much of the disk free, for the log.
@@ -65,6 +65,7 @@ impl HeldFile {
         let held = self.get().metadata().at(&self.path)?;
         let (length, is_only_copy) = (held.len(), held.nlink() == 0);
         let dir = self.path.parent().expect("a file lies in a directory");
+        retry_if(is_only_copy, || set_aside(&self.path))?;
         // Under its real name at once, so that a crash leaves what has been written so far.
         let copy = retry_if(is_only_copy, || {
             restore_directory(dir)?;
@@ -98,6 +99,14 @@ pub(crate) fn open_or_make(path: &Path) -> StoreResult<File> {
     File::options().read(true).write(true).create(true).truncate(false).open(path).at(path)
 }
 
+/// What has taken a file's place may be a sounder copy of it, from a backup.
+fn set_aside(path: &Path) -> StoreResult<()> {
+    let Some(other) = fs::metadata(path).ok().filter(fs::Metadata::is_file) else { return Ok(()) };
+    let aside = path.with_extension(format!("found-{}", other.ino()));
+    warn!(path = %aside.display(), "another file had taken its place, and is kept here");
+    fs::rename(path, aside).at(path)
+}
+
 fn retry_if<T>(must_succeed: bool, step: impl Fn() -> StoreResult<T>) -> StoreResult<T> {
     loop {
         match step() {
@@ -112,7 +121,7 @@ fn retry_if<T>(must_succeed: bool, step: impl Fn() -> StoreResult<T>) -> StoreRe
 
 /// What cannot be read becomes zeros, which is damage that the peers repair.
 fn copy_durably(from: &File, to: &File, piece: Range<u64>) -> io::Result<()> {
-    to.write_all_at(&read_around(from, piece.clone())?.bytes, piece.start)?;
+    to.write_all_at(&read_patiently(from, piece.clone())?.bytes, piece.start)?;
     to.sync_data()
 }
 

@@ -13,8 +13,8 @@ use crate::block::Extent;
 use crate::directory::{restore_directory, sync_directory};
 use crate::fault::{At, Within, damaged};
 use crate::index::Description;
-use crate::repair::{Opinion, blend};
-use crate::sectors::{read_device, read_file_around};
+use crate::repair::blend;
+use crate::sectors::{read_file_around, read_from_device};
 use crate::{OpenError, Owner, frame, sealed};
 
 /// They are read in this order and written in the other, so the second is never the older.
@@ -66,20 +66,16 @@ impl Manifest {
 
     /// A body out of two damaged copies, if the seal of either confirms it.
     fn join(copies: [&[u8]; 2]) -> Option<Vec<u8>> {
-        let opinion_of = |body: &[u8]| {
-            let is_sealed = copies.iter().any(|copy| sealed::has_seal_of(copy, body, 0));
-            if is_sealed { Opinion::Confirmed } else { Opinion::Wrong }
-        };
+        let is_sealed = |body: &[u8]| copies.iter().any(|copy| sealed::has_seal_of(copy, body, 0));
         // A copy that is cut short within its seal is whole all the same.
         let whole = copies.iter().find_map(|copy| frame::whole(copy, 0)).map(Vec::from);
-        Some(whole.or_else(|| blend(&copies, 0, opinion_of))?.split_off(frame::HEADER_BYTES))
+        Some(whole.or_else(|| blend(&copies, 0, is_sealed))?.split_off(frame::HEADER_BYTES))
     }
 
     /// That both copies are as they were written. Returns how much it read.
     pub fn check(data: &Path) -> StoreResult<u64> {
         let check = |path: PathBuf| {
-            let bytes = File::open(&path).and_then(|file| read_device(&file, 0..u64::MAX)?.whole());
-            let bytes = bytes.read_from(&path)?;
+            let bytes = read_from_device(&path).read_from(&path)?;
             let is_intact = sealed::get(&bytes, 0).is_some_and(|frame| frame.is_intact);
             is_intact.then_some(bytes.len() as u64).ok_or_else(|| damaged(&path, "bad manifest"))
         };

@@ -11,8 +11,8 @@ use hopwire_model::{Gathering, HistoryId, Part, Seq, StoreError, StoreResult, St
 
 use crate::block::BlockFiles;
 use crate::chain::Links;
-use crate::frame;
 use crate::history::{History, Kind};
+use crate::{frame, item};
 
 /// Summaries are themselves summarised in groups of this many.
 const GROUP_BLOCKS: u64 = 64;
@@ -109,8 +109,9 @@ pub(crate) fn identifier_of(body: &[u8]) -> Option<HistoryId> {
     item_in(body).map(|(id, _)| id)
 }
 
-/// A frame's body is an item's encoding, but for an entry's links. These are the parts around them.
+/// A frame's body is an item's encoding, but for an entry's links and the seal. These are the parts around them.
 fn item_in(body: &[u8]) -> Option<(HistoryId, [&[u8]; 2])> {
+    let body = item::without_seal(body)?;
     match decode_prefix(body).ok()? {
         (Kind::Record, rest) => Some((decode_prefix(rest).ok()?.0, [body, &[]])),
         (Kind::Entry, rest) => {

@@ -6,6 +6,8 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
+use std::time::Duration;
 
 use rustix::io::Errno;
 
@@ -13,6 +15,9 @@ const SECTOR_BYTES: u64 = 512;
 const PAGE_BYTES: u64 = 4096;
 /// A write to a file waits for any read of it that passes by the cache, so those are kept short.
 const PIECE_BYTES: u64 = 128 << 10;
+/// Before each further try at a sector that is about to be given up.
+const PAUSES: [Duration; 3] =
+    [Duration::from_millis(10), Duration::from_millis(100), Duration::from_millis(500)];
 
 /// A range of a file, as far as the file goes.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -42,15 +47,26 @@ pub(crate) fn read_around(file: &File, range: Range<u64>) -> io::Result<Salvaged
     })
 }
 
+/// The same, for a caller that will put zeros in place of what is refused. A refusal may pass, and
+/// this may be the last copy.
+pub(crate) fn read_patiently(file: &File, range: Range<u64>) -> io::Result<Salvaged> {
+    persist(range, |range| read_around(file, range))
+}
+
 /// The same of a whole file. One that is missing is empty.
 pub(crate) fn read_file_around(path: &Path) -> io::Result<Salvaged> {
     match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Salvaged::default()),
-        file => read_around(&file?, 0..u64::MAX),
+        file => read_patiently(&file?, 0..u64::MAX),
     }
 }
 
-/// The same from the device, where the file system allows that. The cache is left as it is, for it
+/// All of a file as the device has it, or an error.
+pub fn read_from_device(path: &Path) -> io::Result<Vec<u8>> {
+    read_device(&File::open(path)?, 0..u64::MAX)?.whole()
+}
+
+/// As `read_around`, but from the device, where the file system allows that. The cache is left as it is, for it
 /// may have the last sound copy.
 pub(crate) fn read_device(file: &File, range: Range<u64>) -> io::Result<Salvaged> {
     let uncached = uncached(file);
@@ -71,7 +87,8 @@ pub(crate) fn write_over(file: &File, data: &[u8], offset: u64) -> io::Result<Ve
     }
     let (start, end) = (offset - offset % PAGE_BYTES, offset + data.len() as u64);
     let (beyond, length) = (end.next_multiple_of(PAGE_BYTES), file.metadata()?.len().max(end));
-    let (before, after) = (read_around(file, start..offset)?, read_around(file, end..beyond)?);
+    let before = read_patiently(file, start..offset)?;
+    let after = read_patiently(file, end..beyond)?;
     let mut pages = before.bytes;
     pages.resize((offset - start) as usize, 0);
     pages.extend(data.iter().chain(&after.bytes));
@@ -89,6 +106,25 @@ fn is_refusal(error: &io::Error) -> bool {
 
 fn within(file: &File, range: Range<u64>) -> io::Result<Range<u64>> {
     Ok(range.start..range.end.min(file.metadata()?.len()).max(range.start))
+}
+
+fn persist(
+    range: Range<u64>,
+    read: impl Fn(Range<u64>) -> io::Result<Salvaged>,
+) -> io::Result<Salvaged> {
+    let mut all = read(range.clone())?;
+    for pause in PAUSES {
+        if !all.unreadable.is_empty() {
+            thread::sleep(pause);
+        }
+        for refused in std::mem::take(&mut all.unreadable) {
+            let Salvaged { bytes, unreadable } = read(refused.clone())?;
+            all.bytes[(refused.start - range.start) as usize..][..bytes.len()]
+                .copy_from_slice(&bytes);
+            all.unreadable.extend(unreadable);
+        }
+    }
+    Ok(all)
 }
 
 /// After a refusal it reads by pages, and then by sectors, until it has passed the place.
@@ -184,6 +220,26 @@ mod tests {
             salvaged.unwrap() == Salvaged { bytes: content[100..].into(), unreadable: bad.into() }
         );
         assert!(salvage(0..9, |_, _| Err(Errno::ACCESS.into())).is_err());
+    }
+
+    #[test]
+    fn a_sector_is_not_given_up_at_its_first_refusals() {
+        let (mut content, tries) = (content(), std::cell::Cell::new(0));
+        let salvaged = persist(100..4096, |range| {
+            tries.set(tries.get() + 1);
+            let bad = if tries.get() < 3 { 512..1536 } else { 1024..1536 };
+            salvage(range, |bytes, offset| {
+                if bad.start < offset + bytes.len() as u64 && offset < bad.end {
+                    return Err(Errno::IO.into());
+                }
+                bytes.copy_from_slice(&content[offset as usize..][..bytes.len()]);
+                Ok(bytes.len())
+            })
+        });
+        content[1024..1536].fill(0);
+        let (bytes, unreadable) =
+            (content[100..4096].into(), std::iter::once(1024..1536).collect());
+        assert!(salvaged.unwrap() == Salvaged { bytes, unreadable });
     }
 
     #[test]

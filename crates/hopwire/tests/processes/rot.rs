@@ -250,6 +250,17 @@ async fn rot_under_a_cached_page_is_found_and_mended_from_the_cache() {
 }
 
 #[tokio::test]
+async fn a_stamp_that_rots_under_a_cached_page_is_written_again() {
+    let cluster = TestCluster::start_with_probe().await;
+    let list = cluster.folder().path().join("worn.stamp");
+    fs::write(&list, "0 rotten\n").unwrap();
+    cluster.kill("c1-a").unwrap();
+    cluster.restart_preloading("c1-a", "worn_device", format!("WORN={}", list.display()));
+    let is_found = async || cluster.log_of("c1-a").contains("a stamp is unreadable").then_some(());
+    eventually("the rot to be found", is_found).await;
+}
+
+#[tokio::test]
 async fn the_only_copy_of_a_history_is_mended_by_a_laggard_that_its_log_brings_forward() {
     let cluster = TestCluster::start_with_probe().await;
     let ledger = Ledger::open(&cluster, 24).await;

@@ -2,6 +2,8 @@
 // $WORN is the offset of a sector, and `unreadable` or `rotten`. Writing that sector mends it, and
 // puts `mended` in its line.
 //
+// If $WORN ends in `.stamp`, the faults are in the stamp instead.
+//
 // An unreadable sector fails a direct read of it, a cached read of its page, and a write to only a
 // part of its page. A rotten one is sound in the cache, and zeros in a direct read.
 #define _GNU_SOURCE
@@ -23,7 +25,8 @@ struct fault {
 static int faults_of(int file, struct fault *faults) {
   char link[64], path[4096] = {0};
   snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-  if (readlink(link, path, sizeof path - 1) <= 0 || !strstr(path, "/archive/history")) return 0;
+  const char *name = strstr(getenv("WORN"), ".stamp") ? "/stamp" : "/archive/history";
+  if (readlink(link, path, sizeof path - 1) <= 0 || !strstr(path, name)) return 0;
   FILE *list = fopen(getenv("WORN"), "r");
   int count = 0;
   for (; count < FAULTS_MAX && fscanf(list, "%ld ", &faults[count].sector) == 1; count++) {

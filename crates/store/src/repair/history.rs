@@ -2,8 +2,8 @@
 //!
 //! The unit is the frame and not the block: replicas end their blocks in different places, and all
 //! three may be damaged within one. A frame's checksum covers its offset, so a peer's is checked
-//! before it is written. The summary's checksum then shows that the frames are this history's. It
-//! is the same CRC as theirs, and so no second opinion of any one of them.
+//! before it is written. The summary's checksum shows that the frames are this history's. It is the
+//! same CRC as theirs, and so no second opinion of a blend: that is the frame's seal.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -49,6 +49,7 @@ pub(crate) struct HistoryRepair {
     start: Prefix,
     end: Prefix,
     are_summaries_lost: bool,
+    are_summaries_erased: bool,
     /// All before this is sound, and has these identifiers since `start`.
     reached: Prefix,
     ids: Option<(HistoryId, HistoryId)>,
@@ -110,6 +111,7 @@ impl HistoryRepair {
             start,
             end,
             are_summaries_lost,
+            are_summaries_erased: false,
             reached: start,
             ids: None,
             next: start.bytes,
@@ -207,8 +209,8 @@ impl HistoryRepair {
         let copies = self.copies.clone();
         let skipped = range.start.checked_sub(self.wanted.start);
         let theirs = copies.values().filter_map(|copy| copy.get(skipped? as usize..));
-        let mended = Mending::run(files, range.clone(), theirs, &self.starts)?;
-        self.has_written |= mended.has_written;
+        let mut mended = self.plan(files, &theirs.collect::<Vec<_>>())?;
+        self.has_written |= mended.write()?;
         self.note_holes(&range, &mended.holes);
         let sound_until = mended.holes.first().map_or(range.end, |hole| hole.start);
         if sound_until > range.start {
@@ -231,6 +233,28 @@ impl HistoryRepair {
         self.is_stuck = self.copies.len() + 1 == usize::from(REPLICAS);
         self.is_waiting = true;
         Ok(Progress::Waiting)
+    }
+
+    /// Leaves out any peer whose frames the summary shows to be of another history.
+    fn plan<'a>(&self, files: &'a BlockFiles, theirs: &[&'a [u8]]) -> StoreResult<Mending<'a>> {
+        let range = self.range();
+        let plan = |theirs: &[&'a [u8]], is_wary| {
+            Mending::plan(files, range.clone(), theirs.iter().copied(), &self.starts, is_wary)
+        };
+        if range != (self.reached.bytes..self.end.bytes) {
+            return plan(theirs, true);
+        }
+        let is_confirmed = |it: &Mending| self.reached.followed_by(&it.own) == self.end;
+        let choices = || [theirs].into_iter().chain(theirs.chunks(1).filter(|_| theirs.len() > 1));
+        let mut is_contradicted = false;
+        for choice in choices() {
+            let mending = plan(choice, false)?;
+            if is_confirmed(&mending) {
+                return Ok(mending);
+            }
+            is_contradicted |= mending.holes.is_empty();
+        }
+        plan(if is_contradicted { &[] } else { theirs }, true)
     }
 
     fn range(&self) -> Range<u64> {
@@ -285,6 +309,10 @@ impl HistoryRepair {
     }
 
     fn write_summary(&mut self, files: &BlockFiles) -> StoreResult<()> {
+        // One that can be read again later would not fit those that are made now.
+        if !std::mem::replace(&mut self.are_summaries_erased, true) {
+            files.erase_summaries(self.blocks.clone())?;
+        }
         let ids = self.ids.take().unwrap_or_default();
         files
             .rewrite_summary(self.blocks.start, Summary::spanning(self.start, self.reached, ids))?;

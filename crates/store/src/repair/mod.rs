@@ -22,4 +22,4 @@ pub(crate) use self::history::{COPY_BYTES_MAX, Extents, PeerCopy};
 pub(crate) use self::index::IndexRepair;
 pub(crate) use self::scrub::{Scrubbed, Scrubber};
 pub(crate) use self::sites::Sites;
-pub(crate) use self::vote::{Opinion, blend};
+pub(crate) use self::vote::blend;

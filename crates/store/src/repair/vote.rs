@@ -5,21 +5,14 @@ use std::collections::BTreeSet;
 use crate::frame::{self, HEADER_BYTES};
 use crate::sealed::POLYNOMIAL;
 
-/// What is known of a body apart from its checksum. Thousands of blends may be tried, and the
-/// checksum passes one wrong one in four billion.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Opinion {
-    Wrong,
-    Possible,
-    Confirmed,
-}
-
-/// Each of `copies` begins where the frame does, at `offset`, and may go on beyond it. Of two blends
-/// that are equally good, neither is taken.
+/// Each of `copies` begins where the frame does, at `offset`, and may go on beyond it.
+///
+/// Thousands of blends may be tried, and the checksum passes one wrong one in four billion. So one
+/// is taken only if something else confirms its body, and no other's.
 pub(crate) fn blend(
     copies: &[&[u8]],
     offset: u64,
-    opinion_of: impl Fn(&[u8]) -> Opinion,
+    is_confirmed: impl Fn(&[u8]) -> bool,
 ) -> Option<Vec<u8>> {
     let longest = copies.iter().map(|copy| copy.len()).max()?;
     let size = claimed_sizes(copies).into_iter().filter(|&size| size <= longest).max()?;
@@ -31,12 +24,8 @@ pub(crate) fn blend(
     let blends = majority(&copies).into_iter().chain(splices);
     let passed: BTreeSet<_> =
         blends.filter_map(|bytes| frame::whole(&bytes, offset).map(Vec::from)).collect();
-    let judged: Vec<_> =
-        passed.into_iter().map(|it| (opinion_of(&it[HEADER_BYTES..]), it)).collect();
-    let is_any_confirmed = judged.iter().any(|(opinion, _)| *opinion == Opinion::Confirmed);
-    let best = if is_any_confirmed { Opinion::Confirmed } else { Opinion::Possible };
-    let mut best = judged.into_iter().filter(|(opinion, _)| *opinion == best);
-    best.next().filter(|_| best.next().is_none()).map(|(_, frame)| frame)
+    let mut confirmed = passed.into_iter().filter(|it| is_confirmed(&it[HEADER_BYTES..]));
+    confirmed.next().filter(|_| confirmed.next().is_none())
 }
 
 /// The sizes that the frame may have. Its length may itself be damaged in every copy.
@@ -95,7 +84,7 @@ mod tests {
     use super::*;
 
     fn sound_frame(copies: &[&[u8]], offset: u64) -> Option<Vec<u8>> {
-        blend(copies, offset, |_| Opinion::Possible)
+        blend(copies, offset, |_| true)
     }
 
     #[test]
@@ -153,9 +142,7 @@ mod tests {
         assert!(frame::whole(&[&own[..13], &peers[13..]].concat(), 9).is_some());
 
         assert_eq!(sound_frame(&[&own, &peers], 9), None);
-        let opinion_of = |body: &[u8]| {
-            if body == &sound[HEADER_BYTES..] { Opinion::Confirmed } else { Opinion::Possible }
-        };
-        assert_eq!(blend(&[&own, &peers], 9, opinion_of).as_ref(), Some(&sound));
+        let is_confirmed = |body: &[u8]| body == &sound[HEADER_BYTES..];
+        assert_eq!(blend(&[&own, &peers], 9, is_confirmed).as_ref(), Some(&sound));
     }
 }

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use hopwire_model::{Damage, LogEntry, LogPosition, LogWrite, Part, Repairs, SavedLog};
+use hopwire_model::{Archive, Damage, LogEntry, LogPosition, LogWrite, Part, Repairs, SavedLog};
 use hopwire_store::{Opened, Options};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use crate::files::{files_under, scratch, tiny};
-use crate::reference::{Reference, save};
+use crate::reference::{Reference, entry_after, object, save};
 
 struct Replica {
     disk: Opened,
@@ -451,4 +451,194 @@ fn no_checkpoint_counts_on_a_history_that_has_lost_its_name() {
     save(&mut store, 1).unwrap();
     drop(store);
     reference.check(&mut crate::files::open(dir.path()).store, rng).unwrap();
+}
+
+#[test]
+fn a_blend_that_passes_the_checksum_is_never_taken_where_no_right_one_can_be_made() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let group = [(); 3].map(|()| Replica::filled(0, rng));
+    let history = group[0].history();
+    let record = frames_in(&history).into_iter().find(|frame| history[frame.start + 8] == 1);
+    let record = record.unwrap();
+    // In its identifier. Each copy has a flip in the same byte, and a part of what undoes it.
+    let at = record.start + 9;
+    let spoil = |history: &mut Vec<u8>, parts: Range<usize>| {
+        let by = [0x80].into_iter().chain(0xEDB8_8320u32.to_le_bytes());
+        (at..).zip(by).take(parts.end).skip(parts.start).for_each(|(at, by)| history[at] ^= by);
+    };
+    let mut parts = [0..2, 1..5, 0..2].into_iter();
+    let mut group = group.map(|it| with_history(it, |it| spoil(it, parts.next().unwrap())));
+    let (before, part) = (group[0].history(), report(&mut group[0], record.start));
+    exchange_copies(&mut group, |group| {
+        let repairs = group[0].disk.store.health().repairs;
+        repairs.iter().filter(|repair| repair.damage.part == part).all(|repair| repair.is_stuck)
+    });
+    assert!(group[0].history() == before);
+}
+
+/// A history of one entry with `data`, and twenty small ones. Also where `data` lies in it.
+fn beginning_with(data: &[u8]) -> (Replica, usize) {
+    let dir = scratch();
+    let mut disk = open(dir.path());
+    for number in 0..=20 {
+        let (object, data) = (object(number), if number == 0 { data } else { b"a payment" });
+        let entry = entry_after(None, &object, Some(data.to_vec().into()), 10 + u64::from(number));
+        disk.store.append(&object, entry).unwrap();
+    }
+    save(&mut disk.store, 1).unwrap();
+    let replica = Replica { disk, log: SavedLog::default(), reference: Reference::default(), dir };
+    let at = replica.history().windows(16).position(|it| *it == data[..16]).unwrap();
+    (replica, at)
+}
+
+/// Puts before `body` the header that makes a frame of it.
+fn forge(history: &mut [u8], body: Range<usize>) {
+    let (at, length) = (body.start - 8, body.len() as u32);
+    let checksum = crc32fast::hash(&history[body]) ^ at as u32;
+    history[at..][..8].copy_from_slice(&[length.to_le_bytes(), checksum.to_le_bytes()].concat());
+}
+
+#[test]
+fn a_frame_that_a_program_forged_in_a_lost_entry_is_not_written_over_real_ones() {
+    // The forger has foreseen just what a peer will lose: all up to the end of the fifth frame.
+    let mut data = [b"a program's data".as_slice(), &[0; 200]].concat();
+    let (trial, at) = beginning_with(&data);
+    let (mut foreseen, frames) = (trial.history(), frames_in(&trial.history()));
+    let lost = at + 100..frames[4].end - 1;
+    foreseen[lost.clone()].fill(0);
+    foreseen[at + 32] = 1;
+    forge(&mut foreseen, at + 32..frames[4].end);
+    data[..100].copy_from_slice(&foreseen[at..][..100]);
+
+    let [own, peer, other] = [(); 3].map(|()| beginning_with(&data).0);
+    let own = with_history(own, |it| it[lost.start..frames[0].end].fill(0));
+    let [peer, other] = [peer, other].map(|it| with_history(it, |it| it[lost.clone()].fill(0)));
+    let (history, mut group) = (own.history(), [own, peer, other]);
+    exchange_copies(&mut group, |group| {
+        group.iter().all(|it| it.disk.store.health().repairs.iter().any(|repair| repair.is_stuck))
+    });
+    assert!(group[0].history() == history, "the only copies were written over");
+}
+
+#[test]
+fn a_flip_in_an_entry_that_is_full_of_forged_frames_is_repaired_in_good_time() {
+    let mut data = [b"a program's data".as_slice(), &vec![0; 12 << 20]].concat();
+    let (trial, at) = beginning_with(&data);
+    let mut history = trial.history();
+    let (end, last_byte) = (at + data.len(), history[history.len() - 1]);
+    history[end - 1] = last_byte;
+    // A whole record, and then a header that claims all the rest, over and over.
+    for start in (at + 16..end - 96).step_by(80) {
+        (history[start + 8], history[start + 47], history[start + 56]) = (1, last_byte, 1);
+        forge(&mut history, start + 8..start + 48);
+        history[start + 48..][..4].copy_from_slice(&((end - start - 56) as u32).to_le_bytes());
+    }
+    data.copy_from_slice(&history[at..end]);
+
+    let [own, peer] = [(); 2].map(|()| beginning_with(&data).0);
+    let history = own.history();
+    let mut group = [with_history(own, |it| it[at] ^= 1), peer];
+    exchange_copies(&mut group, is_repaired_after(1));
+    assert!(group[0].history() == history);
+}
+
+/// The blocks must be end to end, or the feed would repeat items or miss some.
+#[test]
+fn summaries_that_were_lost_only_for_a_while_do_not_come_back_beside_those_made_again() {
+    const UNREADABLE: [u8; 80] = [0xAA; 80];
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let replica = Replica::filled(0, rng);
+    let (history, path) = (replica.history(), replica.dir.path().join("data/archive/blocks"));
+    let old = fs::read(&path).unwrap();
+    // The repair is interrupted half way, by history that cannot be read either.
+    let replica = with_history(replica, |it| it[history.len() / 2] ^= 1);
+    let hide = |_: &Path| fs::write(&path, UNREADABLE.repeat(old.len() / 80)).unwrap();
+    let mut alone = [replica.restarted_after(hide)];
+    exchange_copies(&mut alone, |it| {
+        it[0].disk.store.health().repairs.iter().any(|repair| repair.wanted.is_some())
+    });
+    let mut alone = alone.map(|replica| {
+        replica.restarted_after(|dir| {
+            let new = fs::read(&path).unwrap();
+            let rows = new.chunks(80).zip(old.chunks(80));
+            let rows = rows.flat_map(|(new, old)| if new == UNREADABLE { old } else { new });
+            fs::write(&path, rows.copied().collect::<Vec<_>>()).unwrap();
+            fs::write(dir.join("data/archive/history"), &history).unwrap();
+        })
+    });
+    exchange_copies(&mut alone, is_repaired_after(1));
+    assert_sound(alone, &history, rng);
+}
+
+#[test]
+#[should_panic(expected = "the feed is lost beyond the entry")]
+fn summaries_beyond_a_lost_entry_are_made_again() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let group = [(); 3].map(|()| Replica::filled(0, rng));
+    let [own, one, other] = group.map(|it| with_history(it, |it| it[20] ^= 1));
+    let path = own.dir.path().join("data/archive/blocks");
+    let mut group = [own.restarted_after(|_| fs::write(&path, "").unwrap()), one, other];
+    let last = group[0].history().len() as u64 - 1;
+    let (sound, history) = (group[0].history(), group[0].dir.path().join("data/archive/history"));
+    // Once this is mended, the repair has been through everything.
+    flip(&history, last, 0).unwrap();
+    exchange_copies(&mut group, |group| group[0].history() == sound);
+    let rows = fs::read(path).unwrap();
+    assert!(rows.iter().any(|&byte| byte != 0), "the feed is lost beyond the entry");
+}
+
+#[test]
+fn rot_in_any_page_of_the_note_of_the_logs_end_is_found_by_the_scrubber() {
+    for page in 0..3 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        let mut alone = [Replica::filled(0, rng).restarted_after(|_| {})];
+        let path = alone[0].dir.path().join("data/log.end");
+        flip(&path, page * 4096 + 9, 0).unwrap();
+        alone[0].disk.store.poll_repairs().unwrap();
+        let scrubs = alone[0].disk.store.health().scrubs;
+        exchange_copies(&mut alone, is_repaired_after(scrubs + 2));
+        assert!(alone[0].disk.store.health().found > 0);
+        let history = alone[0].history();
+        assert_sound(alone, &history, rng);
+    }
+}
+
+/// After an accepted loss, a peer may still have the old history, in frames that are sound.
+fn check_beside_another_history(its_first_size: usize, spoil: fn(&mut Vec<u8>)) {
+    let replica = |data: &[u8]| with_history(beginning_with(data).0, spoil);
+    let [own, peer] = [(); 2].map(|()| replica(&[b'p'; 100]));
+    let [one, other] = [(); 2].map(|()| replica(&vec![b'o'; its_first_size]));
+    let history = own.history();
+    let mut group = [with_history(own, |it| it[90] ^= 1), one, other];
+    let (damaged, part) = (group[0].history(), report(&mut group[0], 0));
+    exchange_copies(&mut group, |group| {
+        let repairs = group[0].disk.store.health().repairs;
+        repairs.iter().filter(|it| it.damage.part == part).all(|it| it.is_stuck)
+    });
+    assert!(group[0].history() == damaged, "two histories are mixed");
+    group[2] = peer;
+    exchange_copies(&mut group, |group| group[0].history() == history);
+}
+
+#[test]
+fn a_peers_frames_of_another_history_are_not_taken() {
+    [100, 110, 60].into_iter().for_each(|size| check_beside_another_history(size, |_| {}));
+}
+
+#[test]
+#[should_panic(expected = "two histories are mixed")]
+fn a_frame_of_another_history_that_fits_exactly_is_not_taken_beside_a_lost_one() {
+    check_beside_another_history(100, |history| history[500] ^= 1);
+}
+
+#[test]
+fn a_file_that_was_put_in_place_of_the_history_is_not_written_over() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let mut replica = Replica::filled(0, rng);
+    let archive = replica.dir.path().join("data/archive");
+    fs::write(archive.join("backup"), "the last sound copy").unwrap();
+    fs::rename(archive.join("backup"), archive.join("history")).unwrap();
+    save(&mut replica.disk.store, 61).unwrap();
+    let is_it = |path| fs::read(path).is_ok_and(|bytes| bytes == b"the last sound copy");
+    assert!(files_under(&archive).iter().any(is_it));
 }
