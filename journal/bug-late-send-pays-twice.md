@@ -12,20 +12,27 @@ And that No gave no reason, so the gateway blamed the object and tried again in 
 **Fix.** Every send has a cluster time that had come before it was sent.
 - Every answer has the header `Hopwire-Time`, which a majority of the witnesses has shown. The three clients hand the
   latest back as `Hopwire-Sent-After`. No clock of the client's takes part, not even to add the time since.
+  A date that the node does not know to have come is passed over, since a false one would hide a pause.
+- A new date would make a resend look new. So after a doubt the clients also give `Hopwire-Doubt-After`, the date of the first try that may
+  have been applied, and a node dates the resend no later than the retention after that. Without it, a client that was patient or
+  asleep for longer than the retention paid twice. The client fixes that date before the try, as the time last told plus its own clock's
+  count since, and a clock that stands still only makes it earlier.
 - For plain HTTP, the thread that reads the sockets notes that time ten times a second (`api/lookout.rs`). A request bears a
   note from before its socket, or the listener's queue, was last found empty. Notes age by ticks, and not by a clock.
 - The No has a reason, and is answered at once as `aborted`, with the new code `too_old`, unless it grew old by real contention. A send that has used half the
   grace before it arrives is turned away before it runs, so no client can fell a lane's batches by its dates.
   A send whose receipt is still there gets that. After an `unknown`, the clients still report `unknown`.
 
-A caller that itself resends after the retention makes a new request, as before. So may a client that is itself
-paused for that long between two tries.
+A caller that itself resends after the retention makes a new request, as before. A client that has never been told a time can
+date its doubt only at its first answer, by counting back. It can pay twice if its clock stood still for the retention before that answer,
+and no key of that controller had yet expired when it first sent.
 
 **Test.** `a_send_that_was_held_before_any_node_read_it_finds_its_receipt_or_is_too_old` and
 `sends_that_a_leap_overtakes_are_told_that_they_are_too_old_and_not_contended` in the simulator,
-`a_send_is_dated_before_the_pause_unless_its_client_gives_a_date` and those of `lookout.rs` in the node, and
-`a_send_bears_the_time_last_told_and_is_dated_again_if_that_is_too_old` in each client.
+`a_send_is_dated_before_the_pause_unless_its_client_gives_a_date` and the others of `api/tests/late.rs` and `lookout.rs` in the node, and
+`a_send_bears_the_time_last_told_and_is_dated_again_if_that_is_too_old` and `no_time_that_is_told_later_makes_a_doubt_younger` in each client.
 
 **Cost.** Once any key has expired, a client that is new or was idle for 30 s needs one more exchange, and a plain send
-can get `too_old` for up to a second after a node starts or wakes, or time leaps. A header each way. A journey carries
+can get `too_old` for up to a second after a node starts or wakes, or time leaps. A send in doubt stays `unknown` if time has leapt by the retention
+and it has no receipt. A header each way, and another in a resend. A journey carries
 the date (protocol), and a logged No its reason (format). The metrics count `too_old` among `unreachable`.

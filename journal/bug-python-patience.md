@@ -1,15 +1,15 @@
 # The Python client sends after its patience has ended
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** The Python client's patience does not count the wait for one of its 256 places, which has no deadline.
+**How it showed.** With one controller down, 6,000 sends took all of the client's 256 places in turn. A payment that waited behind
+them was first sent long after its patience had run out, and committed then.
 
-**Cause.** `clients/python/src/hopwire/_cluster.py` waits for the semaphore without regard to the deadline.
+**Cause.** The wait for a place had no deadline.
 
-**Fix.** Not tried yet. This is the plan. Wait only until the deadline, and then raise the earlier doubt, or else `Aborted`. The
-timeout must cover only the wait, or a request that was sent would be called aborted. With a patience of 0, which means one try,
-wait for as long as one try may take.
+**Fix.** It ends with the call's patience, which then raises its earlier doubt, or else `Aborted` with the code `overloaded`. Only the
+wait has that deadline, or a request that had left would be called aborted. A patience of 0 means one try, and waits as long as one may take.
 
-**Test.** [`edges/python_client_outlasts_its_patience`](../cases/edges/python_client_outlasts_its_patience.py), expected to fail.
+**Test.** `test_a_send_that_finds_no_place_in_time_never_leaves`.
 
-**Cost.** Not known yet.
+**Cost.** None.

@@ -17,4 +17,4 @@ the directory's three wall clocks, if all agree, for 3 days and no longer 30.
 The tests that demanded long leaps now give the operator's word first, and so do the simulator's storms, half the time, and `outside/`.
 
 **Cost.** After every machine was paused with its clock for over a minute, or an outage of over 3 days, or a shorter one from
-which a witness came back with a wrong date, timers are late and tokens last longer until an operator acts. The roster has one more field (format).
+which a witness came back with a wrong date, or only after the other two had resumed, timers are late and tokens last longer until an operator acts. The roster has one more field (format).

@@ -19,17 +19,19 @@ TOO_OLD: Answer = (429, {"outcome": "aborted", "code": "too_old"})
 
 
 @contextmanager
-def serve(*script: Answer) -> Iterator[tuple[str, list[str]]]:
-    """Gives the answers in turn, then repeats the last. Each tells its own number as the time."""
+def serve(
+    *script: Answer, header: str = "Hopwire-Sent-After", step: int = 1
+) -> Iterator[tuple[str, list[str]]]:
+    """Gives the answers in turn, then repeats the last. Each tells a time one `step` later."""
     dates: list[str] = []
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
-            dates.append(self.headers["Hopwire-Sent-After"])
+            dates.append(self.headers.get(header, ""))
             status, body = script[min(len(dates), len(script)) - 1]
             self.send_response_only(status)
-            self.send_header("Hopwire-Time", str(len(dates)))
+            self.send_header("Hopwire-Time", str(len(dates) * step))
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 
@@ -52,3 +54,14 @@ def test_too_old_does_not_outweigh_an_unknown() -> None:
     node = serve(UNKNOWN, TOO_OLD)
     with node as (url, _), Client(url, "t", patience=0.5) as client, pytest.raises(Unknown):
         client.send("a:b", "m")
+
+
+@pytest.mark.parametrize("script", [(TOO_OLD, UNKNOWN, TOO_OLD), (UNKNOWN, TOO_OLD, UNKNOWN)])
+def test_no_time_that_is_told_later_makes_a_doubt_younger(script: tuple[Answer, ...]) -> None:
+    """A day passes with each answer, and the client's clock shows none of it."""
+    day = 86_400_000
+    node = serve(*script, COMMITTED, header="Hopwire-Doubt-After", step=day)
+    with node as (url, dates), Client(url, "t") as client:
+        client.send("a:b", "m")
+    days = [round(int(date) / day) if date else None for date in dates]
+    assert days == [None, 1 if script[0] == UNKNOWN else None, 1, 1]

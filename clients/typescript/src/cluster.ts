@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ResendBudget } from "./budget.js";
+import { Dates, type Departure } from "./dates.js";
 import { Aborted, HopwireError, Refused, Rejected, Unknown } from "./errors.js";
 import { headerText, type Request, success } from "./http.js";
 import { Node } from "./node.js";
@@ -26,8 +27,7 @@ export class Cluster {
   readonly #timeoutMs: number;
   readonly #patienceMs: number;
   readonly #budget = new ResendBudget();
-  /** Cluster time, as the latest answer told it. It dates a send, which no clock here could. */
-  #told = "0";
+  readonly #dates = new Dates();
   #isClosed = false;
 
   constructor(options: Options) {
@@ -51,16 +51,22 @@ export class Cluster {
   async ask(request: Request): Promise<object> {
     const deadline = performance.now() + this.#patienceMs;
     let doubt: Unknown | undefined;
+    let doubted: Departure | undefined;
     for (let longest = PAUSE_FIRST_MS; ; longest = Math.min(longest * 2, PAUSE_MAX_MS)) {
-      let attempt = await this.#askOnce(request);
+      let departure = this.#dates.depart();
+      let attempt = await this.#askOnce(request, doubted);
       // A client that has been idle is told the time this way. After a doubt, patience comes first.
       if ("failure" in attempt && attempt.failure.code === "too_old" && !doubt) {
-        attempt = await this.#askOnce(request);
+        departure = this.#dates.depart();
+        attempt = await this.#askOnce(request, doubted);
       }
       if ("body" in attempt) return attempt.body;
       const { failure, waitMs } = attempt;
       if (failure instanceof Refused) throw failure;
-      if (failure instanceof Unknown && request.method === "POST") doubt = failure;
+      if (failure instanceof Unknown && request.method === "POST") {
+        doubt = failure;
+        doubted ??= departure;
+      }
       if (failure instanceof Rejected || this.#isClosed || performance.now() + waitMs >= deadline) {
         // A later abort or rejection says nothing of an earlier send that may yet commit.
         throw doubt ?? failure;
@@ -79,16 +85,16 @@ export class Cluster {
     for (const node of this.#nodes) node.close();
   }
 
-  async #askOnce(request: Request): Promise<Attempt> {
+  async #askOnce(request: Request, doubted: Departure | undefined): Promise<Attempt> {
     let waitMs = 0;
     try {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
       if (this.#nodes.length > 1) for (const node of this.#nodes) node.probeIfDue(this.#headers);
-      const date = request.method === "POST" && { "hopwire-sent-after": this.#told };
-      const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...date } };
+      const dates = request.method === "POST" && this.#dates.headers(doubted);
+      const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
       const node = this.#bestNode();
       const response = await node.exchange(signed, this.#timeoutMs + GRACE_MS);
-      this.#told = response.time ?? this.#told;
+      this.#dates.hear(response.time);
       if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
       if (response.status < 500 || this.#bestNode().standingFailure > -Infinity) {

@@ -18,13 +18,16 @@ const COMMITTED: Answer = [
 const UNKNOWN: Answer = [504, { outcome: "unknown", code: "undecided" }];
 const TOO_OLD: Answer = [429, { outcome: "aborted", code: "too_old" }];
 
-/** Gives the answers in turn, then repeats the last. Each tells its own number as the time. */
-async function serve(script: Answer[]): Promise<{ urls: string; dates: unknown[] }> {
+/** Gives the answers in turn, then repeats the last. Each tells a time one `step` later. */
+async function serve(
+  script: Answer[],
+  { header = "hopwire-sent-after", step = 1 } = {},
+): Promise<{ urls: string; dates: unknown[] }> {
   const dates: unknown[] = [];
   const server = createServer((request, response) => {
-    const seen = dates.push(request.headers["hopwire-sent-after"]);
+    const seen = dates.push(request.headers[header]);
     const [status, body] = script[Math.min(seen, script.length) - 1];
-    response.writeHead(status, { "hopwire-time": String(seen) }).end(JSON.stringify(body));
+    response.writeHead(status, { "hopwire-time": String(seen * step) }).end(JSON.stringify(body));
   });
   server.on("session", (session) => session.unref());
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
@@ -43,4 +46,18 @@ test("too old does not outweigh an unknown", async () => {
   const { urls } = await serve([UNKNOWN, TOO_OLD]);
   const sending = new Client({ urls, token: "t", patienceMs: 500 }).send("a:b", "m");
   await assert.rejects(sending, { name: "Unknown" });
+});
+
+// A day passes with each answer, and the client's clock shows none of it.
+test("no time that is told later makes a doubt younger", async () => {
+  const options = { header: "hopwire-doubt-after", step: 86_400_000 };
+  for (const script of [
+    [TOO_OLD, UNKNOWN, TOO_OLD, COMMITTED],
+    [UNKNOWN, TOO_OLD, UNKNOWN, COMMITTED],
+  ]) {
+    const { urls, dates } = await serve(script, options);
+    await new Client({ urls, token: "t" }).send("a:b", "m");
+    const days = dates.map((date) => date && Math.round(Number(date) / options.step));
+    assert.deepEqual(days, [undefined, script[0] === UNKNOWN ? 1 : undefined, 1, 1]);
+  }
 });

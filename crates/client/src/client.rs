@@ -2,7 +2,6 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,12 +13,14 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::backoff::Backoff;
+use crate::dates::Dates;
 use crate::endpoint::Endpoint;
 use crate::{Error, Problem, ResendBudget, Trust};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
 const SENT_AFTER: HeaderName = HeaderName::from_static("hopwire-sent-after");
+const DOUBT_AFTER: HeaderName = HeaderName::from_static("hopwire-doubt-after");
 const SEEN: HeaderName = HeaderName::from_static("hopwire-seen");
 /// Time for a node's own `unknown` to arrive, before the client stops listening.
 const GRACE: Duration = Duration::from_secs(1);
@@ -34,8 +35,9 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 pub struct Client {
     pub(crate) endpoints: Arc<[Endpoint]>,
     pub(crate) budget: Arc<ResendBudget>,
-    /// Cluster time, as the latest answer told it. It dates a send, which no clock here could.
-    told: Arc<AtomicU64>,
+    pub(crate) dates: Arc<Dates>,
+    /// For a resend, the date of the first try that may have been applied.
+    pub(crate) doubt_after: Option<u64>,
     /// The version of the catalog that changes are made against, if it has been fixed.
     pub(crate) seen: Option<u64>,
     authorization: HeaderValue,
@@ -75,7 +77,8 @@ impl Client {
             silence: silence_for(&endpoints),
             endpoints,
             budget: Arc::default(),
-            told: Arc::default(),
+            dates: Arc::default(),
+            doubt_after: None,
             seen: None,
             authorization: authorization(token.as_ref())?,
             timeout: Duration::from_secs(5),
@@ -185,9 +188,12 @@ impl Client {
             // Keeps a value that never repeats out of HTTP/2's table of those that do.
             key.set_sensitive(true);
             headers.insert(IDEMPOTENCY_KEY, key);
-            let mut told = HeaderValue::from(self.told.load(Relaxed));
+            let mut told = HeaderValue::from(self.dates.told());
             told.set_sensitive(true);
             headers.insert(SENT_AFTER, told);
+        }
+        if let Some(date) = self.doubt_after {
+            headers.insert(DOUBT_AFTER, date.into());
         }
         if let Some(seen) = self.seen {
             headers.insert(SEEN, seen.into());
@@ -195,7 +201,7 @@ impl Client {
         let response =
             endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await?;
         if let Some(time) = response.time {
-            self.told.store(time, Relaxed);
+            self.dates.hear(time);
         }
         Ok(response)
     }

@@ -6,6 +6,7 @@ mod backoff;
 mod budget;
 mod choice;
 mod client;
+mod dates;
 mod endpoint;
 mod error;
 mod health;

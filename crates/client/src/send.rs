@@ -5,6 +5,7 @@ use serde::Serialize;
 
 use crate::backoff::Backoff;
 use crate::client::escaped;
+use crate::dates::Departure;
 use crate::{Client, Error, Outcome};
 
 /// A random idempotency key.
@@ -31,13 +32,9 @@ impl Client {
         key: &str,
     ) -> Outcome {
         let mut backoff = Backoff::new(self);
-        let mut doubt = None;
+        let (mut doubt, mut doubted) = (None, None);
         loop {
-            let outcome = match doubt {
-                None => self.send_once(object, message, arguments, key).await,
-                // If this process has slept, its patience must be looked at before a new date is.
-                Some(_) => self.send_dated(object, message, arguments, key).await,
-            };
+            let outcome = self.try_send(object, message, arguments, key, &mut doubted).await;
             let problem = match &outcome {
                 Outcome::Committed(_) | Outcome::Refused(_) => return outcome,
                 Outcome::Rejected(_) => return doubt.unwrap_or(outcome),
@@ -65,12 +62,32 @@ impl Client {
         arguments: &impl Serialize,
         key: &str,
     ) -> Outcome {
-        match self.send_dated(object, message, arguments, key).await {
-            Outcome::Aborted(problem) if problem.code == "too_old" => {
-                Box::pin(self.send_dated(object, message, arguments, key)).await
-            }
-            outcome => outcome,
+        self.try_send(object, message, arguments, key, &mut None).await
+    }
+
+    /// `doubted` keeps the first try that may have been applied. Every later one names its date, so
+    /// that none runs once its key may have been forgotten, however long this process has slept.
+    async fn try_send(
+        &self,
+        object: &str,
+        message: &str,
+        arguments: &impl Serialize,
+        key: &str,
+        doubted: &mut Option<Departure>,
+    ) -> Outcome {
+        if let Some(doubted) = doubted {
+            let mut client = self.clone();
+            client.doubt_after = self.dates.of(doubted);
+            return Box::pin(client.send_dated(object, message, arguments, key)).await;
         }
+        let mut departure = self.dates.depart();
+        let mut outcome = self.send_dated(object, message, arguments, key).await;
+        if matches!(&outcome, Outcome::Aborted(problem) if problem.code == "too_old") {
+            departure = self.dates.depart();
+            outcome = Box::pin(self.send_dated(object, message, arguments, key)).await;
+        }
+        *doubted = matches!(outcome, Outcome::Unknown(_)).then_some(departure);
+        outcome
     }
 
     async fn send_dated(

@@ -15,9 +15,19 @@ const COMMITTED: (u16, &str) = (
 const UNKNOWN: (u16, &str) = (504, r#"{"outcome":"unknown","code":"undecided"}"#);
 const TOO_OLD: (u16, &str) = (429, r#"{"outcome":"aborted","code":"too_old"}"#);
 
+const DAY_MS: usize = 86_400_000;
+
 /// Gives the answers in turn, then repeats the last. Each tells its own number as the time.
 /// Returns what each request had for `header`.
 async fn serve(
+    header: &'static str,
+    script: &'static [(u16, &'static str)],
+) -> (Client, Arc<Mutex<Vec<String>>>) {
+    serve_telling(|number| number, header, script).await
+}
+
+async fn serve_telling(
+    time: fn(usize) -> usize,
     header: &'static str,
     script: &'static [(u16, &'static str)],
 ) -> (Client, Arc<Mutex<Vec<String>>>) {
@@ -27,7 +37,8 @@ async fn serve(
         let mut values = seen.lock().unwrap();
         let (status, body) = script[values.len().min(script.len() - 1)];
         values.push(headers.get(header).map_or("", |value| value.to_str().unwrap()).to_owned());
-        (StatusCode::from_u16(status).unwrap(), [("hopwire-time", values.len().to_string())], body)
+        let told = [("hopwire-time", time(values.len()).to_string())];
+        (StatusCode::from_u16(status).unwrap(), told, body)
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -58,4 +69,18 @@ async fn every_try_of_a_command_names_the_version_that_was_read_before_the_first
     let (client, versions) = serve("hopwire-seen", script).await;
     client.allow_leap("2031-05-17T12:00:00Z").await.unwrap();
     assert_eq!(*versions.lock().unwrap(), ["", "7", "7"]);
+}
+
+/// A day passes with each answer, and the client's clock shows none of it.
+#[tokio::test]
+async fn no_time_that_is_told_later_makes_a_doubt_younger() {
+    for script in [&[TOO_OLD, UNKNOWN, TOO_OLD, COMMITTED], &[UNKNOWN, TOO_OLD, UNKNOWN, COMMITTED]]
+    {
+        let (client, dates) =
+            serve_telling(|day| day * DAY_MS, "hopwire-doubt-after", script).await;
+        assert!(client.send("a:b", "m", &json!({})).await.is_settled());
+        let day = |date: &String| Some((date.parse::<usize>().ok()? + DAY_MS / 2) / DAY_MS);
+        let days: Vec<_> = dates.lock().unwrap().iter().map(day).collect();
+        assert_eq!(days, [None, (script[0] == UNKNOWN).then_some(1), Some(1), Some(1)]);
+    }
 }

@@ -5,7 +5,8 @@ import math
 import os
 import random
 import ssl
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from time import monotonic
 from typing import Any, TypedDict
@@ -13,6 +14,7 @@ from typing import Any, TypedDict
 import aiohttp
 
 from ._budget import ResendBudget
+from ._dates import Dates, Departure
 from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._http import Request, header_text
 from ._node import Node
@@ -64,25 +66,27 @@ class Cluster:
         self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
         self._budget = ResendBudget()
         self._session: aiohttp.ClientSession | None = None
-        #: Cluster time, as the latest answer told it. It dates a send, which no clock here could.
-        self._told = "0"
+        self._dates = Dates()
         self._is_closed = False
 
     async def ask(self, request: Request) -> dict[str, Any]:
         """Repeats a request until it has a lasting answer, or patience runs out."""
         deadline, longest = monotonic() + self._patience, _PAUSE_FIRST_SECONDS
         doubt: Unknown | None = None
+        doubted: Departure | None = None
         while True:
-            answer, wait = await self._ask_once(request)
+            departure = self._dates.depart()
+            answer, wait = await self._ask_once(request, doubted, deadline)
             # A client that was idle is told the time this way. After a doubt, patience comes first.
             if isinstance(answer, Aborted) and answer.code == "too_old" and not doubt:
-                answer, wait = await self._ask_once(request)
+                departure = self._dates.depart()
+                answer, wait = await self._ask_once(request, doubted, deadline)
             if isinstance(answer, dict):
                 return answer
             if isinstance(answer, Refused):
                 raise answer
             if isinstance(answer, Unknown) and request.method == "POST":
-                doubt = answer
+                doubt, doubted = answer, doubted or departure
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
             if may_pass and answer.code == "overloaded":
                 if await self._budget.wait_for_turn(wait, deadline):
@@ -102,20 +106,22 @@ class Cluster:
         if self._session:
             await self._session.close()
 
-    async def _ask_once(self, request: Request) -> tuple[dict[str, Any] | HopwireError, float]:
+    async def _ask_once(
+        self, request: Request, doubted: Departure | None, deadline: float
+    ) -> tuple[dict[str, Any] | HopwireError, float]:
         """With how long to wait before another try."""
         wait = 0.0
         try:
-            async with self._places:
+            async with self._place(deadline):
                 session = self._open_session()
                 for node in self._nodes if len(self._nodes) > 1 else ():
                     node.probe_if_due(session)
                 node = self._best_node()
                 if request.method == "POST":
-                    date = {"Hopwire-Sent-After": self._told}
-                    request = replace(request, headers={**request.headers, **date})
+                    dates = self._dates.headers(doubted)
+                    request = replace(request, headers={**request.headers, **dates})
                 response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
-            self._told = response.time or self._told
+            self._dates.hear(response.time)
             if response.status < 500 and response.status != 429:
                 self._budget.earn()
             # A node in trouble speaks only for itself. Overload and contention are everywhere.
@@ -128,6 +134,20 @@ class Cluster:
                 raise
         except HopwireError as failure:
             return failure, wait
+
+    @asynccontextmanager
+    async def _place(self, deadline: float) -> AsyncIterator[None]:
+        """Only the wait has this deadline, or a request that had left would be called aborted."""
+        wait = deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS
+        try:
+            async with asyncio.timeout(wait):
+                await self._places.acquire()
+        except TimeoutError:
+            raise Aborted("overloaded", "this client has too many requests open") from None
+        try:
+            yield
+        finally:
+            self._places.release()
 
     def _best_node(self) -> Node:
         """The first near node in good standing, or else the one that failed longest ago."""

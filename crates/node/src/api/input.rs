@@ -104,13 +104,25 @@ pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
 
 /// Headers that hand back to a node what a node has told.
 pub struct SentAfter;
+pub struct DoubtAfter;
 pub struct Seen;
 
-/// The client's own word is best, since only it knows of time spent in a proxy.
-pub fn sent_after(headers: &HeaderMap, note: Option<&Note>) -> Result<Option<Time>, Problem> {
-    let given = number(headers, "hopwire-sent-after")?;
-    let given = given.map(|milliseconds| Time(milliseconds.saturating_mul(1_000_000)));
-    Ok(given.or(note.map(|note| note.time)))
+/// The client's own word is best, since only it knows of time spent in a proxy. But a time that
+/// is not known here to have come may be another cluster's, or a wrong clock's.
+///
+/// A resend is in time only for as long as the receipt of its earlier try must be kept.
+pub fn sent_after(
+    api: &Api,
+    headers: &HeaderMap,
+    note: Option<&Note>,
+) -> Result<Option<Time>, Problem> {
+    let given = time(headers, "hopwire-sent-after")?.filter(|&time| time <= api.replica.said());
+    let due = time(headers, "hopwire-doubt-after")?.map(|time| time + api.config.receipt_retention);
+    Ok(given.or(note.map(|note| note.time)).into_iter().chain(due).min())
+}
+
+fn time(headers: &HeaderMap, name: &'static str) -> Result<Option<Time>, Problem> {
+    Ok(number(headers, name)?.map(|milliseconds| Time(milliseconds.saturating_mul(1_000_000))))
 }
 
 pub fn seen(headers: &HeaderMap) -> Result<Option<CatalogVersion>, Problem> {

@@ -37,6 +37,24 @@ pub struct Note {
     jumps: u64,
 }
 
+/// What the node knew when it began on a command.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    version: CatalogVersion,
+    at: Moment,
+}
+
+impl Arrival {
+    pub fn now(replica: &ReplicaHandle) -> Self {
+        Self { version: replica.catalog().version(), at: clock::now() }
+    }
+
+    /// Its version, if the command has been here for so long that its sender may have given up.
+    pub fn version_if_held(&self, now: Moment) -> Option<CatalogVersion> {
+        (now.since(self.at) >= STOP_MIN).then_some(self.version)
+    }
+}
+
 #[derive(Default)]
 pub struct Lookout {
     /// The latest first.

@@ -11,7 +11,7 @@ use utoipa::openapi::{
 };
 use utoipa::{IntoParams, Modify, OpenApi};
 
-use super::input::{Seen, SentAfter, Timeout};
+use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
 use super::{activity, catalog, cluster, feed, quotas, read, scan, send, tokens};
 
 #[derive(OpenApi)]
@@ -90,6 +90,16 @@ impl IntoParams for SentAfter {
             "Hopwire-Sent-After",
             "The `Hopwire-Time` header of the latest answer from any node, or else 0. With it, a \
              send that a proxy holds for longer than keys are kept cannot run twice",
+        )
+    }
+}
+
+impl IntoParams for DoubtAfter {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        number_header(
+            "Hopwire-Doubt-After",
+            "For a resend: a `Hopwire-Time` from before the first try that may have been applied. \
+             With it, no resend runs once that try's key may have been forgotten",
         )
     }
 }

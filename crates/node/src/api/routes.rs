@@ -13,6 +13,7 @@ use tracing::Instrument;
 
 use super::access::{self, Authorized, Rule};
 use super::input::InPath;
+use super::lookout::Arrival;
 use super::problem::{Code, Limit, Problem};
 use super::{
     Api, Reply, Shared, activity, catalog, cluster, feed, openapi, quotas, read, scan,
@@ -92,6 +93,9 @@ fn route<T: 'static>(
         let (mut parts, body) = request.into_parts();
         // One that nobody will read would pile up while the request waits.
         let body = Some(body).filter(|_| ![Method::GET, Method::HEAD].contains(&parts.method));
+        if rule == Rule::Operators {
+            parts.extensions.insert(Arrival::now(&api.replica));
+        }
         let mut answer = match rule.enforce(&api, &mut parts).await {
             Ok(_inside) => {
                 let span = (rule == Rule::Operators).then(|| security_log::span(&api, &parts));

@@ -80,6 +80,7 @@ struct Sending {
         ("Idempotency-Key" = String, Header, description = "New for each request; kept for resends"),
         input::Timeout,
         input::SentAfter,
+        input::DoubtAfter,
         ("traceparent" = Option<String>, Header, description = "W3C Trace Context"),
     ),
     request_body(content = Object, description = "The message's arguments, by name"),
@@ -104,7 +105,7 @@ pub async fn send(
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
     let origin =
         Origin { token: token_hash(request.headers())?, parent: Parent::of(request.headers()) };
-    let sent_after = input::sent_after(request.headers(), request.extensions().get());
+    let sent_after = input::sent_after(&api, request.headers(), request.extensions().get());
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);

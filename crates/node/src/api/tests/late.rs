@@ -10,6 +10,7 @@ use hopwire_model::HistoryId;
 use super::*;
 use crate::listener::Listener;
 
+const MINUTE: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(3_600);
 const SEND: &str = "POST /v1/objects/account:a/pay HTTP/1.1\r\nidempotency-key: k\r\n";
 const SET_QUOTAS: &str = "PUT /v1/quotas HTTP/1.1\r\n";
@@ -17,8 +18,14 @@ const SET_QUOTAS: &str = "PUT /v1/quotas HTTP/1.1\r\n";
 /// What the replica is asked, if an hour and a change of the catalog pass between the request's
 /// arrival and the node's next turn. No clock of the node's shows that.
 async fn asked_after_a_pause(head: &str, is_connected_before: bool) -> Asked {
-    let operator_token_hash = Digest::of(b"sesame");
-    let config = ClusterConfig { operator_token_hash, ..crate::config::tests::example() };
+    asked_after(head, is_connected_before, true).await
+}
+
+/// If the node is not paused, the catalog changes while it waits for the directory.
+async fn asked_after(head: &str, is_connected_before: bool, is_paused: bool) -> Asked {
+    let (operator_token_hash, receipt_retention) = (Digest::of(b"sesame"), MINUTE);
+    let config =
+        ClusterConfig { operator_token_hash, receipt_retention, ..crate::config::tests::example() };
     let (replica, mut inbox) = inbox::channel();
     inbox.touch.send_replace(Some(Touch { at: Moment::MAX, time: Time(9) }));
     let listener = Listener::bind("127.0.0.1", 0, 8).unwrap();
@@ -39,12 +46,21 @@ async fn asked_after_a_pause(head: &str, is_connected_before: bool) -> Asked {
     changed
         .record(vec![Credential { hash, caller, issued: time, expires, revoked: false }])
         .unwrap();
-    inbox.catalog.send_replace(Arc::new(changed));
-    inbox.said.store(time.0, Relaxed);
+    let changed = Arc::new(changed);
+    if is_paused {
+        inbox.catalog.send_replace(changed.clone());
+        inbox.said.store(time.0, Relaxed);
+    }
+    let time = Time(inbox.said.load(Relaxed));
     loop {
         let Some(Input::Request(request, _, reply)) = inbox.inputs.recv().await else { continue };
         let _ = reply.send(match *request {
-            Asked::Refresh => Answer::Directory(Ok(())),
+            Asked::Refresh if is_paused => Answer::Directory(Ok(())),
+            Asked::Refresh => {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+                inbox.catalog.send_replace(changed.clone());
+                Answer::Directory(Ok(()))
+            }
             Asked::Now { .. } => Answer::Now(HistoryId { time, ..Default::default() }),
             asked => return asked,
         });
@@ -72,4 +88,30 @@ async fn a_command_goes_by_the_catalog_of_before_the_pause_unless_its_client_nam
             assert_eq!(seen, CatalogVersion(version));
         }
     }
+}
+
+async fn date_after_a_pause(headers: &str) -> Option<Time> {
+    let asked = asked_after_a_pause(&format!("{SEND}{headers}"), true).await;
+    let Asked::Send { call, .. } = asked else { panic!("{asked:?}") };
+    call.sent_after
+}
+
+#[tokio::test]
+async fn a_date_that_has_yet_to_come_does_not_hide_a_pause() {
+    assert_eq!(date_after_a_pause("hopwire-sent-after: 7200000\r\n").await, Some(Time(0)));
+}
+
+#[tokio::test]
+async fn a_resend_is_dated_no_later_than_the_retention_after_the_try_that_is_in_doubt() {
+    for (first, date) in [(0, MINUTE), (3_599_000, HOUR)] {
+        let headers = format!("hopwire-sent-after: 3600000\r\nhopwire-doubt-after: {first}\r\n");
+        assert_eq!(date_after_a_pause(&headers).await, Some(Time(0) + date));
+    }
+}
+
+#[tokio::test]
+async fn a_command_that_waited_for_the_directory_goes_by_the_catalog_of_its_arrival() {
+    let asked = asked_after(SET_QUOTAS, false, false).await;
+    let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
+    assert_eq!(seen, CatalogVersion(0));
 }
