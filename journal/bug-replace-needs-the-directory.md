@@ -10,7 +10,7 @@ that node answers.
 
 **Fix.** Not tried yet. This is the plan. For a directory seat, start the node first: peers answer on the connection that it
 dials. It only answers `Ask`, as an empty disk, so the survivors rejoin and commit the move, and after that it takes part. Each
-survivor must shut out the old address before it listens (crates/node/src/peer.rs), or one seat has two processes. Do this before
+survivor must first save the move, which `crates/consensus/src/seating.rs` now takes only from the catalog or from a peer that has. Do this before
 demotion, which is far larger.
 
 **Test.**
