@@ -12,12 +12,14 @@ compared versions, except after a resend had been rejected, and then only on the
 - A deployment is answered once a majority of the witnesses has it. Each try of a request or delivery asks a majority
   first, and waits until its gateway has what they name.
 - Every part of a vote names its deployment. A leader logs the latest that it has heard of, from a vote or from the directory, and gives
-  older parts No, within a lane's batch too. They are run again, by the new version.
+  older parts No, within a lane's batch too. They are run again, by the new version. A transaction has a part on every controller that it
+  read from. At first it had none where it had read only at an identifier, and so committed there after its successor.
 - An older vote that is still pending holds its objects alone, or a newer add could get the lower identifier.
 - No vote covers what is read under a bookmark. So a replica that has logged a later deployment does not serve those reads.
 - A first stop starts no version that it knows to be replaced, nor a run that was launched over 8 s ago.
 
-A query under a bookmark changes nothing, so it does not by itself shut out an older try that had already begun.
+A query under a bookmark changes nothing, so it does not by itself shut out an older try that had already begun. And a read at an
+identifier takes no hold, so the new version may still change that object between the old one's vote and its commit, unseen by it.
 
 **Test.** `replaced_versions.rs` in the simulator has one for each of the rules, `deployments::a_letter_is_not_delivered_by_the_version_that_its_sender_replaced`, and
 `frozen::a_node_that_comes_back_does_not_run_a_superseded_program`.

@@ -18,8 +18,6 @@ pub struct Batch {
     pub now: Option<Time>,
     /// The latest time of its requests. It must be dated above.
     pub requested: Time,
-    /// The owners of what it read at a cut, which no claim names.
-    pub sources: Vec<ControllerId>,
     bytes: usize,
 }
 
@@ -29,6 +27,8 @@ pub struct Executed {
     pub invocation: Invocation,
     pub verdict: Verdict,
     pub claims: Vec<Claim>,
+    /// The owners of what it read at a cut, which no claim names.
+    pub sources: Vec<ControllerId>,
     pub began: Time,
     pub deployment: CatalogVersion,
     pub attempts: u16,

@@ -76,6 +76,30 @@ fn it_does_not_follow_the_new_one_on_a_controller_that_it_did_not_address() {
     assert!(is_new(&late));
 }
 
+/// It claims nothing of the controller that the new one has committed on.
+#[test]
+fn nor_on_one_that_it_read_from_only_at_a_past_identifier() {
+    for is_in_a_lane in [false, true] {
+        let mut world = patient_stage();
+        let [home, shared, _] = open_cells(&mut world);
+        let past = settled(world.ask(GATEWAY, append(&[&shared], "past")));
+        let gateway = follower(&world, 2);
+        let steps = [format!("append {home}"), format!("recall {shared} {past}")];
+        let ticket = world.request(gateway, send(&home, probe::RUN, &steps, "old")).unwrap();
+        run_until_shown(&mut world, Sign::Hop, 3);
+        world.freeze(gateway, HELD);
+        if is_in_a_lane {
+            receipt(world.ask(GATEWAY, append(&[&home], "conflict")));
+        }
+        keep_ignorant(&mut world, &ControllerId(0).replicas(), 2_000);
+        world.deploy(probe::NEXT_MODULE);
+        let new = receipt(world.ask(GATEWAY, append(&[&shared], "new")));
+        let late = await_receipt(&mut world, ticket);
+        assert!(is_new(&new) && late.history_id > new.history_id);
+        assert!(is_new(&late), "in a lane: {is_in_a_lane}");
+    }
+}
+
 /// It loses its vote to its own version, and its bookmark is placed after the new one's commit.
 #[test]
 fn nor_does_it_read_under_a_bookmark_what_the_new_one_wrote() {

@@ -45,7 +45,7 @@ impl Commit {
         let patience = 2 * took;
         let mut attempt =
             Attempt::new(record.attempt, Origin::Bookmark(patience), None, cx.topology);
-        attempt.push(&record, Vec::new(), plan.journey.sent_after, plan.journey.deployment);
+        attempt.push(&record, Vec::new(), [], plan.journey.sent_after, plan.journey.deployment);
         let coordinator = plan.coordinate(attempt, cx.me, cx);
         coordinator.ask(|_| true, cx);
         Self { plan, record, coordinator, bookmark: Some(Bookmark::Placing(patience)) }

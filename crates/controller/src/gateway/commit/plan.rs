@@ -66,10 +66,10 @@ impl Plan {
     ) -> Coordinator {
         let now_ms = self.finished.called_now.then(|| self.invocation.now.millisecond());
         let mut attempt = Attempt::new(record.attempt, Origin::Gateway, now_ms, cx.topology);
-        self.sources().for_each(|source| _ = attempt.enlist(source));
         attempt.push(
             record,
             std::mem::take(&mut self.finished.claims),
+            self.sources(),
             self.journey.sent_after,
             self.journey.deployment,
         );
