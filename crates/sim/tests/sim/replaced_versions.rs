@@ -89,6 +89,9 @@ fn nor_on_one_that_it_read_from_only_at_a_past_identifier() {
         run_until_shown(&mut world, Sign::Hop, 3);
         world.freeze(gateway, HELD);
         if is_in_a_lane {
+            // So that the first No that it hears is for the conflict.
+            let held = Cut { until: world.now() + HELD + ms(150), holds_messages: true };
+            world.cut(&[gateway], &ControllerId(1).replicas(), held);
             receipt(world.ask(GATEWAY, append(&[&home], "conflict")));
         }
         keep_ignorant(&mut world, &ControllerId(0).replicas(), 2_000);
@@ -97,6 +100,7 @@ fn nor_on_one_that_it_read_from_only_at_a_past_identifier() {
         let late = await_receipt(&mut world, ticket);
         assert!(is_new(&new) && late.history_id > new.history_id);
         assert!(is_new(&late), "in a lane: {is_in_a_lane}");
+        assert_eq!(world.coverage().times(Counter::BatchFell), u64::from(is_in_a_lane));
     }
 }
 
