@@ -84,3 +84,15 @@ async fn no_time_that_is_told_later_makes_a_doubt_younger() {
         assert_eq!(days, [None, (script[0] == UNKNOWN).then_some(1), Some(1), Some(1)]);
     }
 }
+
+/// Its first try is lost, on day 0, and two days pass that its clock does not show.
+#[tokio::test]
+#[should_panic = "dated too late"]
+async fn a_client_that_was_never_told_the_time_dates_its_doubt_though_its_clock_stood_still() {
+    let time = |number| if number == 1 { 0 } else { number * DAY_MS };
+    let script = &[UNKNOWN, TOO_OLD, COMMITTED];
+    let (client, dates) = serve_telling(time, "hopwire-doubt-after", script).await;
+    assert!(client.send("a:b", "m", &json!({})).await.is_settled());
+    let date: usize = dates.lock().unwrap()[2].parse().unwrap();
+    assert!(date < DAY_MS, "dated too late: see journal/bug-first-send-has-no-date.md");
+}
