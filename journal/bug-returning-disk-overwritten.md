@@ -15,12 +15,16 @@ before it has checked it. If the lineage lacks the follower's known commit, or h
 for good and leaves its disk as it is. It tells the leader, and the whole group stops, since it has been going on with halves of
 transactions. An operator can accept the loss, and that disk then stops only itself.
 
-Three limits remain. A disk that was away for more than 1,024 elections is taken for merely old. An entry that the disk does not know to be
-committed is overwritten, as Raft requires. And a returning disk that also has a gap fills it from its peers before any check. All need a
+A returning disk that also had a gap was at first still overwritten, since it fills that from its peers before it hears any leader. So each
+offer of a filling carries the lineage of what its sender has applied, and is checked too. And entries after a gap are never given up if one
+of them is known to be committed.
+
+Two limits remain. A disk that was away for more than 1,024 elections is taken for merely old. An entry that the disk does not know to be
+committed is overwritten, as Raft requires. Both need a
 group that has gone on, which [the directory now prevents](bug-old-disk-beside-an-empty-one.md) in all but one case.
 
-**Test.** In `consensus`: `the_last_copy_of_a_commit_is_not_overwritten_by_a_checkpoint` and
-`the_last_copy_of_a_commit_is_not_taken_for_its_like_in_a_term_that_was_used_again`.
+**Test.** In `consensus`: `the_last_copy_of_a_commit_is_not_overwritten_by_a_checkpoint`,
+`the_last_copy_of_a_commit_is_not_taken_for_its_like_in_a_term_that_was_used_again` and `the_last_copy_of_a_commit_is_not_given_up_to_fill_a_gap`.
 
-**Cost.** About 12 bytes for each past election, up to 1,024 of them, in each checkpoint and in a leader's messages to a follower that has
+**Cost.** About 12 bytes for each past election, up to 1,024 of them, in each checkpoint, in each offer of a filling, and in a leader's messages to a follower that has
 yet to accept anything. One byte in other messages of consensus. The formats of checkpoints, of a term's first entry and of the saved vote changed.

@@ -9,12 +9,14 @@ every controller's nodes went on taking the token.
 Once the directory had passed it, they fetched only what had changed after it.
 
 **Fix.** The first entry of the term that accepts a loss says so, and that term is above every lost one. On applying it, the directory
-raises the catalog's version by 2^20 times the term, and notes that it was renewed there (`Catalog::renew`). A node with an earlier version
+raises the catalog's version to 2^32 times the term, and notes that it was renewed there (`Catalog::renew`). A node with an earlier version
 replaces its whole copy, even if it was down meanwhile. So all nodes agree that the lost changes are gone, lost revocations included.
+At first it was raised *by* a multiple of the term, which fell short if the disk was from before two earlier renewals.
 
 The renewal also counts as a deployment (`Catalog::last_deployment`). Controllers [shut out what is older than the last one that they have
 logged](bug-replaced-program-runs.md). If the directory had lost that one, they ran no transaction of any program until the next.
 
 **Test.** `every_node_heeds_the_directory_after_it_has_accepted_a_loss` and `transactions_go_on_after_the_directory_has_lost_a_deployment`, in the simulator.
+`a_renewal_is_above_every_lost_version_even_if_renewals_were_lost`, in `directory`.
 
-**Cost.** After an accepted loss, terms are above 4,096 and the catalog's version is above four billion. The catalog's format changed.
+**Cost.** After an accepted loss, terms are above 4,096 and the catalog's version is above 10^13. The catalog's format changed.

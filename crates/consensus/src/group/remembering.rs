@@ -112,6 +112,16 @@ impl Group {
         true
     }
 
+    /// The same, for a peer that offers to fill a gap. One that is merely behind shows nothing.
+    pub(super) fn may_fill_from(&mut self, applied: LogPosition, theirs: &Lineage) -> bool {
+        let is_lacked = |known: LogPosition| {
+            (known.term <= applied.term || known.index <= applied.index) && theirs.lacks(known)
+        };
+        self.is_contradicted |= [self.applied, self.extent().committed].into_iter().any(is_lacked)
+            || theirs.reuses_a_term_of(&self.lineage);
+        !self.is_contradicted
+    }
+
     /// Marks the entry with which the library has just opened this replica's term.
     pub(super) fn open_term(&mut self) -> Lineage {
         let opening = Opening { mark: self.fences.life(), accepts_loss: self.accepts_loss };

@@ -279,3 +279,57 @@ fn transactions_go_on_after_the_directory_has_lost_a_deployment() {
     let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
     assert_eq!(receipt.record.program, Digest::of(hopwire_check::probe::MODULE));
 }
+
+#[derive(Clone, Copy, PartialEq)]
+enum Controllers {
+    KeepRunning,
+    Restart,
+    StartLate,
+}
+
+/// The directory's disks are from a minute before a commit, and its wall clocks are this far off.
+fn assert_time_outlasts_an_accepted_loss(wall_errors_s: [i64; 3], controllers: Controllers) {
+    let mut world = stage();
+    let [cell, other, _] = open_cells(&mut world);
+    let old = NodeId::DIRECTORY.map(|node| world.copy_disk(node));
+    world.run_for(ms(60_000));
+    let before = settled(world.ask(GATEWAY, append(&[&cell], "before")));
+    let nodes = world.topology().nodes();
+    let stops_all = controllers != Controllers::KeepRunning;
+    stop(&mut world, nodes.filter(|node| stops_all || node.controller().is_none()));
+    for ((node, disk), error) in NodeId::DIRECTORY.into_iter().zip(old).zip(wall_errors_s) {
+        world.put_disk(node, disk);
+        world.accept_loss(node);
+        world.set_wall_error(node, error * 1_000_000_000);
+        world.start_now(node);
+    }
+    if controllers == Controllers::StartLate {
+        world.run_for(ms(10_000));
+    }
+    world.topology().nodes().for_each(|node| world.start_now(node));
+    world.run_for(ms(10_000));
+    assert_eq!(history(&mut world, &cell), ["open", "before"], "a commit is missing");
+    assert!(settled(world.ask(GATEWAY, append(&[&other], "after"))) > before);
+}
+
+#[test]
+fn time_does_not_go_back_with_the_directory_while_another_node_remembers_it() {
+    assert_time_outlasts_an_accepted_loss([-300; 3], Controllers::KeepRunning);
+}
+
+#[test]
+fn time_does_not_go_back_with_the_directory_while_two_wall_clocks_are_right() {
+    assert_time_outlasts_an_accepted_loss([-300, 0, 0], Controllers::StartLate);
+}
+
+#[test]
+fn time_does_not_go_back_with_the_directory_below_what_a_controller_has_logged() {
+    assert_time_outlasts_an_accepted_loss([-300; 3], Controllers::Restart);
+}
+
+/// See journal/bug-time-goes-back-with-an-accepted-loss.md.
+#[test]
+#[should_panic(expected = "a commit is missing")]
+fn time_does_not_go_back_with_a_directory_that_starts_alone_on_wrong_clocks() {
+    assert_time_outlasts_an_accepted_loss([-300; 3], Controllers::StartLate);
+}
