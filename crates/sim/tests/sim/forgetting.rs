@@ -297,6 +297,8 @@ fn assert_time_outlasts_an_accepted_loss(wall_errors_s: [i64; 3], controllers: C
     let nodes = world.topology().nodes();
     let stops_all = controllers != Controllers::KeepRunning;
     stop(&mut world, nodes.filter(|node| stops_all || node.controller().is_none()));
+    // No poll is still on its way.
+    world.run_for(ms(1_000));
     for ((node, disk), error) in NodeId::DIRECTORY.into_iter().zip(old).zip(wall_errors_s) {
         world.put_disk(node, disk);
         world.accept_loss(node);
