@@ -243,7 +243,7 @@ fn a_blend_that_passes_the_checksum_is_not_taken_for_an_entry_whose_hash_it_fail
     let history = own.history();
     // In each entry's hash, a bit on one disk, and on the other what undoes it for a CRC.
     let entries = frames_in(&history).into_iter().filter(|frame| history[frame.start + 8] == 0);
-    let places: Vec<_> = entries.map(|frame| frame.end - 8).collect();
+    let places: Vec<_> = entries.map(|frame| frame.end - 16).collect();
     let own = with_history(own, |it| places.iter().for_each(|&at| it[at] ^= 0x80));
     let peer = with_history(peer, |it| {
         for (at, by) in places.iter().flat_map(|at| (at + 1..).zip(0xEDB8_8320u32.to_le_bytes())) {
