@@ -1,18 +1,18 @@
 # A body escapes the limits on its shape
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** A body that wraps its JSON in a string is parsed with none of the limits on depth and width.
+**How it showed.** A body of the form `{"$serde_json::private::RawValue": "TEXT"}` had TEXT parsed as JSON, with none of the
+limits on depth and width. A payment committed whose body named no argument.
 
-**Cause.** `crates/node/src/api/input.rs` parses into `serde_json::Value`, which unwraps the magic key when the `raw_value`
-feature is on. Both `crates/bench/Cargo.toml` and axum's `json` feature turn it on.
+**Cause.** Arguments were parsed into `serde_json::Value`, which unwraps that key when the `raw_value` feature is on, as axum
+makes it. The check of the shape saw one string.
 
-**Fix.** Not tried yet. This is the plan. Parse arguments with a small visitor of our own, in `model`, that takes every key as a
-plain string and itself counts depth and values. Use it also where the replica parses again
-(`crates/controller/src/gateway/named_call.rs`), and in `hopwire test`. Dropping the feature is not enough, since any dependency
-can bring it back. Nor is searching the bytes for the key, which `\u0024` hides.
+**Fix.** Arguments are built by a visitor of our own (`crates/model/src/json.rs`), to which every key is only a key, whatever
+features are on. So the parser sees just what the check saw. The node, the replica, `hopwire send` and `hopwire test` all use it.
+The VM's reading of a letter is unchanged: that text is the VM's own, and its verdicts must replay.
 
-**Test.** [`edges/json_in_a_string_passes_the_shape_check`](../cases/edges/json_in_a_string_passes_the_shape_check.py), expected
-to fail.
+**Test.** `json::tests` in `model`, `a_string_in_a_body_is_never_parsed` in `node`, and
+`the_replica_finds_no_arguments_within_a_string` in `controller`.
 
-**Cost.** Not known yet.
+**Cost.** None.

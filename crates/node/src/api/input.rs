@@ -136,7 +136,8 @@ fn number(headers: &HeaderMap, name: &'static str) -> Result<Option<u64>, Proble
 }
 
 /// An empty body is `null`. What it returns can take a few megabytes that no place accounts for,
-/// so a member's must not be kept across an `await`.
+/// so a member's must not be kept across an `await`. For any JSON at all ask for a
+/// [`hopwire_model::json::Literal`]: a `Value` can hold more than [`check_shape`] has seen.
 pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     check_shape(bytes)?;
     let parsed = serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes });

@@ -6,6 +6,7 @@ use axum::extract::{Request as HttpRequest, State};
 use axum::response::Response;
 use bytes::Bytes;
 use hopwire_controller::{Answer, Failure, NamedCall, Receipt, Request};
+use hopwire_model::json::Literal;
 use hopwire_model::{Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Time, Verdict, value};
 use http::StatusCode;
 use serde::{Serialize, Serializer};
@@ -134,7 +135,7 @@ impl Sending {
         let body = Bytes::from(body);
         let mut call = NamedCall::new(object, &message, body.clone(), caller.clone(), key);
         call.sent_after = sent_after;
-        call.encode_ahead(&input::parse_json(&body)?, &api.replica.catalog());
+        call.encode_ahead(&input::parse_json::<Literal>(&body)?.0, &api.replica.catalog());
         loop {
             let Pass { rank, timeout } = pass;
             let request = Request::Send { call: call.clone(), rank, timeout };
