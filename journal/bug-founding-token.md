@@ -1,19 +1,17 @@
 # The founding token cannot always be revoked
 
-**Status.** Open.
+**Status.** Fixed. A cluster can still issue only 200,000 tokens in its life, as [the threat model](../docs/threat-model.md) says.
 
-**How it showed.** Once a cluster has issued its 200,000 tokens, the founding operator's token can be neither revoked nor expired.
-Once 200,000 tokens have been issued, even if all have expired, none can be issued, and the founding token cannot be revoked.
+**How it showed.** Once a cluster had issued its 200,000 tokens, the founding operator's token could be neither revoked nor
+expired.
 
-**Cause.** `crates/directory/src/credentials.rs` counts every unknown hash as a new token, and the founding token is unknown until
-it is curtailed (`crates/node/src/api/tokens.rs`). Expired tokens count for ever.
+**Cause.** The founding token is in no catalog until it is curtailed. Issuing and curtailing were one command, which counted every
+unknown hash as a new token.
 
-**Fix.** Not tried yet. This is the plan. Curtailing is never refused for want of room. Make it a command of its own, so that old
-log entries replay as they did. To lift the limit for life, forget by a logged command those members' and auditors' tokens whose
-*issued* expiry has passed, since a late copy of their issue is then harmless. Never forget an operator's, because an unknown hash
-counts as not ended (`catalog.rs`). `changed_after` cannot yet tell a node of a removal.
+**Fix.** Curtailing is a command of its own, `Curtail`, which never asks for room. Old entries of the log replay as they did. An
+issue that adds nothing, such as a late copy, is not refused either.
 
-**Test.** [`security/founding_token_cannot_be_revoked`](../cases/security/founding_token_cannot_be_revoked.py),
-[`time/founding_token_cannot_be_revoked`](../cases/time/founding_token_cannot_be_revoked.py), expected to fail.
+**Test.** `a_full_table_still_curtails_the_founding_token` in `directory`, and
+`the_founding_token_is_curtailed_where_none_can_be_issued` in `node`.
 
-**Cost.** Not known yet.
+**Cost.** The directory's log and the protocol have one more command. The table can exceed its limit by the founding tokens.

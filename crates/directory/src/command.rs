@@ -21,6 +21,8 @@ pub enum Command {
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     /// Lets cluster time follow the wall clocks up to this time, however far ahead it is.
     AllowLeap(Time),
+    /// Expires or revokes a token, even one that is not listed yet. It is never short of room.
+    Curtail(Credential),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -32,6 +34,7 @@ pub(crate) enum Change {
     Record(Vec<Credential>),
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     AllowLeap(Time),
+    Curtail(Credential),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,6 +80,7 @@ impl Command {
                 Ok(Change::Deploy(Program { hash, schema, module }))
             }
             Self::Record(credentials) => Ok(Change::Record(credentials)),
+            Self::Curtail(credential) => Ok(Change::Curtail(credential)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
             Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
             Self::Relocate { node, address } => {

@@ -52,23 +52,30 @@ impl Credentials {
         changed_in: CatalogVersion,
     ) -> Result<bool, Rejection> {
         let new = credentials.iter().filter(|given| self.get(&given.hash).is_none()).count();
-        if self.0.len() + new > CREDENTIALS_MAX {
+        if new > CREDENTIALS_MAX.saturating_sub(self.0.len()) {
             return Err(Rejection::TooManyTokens);
         }
         let mut has_changed = false;
         for given in credentials {
-            let known = self.get(&given.hash);
-            let credential = Credential {
-                expires: known.map_or(given.expires, |known| known.expires.min(given.expires)),
-                revoked: given.revoked || known.is_some_and(|known| known.revoked),
-                ..known.cloned().unwrap_or(given)
-            };
-            if known != Some(&credential) {
-                self.adopt([Dated { credential, changed_in }]);
-                has_changed = true;
-            }
+            has_changed |= self.merge(given, changed_in);
         }
         Ok(has_changed)
+    }
+
+    /// The same for one, however full the table is: a founding token comes in only when it is
+    /// curtailed, and there is at most one of those for each node's configuration.
+    pub fn merge(&mut self, given: Credential, changed_in: CatalogVersion) -> bool {
+        let known = self.get(&given.hash);
+        let credential = Credential {
+            expires: known.map_or(given.expires, |known| known.expires.min(given.expires)),
+            revoked: given.revoked || known.is_some_and(|known| known.revoked),
+            ..known.cloned().unwrap_or(given)
+        };
+        let has_changed = known != Some(&credential);
+        if has_changed {
+            self.adopt([Dated { credential, changed_in }]);
+        }
+        has_changed
     }
 
     pub fn changed_after(&self, version: CatalogVersion) -> Vec<Dated> {
@@ -87,6 +94,8 @@ pub(crate) mod tests {
     use hopwire_model::Role;
 
     use super::*;
+    use crate::Catalog;
+    use crate::command::Change;
 
     pub fn credential(firm: &str) -> Credential {
         Credential {
@@ -118,5 +127,20 @@ pub(crate) mod tests {
         record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
         assert_eq!(record(vec![credential("late")]), Err(Rejection::TooManyTokens));
         assert_eq!(record(vec![Credential { revoked: true, ..credential("7") }]), Ok(true));
+    }
+
+    #[test]
+    fn a_full_table_still_curtails_the_founding_token() {
+        let mut catalog = Catalog::default();
+        catalog.record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
+        let founding = Credential { issued: Time(0), ..credential("founder") };
+        let revoked = Credential { revoked: true, ..founding.clone() };
+        for (curtailed, ended_by) in [(founding, Time(100)), (revoked, Time(0))] {
+            let before = catalog.version();
+            assert_eq!(catalog.apply(Change::Curtail(curtailed.clone()), before), Ok(()));
+            assert!(catalog.has_ended(&curtailed.hash, ended_by) && catalog.version() > before);
+        }
+        assert_eq!(catalog.record(vec![credential("7")]), Ok(()), "an issue that is repeated");
+        assert_eq!(catalog.record(vec![credential("late")]), Err(Rejection::TooManyTokens));
     }
 }

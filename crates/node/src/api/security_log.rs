@@ -78,6 +78,7 @@ impl Changes {
                 vec![format!("moved node {node} to {:?} and {:?}", address.peer, address.url)]
             }
             Command::Record(all) => all.iter().map(|given| token_change(given, before)).collect(),
+            Command::Curtail(given) => vec![token_change(given, before)],
             Command::AllowLeap(to) => {
                 let to = humantime::format_rfc3339_seconds(UNIX_EPOCH + to.since(Time(0)));
                 vec![format!("allowed the cluster's time to leap up to {to}")]

@@ -7,7 +7,7 @@ mod strangers;
 
 use axum::body::Body;
 use hopwire_controller::{Answer, Failure, Misfit, Request as Asked};
-use hopwire_directory::{Catalog, Credential, DirectoryError};
+use hopwire_directory::{Catalog, Command, Credential, DirectoryError, Rejection};
 use hopwire_model::{Caller, ControllerId, Digest, Moment, Role, Time};
 use http::{HeaderMap, Request};
 use http_body_util::BodyExt;
@@ -61,6 +61,11 @@ impl TestNode {
                 let Input::Request(request, _, reply) = input else { continue };
                 let _ = reply.send(match (*request, &answer) {
                     (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
+                    // A directory that is out of tokens has room for all else.
+                    (
+                        Asked::Refresh | Asked::Command(Command::Curtail(_), _),
+                        Answer::Directory(Err(DirectoryError::Rejected(Rejection::TooManyTokens))),
+                    ) => Answer::Directory(Ok(())),
                     (Asked::Confirm { .. }, _) => Answer::Now(Default::default()),
                     _ => answer.clone(),
                 });
@@ -129,6 +134,26 @@ async fn bad_sends_are_rejected_with_a_stable_code() {
         let told = ask(line, &[TOKEN, KEY], "{}", Answer::Failed(unknown)).await;
         assert_eq!((told.status, &told.body["code"]), (404, &json!("unknown_kind")), "{line}");
     }
+}
+
+#[tokio::test]
+async fn a_string_in_a_body_is_never_parsed() {
+    let wrapped = json!({"$serde_json::private::RawValue": "["}).to_string();
+    let answer = Answer::Failed(Failure::Unknown);
+    let told = ask("POST /v1/objects/account:a/pay", &[TOKEN, KEY], &wrapped, answer).await;
+    assert_eq!(told.body["code"], "undecided", "the replica was not asked");
+}
+
+#[tokio::test]
+async fn the_founding_token_is_curtailed_where_none_can_be_issued() {
+    let caller = Caller { role: Role::Operator, name: "olga".into() };
+    let (hash, issued, expires) = (Digest::of(b"olga"), Time(1), Time::MAX);
+    let credentials = vec![Credential { hash, caller, issued, expires, revoked: false }];
+    let full = Answer::Directory(Err(Rejection::TooManyTokens.into()));
+    let node = TestNode { credentials, ..TestNode::new(full) };
+    let revoke = format!("DELETE /v1/tokens/{}", tokens::id_of(&Digest::of(b"sesame")));
+    let told = node.ask(&revoke, &[("authorization", "Bearer olga")], "").await;
+    assert_eq!((told.status, &told.body["state"]), (200, &json!("revoked")));
 }
 
 #[tokio::test]

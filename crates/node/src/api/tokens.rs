@@ -163,7 +163,7 @@ async fn curtail(
     }
     // Nothing may fail once the command is saved, or the answer would say that it was not.
     let before = cluster_time(api)?;
-    catalog::command(api, headers, Command::Record(vec![curtailed.clone()])).await?;
+    catalog::command(api, headers, Command::Curtail(curtailed.clone())).await?;
     let catalog = api.replica.catalog();
     let saved = catalog.credential(&curtailed.hash).unwrap_or(&curtailed);
     ok(&TokenView::new(saved, cluster_time(api).unwrap_or(before)))
