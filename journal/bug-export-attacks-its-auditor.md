@@ -1,21 +1,21 @@
 # An export can attack its auditor
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** An export's files are read before it is checked that they are plain files. A tar archive can carry both of
-these. A Parquet file of 200 KB in an export makes the audit ask for 20 GB. A Parquet file of under 200 bytes in an export makes
-the audit take 2 GB, since its one page claims to unpack to that.
+**How it showed.** A named pipe in the place of a part hung the audit, and a link to `/dev/zero` took all memory. A Parquet file
+of 200 KB made it ask for 20 GB. One of under 200 bytes made it take 2 GB, since its page claimed to unpack to that.
 
-**Cause.** `crates/audit/src/export/read.rs` reads whatever a path names, and the check for links only notes a finding. `table.rs`
-adds up a column's bytes after unpacking all of it.
+**Cause.** The audit read whatever a path named. The Parquet library then believed each page's header, and a column's bytes were
+added up only after all had been unpacked.
 
-**Fix.** Not tried yet. This is the plan. Refuse whatever the writer could not have made, *before* reading it. Open every file
-through one function, with `O_NOFOLLOW | O_NONBLOCK`, and demand a plain file of bounded size, in folders that are no links. In
-Parquet go through each page's header first, since the footer can lie: take only the writer's encodings and compression, and bound
-the sum of the unpacked sizes. Counting after each batch is not enough, for one batch of 8,192 rows can be gigabytes.
+**Fix.** Every file is opened by one function, which demands a plain file of bounded size and never blocks. A link to a plain file
+is read, and reported as before. The library no longer unpacks anything: `crates/audit/src/export/pages.rs` takes each page as it
+is stored, refuses any encoding or compression that the writer does not use, and any size that Snappy could not reach from so few
+bytes, and counts rows and bytes against the column's bounds before it takes memory. A footer is bounded too, and a long one's
+schema is passed over, since it could nest deep enough to overflow the stack.
 
-**Test.** [`edges/export_with_a_pipe_or_a_link_hangs_the_audit`](../cases/edges/export_with_a_pipe_or_a_link_hangs_the_audit.py),
-[`edges/small_export_exhausts_the_auditors_memory`](../cases/edges/small_export_exhausts_the_auditors_memory.py),
-[`edges/page_header_makes_the_audit_take_2_gb`](../cases/edges/page_header_makes_the_audit_take_2_gb.py), expected to fail.
+**Test.** `only_plain_files_of_bounded_size_are_read`, and the tests in `crates/audit/src/export/table.rs`.
 
-**Cost.** Not known yet.
+**Cost.** A manifest may have 64 MiB, a part's file 512 MiB, and a column 256 MiB where it had 1 GiB. A part is full at 64 MiB. A
+forged part within those bounds can still take more memory than a true one. A file that another tool has written in another
+encoding is refused as malformed, with exit code 1, and its columns are not compared.

@@ -1,12 +1,15 @@
 //! An export as a source. Nothing in it is believed, the manifest included.
 
 use std::cell::RefCell;
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use hopwire_model::{Digest, HistoryId, Item, Transaction};
+use hopwire_vm::limits::MODULE_BYTES_MAX;
 use rayon::prelude::*;
+use rustix::fs::{Mode, OFlags};
 
 use super::manifest::Manifest;
 use super::part::Rows;
@@ -15,6 +18,11 @@ use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
 use crate::source::{Reading, decode_item};
 use crate::{Check, Error, Finding, Programs, Result, Source, Window};
+
+/// Enough for a quarter of a million parts.
+const MANIFEST_BYTES_MAX: usize = 64 << 20;
+/// Eight times what fills a part, before compression.
+const PART_FILE_BYTES_MAX: usize = 512 << 20;
 
 thread_local! {
     static DECODING: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
@@ -34,7 +42,7 @@ impl Export {
     pub fn open(dir: &Path, end: Option<HistoryId>) -> Result<Self> {
         let path = dir.join(MANIFEST);
         let unfinished = |error| format!("{error}; this is not an export, or not a finished one");
-        let text = fs::read(&path).map_err(unfinished).at(&path)?;
+        let text = read_plain(&path, MANIFEST_BYTES_MAX).map_err(unfinished).at(&path)?;
         let manifest = Manifest::decode(&text).at(&path)?;
         let cut = manifest.cut();
         if end.is_some_and(|end| end > cut) {
@@ -43,7 +51,7 @@ impl Export {
         let mut programs = Programs::default();
         for hash in manifest.modules() {
             let path = dir.join(module_path(hash));
-            programs.add(hash, fs::read(&path).at(&path)?.into())?;
+            programs.add(hash, read_plain(&path, MODULE_BYTES_MAX).at(&path)?.into())?;
         }
         let mut findings = Vec::from_iter(find_stray(dir, &manifest)?);
         // No identifier comes before zero, so such a part would never be read.
@@ -68,7 +76,7 @@ impl Export {
 
     fn read_file(&self, table: &Table, number: usize, hash: Digest) -> Result<Bytes> {
         let path = self.dir.join(part_path(table, number));
-        let bytes = fs::read(&path).at(&path)?;
+        let bytes = read_plain(&path, PART_FILE_BYTES_MAX).at(&path)?;
         if Digest::of(&bytes) != hash {
             return Err("its hash is not the one in the manifest; copy it again").at(&path);
         }
@@ -179,6 +187,26 @@ impl Source for Export {
     }
 }
 
+/// An archive can carry a pipe, a link to a device, or a sparse file of any size. A link to a plain
+/// file does no harm here, and [`find_stray`] reports it.
+fn read_plain(path: &Path, bytes_max: usize) -> io::Result<Vec<u8>> {
+    let length = |found: fs::Metadata| match found.len() {
+        _ if !found.is_file() => Err(io::Error::other("it is not a plain file")),
+        length if length > bytes_max as u64 => {
+            Err(io::Error::other("it is larger than any that an export has"))
+        }
+        length => Ok(length),
+    };
+    // Merely opening a device can set it off. The second look is at what was really opened.
+    length(fs::metadata(path)?)?;
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let length = length(file.metadata()?)?;
+    let mut bytes = Vec::with_capacity(length as usize);
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
 /// The export's file that this thread is decoding. The Parquet library panics at some that are
 /// malformed, and where a panic aborts, only its hook can say which file it was.
 pub fn file_being_decoded() -> Option<PathBuf> {
@@ -230,4 +258,39 @@ fn find_stray(dir: &Path, manifest: &Manifest) -> Result<Option<Finding>> {
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::manifest::Part;
+    use super::*;
+
+    /// Why an export of one part is refused, once `make` has put something in the place of `file`.
+    fn refusal(file: &Path, make: impl Fn(&Path)) -> String {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        let through = HistoryId { serial: 1, ..HistoryId::default() };
+        let parts = vec![Part { through, hashes: [Digest::of(b""); 2] }];
+        FOLDERS.iter().for_each(|folder| fs::create_dir(dir.join(folder)).unwrap());
+        fs::write(dir.join(MANIFEST), Manifest { parts, ..Manifest::default() }.encode()).unwrap();
+        TABLES.iter().for_each(|table| fs::write(dir.join(part_path(table, 0)), "").unwrap());
+        fs::remove_file(dir.join(file)).unwrap();
+        make(&dir.join(file));
+        let read = Export::open(dir, None).and_then(|export| export.read_part(0));
+        read.err().expect("it is refused").to_string()
+    }
+
+    #[test]
+    fn only_plain_files_of_bounded_size_are_read() {
+        let device = |path: &Path| std::os::unix::fs::symlink("/dev/null", path).unwrap();
+        let pipe = |path: &Path| {
+            assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+        };
+        let sparse = |path: &Path| File::create(path).unwrap().set_len(513 << 20).unwrap();
+        for file in [MANIFEST.into(), part_path(&TABLES[1], 0)] {
+            assert!(refusal(&file, device).contains("not a plain file"));
+            assert!(refusal(&file, pipe).contains("not a plain file"));
+            assert!(refusal(&file, sparse).contains("larger than any"));
+        }
+    }
 }
