@@ -1,17 +1,17 @@
 # A read at a future cut delays others' reads
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** A member keeps one GET open at each replica, at a cut almost a second ahead. Other callers' GETs of that
-controller then wait for it.
+**How it showed.** A member kept one GET open at each replica, at a cut almost a second ahead. Other callers' GETs of that
+controller then waited for it.
 
-**Cause.** crates/controller/src/owner/lobby.rs asks for the highest floor that a visitor wants, and asks nothing for a lower one.
-The leader waits for the lowest that it has heard of (crates/controller/src/owner/desk/floor.rs).
+**Cause.** A replica asked its leader only for the highest floor that a visitor wanted, and the leader raises none until that time
+has passed.
 
-**Fix.** Not tried yet. This is the plan. Ask for the lowest unmet floor as well, and at once whenever a visitor wants one below
-what was asked. Do it in the lobby, not at the gateway, since programs that read at a cut wait there too. Never raise the floor to
-a future time: every writer would then wait for it.
+**Fix.** The lobby asks for each floor as soon as it is wanted, with one errand for those of a turn that lie within 2 ms. Its
+reminders name the lowest and the highest. Only the asking has changed: the leader still raises the floor only to a time that has
+passed, so order is untouched. See also [the leader's half](bug-reads-fill-the-log.md).
 
-**Test.** [`time/future_cut_delays_others_reads`](../cases/time/future_cut_delays_others_reads.py), expected to fail.
+**Test.** `floors::a_read_at_a_future_cut_delays_no_other_read`, in the simulator.
 
-**Cost.** Not known yet.
+**Cost.** A replica can send its leader more errands than before: at most one for each visitor, besides reminders.

@@ -1,6 +1,6 @@
 //! Where programs and reads wait when they cannot go on yet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{Moment, ObjectId, RequestKey, Subject, Time};
@@ -8,6 +8,7 @@ use hopwire_model::{Moment, ObjectId, RequestKey, Subject, Time};
 use crate::context::Context;
 use crate::limits::Footprint;
 use crate::message::{Errand, Fetch, Read, Run};
+use crate::timing::FLOOR_EVERY;
 
 pub enum Visit {
     Run(Box<Run>),
@@ -50,12 +51,19 @@ pub struct Lobby {
     count: usize,
     /// Worth trying again.
     roused: Vec<Visitor>,
+    /// Floors that visitors wait for, and that the leader is to be asked for at once.
+    floors_to_ask: BTreeSet<Time>,
 }
 
 impl Lobby {
     pub fn wait(&mut self, obstacle: Obstacle, visitor: Visitor, cx: &Context) {
         if self.count < cx.limits.visitors {
             self.count += 1;
+            if let Obstacle::Floor(time) = obstacle
+                && !self.waiting.contains_key(&obstacle)
+            {
+                self.floors_to_ask.insert(time);
+            }
             self.waiting.entry(obstacle).or_default().push(visitor);
         }
     }
@@ -82,6 +90,7 @@ impl Lobby {
             self.roused.extend(visitors.extract_if(.., |visitor| visitor.stay.is_over(cx)));
             !visitors.is_empty()
         });
+        self.floors_to_ask.retain(|&time| self.waiting.contains_key(&Obstacle::Floor(time)));
     }
 
     pub fn take_roused(&mut self) -> Vec<Visitor> {
@@ -100,18 +109,34 @@ impl Lobby {
         })
     }
 
-    /// What the leader must put in the log for the visitors to go on.
-    pub fn errands(&self) -> impl Iterator<Item = Errand> + use<> {
-        let deployment = self.latest_deployment().map(Errand::RequireDeployment);
-        self.highest_floor().map(Errand::RaiseFloor).into_iter().chain(deployment)
+    /// What the leader must put in the log for the visitors to go on. Each floor is asked for once,
+    /// as soon as it is wanted, so that no visitor waits for the later cut of another.
+    ///
+    /// A reminder, in case that was lost, names the lowest and the highest. The leader raises the
+    /// floor to the time that has passed, so the lowest brings all that can be had.
+    pub fn take_errands(&mut self, is_reminder: bool) -> Vec<Errand> {
+        let mut floors = std::mem::take(&mut self.floors_to_ask);
+        let mut errands = Vec::new();
+        if is_reminder {
+            floors.extend(self.floors().next().into_iter().chain(self.floors().next_back()));
+            errands.extend(self.latest_deployment().map(Errand::RequireDeployment));
+        }
+        let mut asked = Time::MAX;
+        for time in floors.into_iter().rev() {
+            if time + FLOOR_EVERY < asked {
+                errands.push(Errand::RaiseFloor(time));
+                asked = time;
+            }
+        }
+        errands.reverse();
+        errands
     }
 
-    /// Whether the present [`errands`](Self::errands) would leave `obstacle` in the way.
+    /// Whether the leader must be reminded now, or `obstacle` would stay in the way.
     pub fn needs_new_errand(&self, obstacle: &Obstacle) -> bool {
         match *obstacle {
-            Obstacle::Floor(time) => Some(time) > self.highest_floor(),
             Obstacle::Deployment(deployment) => Some(deployment) > self.latest_deployment(),
-            Obstacle::Subject(_) | Obstacle::NotReady => false,
+            Obstacle::Floor(_) | Obstacle::Subject(_) | Obstacle::NotReady => false,
         }
     }
 
@@ -122,11 +147,12 @@ impl Lobby {
         }
     }
 
-    fn highest_floor(&self) -> Option<Time> {
-        match self.waiting.range(..=Obstacle::Floor(Time::MAX)).next_back() {
-            Some((Obstacle::Floor(time), _)) => Some(*time),
+    fn floors(&self) -> impl DoubleEndedIterator<Item = Time> {
+        self.waiting.range(..=Obstacle::Floor(Time::MAX)).filter_map(|(obstacle, _)| match obstacle
+        {
+            Obstacle::Floor(time) => Some(*time),
             _ => None,
-        }
+        })
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {
