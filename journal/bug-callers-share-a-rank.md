@@ -1,16 +1,16 @@
 # Callers with one name share a rank
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** A member that is given the name `operator` has the operator's sends refused along with its own flood.
+**How it showed.** A member that was given the name `operator` had the operator's sends refused along with its own flood.
 
-**Cause.** Ranks (`crates/node/src/api/door.rs`), places (`crates/controller/src/gateway/transactions.rs`) and fair turns
-(`owner/hop.rs`) are keyed by the name, which a member, an auditor and an operator may share.
+**Cause.** Ranks, places and fair turns were keyed by the name, which a member, an auditor and an operator may share.
 
-**Fix.** Not tried yet. This is the plan. Key them by role and name, as `crowd.rs` does. Leave receipts' keys alone, since they
-are stored.
+**Fix.** They are keyed by role and name: at the door, in a node's places, in a gateway's open transactions, in the backlog, and
+in a lane's load. What is stored stays keyed by name: receipts, the shares of waiting letters, and the quotas that an operator
+sets.
 
-**Test.** [`security/member_named_operator_shares_its_rank`](../cases/security/member_named_operator_shares_its_rank.py), expected
-to fail.
+**Test.** `a_flood_does_not_hold_up_an_operator_of_the_same_name` and `an_auditor_has_places_though_a_member_of_its_name_has_none`
+in `node`, and `an_operator_does_not_wait_behind_a_member_of_its_name` in `controller`.
 
-**Cost.** Not known yet.
+**Cost.** None.

@@ -14,7 +14,7 @@ const UNABRIDGED_BYTES_MAX: usize = 256;
 /// A request's idempotency key, chosen by its caller.
 pub type RequestKey = CompactString;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Operator,
@@ -22,8 +22,8 @@ pub enum Role {
     Member,
 }
 
-/// Whom a token stands for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Whom a token stands for. Callers of different roles may have the same name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Caller {
     pub role: Role,
     pub name: CompactString,

@@ -16,9 +16,8 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use compact_str::CompactString;
 use foldhash::HashMap;
-use hopwire_model::Moment;
+use hopwire_model::{Caller, Moment};
 
 /// A caller is heavy if its last run took this much: about a millisecond, or fifteen trades.
 pub const HEAVY_FUEL: u64 = 500_000;
@@ -34,9 +33,9 @@ const ACTIVE_FOR: Duration = Duration::from_secs(2);
 pub struct Backlog<T> {
     ration: u64,
     burnt_this_turn: u64,
-    accounts: HashMap<CompactString, Account<T>>,
+    accounts: HashMap<Caller, Account<T>>,
     /// The callers that have something waiting, by their tags.
-    order: BTreeSet<(u64, CompactString)>,
+    order: BTreeSet<(u64, Caller)>,
     /// The tag at which the last run began. No caller can save up credit from before it.
     virtual_time: u64,
     light_ran_at: Option<Moment>,
@@ -74,11 +73,11 @@ impl<T> Backlog<T> {
     }
 
     /// Whether a run may go at once.
-    pub fn has_room(&self, caller: &str, now: Moment) -> bool {
+    pub fn has_room(&self, caller: &Caller, now: Moment) -> bool {
         self.order.is_empty() && self.burnt_this_turn < self.ration && self.may_run(caller, now)
     }
 
-    pub fn push(&mut self, caller: CompactString, run: T, now: Moment) {
+    pub fn push(&mut self, caller: Caller, run: T, now: Moment) {
         let account = self.accounts.entry(caller.clone()).or_default();
         if account.waiting.is_empty() {
             account.tag = account.tag.max(self.virtual_time);
@@ -104,7 +103,7 @@ impl<T> Backlog<T> {
     }
 
     /// For a run that began at `now`.
-    pub fn charge(&mut self, caller: &CompactString, fuel: u64, now: Moment) {
+    pub fn charge(&mut self, caller: &Caller, fuel: u64, now: Moment) {
         self.burnt_this_turn += fuel;
         let account = self.accounts.entry(caller.clone()).or_default();
         self.virtual_time = self.virtual_time.max(account.tag);
@@ -169,7 +168,7 @@ impl<T> Backlog<T> {
         !matches!(self.pause, Pause::Until(end) if now >= end)
     }
 
-    fn may_run(&self, caller: &str, now: Moment) -> bool {
+    fn may_run(&self, caller: &Caller, now: Moment) -> bool {
         !self.is_paused(now) || self.accounts.get(caller).is_none_or(|account| !account.is_heavy)
     }
 

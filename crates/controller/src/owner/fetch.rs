@@ -41,7 +41,7 @@ impl<S: Store> Owner<S> {
         let mut copies = Vec::new();
         let ended = self.copy(&fetch, &mut copies, cx);
         let cost = fuel::for_copies(fetch.needs.len(), &copies);
-        self.backlog.charge(&fetch.payer.name, cost, cx.now);
+        self.backlog.charge(&fetch.payer, cost, cx.now);
         self.spending.charge(&fetch.payer, cost, cx.directory.catalog(), cx.now);
         match ended {
             Ok(()) => answer(&fetch, Ok((self.stop(leader, cx), copies)), cx),

@@ -19,7 +19,6 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use compact_str::CompactString;
 use hopwire_controller::{Bars, Failure, Rank};
 use hopwire_model::{Caller, ControllerId, NodeId, RequestKey};
 use tokio::sync::watch;
@@ -45,7 +44,7 @@ pub struct Door {
     ramp: Ramp,
     returns: Returns,
     /// Entries stay: there are no more of them than tokens.
-    callers: Mutex<HashMap<CompactString, Arc<Party>>>,
+    callers: Mutex<HashMap<Caller, Arc<Party>>>,
 }
 
 /// One request's efforts to get in. Once in, it counts against its caller until this is dropped.
@@ -82,7 +81,7 @@ impl Door {
         owner: Option<ControllerId>,
         timeout: Duration,
     ) -> Knock<'_> {
-        let party = lock(&self.callers).entry(caller.name.clone()).or_default().clone();
+        let party = lock(&self.callers).entry(caller.clone()).or_default().clone();
         let here = self.me.controller();
         let (needs, began) = ([here, owner.or(here), here], Instant::now());
         Knock {

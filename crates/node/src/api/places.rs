@@ -9,7 +9,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use compact_str::CompactString;
 use hopwire_directory::Catalog;
 use hopwire_model::{Caller, NodeId, Role};
 use http::request::Parts;
@@ -36,7 +35,7 @@ pub struct Places {
 #[derive(Default)]
 struct Taken {
     in_all: usize,
-    by_member: HashMap<CompactString, Share>,
+    by_member: HashMap<Caller, Share>,
 }
 
 struct Share {
@@ -48,7 +47,7 @@ struct Share {
 pub struct Place {
     me: NodeId,
     taken: Arc<Mutex<Taken>>,
-    member: Option<CompactString>,
+    member: Option<Caller>,
     quota_bytes: u64,
     count: usize,
 }
@@ -64,7 +63,7 @@ impl Places {
     }
 
     pub fn take(&self, caller: &Caller, catalog: &Catalog) -> Result<Place, Problem> {
-        let member = (caller.role != Role::Operator).then(|| caller.name.clone());
+        let member = (caller.role != Role::Operator).then(|| caller.clone());
         let quota_bytes = catalog.quotas(&caller.name).memory_bytes;
         let mut place =
             Place { me: self.me, taken: self.taken.clone(), member, quota_bytes, count: 0 };
@@ -131,7 +130,7 @@ impl Drop for Place {
         let mut taken = lock(&self.taken);
         taken.in_all -= self.count;
         // Entries stay: there are no more of them than tokens.
-        if let Some(share) = self.member.as_ref().and_then(|name| taken.by_member.get_mut(name)) {
+        if let Some(share) = self.member.as_ref().and_then(|who| taken.by_member.get_mut(who)) {
             share.held -= self.count;
         }
     }
@@ -199,5 +198,12 @@ mod tests {
         assert!(take(&places, &caller(Role::Member, "acme")).is_ok());
         drop(hoards);
         assert_eq!(hoard("bolt").len(), PLACES / 2);
+    }
+
+    #[test]
+    fn an_auditor_has_places_though_a_member_of_its_name_has_none() {
+        let (places, member) = (Places::new(NodeId(0)), caller(Role::Member, "acme"));
+        let _held: Vec<_> = std::iter::from_fn(|| take(&places, &member).ok()).collect();
+        assert!(take(&places, &caller(Role::Auditor, "acme")).is_ok());
     }
 }

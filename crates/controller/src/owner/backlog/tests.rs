@@ -1,3 +1,5 @@
+use hopwire_model::Role;
+
 use super::*;
 
 const RATION: u64 = 800;
@@ -6,18 +8,22 @@ fn at(milliseconds: u64) -> Moment {
     Moment(0) + Duration::from_millis(milliseconds)
 }
 
+fn firm(name: &str) -> Caller {
+    Caller { role: Role::Member, name: name.into() }
+}
+
 /// A run is its caller and its cost.
 type Costed = Backlog<(&'static str, u64)>;
 
 fn queue(backlog: &mut Costed, caller: &'static str, fuel: u64, count: usize, now: Moment) {
-    (0..count).for_each(|_| backlog.push(caller.into(), (caller, fuel), now));
+    (0..count).for_each(|_| backlog.push(firm(caller), (caller, fuel), now));
 }
 
 /// The callers whose programs ran, in order.
 fn turn(backlog: &mut Costed, now: Moment) -> String {
     let mut ran = String::new();
     while let Some((caller, fuel)) = backlog.pop(now) {
-        backlog.charge(&caller.into(), fuel, now);
+        backlog.charge(&firm(caller), fuel, now);
         if fuel >= LONG_RUN_FUEL {
             backlog.note_long_run(now);
         }
@@ -46,4 +52,12 @@ fn after_a_long_run_only_light_callers_run_for_a_while() {
     queue(&mut backlog, "l", 10, 1, at(100));
     assert_eq!([100, 200].map(|now| turn(&mut backlog, at(now))), ["l", "h"]);
     assert_eq!(backlog.delay(at(200)), Duration::ZERO);
+}
+
+#[test]
+fn an_operator_does_not_wait_behind_a_member_of_its_name() {
+    let mut backlog = Backlog::new(RATION);
+    queue(&mut backlog, "a", 100, 500, at(0));
+    backlog.push(Caller { role: Role::Operator, ..firm("a") }, ("O", 10), at(0));
+    assert!(turn(&mut backlog, at(0)).contains('O'));
 }

@@ -136,3 +136,16 @@ async fn a_resend_is_stopped_at_the_door_for_the_controller_that_sent_it_back() 
     assert!(knock("sent back").enter().await.is_err());
     assert!(knock("new").enter().await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_does_not_hold_up_an_operator_of_the_same_name() {
+    let (door, _bars) = barred_door();
+    let operator = async {
+        sleep(2 * SECOND).await;
+        let caller = Caller { role: Role::Operator, ..firm("operator") };
+        let mut knock = door.knock(&caller, BUSY, 5 * SECOND);
+        (knock.enter().await.is_ok(), knock.began.elapsed())
+    };
+    let (_, told) = tokio::join!(offer(&door, "operator", BUSY, 2_000, 3), operator);
+    assert_eq!(told, (true, Duration::ZERO));
+}
