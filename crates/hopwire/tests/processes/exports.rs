@@ -21,8 +21,9 @@ const MANIFEST: &str = "manifest.json";
 
 fn duckdb(dir: &Path, query: &str) -> Value {
     assert!(Path::new(PYTHON).exists(), "this test needs DuckDB; scripts/test installs it");
-    let script =
-        "import duckdb, json, sys; print(json.dumps(duckdb.execute(sys.argv[1]).fetchall()))";
+    // A query that takes over 2 s would print a progress bar before its answer.
+    let script = "import duckdb, json, sys; duckdb.execute('set enable_progress_bar = false'); \
+         print(json.dumps(duckdb.execute(sys.argv[1]).fetchall()))";
     run(Command::new(PYTHON).args(["-c", script, query]).current_dir(dir)).expect_code(0).json()
 }
 
