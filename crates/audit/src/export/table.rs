@@ -21,7 +21,7 @@ use super::pages::{Allowance, BYTES_MAX, too_large};
 const FOOTER_BYTES_MAX: u32 = 256 << 10;
 /// A longer one could nest its schema deep enough to overflow the stack, so the writer's is assumed.
 /// A file's own serves only to say what another tool has changed.
-const OWN_SCHEMA_FOOTER_BYTES_MAX: u32 = 4 << 10;
+const OWN_SCHEMA_FOOTER_BYTES_MAX: u32 = 8 << 10;
 
 pub struct Table {
     pub name: &'static str,
@@ -250,13 +250,13 @@ mod tests {
     fn a_footer_can_be_neither_long_nor_deep() {
         // In Thrift: a schema that lists so many groups, each the only child of the one before.
         let nested = |count: [u8; 3], groups: usize| {
-            let group = [0x35, 2, 0x18, 1, b'x', 0x15, 2, 0];
+            let group = [0x48, 0, 0x15, 2, 0];
             let footer = [&[0x29, 0xfc][..], &count, &group.repeat(groups), &[0]].concat();
             [&b"PAR1"[..], &footer, &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat()
         };
         assert_refused(nested([0x80, 0x80, 4], 1 << 16), "more than any part");
         assert_refused(nested([0x80, 0xf0, 1], 30 << 10), "missing");
-        assert_refused(nested([0xfe, 0x83, 0], 510), "exceeds remaining");
+        assert_refused(nested([0xe0, 0x8c, 0], 1632), "exceeds remaining");
     }
 
     #[test]
