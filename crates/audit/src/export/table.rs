@@ -21,7 +21,7 @@ use super::pages::{Allowance, BYTES_MAX, too_large};
 const FOOTER_BYTES_MAX: u32 = 256 << 10;
 /// A longer one could nest its schema deep enough to overflow the stack, so the writer's is assumed.
 /// A file's own serves only to say what another tool has changed.
-const OWN_SCHEMA_FOOTER_BYTES_MAX: u32 = 8 << 10;
+const OWN_SCHEMA_FOOTER_BYTES_MAX: u32 = 6 << 10;
 
 pub struct Table {
     pub name: &'static str,
@@ -256,7 +256,7 @@ mod tests {
         };
         assert_refused(nested([0x80, 0x80, 4], 1 << 16), "more than any part");
         assert_refused(nested([0x80, 0xf0, 1], 30 << 10), "missing");
-        assert_refused(nested([0xe0, 0x8c, 0], 1632), "exceeds remaining");
+        assert_refused(nested([0xc8, 0x89, 0], 1224), "exceeds remaining");
     }
 
     #[test]
