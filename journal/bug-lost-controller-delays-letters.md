@@ -1,17 +1,20 @@
 # A lost controller delays letters that do not need it
 
-**Status.** Open.
+**Status.** Fixed for letters that have been tried once. Only a try shows what a handler needs, so a firm's letter still waits for
+one try of each that it has due before it. That is a round trip for every 32 once the loss is known, but a whole timeout for tries
+that meet silence.
 
 **How it showed.** Letters whose handlers need a lost controller hold up their firm's letters that do not, by 1.5 s for every 32.
 
-**Cause.** The 32 places are by the *target's* controller (crates/controller/src/owner/courier.rs). A handler that needs a lost
-one keeps its place for 1.5 s (crates/controller/src/gateway/transaction.rs), and queues again 200 ms later (courier.rs).
+**Cause.** The 32 places were by the *target's* controller (crates/controller/src/owner/courier.rs). A handler that needs a lost
+one kept its place for 1.5 s (crates/controller/src/gateway/transaction.rs), and queued again 200 ms later (courier.rs).
 
-**Fix.** Not tried yet. This is the plan. A delivery gives up at its first `Unreachable`; otherwise the first tries alone take 75
-s. Its letter then waits in the round of the controller that it lacked, still first on its line, with growing pauses, and a
-success there wakes the rest. Treat `Overloaded` and `DiskFull` alike: courier.rs now pauses the target's whole round for a third
-controller's trouble.
+**Fix.** A delivery gives up at its first `Unreachable`. Its letter then waits in the round of the controller that it lacked,
+still first on its line, and that round pauses for half a second. `Overloaded` and `DiskFull` likewise pause the round of the
+controller that they name, and no longer the target's.
 
-**Test.** [`time/lost_controller_delays_other_letters`](../cases/time/lost_controller_delays_other_letters.py), expected to fail.
+**Test.** `letters_whose_handlers_need_a_lost_controller_delay_no_others_and_arrive_when_it_returns`, in
+crates/sim/tests/sim/letters.rs.
 
-**Cost.** Not known yet.
+**Cost.** After a controller returns, its letters may wait half a second more. A letter that no longer needs the controller that
+it lacked still waits for its turn in that round.

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use hopwire_model::letter::Letter;
+use hopwire_model::letter::{Letter, Line};
 use hopwire_model::{Claim, Digest, HistoryId, ObjectId, Revision, Time, Write};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,9 @@ pub struct Mailbag {
     letters: BTreeMap<ObjectId, Waiting>,
     #[serde(skip)]
     shares: Shares,
+    /// How many letters the pending votes would send, by line and proposal. Rebuilt from those votes.
+    #[serde(skip)]
+    proposed: BTreeMap<(Line, Time), usize>,
     /// What has come and gone since the courier was last told.
     #[serde(skip)]
     news: Vec<(ObjectId, Waiting)>,
@@ -52,6 +55,27 @@ impl Poster {
 }
 
 impl Mailbag {
+    pub fn propose(&mut self, claim: &Claim, proposal: Time) {
+        if let Some(line) = line_sent_on(claim) {
+            *self.proposed.entry((line, proposal)).or_default() += 1;
+        }
+    }
+
+    /// Forgets a proposal, whatever its outcome.
+    pub fn resolve(&mut self, claim: &Claim, proposal: Time) {
+        let Some(line) = line_sent_on(claim) else { return };
+        let letters = self.proposed.get_mut(&(line, proposal)).expect("it was proposed");
+        *letters -= 1;
+        if *letters == 0 {
+            self.proposed.remove(&(line, proposal));
+        }
+    }
+
+    /// Whether a pending vote could yet send a letter on `line` before the transaction `sent`.
+    pub fn may_be_overtaken(&self, line: Line, sent: HistoryId) -> bool {
+        self.proposed.range((line, Time(0))..=(line, sent.time)).next().is_some()
+    }
+
     /// A letter is written twice at most: when it is sent, and when it is done with.
     pub fn commit(&mut self, claim: &Claim, transaction: HistoryId) {
         let changed = match &claim.write {
@@ -96,6 +120,7 @@ impl Mailbag {
     pub fn measure(&self, footprint: &mut Footprint) {
         footprint.extend([
             ("letters", self.letters.len()),
+            ("lines with proposals", self.proposed.len()),
             ("news of letters", self.news.len()),
             ("posters", self.shares.by_poster.len()),
         ]);
@@ -123,6 +148,10 @@ impl Shares {
             left => self.by_poster.insert(poster, left),
         };
     }
+}
+
+pub fn line_sent_on(claim: &Claim) -> Option<Line> {
+    sends(claim).then(|| claim.object.letter_address())?.map(|address| address.line)
 }
 
 pub fn sends(claim: &Claim) -> bool {
