@@ -19,11 +19,15 @@ own copy of the catalog told it of a move, so it forgot the move with its disk, 
 
 The second is inside consensus, so it holds for the directory too, and through a bearer. Waiting for the directory's word at each start would not serve the directory itself.
 
-**Test.** `crates/consensus/tests/group/replacing.rs`. In `crates/node`: `a_machine_that_claims_its_successors_address_is_turned_away`,
+At first a seat could still be moved *back* to a machine that had never stopped, through the API or by an accepted loss of the later move. It had no
+reason to ask its peers, and a laggard elected it without its successor's commits. So a move is now dated by its own version of the catalog, which an
+accepted loss does not raise. Every move shuts out the seat's life, even if it names the same machine, and a replica that hears of one of its own seat rejoins as at a start.
+
+**Test.** `crates/consensus/tests/group/replacing.rs`, and `only_a_move_dates_a_seat_anew_and_a_renewal_does_not` in `directory`. In `crates/node`: `a_machine_that_claims_its_successors_address_is_turned_away`,
 `a_machine_is_not_heard_once_its_seat_has_moved` and `a_stranger_cannot_have_a_node_call_an_address_of_its_choosing`.
 
 **Cost.** The handshake between nodes and the greeting between replicas have changed, and a group with a moved seat saves about 30 bytes more with each write.
-Each connection takes a second, short one to open. A node that cannot be dialled at its own address is not let in. Replicas whose configurations differ on
+A running node whose seat is moved, even to where it is, waits for both its peers. Each connection takes a second, short one to open. A node that cannot be dialled at its own address is not let in. Replicas whose configurations differ on
 a seat's address wait for each other, unless `replace` moved it. A replica that has forgotten a move and reaches the old machine waits until it
 reaches the directory, or that machine is stopped. If both other directory replicas stop before either has saved a move of the third, and the
 successor has not either, they need the override, as they would have a moment before the move.

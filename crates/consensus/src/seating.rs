@@ -9,6 +9,9 @@
 //! A successor takes no part until both peers have reported to it. By then both have saved the
 //! move, and neither hears the old machine. If one forgets, it must hear from the other before it
 //! takes part, and is told of the move. None of this needs the directory, which is a group too.
+//!
+//! A seat may be moved back to a machine that has been running all along. So every move counts, even
+//! one that names the same machine, and a replica that hears of a move of its own seat begins a new life.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +22,7 @@ use crate::{SEATS, peers_of};
 pub struct Occupant {
     /// Differs between any two machines that could be running at once.
     pub machine: u64,
-    /// How recent this word is. It is zero for the configuration's, which every move overrules.
+    /// Which move put it there. Later ones are higher. It is zero for the configuration's word.
     pub as_of: u64,
 }
 
@@ -32,8 +35,8 @@ impl Seating {
     }
 
     /// What must outlast a restart.
-    pub fn moves(&self) -> [Option<u64>; SEATS] {
-        self.0.map(|occupant| (occupant.as_of > 0).then_some(occupant.machine))
+    pub fn moves(&self) -> [Option<Occupant>; SEATS] {
+        self.0.map(|occupant| (occupant.as_of > 0).then_some(occupant))
     }
 
     /// With what the owner of the replica in `own` says. Only it knows which machine this is.

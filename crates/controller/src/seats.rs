@@ -23,7 +23,7 @@ impl Context {
             match catalog.address(node) {
                 // This machine is where it is, whoever the catalog says has its seat.
                 Some(moved) if node != self.me || moved.peer == configured => {
-                    occupant(&moved.peer, catalog.version().0)
+                    occupant(&moved.peer, catalog.last_move(node).0)
                 }
                 _ => occupant(configured, 0),
             }

@@ -152,7 +152,7 @@ impl Group {
         self.step_down(self.raft.term);
     }
 
-    fn step_down(&mut self, term: u64) {
+    pub(super) fn step_down(&mut self, term: u64) {
         self.raft.become_follower(term, raft::INVALID_ID);
         self.note_role();
     }

@@ -96,3 +96,52 @@ fn a_cold_start_needs_only_one_replica_that_has_saved_the_move() {
         assert_eq!(SEATS.map(|seat| world.applied(seat)), [1; 3], "{knows} knew");
     }
 }
+
+/// It never stopped, so nothing else tells it that its successor made promises in its name.
+#[test]
+fn a_machine_that_is_given_its_seat_back_asks_both_peers_first() {
+    for is_told in [false, true] {
+        let mut world = World::settled(1, Tuning::default());
+        let old = replace(&mut world);
+        SEATS.into_iter().for_each(|seat| tell_of_the_move(&mut world, seat));
+        world.run(8000);
+        world.isolate(2);
+        (0..3).for_each(|_| world.propose(0));
+        world.run(500);
+        assert_eq!([world.applied(1), world.applied(2)], [3, 0]);
+
+        *world.machine(0) = old;
+        let moved_back = moved(2).map(|it| Occupant { machine: 0, ..it });
+        for seat in SEATS.into_iter().skip((!is_told).into()) {
+            world.machine(seat).process.as_mut().unwrap().group.handle_occupants(moved_back);
+        }
+        world.open_links();
+        world.isolate(1);
+        world.run(5000);
+        assert_eq!(world.leader(), None, "it was elected without three commits");
+        assert_eq!(world.status(0).waiting_for, [1]);
+
+        world.open_links();
+        world.run(8000);
+        assert_eq!(SEATS.map(|seat| world.applied(seat)), [3; 3]);
+    }
+}
+
+#[test]
+fn a_report_from_before_a_seat_was_moved_away_and_back_is_void() {
+    let mut world = World::settled(1, Tuning::default());
+    world.cut_between(1, 2);
+    restart(&mut world, 1);
+    world.run(1000);
+    assert_eq!(world.status(1).waiting_for, [2]);
+
+    let moved_back = moved(2).map(|it| Occupant { machine: 0, ..it });
+    world.machine(2).process.as_mut().unwrap().group.handle_occupants(moved_back);
+    world.open_links();
+    world.isolate(0);
+    world.run(3000);
+    assert_eq!(world.status(1).waiting_for, [0]);
+
+    world.open_links();
+    world.run_until(5000, |world| SEATS.iter().all(|&seat| world.status(seat).ready)).unwrap();
+}
