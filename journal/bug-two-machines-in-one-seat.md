@@ -23,7 +23,7 @@ At first a seat could still be moved *back* to a machine that had never stopped,
 reason to ask its peers, and a laggard elected it without its successor's commits. So a move is now dated by its own version of the catalog, which an
 accepted loss does not raise. Every move shuts out the seat's life, even if it names the same machine, and a replica that hears of one of its own seat rejoins as at a start.
 
-**Test.** `crates/consensus/tests/group/replacing.rs`, and `only_a_move_dates_a_seat_anew_and_a_renewal_does_not` in `directory`. In `crates/node`: `a_machine_that_claims_its_successors_address_is_turned_away`,
+**Test.** `crates/consensus/tests/group/replacing.rs`, `running_nodes_whose_seats_are_moved_to_where_they_are_rejoin` on real processes, and `only_a_move_dates_a_seat_anew_and_a_renewal_does_not` in `directory`. In `crates/node`: `a_machine_that_claims_its_successors_address_is_turned_away`,
 `a_machine_is_not_heard_once_its_seat_has_moved` and `a_stranger_cannot_have_a_node_call_an_address_of_its_choosing`.
 
 **Cost.** The handshake between nodes and the greeting between replicas have changed, and a group with a moved seat saves about 30 bytes more with each write.

@@ -48,6 +48,21 @@ async fn one_command_puts_a_new_machine_at_another_address_in_a_dead_nodes_seat(
     ledger.audit(&newcomers[2].2).await;
 }
 
+/// Each begins a new life without stopping, whether or not it leads.
+#[tokio::test]
+async fn running_nodes_whose_seats_are_moved_to_where_they_are_rejoin() {
+    let cluster = TestCluster::start().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let traffic = ledger.start_traffic(&cluster.client, 6);
+    for node in cluster.survey().await {
+        cluster.client.relocate(&node.name, &node.peer, &node.url).await.unwrap();
+        ledger.wait_for_commits(20).await;
+    }
+    traffic.stop().await;
+    cluster.wait_ready().await.unwrap();
+    ledger.audit(&cluster.client).await;
+}
+
 #[tokio::test]
 async fn a_node_that_is_running_cannot_be_replaced() {
     let cluster = TestCluster::start().await;
