@@ -1,6 +1,6 @@
 # A node took another node's files for its own
 
-**Status.** Fixed for the log, its note, the manifests and the archive's folder. A single file within the archive names
+**Status.** Partly fixed: for the log, its note, the manifests and the archive's folder. A single file within the archive names
 no owner, and is taken for damage. With another's `history` alone the answers stayed right, but the replica said
 `CANNOT REPAIR`, although its peers were sound.
 
@@ -16,5 +16,7 @@ data with no stamp at all is no longer set aside in `damaged-N`: the node keeps 
 
 **Test.** `any_part_of_another_seats_data_is_refused_and_nothing_is_changed` and
 `lost_stamps_cost_nothing_and_let_no_other_seat_take_the_data`.
+`repair::the_history_of_another_seat_is_replaced_from_sound_peers`, in `crates/store/tests/disk`, is expected to fail. The other's
+frames are sound, so only the summary objects, and the repair then asks no peer (`store/src/repair/history.rs`).
 
 **Cost.** Format: segments are named `N-SALT-OWNER`, and the note and the manifest have one more field.

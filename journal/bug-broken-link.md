@@ -21,6 +21,7 @@ A bearer forwards only what comes straight from its sender, so nothing loops.
 `broken_links::every_node_serves_while_two_regions_reach_each_other_only_through_the_third`. Five storms in 13 now demand progress
 while links stay broken, and without the fix 101 of 155 failed that. `broken_links::a_link_that_flaps_stops_no_work` is expected
 to fail.
+So is [`known/status_hides_a_broken_link`](../cases/known/status_hides_a_broken_link.py).
 
 **Cost.** The protocol changed. Simulated messages a second at 183 nodes rose from 7,400 to 10,000 when idle, and from 62,000 to
 82,000 at 2,000 transactions a second. With a link between regions down they rose from 114,000, when half of the transactions

@@ -1,6 +1,7 @@
 # Sends blamed a healthy directory
 
-**Status.** Fixed.
+**Status.** Partly fixed. If a lane returns a try of a replaced version after the request's patience is used up, the client is
+told `contended`, of an object that nothing contends for.
 
 **How it showed.** While one controller had no majority, 11 sends of 6,470 were told `unreachable` with no controller, which names
 the directory. In a second run, all such answers from healthy nodes came just as a program was deployed. After the first fix,
@@ -23,5 +24,6 @@ A lane that returns a replaced version still counts as contention.
 `no_majority::a_gateway_that_was_paused_does_not_blame_the_directory`,
 `replaced_versions::a_request_that_a_deployment_overtakes_is_run_again_however_long_it_has_taken` and
 `replaced_versions::nor_is_the_directory_blamed_for_a_run_that_was_held_up`.
+`replaced_versions::a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too` is expected to fail.
 
 **Cost.** A request that would have failed during that wait fails after it. Others may fail one try later, or 1.5 s after a pause.

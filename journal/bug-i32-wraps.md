@@ -1,6 +1,7 @@
 # An `i32` wrapped on its way into an `i64`
 
-**Status.** Fixed for `i32`. Plain `i64` arithmetic, and that of unsigned and smaller types, still wraps, as the SDK's guide says.
+**Status.** Partly fixed. `abs(i32.MIN_VALUE)` still gives that same negative number, and should trap.
+Plain `i64` arithmetic, and that of unsigned and smaller types, still wraps, as the SDK's guide says.
 
 **How it showed.** `now() + days * DAY` was in the past from 25 days up, and `price * quantity` was negative.
 
@@ -17,6 +18,7 @@ At first the bare form `hash = hash * 31 + next` wrapped too. But `total = total
 **Test.** "what would go wrong without a word does not build", in `sdk/assemblyscript/test/build.test.js`, and "an i32 that
 overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meaning`. "wraps mean what they do in Node.js", in
 `sdk/assemblyscript/test/agreement.test.js`.
+[`edges/abs_of_the_least_i32_is_negative`](../cases/edges/abs_of_the_least_i32_is_negative.py) is expected to fail.
 
 **Cost.** A few instructions of fuel for each `i32` operation, and modules up to 3% larger. A hash without `| 0` traps once it
 is built again, with advice to write that. Some sound code, such as `items.length - 1` given to an `i64`, needs a cast to build.

@@ -13,5 +13,6 @@ entry as proof of its whole log (`consensus/src/group/receiving.rs`).
 
 **Test.** `service::a_follower_that_waits_for_a_snapshot_applies_its_own_log_meanwhile`, in `crates/consensus/tests/group`. The repair
 that this allows was not staged.
+`service::a_follower_that_waits_for_a_snapshot_applies_all_its_log_after_a_change_of_term` is expected to fail.
 
 **Cost.** None.

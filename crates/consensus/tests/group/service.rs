@@ -279,32 +279,45 @@ fn two_survivors_do_not_split_the_vote_again_and_again() {
     }
 }
 
+/// How many of the entries that it had applied before it stopped.
+fn unapplied_while_waiting_for_a_snapshot(has_new_term: bool) -> u64 {
+    let tuning = Tuning { checkpoint_every_bytes: 20_000, ..small_log() };
+    let mut world = World::new(1);
+    (world.tuning, world.snapshot_chunks) = (tuning, 2000);
+    SEATS.into_iter().for_each(|seat| world.start(seat));
+    world.weather.load = 0.2;
+    world.run(1000);
+    let applied = world.applied(2);
+    world.crash(2);
+    assert!(applied > 50 && world.machine(2).disk.checkpoint.position.index == 0);
+    if has_new_term {
+        world.set_link(1, 0, Link::Cut);
+        world.run(2000);
+        world.open_links();
+    }
+    world.run(10_000);
+    let own_term = world.machine(2).disk.log.entries.last().unwrap().position.term;
+    assert_eq!(world.status(0).term > own_term, has_new_term);
+    world.start(2);
+    world.run_until(2000, |world| world.status(2).receiving.is_some()).unwrap();
+    world.run(500);
+    assert_eq!(world.status(2).counters.snapshots_installed, 0);
+    applied.saturating_sub(world.applied(2))
+}
+
 /// What it makes of its log may be the only sound copy of history that the snapshot needs.
 #[test]
 fn a_follower_that_waits_for_a_snapshot_applies_its_own_log_meanwhile() {
     for has_new_term in [false, true] {
-        let tuning = Tuning { checkpoint_every_bytes: 20_000, ..small_log() };
-        let mut world = World::new(1);
-        (world.tuning, world.snapshot_chunks) = (tuning, 2000);
-        SEATS.into_iter().for_each(|seat| world.start(seat));
-        world.weather.load = 0.2;
-        world.run(1000);
-        let applied = world.applied(2);
-        world.crash(2);
-        assert!(applied > 50 && world.machine(2).disk.checkpoint.position.index == 0);
-        if has_new_term {
-            world.set_link(1, 0, Link::Cut);
-            world.run(2000);
-            world.open_links();
-        }
-        world.run(10_000);
-        let own_term = world.machine(2).disk.log.entries.last().unwrap().position.term;
-        assert_eq!(world.status(0).term > own_term, has_new_term);
-        world.start(2);
-        world.run_until(2000, |world| world.status(2).receiving.is_some()).unwrap();
-        world.run(500);
-        assert_eq!(world.status(2).counters.snapshots_installed, 0);
-        let lacking = applied.saturating_sub(world.applied(2));
-        assert!(lacking <= if has_new_term { 2 } else { 0 }, "{lacking} of {applied} entries");
+        let lacking = unapplied_while_waiting_for_a_snapshot(has_new_term);
+        assert!(lacking <= if has_new_term { 2 } else { 0 }, "{lacking} entries");
     }
+}
+
+/// Open: see journal/bug-laggard-leaves-its-log-unapplied.md.
+#[test]
+#[should_panic(expected = "its last entries wait for the snapshot")]
+fn a_follower_that_waits_for_a_snapshot_applies_all_its_log_after_a_change_of_term() {
+    let lacking = unapplied_while_waiting_for_a_snapshot(true);
+    assert_eq!(lacking, 0, "its last entries wait for the snapshot");
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Counter, Receipt, Request, Ticket, Timing};
+use hopwire_controller::{Answer, Counter, Failure, Receipt, Request, Ticket, Timing};
 use hopwire_directory::Command;
 use hopwire_model::{ControllerId, Digest, NodeId};
 use hopwire_sim::Plan;
@@ -265,4 +265,44 @@ fn nor_is_the_directory_blamed_for_a_run_that_was_held_up() {
     let ticket = world.request(gateway, request).unwrap();
     world.run_for(ms(9_000));
     await_receipt(&mut world, ticket);
+}
+
+/// Open: see journal/bug-directory-blamed-for-a-deployment.md. As if something else had used up
+/// their time. They meet in a lane over one cell, but each addresses a cell that no other touches.
+#[test]
+#[should_panic(expected = "called contended for a deployment")]
+fn a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too() {
+    for is_replaced in [false, true] {
+        let timing = Timing { give_up_after: ms(1), ..Timing::default() };
+        let mut world = stage_planned(Plan { timing, ..Plan::ordinary(1, 3) });
+        let [_, hot, _] = open_cells(&mut world);
+        let own = Vec::from_iter(cells(&world, 0).skip(1).take(200));
+        for cell in &own {
+            world.request(GATEWAY, send(cell, probe::OPEN, &[], "open"));
+        }
+        let (nodes, mut notices) = (world.others(&[]), world.run_for(ms(2_000)));
+        for (number, cell) in own.iter().enumerate() {
+            if is_replaced && number == 100 {
+                let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
+                world.request(GATEWAY, Request::Command(deploy, FOUNDER));
+            }
+            let request = send(cell, probe::RUN, &[format!("append {hot}")], &number.to_string());
+            world.request(nodes[number % nodes.len()], request);
+            notices.extend(world.run_for(ms(5)));
+        }
+        notices.extend(world.run_for(ms(5_000)));
+        assert_eq!(notices.len(), 400 + usize::from(is_replaced));
+        for notice in notices {
+            match notice {
+                Notice::Answered(_, Answer::Directory(Ok(()))) => {}
+                Notice::Answered(_, Answer::Failed(Failure::Contended(cell)))
+                    if is_replaced && cell.as_str() != hot =>
+                {
+                    panic!("{cell} was called contended for a deployment")
+                }
+                Notice::Answered(_, answer) => assert!(is_committed(&answer), "{answer:?}"),
+                other => panic!("{other:?}"),
+            }
+        }
+    }
 }

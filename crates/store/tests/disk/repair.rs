@@ -642,3 +642,18 @@ fn a_file_that_was_put_in_place_of_the_history_is_not_written_over() {
     let is_it = |path| fs::read(path).is_ok_and(|bytes| bytes == b"the last sound copy");
     assert!(files_under(&archive).iter().any(is_it));
 }
+
+/// Open: see journal/bug-another-nodes-files.md.
+#[test]
+#[should_panic(expected = "it cannot repair, beside sound peers")]
+fn the_history_of_another_seat_is_replaced_from_sound_peers() {
+    let [own, one, other] = [(); 3].map(|()| beginning_with(&[b'p'; 100]).0);
+    let (history, foreign) = (own.history(), beginning_with(&[b'o'; 100]).0.history());
+    let mut group = [with_history(own, |it| *it = foreign), one, other];
+    report(&mut group[0], 0);
+    exchange_copies(&mut group, |group| {
+        let repairs = group[0].disk.store.health().repairs;
+        group[0].history() == history || repairs.iter().any(|it| it.is_stuck)
+    });
+    assert!(group[0].history() == history, "it cannot repair, beside sound peers");
+}
