@@ -1,7 +1,8 @@
 # After a loss was accepted in the directory, cluster time could go back
 
 **Status.** Partly fixed. Time can still go back if the directory starts while no other node that remembers the time can reach it, and two of
-its three wall clocks are behind cluster time. So accept a loss in the directory while the controllers are running.
+its three wall clocks are behind cluster time. By reading, it can with right clocks too, if its disks and all that the nodes which reach it remember are
+over three days old, while one that cannot reach it has later commits. So accept a loss in the directory while the controllers are running.
 
 **How it showed.** The directory was restored from disks a minute old and started with `--accept-loss-of-commits`, with one wall clock wrong.
 A fresh read then missed a commit that had been acknowledged before. Disks older than three days did the same with every clock right.

@@ -112,14 +112,17 @@ impl Group {
         true
     }
 
-    /// The same, for a peer that offers to fill a gap. One that is merely behind shows nothing.
-    pub(super) fn may_fill_from(&mut self, applied: LogPosition, theirs: &Lineage) -> bool {
+    /// For a peer that offers to fill a gap. One that is merely behind shows nothing.
+    pub(super) fn is_another_history(&self, applied: LogPosition, theirs: &Lineage) -> bool {
         let is_lacked = |known: LogPosition| {
             (known.term <= applied.term || known.index <= applied.index) && theirs.lacks(known)
         };
-        self.is_contradicted |= [self.applied, self.extent().committed].into_iter().any(is_lacked)
-            || theirs.reuses_a_term_of(&self.lineage);
-        !self.is_contradicted
+        let known = self.extent().committed;
+        let after_gap =
+            self.gap.as_ref().map(|gap| &gap.fragments).filter(|it| it.end_holds(known));
+        let beside = after_gap.and_then(|it| it.position_in_end(applied.index.min(known.index)));
+        [self.applied, known].into_iter().chain(beside).any(is_lacked)
+            || theirs.reuses_a_term_of(&self.lineage)
     }
 
     /// Marks the entry with which the library has just opened this replica's term.

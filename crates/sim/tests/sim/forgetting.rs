@@ -335,3 +335,31 @@ fn time_does_not_go_back_with_the_directory_below_what_a_controller_has_logged()
 fn time_does_not_go_back_with_a_directory_that_starts_alone_on_wrong_clocks() {
     assert_time_outlasts_an_accepted_loss([-300; 3], Controllers::StartLate);
 }
+
+/// See journal/bug-revocations-unheeded-after-an-accepted-loss.md.
+#[test]
+#[should_panic(expected = "vouches for a catalog that lacks the revocation")]
+fn every_node_heeds_a_directory_that_was_restored_twice_from_one_backup() {
+    let mut world = stage();
+    world.record_token(GATEWAY, 0, false);
+    world.run_for(ms(1_000));
+    let backups = [0, 1].map(|_| NodeId::DIRECTORY.map(|node| world.copy_disk(node)));
+    for (round, backup) in backups.into_iter().enumerate() {
+        let nodes = world.topology().nodes();
+        stop(&mut world, nodes);
+        world.run_for(ms(1_000));
+        for (node, disk) in NodeId::DIRECTORY.into_iter().zip(backup) {
+            world.put_disk(node, disk);
+            // Twice at first, since the simulator stops where a term is used again.
+            (round..2).for_each(|_| world.accept_loss(node));
+        }
+        world.topology().nodes().for_each(|node| world.start_now(node));
+        world.run_for(ms(15_000));
+        for number in if round == 0 { 1..6 } else { 0..1 } {
+            world.record_token(NodeId::DIRECTORY[0], number, number == 0);
+            world.run_for(ms(1_000));
+        }
+    }
+    world.run_for(ms(10_000));
+    assert_eq!(token(&world, 0), [Some(true); 12], "a revocation is not heeded");
+}
