@@ -36,3 +36,19 @@ kept to that. Six scenes or judges had become easier, and are **mended**. Tests 
 | `consensus`: `faults`; `fuzz`; `directory`: `simulated`; the pinned digests | New faults, files, events and formats | The old seeds and checks are as they were |
 | `spec`: `commit` | Five rules are gone, two promises of progress are one, and some rules are shown to be needed with a sole participant | The promises of safety are the same. Progress now needs the directory and no other participant. That is the new design, and it costs progress where a seal meets a doubt and the directory is lost |
 | `spec`: `rejoin` | More settings | The old cases have the old bounds |
+
+## With the later fixes
+
+Each of these was also read by someone who had not changed it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `directory`: `walls`; the leaps in `clock`, `now` and `retention`; `leap_two_days` in `outside/` | The operator now allows each long leap | They had asserted the bug, and demand the same after that word. Storms now leap far only half of the time |
+| `check`, and `outside/judge` | `too_old` counts as an abort | It must have changed nothing. Whether it was justified is not judged |
+| `deployments::once_a_resend_is_rejected…` | A rejection, and not `contended` | It had asserted a false answer. Still nothing commits, and it now demands the No |
+| `unreachable::a_gateway_whose_clock…` | Exactly one attempt, and not 2 to 100 | Stricter |
+| `hopwire`: `exports`, `forgeries` | An export with a later cut than the digest's is refused | They had relied on the bug. Stricter |
+| `store`: `archive`, the stamps' test, the blend's offset | History is no longer cut at a start, and frames have seals | As strict. The two tests of setting data aside went with that feature |
+| `consensus`: `a_follower_that_waits_for_a_snapshot…` | Its scene is shared with a new test | The same seed and bounds |
+| `fuzz`: the handshake's seed, and the rulings | New fields, and a term's first entry is skipped | As strict for strangers. No seed reaches the call back |
+| The SDK's `hash` | It says that it means to wrap | It had asserted a hole, which now traps |
