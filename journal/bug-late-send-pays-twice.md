@@ -1,6 +1,6 @@
 # A send that arrived late paid twice
 
-**Status.** Fixed, but for [one rare case](bug-first-send-has-no-date.md). A send without a date that a *proxy* holds has the same bytes as a new one, so nothing can mend that.
+**Status.** Fixed. A send without a date that a *proxy* holds has the same bytes as a new one, so nothing can mend that.
 
 **How it showed.** A node was paused for longer than the retention, with payments in its sockets. Their clients had
 paid through another node, with the same keys. When the node went on, it paid again. Separately, sends that were under way
@@ -23,8 +23,8 @@ And that No gave no reason, so the gateway blamed the object and tried again in 
   grace before it arrives is turned away before it runs, so no client can fell a lane's batches by its dates.
   A send whose receipt is still there gets that. After an `unknown`, the clients still report `unknown`.
 
-A caller that itself resends after the retention makes a new request, as before. A client that has never been told a time can
-date its doubt only at its first answer, by counting back. That [is open](bug-first-send-has-no-date.md).
+A caller that itself resends after the retention makes a new request, as before. A client that has never been told a time
+[learns it first](bug-first-send-has-no-date.md).
 
 **Test.** `a_send_that_was_held_before_any_node_read_it_finds_its_receipt_or_is_too_old` and
 `sends_that_a_leap_overtakes_are_told_that_they_are_too_old_and_not_contended` in the simulator,

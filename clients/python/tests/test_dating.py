@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 
 from hopwire import Client, Unknown
+from hopwire._dates import Dates
 
 Answer = tuple[int, dict[str, Any]]
 SAVED = {"outcome": "committed", "history_id": "0" * 32, "result": None, "hops": 1, "attempts": 1}
@@ -65,3 +66,12 @@ def test_no_time_that_is_told_later_makes_a_doubt_younger(script: tuple[Answer, 
         client.send("a:b", "m")
     days = [round(int(date) / day) if date else None for date in dates]
     assert days == [None, 1 if script[0] == UNKNOWN else None, 1, 1]
+
+
+def test_a_try_that_began_without_the_time_is_dated_no_later_than_the_first_told() -> None:
+    """Another send hears the time, so this one leaves with a date after all."""
+    dates = Dates()
+    departure = dates.depart()
+    dates.hear("1000000")
+    dates.hear("9000000")
+    assert int(dates.headers(departure)["Hopwire-Doubt-After"]) <= 1_000_000

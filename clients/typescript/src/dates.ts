@@ -11,10 +11,13 @@ export class Dates {
   /** Cluster time in milliseconds, as the latest answer told it. */
   #told = 0;
   #toldAt = 0;
+  /** No send can have run before, since it bore the date 0. */
+  #first = 0;
 
   /** A node that has just started tells 0. */
   hear(time: string | undefined): void {
     if (Number(time) > 0) [this.#told, this.#toldAt] = [Number(time), performance.now()];
+    this.#first ||= this.#told;
   }
 
   depart(): Departure {
@@ -27,7 +30,7 @@ export class Dates {
     const headers = { "hopwire-sent-after": String(this.#told) };
     const reckoned = doubted && this.#reckon(doubted.at);
     if (!doubted || reckoned === undefined) return headers;
-    doubted.date ??= reckoned;
+    doubted.date ??= Math.min(reckoned, this.#first);
     return { ...headers, "hopwire-doubt-after": String(Math.min(doubted.date, reckoned)) };
   }
 

@@ -158,8 +158,21 @@ impl Client {
         key: Option<&str>,
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
+        // The date 0 would only ask for the time, and there is no second try.
+        let key = key.map(|key| (key, self.dates.told().max(1)));
+        self.request_dated(method, path, key, body.into()).await
+    }
+
+    /// A key comes with the date of its send.
+    pub(crate) async fn request_dated(
+        &self,
+        method: Method,
+        path: &str,
+        key: Option<(&str, u64)>,
+        body: Bytes,
+    ) -> Result<Response, Error> {
         self.send_probes();
-        let response = self.ask(self.best_endpoint(), method, path, key, body.into()).await?;
+        let response = self.ask(self.best_endpoint(), method, path, key, body).await?;
         if !matches!(response.status, 429 | 500..) {
             self.budget.earn();
         }
@@ -171,7 +184,7 @@ impl Client {
         endpoint: &Endpoint,
         method: Method,
         path: &str,
-        key: Option<&str>,
+        key: Option<(&str, u64)>,
         body: Bytes,
     ) -> Result<Response, Error> {
         let content_type =
@@ -183,12 +196,12 @@ impl Client {
         headers.insert(AUTHORIZATION, self.authorization.clone());
         headers.insert(TIMEOUT_MS, self.timeout_header.clone());
         headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-        if let Some(key) = key {
+        if let Some((key, date)) = key {
             let mut key = HeaderValue::try_from(key).map_err(|_| Error::InvalidText("key"))?;
             // Keeps a value that never repeats out of HTTP/2's table of those that do.
             key.set_sensitive(true);
             headers.insert(IDEMPOTENCY_KEY, key);
-            let mut told = HeaderValue::from(self.dates.told());
+            let mut told = HeaderValue::from(date);
             told.set_sensitive(true);
             headers.insert(SENT_AFTER, told);
         }

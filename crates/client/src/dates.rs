@@ -1,11 +1,16 @@
 //! The cluster times that date a send.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Instant;
 
-/// Cluster time in milliseconds, as the latest answer told it, and when that was.
+/// Cluster time in milliseconds, as answers have told it.
 #[derive(Default)]
-pub(crate) struct Dates(Mutex<Option<(u64, Instant)>>);
+pub(crate) struct Dates {
+    /// No send can have run before, since it bore the date 0.
+    first: OnceLock<u64>,
+    /// With when that was.
+    latest: Mutex<Option<(u64, Instant)>>,
+}
 
 /// When one try of a send left.
 pub(crate) struct Departure {
@@ -18,7 +23,9 @@ impl Dates {
     /// A node that has just started tells 0.
     pub fn hear(&self, time: u64) {
         if time > 0 {
-            *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some((time, Instant::now()));
+            self.first.get_or_init(|| time);
+            *self.latest.lock().unwrap_or_else(PoisonError::into_inner) =
+                Some((time, Instant::now()));
         }
     }
 
@@ -35,7 +42,8 @@ impl Dates {
     /// A time that is told later can only make it earlier.
     pub fn of(&self, departure: &mut Departure) -> Option<u64> {
         let reckoned = self.reckon(departure.at)?;
-        Some(reckoned.min(*departure.date.get_or_insert(reckoned)))
+        let first = *self.first.get()?;
+        Some(reckoned.min(*departure.date.get_or_insert(reckoned.min(first))))
     }
 
     fn reckon(&self, at: Instant) -> Option<u64> {
@@ -47,6 +55,21 @@ impl Dates {
     }
 
     fn latest(&self) -> Option<(u64, Instant)> {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        *self.latest.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Another send hears the time, so this one leaves with a date after all.
+    #[test]
+    fn a_try_that_began_without_the_time_is_dated_no_later_than_the_first_that_was_told() {
+        let dates = Dates::default();
+        let mut departure = dates.depart();
+        dates.hear(1_000_000);
+        dates.hear(9_000_000);
+        assert!(dates.of(&mut departure).unwrap() <= 1_000_000);
     }
 }

@@ -54,7 +54,7 @@ impl Client {
     /// Sends once, to the most preferred node that has not failed lately. A failure to
     /// connect is `Aborted` with the code `unreachable`; any later silence is `Unknown`.
     ///
-    /// A client that has been idle is told `too_old`, and the time. It then sends once more.
+    /// A client that is new or has been idle is told `too_old`, and the time. It then sends once more.
     pub async fn send_once(
         &self,
         object: &str,
@@ -101,7 +101,8 @@ impl Client {
             return Outcome::from_error(Error::InvalidText("JSON"));
         };
         let path = format!("/v1/objects/{}/{}", escaped(object), escaped(message));
-        match self.request(Method::POST, &path, Some(key), body).await {
+        let key = Some((key, self.dates.told()));
+        match self.request_dated(Method::POST, &path, key, body.into()).await {
             Ok(response) => Outcome::from_response(&response),
             Err(error) => Outcome::from_error(error),
         }

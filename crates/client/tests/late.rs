@@ -85,14 +85,17 @@ async fn no_time_that_is_told_later_makes_a_doubt_younger() {
     }
 }
 
-/// Its first try is lost, on day 0, and two days pass that its clock does not show.
+/// Its first try is lost, on day 0, and two days pass that its clock does not show. No node runs a
+/// try with the date 0, so the doubt need only cover the third.
 #[tokio::test]
-#[should_panic = "dated too late"]
 async fn a_client_that_was_never_told_the_time_dates_its_doubt_though_its_clock_stood_still() {
     let time = |number| if number == 1 { 0 } else { number * DAY_MS };
-    let script = &[UNKNOWN, TOO_OLD, COMMITTED];
-    let (client, dates) = serve_telling(time, "hopwire-doubt-after", script).await;
-    assert!(client.send("a:b", "m", &json!({})).await.is_settled());
-    let date: usize = dates.lock().unwrap()[2].parse().unwrap();
-    assert!(date < DAY_MS, "dated too late: see journal/bug-first-send-has-no-date.md");
+    let dates = async |header| {
+        let script = &[UNKNOWN, TOO_OLD, UNKNOWN, COMMITTED];
+        let (client, dates) = serve_telling(time, header, script).await;
+        assert!(client.send("a:b", "m", &json!({})).await.is_settled());
+        Vec::from_iter(dates.lock().unwrap().iter().map(|date| date.parse::<usize>().ok()))
+    };
+    assert_eq!(dates("hopwire-sent-after").await, [0, 0, 2 * DAY_MS, 3 * DAY_MS].map(Some));
+    assert!(dates("hopwire-doubt-after").await[3].unwrap() <= 2 * DAY_MS);
 }

@@ -17,11 +17,14 @@ class Dates:
     def __init__(self) -> None:
         #: Cluster time in milliseconds, as the latest answer told it, and when that was.
         self._told, self._told_at = 0, 0.0
+        #: No send can have run before, since it bore the date 0.
+        self._first = 0
 
     def hear(self, time: str | None) -> None:
         """A node that has just started tells 0."""
         if told := int(time or 0):
             self._told, self._told_at = told, monotonic()
+            self._first = self._first or told
 
     def depart(self) -> Departure:
         at = monotonic()
@@ -31,7 +34,7 @@ class Dates:
         """`doubted` is the first try that may have been applied."""
         headers = {"Hopwire-Sent-After": str(self._told)}
         if doubted and (reckoned := self._reckon(doubted.at)) is not None:
-            doubted.date = reckoned if doubted.date is None else doubted.date
+            doubted.date = min(reckoned, self._first) if doubted.date is None else doubted.date
             headers["Hopwire-Doubt-After"] = str(min(doubted.date, reckoned))
         return headers
 

@@ -121,6 +121,11 @@ pub fn sent_after(
     Ok(given.or(note.map(|note| note.time)).into_iter().chain(due).min())
 }
 
+/// Its client says that it has never been told the time.
+pub fn asks_for_a_date(headers: &HeaderMap) -> bool {
+    matches!(number(headers, "hopwire-sent-after"), Ok(Some(0)))
+}
+
 fn time(headers: &HeaderMap, name: &'static str) -> Result<Option<Time>, Problem> {
     Ok(number(headers, name)?.map(|milliseconds| Time(milliseconds.saturating_mul(1_000_000))))
 }

@@ -88,7 +88,8 @@ impl IntoParams for SentAfter {
     fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
         number_header(
             "Hopwire-Sent-After",
-            "The `Hopwire-Time` header of the latest answer from any node, or else 0. With it, a \
+            "The `Hopwire-Time` header of the latest answer from any node, or else 0, which is \
+             answered `too_old` with the time. With it, a \
              send that a proxy holds for longer than keys are kept cannot run twice",
         )
     }

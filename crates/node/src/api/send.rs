@@ -107,11 +107,15 @@ pub async fn send(
     let origin =
         Origin { token: token_hash(request.headers())?, parent: Parent::of(request.headers()) };
     let sent_after = input::sent_after(&api, request.headers(), request.extensions().get());
+    let asks_for_a_date = input::asks_for_a_date(request.headers());
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
     let sending = Sending { object, message, body, key, origin, sent_after: sent_after? };
     let role = caller.role;
+    if asks_for_a_date {
+        return Err(tell_the_time(&api, timeout).await);
+    }
     let answer = sending.put(&api, &caller, timeout).await.inspect_err(|problem| {
         if problem.is_overloaded() {
             api.metrics.count_refusal();
@@ -123,6 +127,18 @@ pub async fn send(
         Answer::Settled { receipt, route } => Ok(settled(&receipt, &route, role)),
         other => Err(Problem::instead_of(other)),
     }
+}
+
+/// A client without the time could not date its doubt of a send, so none of its sends may run.
+/// The answer bears the time, as every answer does.
+async fn tell_the_time(api: &Api, timeout: Duration) -> Problem {
+    if api.replica.said() == Time(0) {
+        match api.replica.ask(Request::Now { timeout }).await {
+            Answer::Now(_) => {}
+            _ => return Problem::instead_of(Answer::Failed(Failure::NoClock)),
+        }
+    }
+    Problem::instead_of(Answer::Failed(Failure::TooOld))
 }
 
 impl Sending {

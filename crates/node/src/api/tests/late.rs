@@ -115,3 +115,33 @@ async fn a_command_that_waited_for_the_directory_goes_by_the_catalog_of_its_arri
     let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
     assert_eq!(seen, CatalogVersion(0));
 }
+
+/// The replica has the time to tell, or has yet to learn it. It is never asked to run the send.
+#[tokio::test]
+async fn a_send_with_the_date_0_is_told_the_time_and_does_not_run() {
+    for said in [Time(0), Time(0) + HOUR] {
+        let operator_token_hash = Digest::of(b"sesame");
+        let config = ClusterConfig { operator_token_hash, ..crate::config::tests::example() };
+        let (replica, mut inbox) = inbox::channel();
+        inbox.touch.send_replace(Some(Touch { at: Moment::MAX, time: Time(9) }));
+        inbox.said.store(said.0, Relaxed);
+        let listener = Listener::bind("127.0.0.1", 0, 8).unwrap();
+        let mut socket = std::net::TcpStream::connect(("127.0.0.1", listener.port())).unwrap();
+        let api = Api::new(NodeId(3), Arc::new(config), replica, Arc::default());
+        tokio::spawn(serve(listener, None, api));
+        let head = "hopwire-sent-after: 0\r\nauthorization: Bearer sesame\r\nconnection: close\r\n";
+        write!(socket, "{SEND}{head}content-length: 2\r\n\r\n{{}}").unwrap();
+        let mut reading = tokio::task::spawn_blocking(|| std::io::read_to_string(socket).unwrap());
+        let answer = loop {
+            let input = tokio::select! {
+                answer = &mut reading => break answer.unwrap(),
+                input = inbox.inputs.recv() => input,
+            };
+            let Some(Input::Request(request, _, reply)) = input else { continue };
+            assert!(matches!(*request, Asked::Now { .. }), "{request:?}");
+            inbox.said.store((Time(0) + HOUR).0, Relaxed);
+            let _ = reply.send(Answer::Now(HistoryId::default()));
+        };
+        assert!(answer.contains("too_old") && answer.contains("hopwire-time: 3600000"), "{answer}");
+    }
+}
