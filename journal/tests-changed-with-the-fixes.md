@@ -52,3 +52,10 @@ Each of these was also read by someone who had not changed it.
 | `consensus`: `a_follower_that_waits_for_a_snapshot…` | Its scene is shared with a new test | The same seed and bounds |
 | `fuzz`: the handshake's seed, and the rulings | New fields, and a term's first entry is skipped | As strict for strangers. No seed reaches the call back |
 | The SDK's `hash` | It says that it means to wrap | It had asserted a hole, which now traps |
+
+## Last of all
+
+| Test | Change | Why |
+|---|---|---|
+| The storms' check of memory during a long fault | The courier's `lines` may not outnumber its letters in lines, whatever they were before | The table came with these fixes, and counts letters that may wait for a lost controller. Its growth with them failed one storm in thousands |
+| `client`: `a_client_that_was_never_told_the_time…` | No longer expected to fail. The doubt must cover the first try that bore a date | A try with the date 0 [no longer runs](bug-first-send-has-no-date.md), which a test of the node demands |

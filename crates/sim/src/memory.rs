@@ -54,6 +54,12 @@ impl Census {
             for (table, &entries) in footprint {
                 let before = before.get(table).unwrap_or(&0);
                 let is_limited = LIMITED.contains(table) || LIMITED_DURING_A_FAULT.contains(table);
+                // It counts the letters of each line, so an entry without a letter is a leak.
+                if *table == "lines" {
+                    let letters = footprint["letters in lines"];
+                    assert!(entries <= letters, "{node} has {entries} lines for {letters} letters");
+                    continue;
+                }
                 // Each recent try that failed leaves an entry for some seconds.
                 let slack = match *table {
                     "outcomes" | "lane objects" => slack + aborts,
