@@ -26,6 +26,7 @@ A few later fixes, to letters, floors and rejoining, are not in `b6814b1`.
 - A replica that restarts waits for the directory too, unless both its peers are sound and have a leader.
 - A lane whose batch is being sealed waits for the directory, if a controller is lost just then.
 - After a long pause of every machine, timers are late until the operator runs `hopwire leap`.
+- A line delivers one letter in about four round trips, so 1.2 a second on links of 100 ms. A busier line falls behind.
 - Every node must be able to dial every other.
 
 ## Formats

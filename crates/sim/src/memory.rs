@@ -45,8 +45,8 @@ impl Census {
 
     /// For two pauses in the load, during one fault.
     pub fn demand_no_growth_since(&self, earlier: &Self, aborts: usize, returns: usize) {
-        let deliveries = self.0.iter().filter_map(|(_, footprint)| footprint.get("deliveries"));
-        let slack = 8 + ENTRIES_PER_DELIVERY * deliveries.sum::<usize>();
+        let total = |table| self.0.iter().filter_map(|(_, it)| it.get(table)).sum::<usize>();
+        let slack = 8 + ENTRIES_PER_DELIVERY * total("deliveries");
         for (node, footprint) in &self.0 {
             let Some((_, before)) = earlier.0.iter().find(|(other, _)| other == node) else {
                 continue;
@@ -64,6 +64,8 @@ impl Census {
                 let slack = match *table {
                     "outcomes" | "lane objects" => slack + aborts,
                     "hand-overs" => slack + aborts + returns,
+                    // Emptied every 50 ms, but it outlasts a delivery that gives up at once.
+                    "admitted ranks" => slack + total("letters tried"),
                     _ => slack,
                 };
                 assert!(
