@@ -55,11 +55,11 @@ Each of these was also read by someone who had not changed it.
 
 ## Last of all
 
-A second reader found both old tests wrong, and accepted these. The second would pass without its fix: the node's test is the one that fails.
+A second reader found each old test wrong, and accepted its successor. The second would pass without its fix: the node's test is the one that fails.
 
 | Test | Change | Why |
 |---|---|---|
 | The storms' check of memory during a long fault | The courier's `lines` may not outnumber its letters in lines, whatever they were before | The table came with these fixes, and counts letters that may wait for a lost controller. Its growth with them failed one storm in thousands |
 | `client`: `a_client_that_was_never_told_the_time…` | No longer expected to fail. The doubt must cover the first try that bore a date | A try with the date 0 [no longer runs](bug-first-send-has-no-date.md), which a test of the node demands |
 | The same check, of `admitted ranks` | One more entry for each letter that is being tried | Seed 502625. The table is emptied every 50 ms. Thirteen letters for a lost controller were tried together, twice a second, and gave up at once, so the allowance for deliveries under way missed them |
-| The storms' calls after healing | Each also waits for timers that are being delivered, and not only for letters in lines | Seed 500168. The check is of a call with nothing in its way, but three timers of an earlier call wanted its object. Every call must still settle |
+| The storms' calls after healing | Each also waits for timers that are being delivered, and not only for letters in lines | Seed 500168. The check is of a call with nothing in its way, but three timers of earlier calls wanted its object. Every call must still settle |

@@ -217,3 +217,15 @@ fn a_transaction_that_was_returned_does_not_run_when_its_grants_come() {
     lane.run(&mut Adder, at(501), later);
     assert!(lane.next_batch(at(501), later).is_none());
 }
+
+#[test]
+fn a_lane_that_ends_releases_what_it_had_kept_for_later() {
+    let (mut lane, awaited) = (lane(), request(1, "firm", "cell:hot", at(1)));
+    lane.handle_grants(ControllerId(0), grants_for(&awaited, 0), NOW);
+    let asks = lane.end(None, NOW).flat_map(|output| match output {
+        Output::Reserve(_, reserve) => reserve.asks,
+        _ => Vec::new(),
+    });
+    let released = asks.filter(|ask| ask.wanted.is_none()).count();
+    assert_eq!(released, awaited.needs.len());
+}

@@ -226,6 +226,20 @@ impl Cache {
         messages
     }
 
+    /// The last word to each leader: what was kept for later users would hold up the next lane.
+    pub fn release_all(self) -> BTreeMap<ControllerId, Reserve> {
+        let (lane, number) = (self.lane, Some(self.number));
+        let empty = || Reserve { lane, number, asks: Vec::new(), hot: Vec::new() };
+        let kept = self.slots.into_iter().filter(|(_, slot)| !slot.is_unused());
+        let mut messages = BTreeMap::new();
+        // In order, so that a simulation replays exactly.
+        for (subject, slot) in BTreeMap::from_iter(kept) {
+            let release = Ask { subject, wanted: None, is_renewal: false };
+            messages.entry(slot.owner).or_insert_with(empty).asks.push(release);
+        }
+        messages
+    }
+
     fn review(&mut self, subject: Subject, now: Moment) -> Option<Ask> {
         let slot = self.slots.get_mut(&subject).expect("a changed slot is kept");
         slot.is_changed = false;
