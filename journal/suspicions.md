@@ -19,4 +19,3 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | If the witnesses freeze, a resend from the retention's last seconds that is then held for a whole grace might pay twice | [A late send](bug-late-send-pays-twice.md) |
 | A returning disk with a gap stops its forked group only once it has reached both peers, and a contradicted replica still finishes a download that it had begun | [A lost disk fills a gap](bug-lost-disk-fills-a-gap.md) |
 | After a seat has moved, its last machine's refusal may still count toward a stop. A replica that hears of its own move does not wait for the directory, as a start does | [Two machines in one seat](bug-two-machines-in-one-seat.md) |
-| With links of 100 ms and homed placement, hot objects were `contended` for up to 15 s with no fault, on a machine that was overloaded. Seals halve the batches that fit in a lane's patience | [Seals on long links](bug-seals-on-long-links.md) |
