@@ -71,12 +71,12 @@ impl Sites {
                 if site.repair.is_stuck || site.repair.has_had_its_turn() {
                     site.sort_out(files, extents, &mut reports)?;
                 }
+                // At the end of a turn too: a slow saver may find every turn over when it looks.
+                site.say_what_it_waits_for(&mut reports);
                 if site.repair.has_had_its_turn() {
                     self.turns += 1;
                     (site.has_place, site.last_turn) = (false, self.turns);
                     site.repair.end_turn();
-                } else {
-                    site.say_what_it_waits_for(&mut reports);
                 }
                 self.all.push(site);
             }
