@@ -1,4 +1,4 @@
-//! Attempts whose clients have stopped waiting.
+//! Attempts whose clients have stopped waiting, or that were sent ahead and not taken up.
 //!
 //! Dropping one would be safe, but its holds would stay until the participants inquire. That makes
 //! other clients time out in turn, so the votes are still counted and the outcome announced.
@@ -20,6 +20,10 @@ pub struct Leftovers {
 impl Leftovers {
     pub fn adopt(&mut self, commit: Box<Commit>, cx: &Context) {
         self.commits.insert(commit.attempt(), (commit, cx.now + cx.timing.inquire_after));
+    }
+
+    pub fn has(&self, attempt: AttemptId) -> bool {
+        self.commits.contains_key(&attempt)
     }
 
     pub fn handle_report(

@@ -5,7 +5,9 @@
 //! quick. The attempt cannot commit without them. So still nothing commits unless the gateway has
 //! taken it up, and a gateway that has not may launch another run, or say `aborted`.
 //!
-//! If the homecoming is lost, the holds stay until their owners inquire, as if a gateway had died.
+//! A gateway that does not take it up ends it, or a caller that never waits for its answers could
+//! hold objects for good. If the homecoming is lost, the holds stay until their owners inquire, as
+//! if a gateway had died.
 
 use hopwire_model::{AttemptId, Record};
 use hopwire_vm::Finished;
@@ -39,6 +41,14 @@ impl Commit {
     pub fn take_up(mut plan: Plan, record: Record, cx: &mut Context) -> Self {
         let coordinator = plan.divide(&record, cx.me, cx);
         coordinator.ask(is_near_gateway, cx);
+        Self { plan, record, coordinator, bookmark: None }
+    }
+
+    /// Ends an attempt that the last stop began, by a No from a participant that was left to us.
+    pub fn turn_down(mut plan: Plan, attempt: AttemptId, cx: &mut Context) -> Self {
+        let record = plan.record(attempt, 1);
+        let mut coordinator = plan.divide(&record, cx.me, cx);
+        coordinator.inquire(is_near_gateway, cx);
         Self { plan, record, coordinator, bookmark: None }
     }
 }
