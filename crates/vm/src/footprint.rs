@@ -170,6 +170,16 @@ impl Footprint {
             && (0..).zip(&*objects).all(|(i, t)| t.is_consistent() && is_first(i, &t.need))
     }
 
+    pub fn reads(&self) -> impl Iterator<Item = (&Need, &Version)> {
+        self.objects.iter().map(|touched| (&touched.need, &touched.version))
+    }
+
+    /// As a refusal's: they change nothing, and so give no revision.
+    pub fn relied_on(&self) -> impl Iterator<Item = Claim> {
+        let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
+        unpinned.map(|touched| touched.claim(false, Revision::UNBORN))
+    }
+
     pub fn finish(self, verdict: Verdict, revision: Revision) -> Finished {
         let commits = matches!(verdict, Verdict::Returned(_));
         let mut claims = Vec::with_capacity(self.len());

@@ -9,8 +9,10 @@ mod voting;
 use std::collections::{BTreeMap, VecDeque};
 
 use compact_str::CompactString;
-use foldhash::HashMap;
-use hopwire_model::{ControllerId, Moment, ObjectId, RequestKey, Subject, Time, Topology, Version};
+use foldhash::{HashMap, HashSet};
+use hopwire_model::{
+    Claim, ControllerId, Moment, ObjectId, RequestKey, Subject, Time, Topology, Version,
+};
 use hopwire_vm::Need;
 
 use self::queues::Queues;
@@ -85,6 +87,10 @@ struct Member {
     /// Its reads at a cut, which never change.
     past: BTreeMap<Need, Version>,
     speculation: Option<Speculation>,
+    /// Objects that changed under one of its runs. From then on it keeps its place on them.
+    moving: HashSet<ObjectId>,
+    /// What led its last run to the object that it lacked.
+    relied_on: Vec<Claim>,
     /// It runs without waiting for grants, since it will only be a speculation.
     must_speculate: bool,
     has_run: bool,
@@ -94,6 +100,8 @@ struct Member {
     is_busy: bool,
     /// What it is fetching.
     scouting: Option<Need>,
+    /// It has waited for a scout before.
+    has_lacked: bool,
     /// Those that lacked the same.
     behind: VecDeque<Ticket>,
 }
@@ -145,11 +153,14 @@ impl Lane {
             pins,
             past,
             speculation,
+            moving: HashSet::default(),
+            relied_on: Vec::new(),
             must_speculate,
             has_run: false,
             has_fallen: false,
             is_busy: false,
             scouting,
+            has_lacked: false,
             behind,
         };
         self.waiting.insert(ticket, Box::new(member));

@@ -56,7 +56,8 @@ impl Lane {
             member.is_busy = false;
             member.request.invocation.now =
                 self.votes.time_to_tell(member.request.invocation.time, time, now);
-            match (self.may_run(ticket), self.waiting[&ticket].speculation.is_some()) {
+            let has_speculated = member.speculation.is_some() && !member.must_speculate;
+            match (self.may_run(ticket), has_speculated) {
                 (false, _) => self.stop_scouting(ticket),
                 (true, true) => self.run_in_turn(ticket, runner, now),
                 (true, false) => self.run_afresh(ticket, runner, now),
@@ -67,10 +68,11 @@ impl Lane {
     /// Runs it behind every speculation. The run counts at once if it met none, and touched only
     /// what is reserved.
     fn run_afresh(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
+        self.return_to_place(ticket);
         let finished = match self.run_guessing(ticket, runner, now) {
             Step::Finished(finished) => finished,
             Step::Suspended { need, continuation } => {
-                return self.scout(ticket, need, continuation);
+                return self.scout(ticket, need, continuation, now);
             }
         };
         self.stop_scouting(ticket);
