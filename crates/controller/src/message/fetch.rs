@@ -21,7 +21,9 @@ pub struct Fetch {
     pub deployment: Option<CatalogVersion>,
     /// The answer stops once it has this many bytes of plain fields.
     pub room: u32,
-    /// Whether to wait for a write that is pending on one of the objects. It waits only once.
+    /// Whether the program is waiting for the first of them. The rest are only hints.
+    pub is_awaited: bool,
+    /// Whether to wait for a write that is pending on the awaited object. It waits only once.
     pub may_wait: bool,
     /// Whether a full disk turns it away, as it would the program.
     pub is_new_work: bool,
@@ -41,8 +43,9 @@ pub struct FetchId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetched {
     pub id: FetchId,
-    /// Who answered, and copies of the first few needs, in order. There is at least one.
-    pub answer: Result<(Stop, Vec<ObjectCopy>), Failure>,
+    /// Who answered, and copies of the first few needs, in order. One that was only hinted at, and
+    /// cannot be read now, is `None`.
+    pub answer: Result<(Stop, Vec<Option<ObjectCopy>>), Failure>,
 }
 
 /// An object, as a program that hopped to it would have found it.

@@ -63,9 +63,9 @@ impl<S: Store> Owner<S> {
 
     fn copy(
         &mut self,
-        Fetch { needs, room, may_wait, .. }: &Fetch,
-        copies: &mut Vec<ObjectCopy>,
-        cx: &Context,
+        Fetch { needs, room, is_awaited, may_wait, .. }: &Fetch,
+        copies: &mut Vec<Option<ObjectCopy>>,
+        cx: &mut Context,
     ) -> Result<(), Halt> {
         self.store.anticipate(&Vec::from_iter(needs.iter().map(|need| &need.object)));
         let mut objects = Objects {
@@ -74,14 +74,28 @@ impl<S: Store> Owner<S> {
             books: Books { ledger: &self.ledger, archive: &mut self.store },
             cx,
         };
-        let mut bytes = 0;
-        for need in needs {
-            let copy = objects.copy(&need.object, need.at, *may_wait)?;
-            bytes += copy.version.state.as_ref().map_or(0, |state| state.plain.len());
+        let (mut bytes, mut damages) = (0, Vec::new());
+        for (place, need) in needs.iter().enumerate() {
+            let is_hint = place > 0 || !is_awaited;
+            // A floor is waited for even so: it is the same for all, and no attempt holds it back.
+            let copy = match objects.copy(&need.object, need.at, *may_wait) {
+                Err(Halt::Wait(Obstacle::Subject(_))) if is_hint => None,
+                Err(Halt::Failed(StoreError::Damaged(damage))) if is_hint => {
+                    damages.push(damage);
+                    None
+                }
+                copy => Some(copy?),
+            };
+            let state = copy.as_ref().and_then(|copy| copy.version.state.as_ref());
+            bytes += state.map_or(0, |state| state.plain.len());
             copies.push(copy);
             if bytes >= *room as usize {
                 break;
             }
+        }
+        for damage in damages {
+            cx.count(Counter::ReadMetDamage);
+            self.store.repair(damage)?;
         }
         Ok(())
     }
@@ -110,6 +124,10 @@ fn detour(mut fetch: Box<Fetch>, to: Option<NodeId>, cx: &mut Context) {
     }
 }
 
-fn answer(fetch: &Fetch, answer: Result<(Stop, Vec<ObjectCopy>), Failure>, cx: &mut Context) {
+fn answer(
+    fetch: &Fetch,
+    answer: Result<(Stop, Vec<Option<ObjectCopy>>), Failure>,
+    cx: &mut Context,
+) {
     cx.send(fetch.asker, Message::Fetched(Box::new(Fetched { id: fetch.id, answer })));
 }

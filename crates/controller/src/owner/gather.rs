@@ -3,8 +3,8 @@
 //! Each controller is asked once, all in parallel, and the program is resumed once. The copies
 //! only stand in for hops. The program reads them one by one as it would have anyway, and the vote
 //! validates what it read, so nothing here can change a verdict. What does not fit in the answers
-//! is gathered when the program gets to it, and so is what a silent controller has not sent. So a
-//! program is stopped only by a controller that it really reads from.
+//! is gathered when the program gets to it, and so is what a silent controller has not sent, or
+//! what could not be read at once. So a program is stopped only by an object that it really reads.
 
 use std::collections::BTreeMap;
 
@@ -75,10 +75,11 @@ impl Gatherings {
         if self.open.len() >= cx.limits.visitors || self.held >= HELD_FUEL_MAX {
             return go_home(*run, Ending::Stopped(cx.overloaded()), cx);
         }
-        let pieces = divide(&run, cx);
-        let mut owners = pieces.values().map(|piece| Some(piece.controller));
-        if let Some(barred) = owners.find(|&owner| !run.rank.passes(cx.bars.of(owner))) {
+        let mut pieces = divide(&run, cx);
+        pieces.retain(|_, piece| run.rank.passes(cx.bars.of(Some(piece.controller))));
+        if !pieces.contains_key(&AWAITED) {
             cx.count(Counter::ShedForAnother);
+            let barred = Some(cx.topology.owner(run.next_object()));
             return go_home(*run, Ending::TurnedAway(Failure::Overloaded(barred)), cx);
         }
         cx.count(Counter::Gathered);
@@ -120,6 +121,7 @@ impl Gathering {
                 needs: piece.needs.iter().map(pinned).collect(),
                 deployment: journey.cut.map(|_| journey.deployment),
                 room: piece.room,
+                is_awaited: place == AWAITED,
                 may_wait: !journey.is_for_a_lane(),
                 is_new_work: self.run.rank != Rank::FIRST && !journey.sources().any(has_begun),
                 detours: 0,
@@ -170,7 +172,8 @@ impl<S: Store> Owner<S> {
                 let cost = fuel::for_copies(piece.needs.len(), &copies);
                 (*held, gathering.held) = (*held + cost, gathering.held + cost);
                 run.journey.note_fetch(stop, cost);
-                run.copies.extend(piece.needs.into_iter().zip(copies));
+                let answered = piece.needs.into_iter().zip(copies);
+                run.copies.extend(answered.filter_map(|(need, copy)| Some((need, copy?))));
                 self.spending.charge(run.payer(), cost, cx.directory.catalog(), cx.now);
             }
             Err(failure) if id.piece == AWAITED => {
