@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use hopwire_model::{Claim, HistoryId, Moment, Record};
+use hopwire_model::{Claim, ControllerId, HistoryId, Moment, Record};
 use hopwire_vm::Invocation;
 
 use super::{Commit, Plan};
@@ -25,12 +25,12 @@ pub enum Bookmark {
     Placing(Duration),
     Reading {
         cut: HistoryId,
+        /// If it is still away by then, it has probably found other controllers than before.
+        raise_all_at: Moment,
         withdraw_at: Moment,
     },
     /// The owner has been asked to commit it, which an inquiry may yet forestall.
-    Closing {
-        resend_at: Moment,
-    },
+    Closing { resend_at: Moment },
     /// With what stopped the run at the cut, if anything did.
     Withdrawn(Option<Failure>),
     /// At the cut, the program wanted to write after all.
@@ -54,7 +54,9 @@ impl Commit {
     pub(super) fn read_at(&mut self, cut: HistoryId, cx: &mut Context) {
         let Some(Bookmark::Placing(patience)) = self.bookmark else { return };
         let withdraw_at = cx.now + cx.timing.withdraw_after + patience;
-        self.bookmark = Some(Bookmark::Reading { cut, withdraw_at });
+        let is_first_try = self.plan.journey.launch == 1;
+        let raise_all_at = if is_first_try { cx.now + cx.timing.resend_after } else { cx.now };
+        self.bookmark = Some(Bookmark::Reading { cut, raise_all_at, withdraw_at });
         // Otherwise the program would wait for one floor after another.
         let mut sources = Vec::from_iter(self.plan.sources());
         sources.sort_unstable();
@@ -105,6 +107,12 @@ impl Commit {
         match &mut self.bookmark {
             Some(Bookmark::Reading { withdraw_at, .. }) if cx.now >= *withdraw_at => {
                 self.drop_bookmark(Bookmark::Withdrawn(None), cx);
+            }
+            Some(Bookmark::Reading { cut, raise_all_at, .. }) if cx.now >= *raise_all_at => {
+                *raise_all_at = Moment::MAX;
+                for controller in (0..cx.topology.controllers).map(ControllerId) {
+                    cx.tell_leader(controller, Errand::RaiseFloor(cut.time));
+                }
             }
             Some(Bookmark::Closing { resend_at }) if cx.now >= *resend_at => {
                 *resend_at = cx.now + cx.timing.resend_after;
