@@ -4,7 +4,7 @@ use hopwire_check::probe;
 use hopwire_controller::{Answer, Counter, Failure, Message, Rank, Receipt, Request, Ticket};
 use hopwire_model::encoding::encode;
 use hopwire_model::{ControllerId, NodeId, Verdict, value};
-use hopwire_sim::world::{Cut, Notice, World};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained};
 use serde_json::{Value, json};
 
@@ -123,6 +123,36 @@ fn prefetching_from_a_controller_that_is_cut_off_does_not_stop_a_program_that_ne
     cut_off(&mut world, 2);
     let script = [format!("do fetch {unread}; fetch {read}; has {read} x")];
     assert!(is_committed(&world.ask(GATEWAY, send(&home, probe::OPEN, &script, "open"))));
+}
+
+#[test]
+fn an_object_in_doubt_stops_only_a_program_that_reads_it_and_not_one_that_prefetches_it() {
+    let mut world = stage_with(INTERPRETER, 3);
+    let [home, lost] = [0, 2].map(|c| pages(&world, c).next().unwrap());
+    let there = Vec::from_iter(pages(&world, 1).take(3));
+    let [first, held, last] = &there[..] else { unreachable!() };
+    for (page, value) in [(first, 7), (last, 9)] {
+        let fill = [format!("do store {page} a {value}")];
+        assert!(is_committed(&world.ask(GATEWAY, send(page, probe::OPEN, &fill, "open"))));
+    }
+    world.lose_all(Sign::Referral);
+    world.request(GATEWAY, send(held, probe::OPEN, &[format!("do make {lost}")], "stuck"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    world.run_for(ms(50));
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    cut_off(&mut world, 2);
+    world.run_for(ms(2_000));
+    assert_eq!(pending(&world, 1), 1);
+
+    let cut = receipt(world.ask(OTHER_GATEWAY, send(&home, probe::OPEN, &[], "open"))).history_id;
+    let hints = Vec::from_iter(there.iter().map(|page| format!("fetch {page} {cut}"))).join("; ");
+    let mut read = |other: &str| {
+        let script = [format!("do {hints}; past {first} a x {cut}; past {other} a x {cut}")];
+        world.ask(OTHER_GATEWAY, send(&home, probe::RUN, &script, other))
+    };
+    assert_eq!(result(read(last)), json!(["1", "7,9,"]));
+    let answer = read(held);
+    assert!(matches!(answer, Answer::Failed(Failure::Contended(_))), "{answer:?}");
 }
 
 /// No claim names it. The transaction's identifier must still be above that controller's floor.

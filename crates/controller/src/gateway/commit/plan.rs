@@ -73,7 +73,14 @@ impl Plan {
             self.journey.sent_after,
             self.journey.deployment,
         );
-        self.coordinate(attempt, gateway, cx)
+        let mut coordinator = self.coordinate(attempt, gateway, cx);
+        // A member can see another's hold, and can have its own attempt refused where its key and its
+        // objects are. So it must not get a hold on another's room before it is past those.
+        let (home, discreet_at) =
+            (cx.topology.owner(&record.call.object), &self.journey.discreet_at);
+        coordinator
+            .hold_back(|it| discreet_at.contains(&it) && (it != home || discreet_at.len() == 1));
+        coordinator
     }
 
     /// A vote is reported by a replica in the gateway's region that has just run the program, and so
