@@ -1,20 +1,31 @@
 # A firm learns the room in a rival's escrow
 
-**Status.** Open.
+**Status.** Partly fixed. A vote no longer shows the room. A lane's reservation still does, and the case shows that.
 
 **How it showed.** A member finds the exact room in a rival's escrow, and pays nothing.
 
-**Cause.** All participants vote at once (`crates/controller/src/coordinator/mod.rs`). So the rival's leader holds room
-(`owner/desk/mod.rs`) for an attempt that the receipt's owner is sure to refuse, and a second attempt conflicts with that hold
-only for some amounts (`owner/escrow.rs`).
+**Cause.** All participants voted at once. So the rival's leader held room for an attempt that the receipt's owner was sure to
+refuse, and a second attempt conflicted with that hold only for some amounts. Hiding `attempts` is no cure, since a conflict
+takes time too.
 
-**Fix.** Not tried yet. This is the plan. No free fix exists, since any Yes that its sender can abort holds room, and any conflict
-takes time. Hiding `attempts` (`crates/node/src/api/send.rs`) would pass the test, but leaves a round trip to tell the same. What
-closes it is to ask about a bounded add on another's object only after the receipt and the caller's own objects have voted Yes,
-which costs a round trip. The cheap bound: a gateway does that for a member for an hour after one of its attempts has lost its key
-to another, which leaves one question for each gateway and hour. Dooming by a changed object of its own, and two firms together,
-remain.
+**Fix.** A controller on which a member makes a bounded add to an object that is not its own is asked last, when every other
+participant has voted Yes (`owner/hop.rs`, `gateway/commit/plan.rs`, `Coordinator::hold_back`). By then the member's key and its
+own objects are held, so it can no longer spoil the attempt by those. This holds always, for every member, and so covers the
+cheaper bound that was planned, which would have begun only after a member's first lost key.
 
-**Test.** [`security/escrow_room_is_read_for_nothing`](../cases/security/escrow_room_is_read_for_nothing.py), expected to fail.
+**What is left.** A deposit that loses its vote over the member's own account goes to the lane, which reserves all that its
+first run touched, the rival's room included. If the member has meanwhile emptied that account, the deposit is refused there,
+for nothing. To reserve the room last would cost another round trip in the lane, and would not close this: the member's next
+transaction can empty the account while that grant is on its way. The lane would have to keep the member's objects to one
+transaction until then, and so serve a busy account once in a round trip. That was not built. By reading, three more ways
+remain. Of several such controllers, one may refuse while another holds, so two firms can work together. If there are several,
+and one has the receipt, that one is asked with the first. And an add to the member's own object, or an unbounded one, is held
+only if the run would commit.
 
-**Cost.** Not known yet.
+**Test.** `a_deposit_that_is_sure_to_lose_its_key_holds_none_of_the_room`, in `crates/sim/tests/sim/escrow_room.rs`. For what is
+left, [`security/escrow_room_is_read_from_a_reservation`](../cases/security/escrow_room_is_read_from_a_reservation.py), expected
+to fail.
+
+**Cost.** One more round trip for such a transaction, unless it is on one controller or in a lane, and its other holds last as
+much longer. In Tallyhall that is a member's deposit in, or trade guaranteed by, an escrow of another's. `PROTOCOL` 13: a
+journey names those controllers.

@@ -1,20 +1,20 @@
 # Prefetching an object in doubt stops a transaction
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** A transaction that prefetches an object at a cut, and never opens it, is told `contended` for as long as that
 object is in doubt.
 
-**Cause.** crates/controller/src/owner/fetch.rs gives up the whole piece at any object that must wait, and
-crates/controller/src/owner/gather.rs then fails the program.
+**Cause.** A fetch gave up its whole piece at any object that had to wait, and the gathering took that for a failure of the one
+object that the program was waiting for.
 
-**Fix.** Not tried yet. This is the plan. Only the awaited object may delay or fail a fetch. Answer any other with an explicit
-hole. The twins are damage in a hinted object (fetch.rs), and the bar of a controller that is only hinted at (gather.rs). Never
-just skip one: copies are matched by position (gather.rs), and no vote validates a read at a cut, so that would give wrong
-answers.
+**Fix.** Only the awaited object can delay or fail a fetch (`owner/fetch.rs`). Any other that has a write pending, or is
+damaged, is answered with an explicit hole, since copies are matched by position. It is asked for again if the program gets to
+it. A controller that is only hinted at, and has barred the request's rank, is left out (`owner/gather.rs`). A floor is still
+waited for, since no attempt holds it back.
 
-**Test.**
-[`commit/prefetching_an_unread_object_in_doubt_stops_a_transaction`](../cases/commit/prefetching_an_unread_object_in_doubt_stops_a_transaction.py),
-expected to fail.
+**Test.** `an_object_in_doubt_stops_only_a_program_that_reads_it_and_not_one_that_prefetches_it`, in
+`crates/sim/tests/sim/gathering.rs`. Damage and bars have no test of their own.
 
-**Cost.** Not known yet.
+**Cost.** A program that does read such an object gathers once more. `PROTOCOL` 13: a fetch says whether it is awaited, and its
+answer may have holes.

@@ -1,21 +1,17 @@
 # A query that finds other controllers at its cut starves
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** With no fault, a query that follows a hot pointer to 24 objects on quiet controllers is told `contended` again
 and again.
 
-**Cause.** crates/controller/src/gateway/commit/bookmark.rs raises floors only where the first run went, and times the second run
-by the first. After the withdrawal, crates/controller/src/gateway/transaction.rs still takes it for a query. Commits raise floors
-too, so it needs quiet controllers, and a try does get through now and then. On 30 ms links, with 40 objects, three requests of
-six failed.
+**Cause.** Floors were raised ahead only where the first run had gone. At the cut the pointer named objects on other
+controllers, each of which cost a round trip for its floor. So the run outlasted its bookmark, and the next try did the same.
 
-**Fix.** Not tried yet. This is the plan. Double the patience after each such withdrawal, within the request's deadline and
-`close_after`, and do not give up meanwhile. Or raise every controller's floor at the second try. Do not send it to the lane
-before [readers of a hot pointer](bug-reader-of-a-hot-pointer.md) are mended: it starves there too.
+**Fix.** A run at a cut that is still away after 200 ms has every controller's floor raised, and a second try has that done at
+once (`gateway/commit/bookmark.rs`). So it waits for floors twice at most, wherever it goes.
 
-**Test.**
-[`core/a_query_that_finds_other_controllers_at_its_cut_starves`](../cases/core/a_query_that_finds_other_controllers_at_its_cut_starves.py),
-expected to fail.
+**Test.** `a_query_that_follows_a_hot_pointer_to_many_quiet_controllers_settles`, in `crates/sim/tests/sim/starvation.rs`.
 
-**Cost.** Not known yet.
+**Cost.** For such a query, one message to each controller, and one log entry on each that is quiet. On links of 100 ms that is
+most queries which meet a conflict.

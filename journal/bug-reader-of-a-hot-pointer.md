@@ -1,21 +1,18 @@
 # A transaction that only reads a hot pointer starves
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** With no fault, a payment to whichever account a hot pointer names is told `contended` for ever, unless it also
 moves the pointer.
 
-**Cause.** crates/lane/src/lane/speculating.rs joins an object's queue only if the run changes it, or it has a queue already. So
-writers pass while the grant is on its way, and crates/lane/src/lane/running.rs starts again. A refusal changes nothing, so "take
-a ticket, then refuse" starves too. So does creating the object that the pointer names, or sending it a letter. All three were
-seen. A queue that others keep up hides the bug, and on a busy machine some get through when the pointer's writers pause.
+**Cause.** A speculation queued only on what it changed. So the pointer's writers passed it while its grant was on its way, and
+its next run wanted another account. A refusal changes nothing, so "take a ticket, then refuse" starved too, as did creating the
+object that the pointer names.
 
-**Fix.** Not tried yet. This is the plan. Remember the objects whose claims `take_speculation_if_true` found false, and queue on
-those at the next speculation, with the version as it was read. Do not queue on all that is read: one rulebook would put the whole
-lane in line. Keep the limit at speculating.rs.
+**Fix.** Once an object has changed under one of its runs, a transaction keeps its place on that object too
+(`crates/lane/src/lane/speculating.rs`). The same rule serves [one that is scouting](bug-scout-loses-its-turn.md). To queue on
+all that is read would let one rulebook put the whole lane in line.
 
-**Test.**
-[`core/a_transaction_that_only_reads_a_hot_pointer_starves`](../cases/core/a_transaction_that_only_reads_a_hot_pointer_starves.py),
-expected to fail.
+**Test.** `one_that_only_reads_a_hot_pointer_gets_to_use_what_it_names`, in `crates/sim/tests/sim/starvation.rs`.
 
-**Cost.** Not known yet.
+**Cost.** The pointer's writers wait for that transaction's grant, which takes a round trip.

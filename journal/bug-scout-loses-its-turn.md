@@ -1,19 +1,18 @@
 # A transaction loses its turn while its scout is away
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** With homed placement and no fault, taking the next ticket and paying the account that it names is told
 `contended` for ever.
 
-**Cause.** crates/lane/src/lane/scouting.rs sends the scout and lets all others go ahead, even on objects that its run has changed
-so far. [A slow scout](bug-slow-scout.md) has another cause, and its fix will not cure it: this scout makes one hop.
+**Cause.** A transaction that was scouting had no place in any queue. Others took tickets meanwhile, so its next run wanted
+another account.
 
-**Fix.** Not tried yet. This is the plan. Once a scout has come back in vain, hold the transaction's place on the objects that
-changed meanwhile. Their writers wait for the next scout, for no longer than a speculation may hold them up. Mend it with [the
-reader of a hot pointer](bug-reader-of-a-hot-pointer.md), since after the scout comes the wait for a grant.
+**Fix.** When a scout comes back, the lane notes which of the objects that led to it have changed. From then on the transaction
+keeps its place on those, [as a speculation does](bug-reader-of-a-hot-pointer.md), and for no longer (`keep_place` in
+`crates/lane/src/lane/speculating.rs`). When its next scout is back it runs in that place, and those behind it speculate again.
 
-**Test.**
-[`core/a_transaction_loses_its_turn_while_its_scout_is_away`](../cases/core/a_transaction_loses_its_turn_while_its_scout_is_away.py),
-expected to fail.
+**Test.** `one_whose_ticket_names_an_object_in_another_region_keeps_its_turn`, in `crates/sim/tests/sim/starvation.rs`.
 
-**Cost.** Not known yet.
+**Cost.** The others wait for one scout and one grant, and run once more. A first scout holds up nobody.
+On links of 30 ms five such transactions a second all settled, and of fifty a second about 20: each has the counter for a round trip.

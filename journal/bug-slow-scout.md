@@ -1,18 +1,21 @@
 # A slow transaction that follows a moving pointer starves
 
-**Status.** Open.
+**Status.** Partly fixed. One still starves if the pointer itself names so many distant objects that a scout needs over about a third
+of a second for them: six settle on links of 30 ms, and twenty do not. The pointer would have to stand still for that long, and its
+writers wait. More patience would only move the limit, and must stay under half of `lane_timeout`.
 
 **How it showed.** A transaction that follows a hot pointer, and then reads twenty quiet objects in other regions, never settles.
 
-**Cause.** A scout leaves with no word of what the lane has (crates/lane/src/lane/scouting.rs), and brings copies only when it
-finishes (crates/controller/src/owner/lanes.rs). crates/lane/src/lane/mod.rs sheds its transaction meanwhile.
+**Cause.** A scout left with no word of what the lane had, and brought copies only when the program had finished, after all the
+hops again. The lane shed its transaction meanwhile.
 
-**Fix.** Not tried yet. This is the plan. Give the scout the ids that its transaction has pinned. Send it home with its reads as
-soon as it would hop for one of those, and run again in the lane. Do not fetch one object for each trip, which makes a chain of
-new ones quadratic. More patience only moves the limit, and must stay under half of `lane_timeout`.
+**Fix.** A scout is told what its transaction has at hand in the lane, and goes home with its reads when it would hop for one of
+those (`owner/hop.rs`). With spread placement hops are cheap, so it does that only after 16, or a program that alternates
+between new and known objects would be run once for each.
 
-**Test.**
-[`commit/a_slow_transaction_that_follows_a_moving_pointer_starves`](../cases/commit/a_slow_transaction_that_follows_a_moving_pointer_starves.py),
+**Test.** `one_that_follows_a_hot_pointer_and_then_hops_twenty_times_settles`, in `crates/sim/tests/sim/starvation.rs`.
+For what is left,
+[`commit/a_pointer_that_names_twenty_distant_objects_starves_its_reader`](../cases/commit/a_pointer_that_names_twenty_distant_objects_starves_its_reader.py),
 expected to fail.
 
-**Cost.** Not known yet.
+**Cost.** `PROTOCOL` 13: a scout carries those ids, and has an ending of its own.
