@@ -1,6 +1,6 @@
 # One auditor shuts others out of the feed
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** One auditor, with a few requests open, has every other auditor and the operator refused the feed and all
 listings.
@@ -8,10 +8,11 @@ listings.
 **Cause.** Eight permits go to whoever comes first (`crates/node/src/api/places.rs`). They are taken (`feed.rs`, `scan.rs`,
 `cluster.rs`) before the wait for a cut that may be a second ahead (`crates/controller/src/gateway/read.rs`).
 
-**Fix.** Not tried yet. This is the plan. Wait for the cut first, and then for a permit, by the usual rule that no caller holds
-more than it leaves free. Keep one for operators. Queue within the timeout and do not refuse, since an audit opens one stream for
-each controller. Both halves are needed: a scan of a controller that is down also keeps its permit, for up to 60 s.
+**Fix.** A scan waits for its cut, and only then for a permit, within its timeout (`api/scans.rs`). No auditor holds more permits than it leaves
+free, so the last is kept for operators, and an operator holds six at most. At the replica, too, no caller has more stretches gathered than
+it leaves free, or one auditor could fill those places through many gateways.
 
-**Test.** [`security/one_auditor_shuts_out_the_feed`](../cases/security/one_auditor_shuts_out_the_feed.py), expected to fail.
+**Test.** `auditors_whose_scans_hang_leave_permits_for_others_and_wait_for_their_own` and `a_scan_takes_no_permit_until_its_cut_has_come` in
+`crates/node/src/api/tests/holdings.rs`.
 
-**Cost.** Not known yet.
+**Cost.** One auditor has four scans under way at a node, not eight. Its others wait, where they were refused.

@@ -1,6 +1,6 @@
 # Cancelling a request escapes every quota
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** An auditor, whose memory quota is 1 MiB, stops a controller and takes its replicas to several GB. A member
 stops a controller for everybody by asking for GET /v1/programs and cancelling. A member that cancels its sends as soon as they
@@ -9,13 +9,14 @@ are in always has a low rank, so others are refused in its place.
 **Cause.** The place, the rank and the page permit live in the handler's future (`crates/node/src/api/routes.rs`, `send.rs`,
 `read.rs`), which a reset drops. What `crates/node/src/inbox.rs` sent to the replica stays there.
 
-**Fix.** Not tried yet. This is the plan. A request keeps all three until the replica has answered: send them along in
-`Input::Request`, and keep them in `waiting` (`event_loop.rs`). One that still waits at the door stays cancellable. `/owner` and
-`/v1/modules` hold no place at all, and need one. Also let waiting refreshes share one petition, since each new one walks them all
-(`crates/directory/src/subscriber.rs`).
+**Fix.** One rule: whatever a caller makes a node hold or do counts against that caller until the node has finished with it, and
+ends at a deadline. A request's place, rank and permits go to the replica with it, and come back with the answer (`Reply` in
+`inbox.rs`). Every route of members and auditors that is no send is given a `Reading` (`api/reading.rs`), which holds them from the door
+on, has one deadline for all its steps, and is its only way to the replica. A request that still waits at the door can be cancelled for
+nothing. A read tells its owner how long its gateway will wait, and is dropped there after that. Refreshes that come within 20 ms
+share a petition, since each step of the subscriber walks them all.
 
-**Test.** [`security/cancelled_history_reads_stop_a_controller`](../cases/security/cancelled_history_reads_stop_a_controller.py),
-[`security/cancelled_schema_reads_stop_a_controller`](../cases/security/cancelled_schema_reads_stop_a_controller.py),
-[`security/cancelled_sends_outrank_other_firms`](../cases/security/cancelled_sends_outrank_other_firms.py), expected to fail.
+**Test.** `a_cancelled_request_counts_until_the_replica_has_answered_on_every_route_at_every_step` in `crates/node/src/api/tests/holdings.rs`
+takes its routes from the router's table. `a_refresh_joins_only_a_recent_one_whose_look_has_not_left`.
 
-**Cost.** Not known yet.
+**Cost.** A few small allocations for each request.

@@ -1,6 +1,6 @@
 # A read is not charged for what it loads
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** A member that stays within its quotas takes a node to several GB by asking for one of its own receipts. A
 member that keeps 16 reads of its own history open makes everybody else at that node wait for seconds.
@@ -9,13 +9,20 @@ member that keeps 16 reads of its own history open makes everybody else at that 
 A receipt brings its whole record (`pin.rs`). A page becomes a tree of JSON values on the clients' thread, up to three times
 (`crates/model/src/schema.rs`, from `crates/node/src/api/read.rs` and `privacy.rs`).
 
-**Fix.** Not tried yet. This is the plan. A read takes its caller's turn in the backlog, pays for the bytes loaded, and holds room
-for its answer *before* that is sent: above a few KiB the replica gives only the size, and the handler takes the room and asks
-again. Receipts travel without their arguments (`Call::abridge`; resends too, `hop.rs`), but are stored whole. Write JSON straight
-from the encoded values, skip values in `names_all_of` without building them, and render large answers aside, as the feed does,
-one at a time for each caller. Twins: a GET of a 256 KiB object, a large result, and listings.
+**Fix.** At the replica a read takes its caller's turn in the backlog, and pays for what the store loaded, also for entries that only
+showed the way. Receipts travel without long arguments and the list of what they appended, for resends too.
 
-**Test.** [`security/receipt_reads_exhaust_memory`](../cases/security/receipt_reads_exhaust_memory.py),
-[`security/history_pages_freeze_a_node`](../cases/security/history_pages_freeze_a_node.py), expected to fail.
+A read says how much room its gateway holds for it: 4 KiB, or 400 bytes for each entry of a page. If that is too little the replica gives
+only the size, and the gateway takes the room and asks again. A caller loads 4 MiB at a time at each gateway, or a quarter of its quota, and its
+other large reads wait. With the size comes an outline that shows whose the object is. Without it, a member that had filled its quota could tell
+another's large object from none, by `memory_quota` in place of 404.
 
-**Cost.** Not known yet.
+JSON is written straight from the encoded values. Work on more than 8 KiB is done on one of two other threads, one piece at a time for each
+caller (`api/renderers.rs`). So are listings and large results. A result that finds no room is `undecided`, since its send has settled.
+
+**Test.** `crates/sim/tests/sim/reads.rs`, and in `crates/node/src/api/tests/holdings.rs`: `room_is_held_before_a_large_answer_is_sent_and_for_only_a_few_at_once`,
+`no_room_is_made_for_anothers_object_since_that_would_tell_of_it`, `a_caller_has_one_large_answer_written_at_a_time_even_if_it_cancels` and
+`a_result_that_finds_no_room_is_unknown_and_not_aborted`.
+
+**Cost.** An object or receipt of over 4 KiB, or a page of large entries, takes a second trip to the nearest replica. A page of history ends at 1 MiB,
+not 4. `PROTOCOL` is 13: a read names its caller, its room and its time, and can be answered with a size.

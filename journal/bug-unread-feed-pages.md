@@ -1,6 +1,6 @@
 # Unread pages of the feed escape the memory quota
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** An auditor with a memory quota of 8 MiB keeps ten times that in a node, in pages of the feed that it does not
 read.
@@ -8,10 +8,10 @@ read.
 **Cause.** The feed is answered with `ok`, and not `ok_in` (`crates/node/src/api/feed.rs`), so an answer that is not taken counts
 against no quota. By reading, so are scans (`scan.rs`), `/v1/programs` and modules (`catalog.rs`), and receipts (`read.rs`).
 
-**Fix.** Not tried yet. This is the plan. Give each a place, and answer with `ok_in`. A caller that holds nothing must still get
-one page, however small its quota.
+**Fix.** Every answer to a member or auditor holds its request's place until it is taken. A scan takes room before it reads anything. A caller
+that holds nothing else that is large gets one answer however small its quota, or it could never read on.
 
-**Test.** [`security/unread_feed_pages_escape_the_memory_quota`](../cases/security/unread_feed_pages_escape_the_memory_quota.py),
-expected to fail.
+**Test.** `an_answer_counts_until_it_is_taken_on_every_route` in `crates/node/src/api/tests/holdings.rs`, and
+`a_caller_gets_one_answer_however_small_its_quota_and_no_second`.
 
-**Cost.** Not known yet.
+**Cost.** An auditor with a quota of a few pages gets `memory_quota` if it asks for more at once.

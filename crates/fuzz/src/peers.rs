@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_controller::{Message, NamedCall, Output, Query, Rank, Request};
+use hopwire_controller::{Message, NamedCall, Output, Query, Rank, Reader, Request};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{Call, NodeId, Seq, State};
@@ -60,7 +60,13 @@ pub fn make_requests(world: &mut World, key: &str) {
         for query in [receipt, Query::History { object, after: Seq(0), limit: 9 }] {
             world.request(
                 node,
-                Request::Read { query, at: None, rank: Rank::FIRST, timeout: AFTERMATH },
+                Request::Read {
+                    query,
+                    at: None,
+                    rank: Rank::FIRST,
+                    timeout: AFTERMATH,
+                    reader: Reader::unlimited(),
+                },
             );
         }
         world.request(node, Request::Survey);

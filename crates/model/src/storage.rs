@@ -54,6 +54,12 @@ pub trait Archive {
     /// for memory once, and not once for each.
     fn anticipate(&self, _objects: &[&ObjectId]) {}
 
+    /// How much it has ever read of entries and records, also of those that only showed the way to
+    /// others. It changes no answer, but says what one has cost.
+    fn bytes_loaded(&self) -> u64 {
+        0
+    }
+
     /// The last entry at or below `cut`.
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>>;
 

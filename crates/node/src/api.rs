@@ -18,8 +18,11 @@ mod problem;
 mod quotas;
 mod ration;
 mod read;
+mod reading;
+mod renderers;
 mod routes;
 mod scan;
+mod scans;
 mod security_log;
 mod send;
 mod server;
@@ -30,7 +33,7 @@ mod tokens;
 mod unread;
 mod unsent;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
@@ -43,8 +46,11 @@ use self::door::Door;
 use self::enquiries::Enquiries;
 use self::lookout::Lookout;
 use self::places::{Place, Places};
+use self::privacy::Searches;
 use self::problem::Problem;
 pub use self::problem::error_codes;
+use self::renderers::Renderers;
+use self::scans::Scans;
 use self::security_log::FailedLogins;
 pub use self::server::serve;
 use crate::config::ClusterConfig;
@@ -59,6 +65,9 @@ pub struct Api {
     /// For transactions and reads only: an overloaded node must still obey its operator.
     places: Places,
     door: Door,
+    scans: Scans,
+    renderers: Renderers,
+    searches: Searches,
     lookout: Arc<Lookout>,
     enquiries: Enquiries,
     failed_logins: FailedLogins,
@@ -82,6 +91,9 @@ impl Api {
             metrics,
             places,
             door,
+            scans: Scans::new(me),
+            renderers: Renderers::new(me),
+            searches: Searches::default(),
             lookout: Arc::default(),
             enquiries: Enquiries::default(),
             failed_logins: FailedLogins::default(),
@@ -100,6 +112,10 @@ fn json(status: StatusCode, body: &impl Serialize) -> Response {
 fn render(body: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
     serde_json::to_writer(&mut bytes, body).expect("answers are plain data");
+    if bytes.len() > places::BYTES_PER_PLACE {
+        // Only its length is counted.
+        bytes.shrink_to_fit();
+    }
     bytes
 }
 
@@ -118,6 +134,10 @@ fn ok(body: &impl Serialize) -> Reply {
 /// For an answer that can be large.
 fn ok_in(place: Place, body: &impl Serialize) -> Reply {
     Ok(json_response(StatusCode::OK, place.hold_until_sent(render(body))?))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn text(content_type: &'static str, body: String) -> Reply {

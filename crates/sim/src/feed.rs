@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_check::Reply;
-use hopwire_controller::{Query, Rank, Request, Scan};
+use hopwire_controller::{Query, Rank, Reader, Request, Scan};
 use hopwire_model::encoding::decode;
 use hopwire_model::{ControllerId, HistoryId, Item, Stretch, Transaction, Verdict, value};
 use serde_json::{Value, json};
@@ -13,7 +13,13 @@ use crate::interface::entry_view;
 pub fn request(of: ControllerId, after: Option<&str>, at: &str, timeout: Duration) -> Request {
     let cut = |text: &str| text.parse::<HistoryId>().expect("one that we gave");
     let scan = Scan::Stretch { after: after.map(cut).unwrap_or_default(), bytes: u32::MAX };
-    Request::Read { query: Query::Scan(of, scan), at: Some(cut(at)), rank: Rank::FIRST, timeout }
+    Request::Read {
+        query: Query::Scan(of, scan),
+        at: Some(cut(at)),
+        rank: Rank::FIRST,
+        timeout,
+        reader: Reader::unlimited(),
+    }
 }
 
 /// The page ends where the shortest stretch does.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopwire_check::{Call, Reply, probe};
 use hopwire_controller::{
-    Answer, Failure, Found, Misfit, NamedCall, Query, Rank, Receipt, Request,
+    Answer, Failure, Found, Misfit, NamedCall, Query, Rank, Reader, Receipt, Request,
 };
 use hopwire_model::schema::Kind;
 use hopwire_model::{Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Seq, Verdict};
@@ -42,13 +42,18 @@ pub fn request_as(caller: Caller, call: &Call, rank: Rank, timeout: Duration) ->
                 NamedCall::new(id(object), message, arguments.to_string(), caller, key.into());
             Request::Send { call, rank, timeout }
         }
-        Call::Get { object, at } => {
-            Request::Read { query: Query::Object(id(object)), at: cut(at), rank, timeout }
-        }
+        Call::Get { object, at } => Request::Read {
+            query: Query::Object(id(object)),
+            at: cut(at),
+            rank,
+            timeout,
+            reader: Reader::unlimited(),
+        },
         Call::History { object, after, limit, at } => {
             let (object, after, limit) = (id(object), Seq(*after), *limit as u32);
             Request::Read {
                 query: Query::History { object, after, limit },
+                reader: Reader::unlimited(),
                 at: cut(at),
                 rank,
                 timeout,
@@ -58,6 +63,7 @@ pub fn request_as(caller: Caller, call: &Call, rank: Rank, timeout: Duration) ->
             let key = ReceiptKey::new(&id(object), &caller, key);
             Request::Read {
                 query: Query::Receipt { object: id(object), key },
+                reader: Reader::unlimited(),
                 at: None,
                 rank,
                 timeout,

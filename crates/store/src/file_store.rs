@@ -215,6 +215,10 @@ impl Archive for FileStore {
         Chain { history: &self.live.history, object }.entry_at(head, cut)
     }
 
+    fn bytes_loaded(&self) -> u64 {
+        self.live.history.bytes_read()
+    }
+
     fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>> {
         let Some(head) = self.live.head(object)? else { return Ok(Vec::new()) };
         Chain { history: &self.live.history, object }.entries(head, after, limit)

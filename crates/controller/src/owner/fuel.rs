@@ -47,9 +47,14 @@ pub fn for_copies(asked: usize, copies: &[Option<ObjectCopy>]) -> u64 {
     FUEL_PER_COPY * asked as u64 + FUEL_PER_BYTE_SENT * bytes as u64
 }
 
+/// What it costs to answer a read, whether or not all that was loaded for it is sent.
+pub fn for_read(entries: usize, bytes_loaded: u64) -> u64 {
+    FUEL_PER_OBJECT * entries.max(1) as u64 + FUEL_PER_BYTE_SENT * bytes_loaded
+}
+
 /// What it costs to answer a resend.
-pub fn for_receipt(Record { call, verdict, .. }: &Record) -> u64 {
-    FUEL_PER_OBJECT + FUEL_PER_BYTE_SENT * record_bytes(call, verdict) as u64
+pub fn for_receipt(Record { call, verdict, appended, .. }: &Record) -> u64 {
+    for_read(1, (record_bytes(call, verdict) + NEED_BYTES * appended.len()) as u64)
 }
 
 fn record_bytes(call: &Call, verdict: &Verdict) -> usize {

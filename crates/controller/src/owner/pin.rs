@@ -1,17 +1,20 @@
 //! Reads pinned to a cut. Any replica answers one, from its ledger alone, once nothing at or
 //! below the cut can still change.
 
-use hopwire_model::{Entry, HistoryId, NodeId, Seq, Store, StoreResult, Subject};
+use hopwire_model::{Entry, HistoryId, NodeId, Role, Seq, Store, StoreResult, Subject, value};
 
+use super::backlog::LONG_RUN_FUEL;
 use super::ledger::Ledger;
 use super::lobby::{Obstacle, Stay, Visit, Visitor};
-use super::{Owner, scan};
-use crate::api::{Counter, Found, Query, Receipt, Scan};
+use super::{Owner, fuel, scan};
+use crate::api::{Counter, Found, Query, Receipt, Scan, entry_bytes};
 use crate::context::Context;
 use crate::message::{Message, Read};
 
-/// Keeps a page of history within a peer message.
-const PAGE_BYTES_MAX: usize = 4 << 20;
+/// Several pages of history fit in a link's queue, beside what else it carries.
+const PAGE_BYTES_MAX: usize = 1 << 20;
+/// Until it is known how large a history's entries are.
+const ENTRIES_IN_FIRST_FETCH: usize = 4;
 /// A page that is read whole could be 256 MB before it is cut short, and stall the replica.
 const ENTRIES_PER_FETCH: usize = 64;
 
@@ -36,7 +39,7 @@ impl<S: Store> Owner<S> {
             cx.gate.admits(read.rank);
             cx.tell_bar(read.gateway);
         }
-        self.serve_read(read, Stay { began: cx.now }, cx)
+        self.attend(Visit::Read(read), Stay { began: cx.now }, cx)
     }
 
     pub(super) fn serve_read(
@@ -45,6 +48,9 @@ impl<S: Store> Owner<S> {
         stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
+        if cx.now > stay.began + read.patience {
+            return Ok(());
+        }
         let obstacle = match &read.query {
             _ if !self.group.is_ready() => Some(Obstacle::NotReady),
             Query::Object(object) | Query::History { object, .. } => {
@@ -77,48 +83,93 @@ impl<S: Store> Owner<S> {
     }
 
     fn answer(&mut self, read: &Read, cx: &mut Context) -> StoreResult<()> {
-        let cut = read.at;
-        let found = match &read.query {
-            Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
+        let (cut, room, before) = (read.at, read.reader.room as usize, self.store.bytes_loaded());
+        let mut is_cut_short = false;
+        let (found, entries) = match &read.query {
+            Query::Object(object) => (Found::Object(self.store.entry_at(object, cut)?), 1),
             Query::History { object, after, limit } => {
-                let fetch = |after, count| self.store.entries(object, after, count);
-                Found::History(page(fetch, *after, *limit as usize, cut)?)
+                let mut fetched = 0;
+                let fetch = |after, count| {
+                    self.store.entries(object, after, count).inspect(|some| fetched += some.len())
+                };
+                let entries;
+                (entries, is_cut_short) =
+                    page(fetch, *after, *limit as usize, cut, room.min(PAGE_BYTES_MAX))?;
+                (Found::History(entries), fetched)
             }
             Query::Receipt { key, .. } => {
                 let receipt = self.store.receipt(*key)?.filter(|(id, _)| *id <= cut);
-                Found::Receipt(
-                    receipt.map(|(history_id, record)| Box::new(Receipt { history_id, record })),
-                )
+                let receipt = receipt.map(|(id, record)| Box::new(Receipt::abridged(id, record)));
+                (Found::Receipt(receipt), 1)
             }
             Query::Scan(_, Scan::Kind { kind, after, limit }) => {
-                scan::list(kind, after.as_ref(), *limit, cut, &mut self.store)?
+                let found = scan::list(kind, after.as_ref(), *limit, cut, &mut self.store)?;
+                (found, scan::objects_looked_at(*limit))
             }
             Query::Scan(_, Scan::Stretch { after, bytes }) => {
+                self.backlog.charge(&read.reader.caller, fuel::for_read(1, 0), cx.now);
                 return self.stretches.begin(read, *after, *bytes, &mut self.store);
             }
+        };
+        let bytes = found.bytes();
+        let cost = fuel::for_read(
+            entries,
+            self.store.bytes_loaded().saturating_sub(before).max(bytes as u64),
+        );
+        if cost >= LONG_RUN_FUEL && read.reader.caller.role != Role::Operator {
+            self.backlog.note_long_run(cx.now);
+        }
+        self.backlog.charge(&read.reader.caller, cost, cx.now);
+        let needed = if is_cut_short { bytes.max(PAGE_BYTES_MAX) } else { bytes };
+        let found = match read.query {
+            Query::Scan(..) => found,
+            _ if needed > room => {
+                let outline = outline(found, &read.reader.caller.name);
+                Found::TooLarge { bytes: needed as u32, outline }
+            }
+            _ => found,
         };
         cx.send(read.gateway, Message::Found { read: read.serial, found: Box::new(found) });
         Ok(())
     }
 }
 
-/// Up to `limit` entries of one history, none of them above `cut`.
+fn outline(found: Found, reader: &str) -> Option<Entry> {
+    let mut entry = match found {
+        Found::Object(entry) => entry?,
+        Found::History(entries) => entries.into_iter().next()?,
+        _ => return None,
+    };
+    if let Some(state) = &mut entry.version.state {
+        state.plain = value::blank_all_but(&state.plain, reader).into();
+    }
+    Some(entry)
+}
+
+/// Up to `limit` entries of one history, none of them above `cut`, and whether more would have
+/// followed but for `bytes_max`. There is always room for the first.
 fn page(
     mut fetch: impl FnMut(Seq, usize) -> StoreResult<Vec<Entry>>,
     after: Seq,
     limit: usize,
     cut: HistoryId,
-) -> StoreResult<Vec<Entry>> {
-    let (mut page, mut bytes) = (Vec::<Entry>::new(), 0);
+    bytes_max: usize,
+) -> StoreResult<(Vec<Entry>, bool)> {
+    let (mut page, mut bytes, mut largest) = (Vec::<Entry>::new(), 0, 0);
     loop {
-        let (had, wanted) = (page.len(), ENTRIES_PER_FETCH.min(limit - page.len()));
+        let may_fit = bytes_max.saturating_sub(bytes).checked_div(largest);
+        let wanted = may_fit.map_or(ENTRIES_IN_FIRST_FETCH, |count| count + 1);
+        let (had, wanted) = (page.len(), wanted.min(ENTRIES_PER_FETCH).min(limit - page.len()));
         let fetched = fetch(page.last().map_or(after, |last| last.seq), wanted)?;
-        page.extend(fetched.into_iter().take_while(|entry| {
-            bytes += entry.version.state.as_ref().map_or(0, |state| state.plain.len());
-            entry.history_id <= cut && bytes <= PAGE_BYTES_MAX
-        }));
+        for entry in fetched.into_iter().take_while(|entry| entry.history_id <= cut) {
+            (bytes, largest) = (bytes + entry_bytes(&entry), largest.max(entry_bytes(&entry)));
+            if bytes > bytes_max && !page.is_empty() {
+                return Ok((page, true));
+            }
+            page.push(entry);
+        }
         if page.len() == limit || page.len() < had + wanted {
-            return Ok(page);
+            return Ok((page, false));
         }
     }
 }
@@ -144,7 +195,8 @@ mod tests {
         let fetch = |after: Seq, count| {
             Ok((after.0 + 1..=1_000).take(count).map(entry).inspect(|_| fetched += 1).collect())
         };
-        let page = page(fetch, Seq(after), limit, HistoryId::cut_at(Time(cut))).unwrap();
+        let cut = HistoryId::cut_at(Time(cut));
+        let (page, _) = page(fetch, Seq(after), limit, cut, PAGE_BYTES_MAX).unwrap();
         (page.iter().map(|entry| entry.seq.0).collect(), fetched)
     }
 
@@ -158,7 +210,7 @@ mod tests {
     #[test]
     fn a_page_of_large_entries_costs_little_more_than_it_holds() {
         let (page, fetched) = read(256 << 10, 0, 1_000, 2_000);
-        assert_eq!(page.len(), 16);
-        assert!(fetched < 100, "{fetched} entries were read");
+        assert_eq!(page.len(), 3);
+        assert!(fetched <= 4, "{fetched} entries were read");
     }
 }

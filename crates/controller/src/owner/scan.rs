@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use hopwire_model::{
-    Archive, Entry, Gathering, HistoryId, Moment, NodeId, ObjectId, Store, StoreResult,
+    Archive, Caller, Entry, Gathering, HistoryId, Moment, NodeId, ObjectId, Store, StoreResult,
 };
 
 use super::ledger::Ledger;
@@ -23,12 +23,13 @@ const OBJECTS_MAX: u32 = 256;
 /// Each may hold a block or two in memory.
 const STRETCHES_MAX: usize = 32;
 
-/// The reads whose stretches the store is gathering, oldest first: each one's gateway and serial.
+/// The reads whose stretches the store is gathering, oldest first: each one's gateway, serial and caller.
 #[derive(Default)]
-pub struct Stretches(VecDeque<(NodeId, u64)>);
+pub struct Stretches(VecDeque<(NodeId, u64, Caller)>);
 
 impl Stretches {
-    /// A read that finds no room is dropped. Its gateway will ask another replica.
+    /// A read that finds no room is dropped. Its gateway will ask another replica. No caller has
+    /// more than it leaves free.
     pub fn begin(
         &mut self,
         read: &Read,
@@ -36,8 +37,9 @@ impl Stretches {
         bytes: u32,
         archive: &mut impl Archive,
     ) -> StoreResult<()> {
-        let asker = (read.gateway, read.serial);
-        if self.0.len() >= STRETCHES_MAX || self.0.contains(&asker) {
+        let asker = (read.gateway, read.serial, read.reader.caller.clone());
+        let own = self.0.iter().filter(|(.., caller)| *caller == asker.2).count();
+        if self.0.len() + own >= STRETCHES_MAX || self.0.contains(&asker) {
             return Ok(());
         }
         self.0.push_back(asker);
@@ -45,7 +47,7 @@ impl Stretches {
     }
 
     pub fn answer_ready(&mut self, store: &mut impl Store, cx: &mut Context) -> StoreResult<()> {
-        while let Some(&(gateway, read)) = self.0.front()
+        while let Some(&(gateway, read, _)) = self.0.front()
             && let Some(gathered) = store.poll_stretch().transpose()
         {
             self.0.pop_front();
@@ -79,6 +81,10 @@ pub fn obstacle(ledger: &Ledger, cut: HistoryId) -> Option<Obstacle> {
     early.find_map(|vote| vote.changes().next()).map(Obstacle::Subject)
 }
 
+pub fn objects_looked_at(limit: u32) -> usize {
+    limit.clamp(1, OBJECTS_MAX) as usize
+}
+
 pub fn list(
     kind: &str,
     after: Option<&ObjectId>,
@@ -86,7 +92,7 @@ pub fn list(
     cut: HistoryId,
     archive: &mut impl Archive,
 ) -> StoreResult<Found> {
-    let (prefix, limit) = (format!("{kind}:"), limit.clamp(1, OBJECTS_MAX) as usize);
+    let (prefix, limit) = (format!("{kind}:"), objects_looked_at(limit));
     let after = after.map_or("", ObjectId::as_str).max(&prefix);
     let mut ids = archive.objects(after, limit)?;
     ids.retain(|id| id.kind() == kind);

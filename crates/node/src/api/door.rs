@@ -16,7 +16,7 @@ mod returns;
 mod tests;
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hopwire_controller::{Bars, Failure, Rank};
@@ -28,6 +28,7 @@ use self::line::Line;
 use self::party::Party;
 use self::ramp::Ramp;
 use self::returns::{Name, Returns};
+use super::lock;
 use super::problem::Problem;
 
 /// It leaves a request that gets in at last the time to settle within 2 s.
@@ -53,13 +54,19 @@ pub struct Knock<'a> {
     party: Arc<Party>,
     /// Only a send has one.
     name: Option<Name>,
-    inside: Option<[Arc<()>; 2]>,
+    inside: Option<Inside>,
     /// Whose bars it must pass: this node's, its object's, and that of whoever last sent it back.
     needs: [Group; 3],
     began: Instant,
     timeout: Duration,
     /// In lines. Time inside does not count, for a failover says nothing of the load.
     waited: Duration,
+}
+
+/// A request counts against its caller until the last clone of this is dropped.
+#[derive(Clone)]
+pub struct Inside {
+    _counts: Arc<[Arc<()>; 2]>,
 }
 
 /// The terms on which a request goes in.
@@ -119,6 +126,10 @@ impl Knock<'_> {
         self.wait_in(&line, by, Duration::ZERO).await
     }
 
+    pub fn inside(&self) -> Inside {
+        self.inside.clone().expect("it has gone in")
+    }
+
     /// After the request went in, and a controller further along had no room for it.
     pub async fn enter_again(&mut self, sent_back_by: Group) -> Result<Pass, Problem> {
         (self.inside, self.needs[2]) = (None, sent_back_by);
@@ -163,11 +174,8 @@ impl Knock<'_> {
     }
 
     fn go_in(&mut self, rank: Rank) -> Pass {
-        self.inside = Some([self.party.let_in(), self.door.ramp.let_in()]);
+        self.inside =
+            Some(Inside { _counts: Arc::new([self.party.let_in(), self.door.ramp.let_in()]) });
         Pass { rank, timeout: self.timeout.saturating_sub(self.began.elapsed()) }
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -4,21 +4,22 @@
 //! does. What it holds depends on nothing but its two ends, so no node remembers a reader, and no
 //! failure can cause a gap or a repeat.
 
-use axum::extract::State;
 use hopwire_controller::{Found, Scan};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::decode;
+use hopwire_model::schema::Named;
+use hopwire_model::value::{Encoded, Reader};
 use hopwire_model::{
-    Caller, Change, Entry, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict, value,
+    Caller, Change, Entry, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::input::{self, InQuery, Timeout};
 use super::problem::{Code, Problem};
-use super::scan::{self, Pages};
-use super::{Api, Reply, Shared, catalog, ok, read};
+use super::reading::Reading;
+use super::scan;
+use super::{Reply, ok_in, read};
 
 const TRANSACTIONS_DEFAULT: u32 = 1000;
 const TRANSACTIONS_MAX: u32 = 10_000;
@@ -53,7 +54,8 @@ struct TransactionView<'a> {
     history_id: String,
     object: &'a str,
     message: &'a str,
-    arguments: Value,
+    #[schema(value_type = Value)]
+    arguments: Option<Named<'a>>,
     #[schema(value_type = Object)]
     caller: &'a Caller,
     /// Its idempotency key.
@@ -62,7 +64,8 @@ struct TransactionView<'a> {
     program: String,
     /// `committed` or `refused`.
     outcome: &'static str,
-    result: Value,
+    #[schema(value_type = Value)]
+    result: Option<Encoded<'a>>,
     /// Why it was refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'a str>,
@@ -77,7 +80,8 @@ struct AppendView<'a> {
     #[schema(value_type = String)]
     change: Change,
     /// The state after the entry; null after a destroy.
-    fields: Value,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
     hash: String,
 }
 
@@ -86,35 +90,22 @@ struct AppendView<'a> {
     get, path = "/v1/feed", tag = "audit", params(Wanted, Timeout),
     responses((status = 200, body = FeedPage, description = "Empty if nothing has happened")),
 )]
-pub async fn feed(
-    State(api): Shared,
-    Timeout(timeout): Timeout,
-    InQuery(wanted): InQuery<Wanted>,
-) -> Reply {
-    let _place = api.places.take_for_scan()?;
+pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Reply {
     let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
     let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
-    let share = limit * TRANSACTION_BYTES / u32::from(api.config.topology().controllers);
+    let share = limit * TRANSACTION_BYTES / u32::from(reading.api.config.topology().controllers);
     let wanted_of_each = Scan::Stretch { after, bytes: share.max(SHARE_BYTES_MIN) };
-    let Pages { at, pages } =
-        scan::everywhere(&api, wanted_of_each, wanted.at.as_deref(), timeout).await?;
-    scan::check_after(&api, after, at, timeout).await?;
-    // Thousands of transactions take milliseconds to render, and payments share this thread.
-    let (transactions, next) = aside(move || merge(pages, limit as usize)).await?;
-    let catalog = catalog_for(&api, &transactions).await?;
-    aside(move || {
+    let at = scan::begin(&mut reading, after, wanted.at.as_deref()).await?;
+    let pages = scan::everywhere(&reading, wanted_of_each, at).await?;
+    let merged = move || merge(pages, limit as usize);
+    let (transactions, next) = reading.render(scan::PAGE_BYTES, merged).await?;
+    let (catalog, place) = (catalog_for(&reading, &transactions).await?, reading.place());
+    let work = move || {
         let views = transactions.iter().map(|transaction| view(transaction, &catalog));
-        let transactions = views.collect::<Result<_, _>>()?;
-        ok(&FeedPage { transactions, next: next.max(after).to_string(), caught_up: next == at })
-    })
-    .await
-}
-
-async fn aside<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
-) -> Result<T, Problem> {
-    let stopping = |_| Code::NotReady.because("this node is stopping; try another");
-    tokio::task::spawn_blocking(work).await.map_err(stopping)?
+        let (transactions, caught_up) = (views.collect::<Result<_, _>>()?, next == at);
+        ok_in(place, &FeedPage { transactions, next: next.max(after).to_string(), caught_up })
+    };
+    reading.render(scan::PAGE_BYTES, work).await
 }
 
 /// Up to `limit` transactions, and the identifier up to which there is no other.
@@ -139,18 +130,18 @@ fn merge(pages: Vec<Found>, limit: usize) -> Result<(Vec<Transaction>, HistoryId
 
 /// A catalog with every program version that `transactions` ran.
 async fn catalog_for(
-    api: &Api,
+    reading: &Reading,
     transactions: &[Transaction],
 ) -> Result<std::sync::Arc<Catalog>, Problem> {
-    let cached = api.replica.catalog();
+    let cached = reading.api.replica.catalog();
     let mut records = transactions.iter().flat_map(|transaction| &transaction.records);
     if records.all(|record| cached.program(record.program).is_some()) {
         return Ok(cached);
     }
-    catalog::refreshed(api).await
+    reading.refreshed().await
 }
 
-fn view<'a>(found: &'a Transaction, catalog: &Catalog) -> Result<TransactionView<'a>, Problem> {
+fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Result<TransactionView<'a>, Problem> {
     let (record, call) = match &found.records[..] {
         [record] if is_whole(record, &found.entries) => (record, &record.call),
         _ => return Err(unsound(format_args!("transaction {} is not whole", found.id))),
@@ -158,8 +149,8 @@ fn view<'a>(found: &'a Transaction, catalog: &Catalog) -> Result<TransactionView
     let kind = catalog.program(record.program).and_then(|p| p.schema.kind(call.object.kind()));
     let message = kind.and_then(|kind| kind.message(&call.message));
     let (outcome, result, code) = match &record.verdict {
-        Verdict::Returned(result) => ("committed", value::render(result), None),
-        Verdict::Refused { code, .. } => ("refused", Value::Null, Some(code.as_str())),
+        Verdict::Returned(result) => ("committed", Reader::new(result).value(), None),
+        Verdict::Refused { code, .. } => ("refused", None, Some(code.as_str())),
     };
     let entries = found.entries.iter().map(|(object, entry)| AppendView {
         object: object.as_str(),
@@ -172,7 +163,7 @@ fn view<'a>(found: &'a Transaction, catalog: &Catalog) -> Result<TransactionView
         history_id: found.id.to_string(),
         object: call.object.as_str(),
         message: &call.message,
-        arguments: message.map_or(Value::Null, |message| message.render_arguments(&call.arguments)),
+        arguments: message.map(|message| message.show_arguments(&call.arguments)),
         caller: &call.caller,
         request: &call.key,
         program: record.program.to_string(),

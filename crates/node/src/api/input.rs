@@ -31,7 +31,7 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 pub struct InPath<T>(pub T);
 
 /// How long the caller lets the node work on its request.
-pub struct Timeout(pub Duration);
+pub struct Timeout;
 
 pub struct InQuery<T>(pub T);
 
@@ -41,14 +41,6 @@ impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
         let path = Path::from_request_parts(parts, api).await;
         path.map(|Path(path)| Self(path)).map_err(|error| Code::InvalidParameter.because(error))
-    }
-}
-
-impl FromRequestParts<Arc<Api>> for Timeout {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
-        timeout(&parts.headers).map(Self)
     }
 }
 
@@ -177,11 +169,7 @@ fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
     (values <= JSON_VALUES_MAX).then_some(()).ok_or_else(|| Code::TooLarge.because(advice))
 }
 
-pub async fn body(
-    body: Body,
-    bytes_max: usize,
-    place: Option<&mut Place>,
-) -> Result<Vec<u8>, Problem> {
+pub async fn body(body: Body, bytes_max: usize, place: Option<&Place>) -> Result<Vec<u8>, Problem> {
     let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max, place)).await;
     read.unwrap_or_else(|_| {
         Err(Code::IncompleteBody.because(format_args!("send the body within {BODY_TIMEOUT:?}")))
@@ -191,7 +179,7 @@ pub async fn body(
 async fn read_body(
     mut body: Body,
     bytes_max: usize,
-    mut place: Option<&mut Place>,
+    place: Option<&Place>,
 ) -> Result<Vec<u8>, Problem> {
     let mut bytes = Vec::new();
     let mut received = 0;
@@ -202,7 +190,7 @@ async fn read_body(
         let Some(data) = frame.data_ref() else { continue };
         received += data.len();
         if received <= bytes_max {
-            place.as_mut().map_or(Ok(()), |place| place.make_room_for(received))?;
+            place.map_or(Ok(()), |place| place.make_room_for(received))?;
             bytes.extend_from_slice(data);
         }
     }

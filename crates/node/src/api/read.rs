@@ -4,23 +4,23 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
-use hopwire_controller::{Answer, Found, Query, Request};
+use hopwire_controller::{Found, Query, entry_bytes};
 use hopwire_directory::Catalog;
+use hopwire_model::schema::Named;
 use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Role, Seq};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::access::Authorized;
-use super::door::Pass;
 use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
+use super::reading::Reading;
 use super::send::{self, Committed, Refused};
-use super::{Api, Reply, Shared, catalog, ok, ok_in, privacy};
+use super::{Reply, catalog, feed, ok_in, privacy};
 
 const ENTRIES_DEFAULT: u32 = 100;
 pub const ENTRIES_MAX: u32 = 1000;
+/// A guess, which saves asking twice for an ordinary page.
+const ENTRY_BYTES: usize = 400;
 
 /// A misspelt `at` must not pass for a read of the present.
 #[derive(Deserialize, IntoParams)]
@@ -50,7 +50,8 @@ struct ObjectView<'a> {
     seq: u64,
     /// The transaction that last changed it.
     history_id: String,
-    fields: Value,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
     /// The cut that was read.
     at: String,
 }
@@ -73,7 +74,8 @@ struct EntryView<'a> {
     #[schema(value_type = String)]
     change: Change,
     /// The state after the entry; null after a destroy.
-    fields: Value,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
     /// Chained to the entry before it.
     hash: String,
 }
@@ -97,35 +99,41 @@ struct Now {
     ),
 )]
 pub async fn object(
-    State(api): Shared,
-    pass: Pass,
-    Authorized(caller): Authorized,
+    mut reading: Reading,
     InPath(id): InPath<String>,
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let place = api.place_for(&caller)?;
-    let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?, pass).await?;
-    let entry = match entry {
+    let query = Query::Object(object.clone());
+    let (at, found) = reading.peek(query.clone(), input::cut(at.as_deref())?).await?;
+    let lacking = if let Found::TooLarge { bytes, .. } = found { Some(bytes) } else { None };
+    let mut entry = match first_entry(found) {
         Some(entry) if entry.version.state.is_some() => entry,
-        _ if caller.role == Role::Member => return Err(privacy::not_found(&object)),
+        _ if reading.caller.role == Role::Member => return Err(privacy::not_found(&object)),
         Some(_) => return Err(Code::NotFound.because("it has been destroyed").about(object)),
         None => return Err(Code::NotFound.because("it has not been created").about(object)),
     };
-    let catalog = catalog_for(&api, &object, std::slice::from_ref(&entry)).await?;
-    if !privacy::may_see(&caller, &catalog, &object, &entry) {
+    let (catalog, _) = catalog_for(&reading, &object, vec![entry.clone()]).await?;
+    if !privacy::may_see(&reading.caller, &catalog, &object, &entry) {
         return Err(privacy::not_found(&object));
     }
-    ok_in(
-        place,
-        &ObjectView {
+    if let Some(bytes) = lacking {
+        reading.make_room_for(bytes as usize).await?;
+        let whole = first_entry(reading.read(query, Some(at)).await?.1);
+        entry = whole.ok_or_else(|| feed::unsound("an entry has gone"))?;
+    }
+    let (place, bytes) = (reading.place(), entry_bytes(&entry));
+    let work = move || {
+        let view = ObjectView {
             id: object.as_str(),
             seq: entry.seq.0,
             history_id: entry.history_id.to_string(),
             fields: fields(&catalog, &object, &entry),
             at: at.to_string(),
-        },
-    )
+        };
+        ok_in(place, &view)
+    };
+    reading.render(bytes, work).await
 }
 
 /// A page of an object's history, oldest first.
@@ -135,34 +143,34 @@ pub async fn object(
     responses((status = 200, body = HistoryView, description = "Empty beyond the last entry")),
 )]
 pub async fn history(
-    State(api): Shared,
-    pass: Pass,
-    Authorized(caller): Authorized,
+    mut reading: Reading,
     InPath(id): InPath<String>,
     InQuery(page): InQuery<Page>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let place = api.place_for(&caller)?;
     let after = Seq(page.after.unwrap_or(0));
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
     let at = input::cut(page.at.as_deref())?;
-    let _turn = place.wait_for_page(pass.timeout).await?;
-    let (at, entries) = match caller.role {
-        Role::Member => {
-            privacy::own_history(&api, &caller, &object, (after, limit), at, pass).await?
+    let (at, entries) = match reading.caller.role {
+        Role::Member => privacy::own_history(&mut reading, &object, (after, limit), at).await?,
+        Role::Operator | Role::Auditor => {
+            entries(&mut reading, &object, (after, limit), at).await?
         }
-        Role::Operator | Role::Auditor => entries(&api, &object, (after, limit), at, pass).await?,
     };
-    let catalog = catalog_for(&api, &object, &entries).await?;
-    let views = entries.iter().map(|entry| EntryView {
-        seq: entry.seq.0,
-        history_id: entry.history_id.to_string(),
-        request: &entry.request,
-        change: entry.change,
-        fields: fields(&catalog, &object, entry),
-        hash: entry.hash.to_string(),
-    });
-    ok_in(place, &HistoryView { entries: views.collect(), at: at.to_string() })
+    let (catalog, entries) = catalog_for(&reading, &object, entries).await?;
+    let (place, bytes) = (reading.place(), bytes_of(&entries));
+    let work = move || {
+        let views = entries.iter().map(|entry| EntryView {
+            seq: entry.seq.0,
+            history_id: entry.history_id.to_string(),
+            request: &entry.request,
+            change: entry.change,
+            fields: fields(&catalog, &object, entry),
+            hash: entry.hash.to_string(),
+        });
+        ok_in(place, &HistoryView { entries: views.collect(), at: at.to_string() })
+    };
+    reading.render(bytes, work).await
 }
 
 /// The stored answer to one of the caller's requests.
@@ -175,23 +183,19 @@ pub async fn history(
         (status = 404, body = Problem, description = "Not settled so far, or forgotten"),
     ),
 )]
-pub async fn receipt(
-    State(api): Shared,
-    pass: Pass,
-    Authorized(caller): Authorized,
-    InPath((id, key)): InPath<(String, String)>,
-) -> Reply {
+pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, String)>) -> Reply {
     let object = input::object_id(&id)?;
     let key = input::key(&key)?;
-    let _place = api.place_for(&caller)?;
+    let caller = reading.caller.clone();
     let query =
         Query::Receipt { key: ReceiptKey::new(&object, &caller, &key), object: object.clone() };
-    let (_, found) = read(&api, query, None, pass).await?;
+    let (_, found) = reading.read(query, None).await?;
     let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
     let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &key));
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
     let found = receipt.ok_or_else(|| Code::NotFound.because(unsettled))?;
-    Ok(send::settled(&found, &[], caller.role))
+    let place = reading.place();
+    reading.render(found.bytes(), move || send::settled(&found, &[], caller.role, place)).await
 }
 
 /// The controller that owns an object, whether or not the object exists.
@@ -199,10 +203,10 @@ pub async fn receipt(
     get, path = "/v1/objects/{id}/owner", tag = "objects", params(("id" = String, Path), Timeout),
     responses((status = 200, body = Owner, description = "Its controller's number")),
 )]
-pub async fn owner(State(api): Shared, pass: Pass, InPath(id): InPath<String>) -> Reply {
-    let controller = api.config.topology().owner(&input::object_id(&id)?).0;
-    catalog::confirm(&api, pass).await?;
-    ok(&Owner { controller })
+pub async fn owner(reading: Reading, InPath(id): InPath<String>) -> Reply {
+    let controller = reading.api.config.topology().owner(&input::object_id(&id)?).0;
+    reading.confirm().await?;
+    ok_in(reading.place(), &Owner { controller })
 }
 
 /// A cut that covers everything acknowledged before the call.
@@ -210,70 +214,58 @@ pub async fn owner(State(api): Shared, pass: Pass, InPath(id): InPath<String>) -
     get, path = "/v1/now", tag = "objects", params(Timeout),
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
-pub async fn now(State(api): Shared, pass: Pass, Authorized(caller): Authorized) -> Reply {
-    let _place = api.place_for(&caller)?;
-    match api.replica.ask(Request::Now { timeout: pass.timeout }).await {
-        Answer::Now(cut) => ok(&Now { history_id: cut.to_string() }),
-        other => Err(Problem::instead_of(other)),
+pub async fn now(reading: Reading) -> Reply {
+    let history_id = reading.now().await?.to_string();
+    ok_in(reading.place(), &Now { history_id })
+}
+
+/// Or only its outline, if it was too large.
+pub fn first_entry(found: Found) -> Option<Entry> {
+    match found {
+        Found::Object(entry) | Found::TooLarge { outline: entry, .. } => entry,
+        Found::History(entries) => entries.into_iter().next(),
+        _ => unreachable!("an entry was asked for"),
     }
 }
 
-pub async fn last_entry(
-    api: &Api,
-    object: &ObjectId,
-    at: Option<HistoryId>,
-    pass: Pass,
-) -> Result<(HistoryId, Option<Entry>), Problem> {
-    let (at, found) = read(api, Query::Object(object.clone()), at, pass).await?;
-    let Found::Object(entry) = found else { unreachable!("an object was asked for") };
-    Ok((at, entry))
-}
-
 pub async fn entries(
-    api: &Api,
+    reading: &mut Reading,
     object: &ObjectId,
     (after, limit): (Seq, u32),
     at: Option<HistoryId>,
-    pass: Pass,
 ) -> Result<(HistoryId, Vec<Entry>), Problem> {
-    let (at, found) =
-        read(api, Query::History { object: object.clone(), after, limit }, at, pass).await?;
+    reading.make_room_for(limit as usize * ENTRY_BYTES).await?;
+    let query = Query::History { object: object.clone(), after, limit };
+    let (at, found) = reading.read(query, at).await?;
     let Found::History(entries) = found else { unreachable!("a history was asked for") };
     Ok((at, entries))
 }
 
-async fn read(
-    api: &Api,
-    query: Query,
-    at: Option<HistoryId>,
-    pass: Pass,
-) -> Result<(HistoryId, Found), Problem> {
-    let Pass { rank, timeout } = pass;
-    match api.replica.ask(Request::Read { query, at, rank, timeout }).await {
-        Answer::Found { at, found } => Ok((at, found)),
-        other => Err(Problem::instead_of(other)),
-    }
+pub fn bytes_of(entries: &[Entry]) -> usize {
+    entries.iter().map(entry_bytes).sum()
 }
 
-/// A catalog that names every field in `entries`. They may have been written by a newer program
-/// than this node has heard of.
+/// A catalog that names every field in `entries`, which it hands back. They may have been written
+/// by a newer program than this node has heard of.
 pub async fn catalog_for(
-    api: &Api,
+    reading: &Reading,
     object: &ObjectId,
-    entries: &[Entry],
-) -> Result<Arc<Catalog>, Problem> {
-    let cached = api.replica.catalog();
-    let kind = catalog::kind_of(&cached, object).ok();
-    let mut states = entries.iter().filter_map(|entry| entry.version.state.as_ref());
-    if states.all(|state| kind.is_some_and(|kind| kind.names_all_of(state))) {
-        return Ok(cached);
+    entries: Vec<Entry>,
+) -> Result<(Arc<Catalog>, Vec<Entry>), Problem> {
+    let (cached, object, bytes) =
+        (reading.api.replica.catalog(), object.clone(), bytes_of(&entries));
+    let check = move || {
+        let kind = catalog::kind_of(&cached, &object).ok();
+        let mut states = entries.iter().filter_map(|entry| entry.version.state.as_ref());
+        let names_all = states.all(|state| kind.is_some_and(|kind| kind.names_all_of(state)));
+        Ok((names_all.then_some(cached), entries))
+    };
+    match reading.render(bytes, check).await? {
+        (Some(cached), entries) => Ok((cached, entries)),
+        (None, entries) => Ok((reading.refreshed().await?, entries)),
     }
-    catalog::refreshed(api).await
 }
 
-pub fn fields(catalog: &Catalog, object: &ObjectId, entry: &Entry) -> Value {
-    match (catalog::kind_of(catalog, object), &entry.version.state) {
-        (Ok(kind), Some(state)) => kind.render_fields(state),
-        _ => Value::Null,
-    }
+pub fn fields<'a>(catalog: &'a Catalog, object: &ObjectId, entry: &'a Entry) -> Option<Named<'a>> {
+    Some(catalog::kind_of(catalog, object).ok()?.show_fields(entry.version.state.as_ref()?))
 }

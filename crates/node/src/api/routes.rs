@@ -97,7 +97,7 @@ fn route<T: 'static>(
             parts.extensions.insert(Arrival::now(&api.replica));
         }
         let mut answer = match rule.enforce(&api, &mut parts).await {
-            Ok(_inside) => {
+            Ok(()) => {
                 let span = (rule == Rule::Operators).then(|| security_log::span(&api, &parts));
                 let reader = rule.reader(&parts);
                 let request = Request::from_parts(parts, body.unwrap_or_default());

@@ -1,26 +1,26 @@
 //! Reading more than one object: a kind's list, and the raw record that audits stream.
 
-use std::time::Duration;
-
-use axum::extract::State;
 use axum::response::IntoResponse;
 use futures_util::future::try_join_all;
-use hopwire_controller::{Answer, FUTURE_SLACK, Failure, Found, Query, Rank, Request, Scan};
+use hopwire_controller::{FUTURE_SLACK, Failure, Found, Query, Scan};
 use hopwire_model::encoding::encode;
+use hopwire_model::schema::Named;
 use hopwire_model::{ControllerId, Entry, HistoryId, NodeId, ObjectId, Stretch};
 use http::header;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, catalog, feed, ok, read};
+use super::reading::Reading;
+use super::{Reply, catalog, feed, ok_in, read};
 
 const OBJECTS_DEFAULT: u32 = 100;
 const OBJECTS_MAX: u32 = 1000;
 /// Ids do not fall on controllers quite evenly, so each looks a little beyond its share of a page.
 const SHARE_SLACK: u32 = 16;
+/// What a page counts for until it has been written. It is the permits that bound how much is loaded.
+pub const PAGE_BYTES: usize = 512 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -64,13 +64,8 @@ struct Listed<'a> {
     id: &'a str,
     seq: u64,
     history_id: String,
-    fields: Value,
-}
-
-/// One page from each controller, at one cut.
-pub struct Pages {
-    pub at: HistoryId,
-    pub pages: Vec<Found>,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
 }
 
 /// A page of the objects of one kind that exist at a cut, in order of id.
@@ -80,32 +75,35 @@ pub struct Pages {
     responses((status = 200, body = List, description = "The list ends when `next` is null")),
 )]
 pub async fn kind(
-    State(api): Shared,
-    Timeout(timeout): Timeout,
+    mut reading: Reading,
     InPath(kind): InPath<String>,
     InQuery(wanted): InQuery<ListWanted>,
 ) -> Reply {
-    let _place = api.places.take_for_scan()?;
+    let api = reading.api.clone();
     let example = input::object_id(&format!("{kind}:any"))?;
     if catalog::kind_of(&api.replica.catalog(), &example).is_err() {
-        catalog::kind_of(&*catalog::refreshed(&api).await?, &example)?;
+        catalog::kind_of(&*reading.refreshed().await?, &example)?;
     }
     let after = wanted.after.as_deref().map(input::object_id).transpose()?;
     let limit = wanted.limit.unwrap_or(OBJECTS_DEFAULT).clamp(1, OBJECTS_MAX);
     let share = limit / u32::from(api.config.topology().controllers) + SHARE_SLACK;
     let scan = Scan::Kind { kind, after, limit: share };
-    let Pages { at, pages } = everywhere(&api, scan, wanted.at.as_deref(), timeout).await?;
-    let (living, next) = merge(pages, limit as usize);
+    let at = begin(&mut reading, HistoryId::default(), wanted.at.as_deref()).await?;
+    let (living, next) = merge(everywhere(&reading, scan, at).await?, limit as usize);
     let (ids, entries): (Vec<_>, Vec<_>) = living.into_iter().unzip();
-    let catalog = read::catalog_for(&api, &example, &entries).await?;
-    let objects = ids.iter().zip(&entries).map(|(id, entry)| Listed {
-        id: id.as_str(),
-        seq: entry.seq.0,
-        history_id: entry.history_id.to_string(),
-        fields: read::fields(&catalog, id, entry),
-    });
-    let next = next.as_ref().map(ObjectId::as_str);
-    ok(&List { objects: objects.collect(), next, at: at.to_string() })
+    let (catalog, entries) = read::catalog_for(&reading, &example, entries).await?;
+    let (place, bytes) = (reading.place(), read::bytes_of(&entries));
+    let work = move || {
+        let objects = ids.iter().zip(&entries).map(|(id, entry)| Listed {
+            id: id.as_str(),
+            seq: entry.seq.0,
+            history_id: entry.history_id.to_string(),
+            fields: read::fields(&catalog, id, entry),
+        });
+        let next = next.as_ref().map(ObjectId::as_str);
+        ok_in(place, &List { objects: objects.collect(), next, at: at.to_string() })
+    };
+    reading.render(bytes, work).await
 }
 
 /// The list is known only as far as every controller has looked.
@@ -133,12 +131,11 @@ fn merge(pages: Vec<Found>, limit: usize) -> (Vec<(ObjectId, Entry)>, Option<Obj
     responses((status = 200, content_type = "application/octet-stream", description = "A stretch")),
 )]
 pub async fn stretch(
-    State(api): Shared,
-    Timeout(timeout): Timeout,
+    mut reading: Reading,
     InPath(controller): InPath<u16>,
     InQuery(wanted): InQuery<StretchWanted>,
 ) -> Reply {
-    let _place = api.places.take_for_scan()?;
+    let api = reading.api.clone();
     if controller >= api.config.topology().controllers {
         return Err(
             Code::InvalidParameter.because("no such controller; /v1/controllers lists them")
@@ -146,10 +143,8 @@ pub async fn stretch(
     }
     let controller = ControllerId(controller);
     let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
-    let at = cut(&api, wanted.at.as_deref(), timeout).await?;
-    check_after(&api, after, at, timeout).await?;
-    let found =
-        ask(&api, controller, Scan::Stretch { after, bytes: u32::MAX }, at, timeout).await?;
+    let at = begin(&mut reading, after, wanted.at.as_deref()).await?;
+    let found = ask(&reading, controller, Scan::Stretch { after, bytes: u32::MAX }, at).await?;
     let (replica, stretch) = stretch_in(found);
     if wanted.here && NodeId::new(Some(controller), replica) != api.me {
         return Err(Code::NotReady.because("this node does not have that stretch yet; ask again"));
@@ -158,7 +153,8 @@ pub async fn stretch(
         true => stretch.without_records().map_err(feed::unsound)?,
         false => stretch,
     };
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], encode(&stretch)).into_response())
+    let body = reading.place().hold_until_sent(encode(&stretch))?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }
 
 /// The stretch, and the replica that read it.
@@ -167,53 +163,49 @@ pub fn stretch_in(found: Found) -> (u8, Stretch) {
     (replica, stretch)
 }
 
-pub async fn everywhere(
-    api: &Api,
-    scan: Scan,
-    at: Option<&str>,
-    timeout: Duration,
-) -> Result<Pages, Problem> {
-    let at = cut(api, at, timeout).await?;
-    let controllers = api.config.topology().controller_ids();
-    let asked = controllers.map(|controller| ask(api, controller, scan.clone(), at, timeout));
-    Ok(Pages { at, pages: try_join_all(asked).await? })
-}
-
-/// A reader whose place is in the future would miss all up to there, and be told that it had caught up.
-pub async fn check_after(
-    api: &Api,
+/// Gives the cut, which is `given` or else a fresh one, once it has come and the scan has a permit.
+/// In that order, so that no permit is held by a scan that only waits for the time.
+pub async fn begin(
+    reading: &mut Reading,
     after: HistoryId,
-    at: HistoryId,
-    timeout: Duration,
-) -> Result<(), Problem> {
-    if after > at && after.time > cut(api, None, timeout).await?.time + FUTURE_SLACK {
-        return Err(Problem::instead_of(Answer::Failed(Failure::FutureCut)));
+    given: Option<&str>,
+) -> Result<HistoryId, Problem> {
+    let at = match input::cut(given)? {
+        Some(given) => given,
+        None => reading.now().await?,
+    };
+    // A reader whose place is in the future would miss all up to there, and be told that it had
+    // caught up.
+    let latest = at.max(after).time;
+    if latest > reading.api.replica.said() {
+        let now = reading.now().await?.time;
+        if latest > now + FUTURE_SLACK {
+            return Err(Failure::FutureCut.into());
+        }
+        if at.time > now {
+            tokio::time::sleep(at.time.since(now).min(reading.time_left())).await;
+        }
     }
-    Ok(())
+    reading.wait_to_scan().await?;
+    reading.place().make_room_for_answer(PAGE_BYTES)?;
+    Ok(at)
 }
 
-/// The given cut, or else a fresh one.
-async fn cut(api: &Api, given: Option<&str>, timeout: Duration) -> Result<HistoryId, Problem> {
-    if let Some(given) = input::cut(given)? {
-        return Ok(given);
-    }
-    match api.replica.ask(Request::Now { timeout }).await {
-        Answer::Now(cut) => Ok(cut),
-        other => Err(Problem::instead_of(other)),
-    }
+/// One page from each controller.
+pub async fn everywhere(
+    reading: &Reading,
+    scan: Scan,
+    at: HistoryId,
+) -> Result<Vec<Found>, Problem> {
+    let controllers = reading.api.config.topology().controller_ids();
+    try_join_all(controllers.map(|controller| ask(reading, controller, scan.clone(), at))).await
 }
 
 async fn ask(
-    api: &Api,
+    reading: &Reading,
     of: ControllerId,
     scan: Scan,
     at: HistoryId,
-    timeout: Duration,
 ) -> Result<Found, Problem> {
-    // Scans are bounded by their number, and a page needs an answer from every controller.
-    let (query, rank) = (Query::Scan(of, scan), Rank::FIRST);
-    match api.replica.ask(Request::Read { query, at: Some(at), rank, timeout }).await {
-        Answer::Found { found, .. } => Ok(found),
-        other => Err(Problem::instead_of(other)),
-    }
+    Ok(reading.peek(Query::Scan(of, scan), Some(at)).await?.1)
 }

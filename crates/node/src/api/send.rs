@@ -3,21 +3,22 @@
 use std::time::Duration;
 
 use axum::extract::{Request as HttpRequest, State};
-use axum::response::Response;
 use bytes::Bytes;
 use hopwire_controller::{Answer, Failure, NamedCall, Receipt, Request};
 use hopwire_model::json::Literal;
-use hopwire_model::{Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Time, Verdict, value};
+use hopwire_model::value::{Encoded, Reader};
+use hopwire_model::{Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Time, Verdict};
 use http::StatusCode;
 use serde::{Serialize, Serializer};
-use serde_json::Value;
+use tokio::time::Instant;
 use utoipa::ToSchema;
 
 use super::access::{Authorized, token_hash};
 use super::door::Pass;
 use super::input::{self, InPath};
-use super::problem::Problem;
-use super::{Api, Reply, Shared, json, privacy};
+use super::places::Place;
+use super::problem::{Code, Problem};
+use super::{Api, Reply, Shared, json_response, privacy, render};
 use crate::clock;
 use crate::config::as_text;
 use crate::inbox::Origin;
@@ -29,7 +30,8 @@ pub struct Committed<'a> {
     #[schema(example = "committed")]
     outcome: &'a str,
     /// What the program returned.
-    result: Value,
+    #[schema(value_type = Value)]
+    result: Option<Encoded<'a>>,
     #[serde(flatten)]
     run: Run<'a>,
 }
@@ -101,7 +103,7 @@ pub async fn send(
     request: HttpRequest,
 ) -> Reply {
     let began = clock::now();
-    let mut place = api.place_for(&caller)?;
+    let place = api.place_for(&caller)?;
     let (key, timeout) =
         (input::idempotency_key(request.headers()), input::timeout(request.headers()));
     let origin =
@@ -109,14 +111,14 @@ pub async fn send(
     let sent_after = input::sent_after(&api, request.headers(), request.extensions().get());
     let asks_for_a_date = input::asks_for_a_date(request.headers());
     // A rejection that leaves the body unread would cost the client its stream or connection.
-    let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&mut place)).await?;
+    let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
     let sending = Sending { object, message, body, key, origin, sent_after: sent_after? };
     let role = caller.role;
     if asks_for_a_date {
-        return Err(tell_the_time(&api, timeout).await);
+        return Err(tell_the_time(&api, place, timeout).await);
     }
-    let answer = sending.put(&api, &caller, timeout).await.inspect_err(|problem| {
+    let answer = sending.put(&api, &caller, &place, timeout).await.inspect_err(|problem| {
         if problem.is_overloaded() {
             api.metrics.count_refusal();
         }
@@ -124,16 +126,27 @@ pub async fn send(
     api.metrics.count_send(&answer, clock::now().since(began));
     match answer {
         Answer::Failed(failure) if role == Role::Member => Err(privacy::discreet(&api, failure)),
-        Answer::Settled { receipt, route } => Ok(settled(&receipt, &route, role)),
+        Answer::Settled { receipt, route } => {
+            let (bytes, deadline) = (receipt.bytes(), Instant::now() + timeout);
+            place.make_room_for_answer(bytes).map_err(withheld)?;
+            let work = move || settled(&receipt, &route, role, place);
+            api.renderers.run(&caller, bytes, deadline, (), work).await.flatten().map_err(withheld)
+        }
         other => Err(Problem::instead_of(other)),
     }
 }
 
+/// It has settled, so it must not be called aborted.
+fn withheld(problem: Problem) -> Problem {
+    let why = problem.message();
+    Code::Undecided.because(format_args!("{why}. Send it again with the same key for its answer"))
+}
+
 /// A client without the time could not date its doubt of a send, so none of its sends may run.
 /// The answer bears the time, as every answer does.
-async fn tell_the_time(api: &Api, timeout: Duration) -> Problem {
+async fn tell_the_time(api: &Api, place: Place, timeout: Duration) -> Problem {
     if api.replica.said() == Time(0) {
-        match api.replica.ask(Request::Now { timeout }).await {
+        match api.replica.ask_holding(Box::new(place), None, Request::Now { timeout }).await {
             Answer::Now(_) => {}
             _ => return Problem::instead_of(Answer::Failed(Failure::NoClock)),
         }
@@ -143,7 +156,13 @@ async fn tell_the_time(api: &Api, timeout: Duration) -> Problem {
 
 impl Sending {
     /// The body is parsed only once there is room, so that a refusal costs little.
-    async fn put(self, api: &Api, caller: &Caller, timeout: Duration) -> Result<Answer, Problem> {
+    async fn put(
+        self,
+        api: &Api,
+        caller: &Caller,
+        place: &Place,
+        timeout: Duration,
+    ) -> Result<Answer, Problem> {
         let Self { object, message, body, key, origin, sent_after } = self;
         let owner = api.config.topology().owner(&object);
         let mut knock = api.door.knock(caller, Some(owner), timeout).with_key(&key);
@@ -155,7 +174,8 @@ impl Sending {
         loop {
             let Pass { rank, timeout } = pass;
             let request = Request::Send { call: call.clone(), rank, timeout };
-            match api.replica.ask_for(Some(origin), request).await {
+            let holdings = Box::new((place.clone(), knock.inside()));
+            match api.replica.ask_holding(holdings, Some(origin), request).await {
                 Answer::Failed(Failure::Overloaded(by)) => pass = knock.enter_again(by).await?,
                 answer => return Ok(answer),
             }
@@ -164,7 +184,12 @@ impl Sending {
 }
 
 /// `route` is empty if this send ran nothing.
-pub fn settled(Receipt { history_id, record }: &Receipt, route: &[NodeId], role: Role) -> Response {
+pub fn settled(
+    Receipt { history_id, record }: &Receipt,
+    route: &[NodeId],
+    role: Role,
+    place: Place,
+) -> Reply {
     let run = Run {
         history_id: *history_id,
         hops: record.hops,
@@ -172,16 +197,17 @@ pub fn settled(Receipt { history_id, record }: &Receipt, route: &[NodeId], role:
         from_receipt: route.is_empty(),
         route: if role == Role::Member { &[] } else { route },
     };
-    match &record.verdict {
+    let (status, body) = match &record.verdict {
         Verdict::Returned(result) => {
-            let result = value::render(result);
-            json(StatusCode::OK, &Committed { outcome: "committed", result, run })
+            let result = Reader::new(result).value();
+            (StatusCode::OK, render(&Committed { outcome: "committed", result, run }))
         }
         Verdict::Refused { code, message } => {
             let refused = Refused { outcome: "refused", code, message, run };
-            json(StatusCode::UNPROCESSABLE_ENTITY, &refused)
+            (StatusCode::UNPROCESSABLE_ENTITY, render(&refused))
         }
-    }
+    };
+    Ok(json_response(status, place.hold_until_sent(body)?))
 }
 
 fn as_names<S: Serializer>(route: &[NodeId], out: S) -> Result<S::Ok, S::Error> {

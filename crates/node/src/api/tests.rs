@@ -2,6 +2,7 @@
 
 mod access;
 mod connections;
+mod holdings;
 mod late;
 mod strangers;
 

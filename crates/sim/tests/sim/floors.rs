@@ -1,6 +1,6 @@
 //! A read at a cut that is still to come costs other readers no time, and the log one entry.
 
-use hopwire_controller::{Answer, Query, Rank, Request};
+use hopwire_controller::{Answer, Query, Rank, Reader, Request};
 use hopwire_model::{ControllerId, HistoryId};
 use hopwire_sim::world::{Notice, World};
 
@@ -9,7 +9,7 @@ use crate::stage::*;
 fn get_ahead(world: &World, cell: &str, milliseconds: u64) -> Request {
     let at = Some(HistoryId::cut_at(world.cluster_time() + ms(milliseconds)));
     let query = Query::Object(cell.parse().unwrap());
-    Request::Read { query, at, rank: Rank::FIRST, timeout: ms(5_000) }
+    Request::Read { query, at, rank: Rank::FIRST, timeout: ms(5_000), reader: Reader::unlimited() }
 }
 
 fn found(notices: Vec<Notice>) -> usize {

@@ -1,6 +1,6 @@
 //! Two of the directory's three replicas are away.
 
-use hopwire_controller::{Answer, Failure, Found, Query, Rank, Request};
+use hopwire_controller::{Answer, Failure, Found, Query, Rank, Reader, Request};
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::world::{Cut, Notice, World};
 
@@ -32,8 +32,16 @@ fn a_send_is_clearly_aborted_and_service_is_back_with_the_majority() {
         assert!(matches!(answer, Answer::Failed(Failure::NoClock)), "{answer:?}");
         assert!(world.now() - began < ms(1_700));
         let (query, rank) = (Query::Object(cell.parse().unwrap()), Rank::FIRST);
-        let answer =
-            world.ask(gateway(), Request::Read { query, at: None, rank, timeout: ms(2_000) });
+        let answer = world.ask(
+            gateway(),
+            Request::Read {
+                query,
+                at: None,
+                rank,
+                timeout: ms(2_000),
+                reader: Reader::unlimited(),
+            },
+        );
         assert!(matches!(answer, Answer::Failed(Failure::NoClock)), "{answer:?}");
 
         assert!(world.now() < back);

@@ -3,7 +3,6 @@
 use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
 
 use super::*;
 use crate::clock;
@@ -24,7 +23,7 @@ fn get(api: &Arc<Api>, path: &str, timeout_ms: u32) -> tokio::task::JoinHandle<u
     tokio::spawn(async { answer.await.unwrap().status().as_u16() })
 }
 
-async fn next_enquiry(inbox: &mut Inbox) -> oneshot::Sender<Answer> {
+async fn next_enquiry(inbox: &mut Inbox) -> inbox::Reply {
     match inbox.inputs.recv().await {
         Some(Input::Request(request, _, reply)) if matches!(*request, Asked::Refresh) => reply,
         _ => panic!("the replica was asked something else"),
