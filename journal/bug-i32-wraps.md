@@ -1,9 +1,9 @@
-# An `i32` wrapped on its way into an `i64`
+# Integers wrapped without a word
 
-**Status.** Partly fixed. `abs(i32.MIN_VALUE)` still gives that same negative number, and should trap.
-Plain `i64` arithmetic, and that of unsigned and smaller types, still wraps, as the SDK's guide says.
+**Status.** Fixed.
 
 **How it showed.** `now() + days * DAY` was in the past from 25 days up, and `price * quantity` was negative.
+So was `abs` of the least `i32`, and a product of two large `i64`s. An unsigned balance that was overdrawn became huge.
 
 **Cause.** The compiler works in the operands' type, and widens only the result.
 
@@ -14,12 +14,12 @@ Hashes mean to wrap. Arithmetic under a bitwise operator does, as in TypeScript,
 followed at once by `hash |= 0`. The counter of `for (...; i < n; i++)` is not checked if `n` is an `i32`, since the condition has
 shown that there is room, unless the body itself moves the counter to the largest `i32`.
 At first the bare form `hash = hash * 31 + next` wrapped too. But `total = total * 31 + fee` is a month's money, so it now traps.
+At first only `i32` was checked. Now every integer type is, as in the Rust SDK, and so is `abs`.
 
 **Test.** "what would go wrong without a word does not build", in `sdk/assemblyscript/test/build.test.js`, and "an i32 that
 overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meaning`. "wraps mean what they do in Node.js", in
-`sdk/assemblyscript/test/agreement.test.js`.
-[`edges/abs_of_the_least_i32_is_negative`](../cases/edges/abs_of_the_least_i32_is_negative.py) is expected to fail.
+`sdk/assemblyscript/test/agreement.test.js`. "arithmetic on TYPE is exact, or traps", there too, compares each type with BigInts.
 
-**Cost.** A few instructions of fuel for each `i32` operation, and modules up to 3% larger. A hash without `| 0` traps once it
+**Cost.** A few instructions of fuel for each operation on integers, a division for each product of 64 bits, and modules up to 5% larger. A hash without `| 0` traps once it
 is built again, with advice to write that. Some sound code, such as `items.length - 1` given to an `i64`, needs a cast to build.
 A module that is already deployed keeps its old behaviour until it is built and deployed again.

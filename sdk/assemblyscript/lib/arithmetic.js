@@ -13,14 +13,13 @@ const GROWING = [...SUMS_AND_PRODUCTS, Token.Asterisk_Asterisk, Token.LessThan_L
 const UNSIGNED_SHIFTS = [Token.GreaterThan_GreaterThan_GreaterThan, Token.GreaterThan_GreaterThan_GreaterThan_Equals];
 const BITWISE = ["Ampersand", "Bar", "Caret", "LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"]
   .flatMap((operator) => [Token[operator], Token[`${operator}_Equals`]]);
-const [I32_MIN, I32_MAX] = [-(2 ** 31), 2 ** 31 - 1];
 
-/** The compiler's method for each operation, its exact value, and its instruction in 64 bits. */
+/** The compiler's method for each operation, its exact value, the library's checked one, and its instruction in 64 bits. */
 const OPERATIONS = [
-  ["makeAdd", (a, b) => a + b, BinaryOp.AddI64],
-  ["makeSub", (a, b) => a - b, BinaryOp.SubI64],
-  ["makeMul", (a, b) => a * b, BinaryOp.MulI64],
-  ["makePow", (a, b) => (b < 0n ? 0n : a ** (b < 64n ? b : 64n + (b & 1n)))],
+  ["makeAdd", (a, b) => a + b, "__sum", BinaryOp.AddI64],
+  ["makeSub", (a, b) => a - b, "__difference", BinaryOp.SubI64],
+  ["makeMul", (a, b) => a * b, "__product", BinaryOp.MulI64],
+  ["makePow", (a, b) => (b < 0n ? 0n : a ** (b < 64n ? b : 64n + (b & 1n))), "__power"],
 ];
 
 /** The operands of a bitwise operator. TypeScript wraps those too, and that is how a hash is written. */
@@ -46,11 +45,11 @@ export function checkArithmetic() {
     if (node.operator === Token.LessThan_LessThan && isProgram(node) && folded(this, compiled)) constants.add(node);
     return compiled;
   };
-  for (const [method, exactly, instruction] of OPERATIONS) {
+  for (const [method, exactly, checked, instruction] of OPERATIONS) {
     const make = Compiler.prototype[method];
     Compiler.prototype[method] = function (left, right, type, ...rest) {
       const node = current;
-      if (!node || !isProgram(node) || meantToWrap.has(node) || !type.isIntegerValue) {
+      if (!node || !isProgram(node) || meantToWrap.has(node) || !isNumber(type)) {
         return make.call(this, left, right, type, ...rest);
       }
       const [a, b] = [left, right].map((operand) => constantValue(this, operand, type));
@@ -59,7 +58,7 @@ export function checkArithmetic() {
         // Folded, or a power would not be a constant for whatever uses it.
         return make.call(this, folded(this, left), folded(this, right), type, ...rest);
       }
-      if (type !== Type.i32) return make.call(this, left, right, type, ...rest);
+      if (type !== Type.i32) return callLibrary(this, node, checked, [left, right], type);
       const wide = [left, right].map((operand) => this.module.unary(UnaryOp.ExtendI32ToI64, operand));
       const exact = instruction === undefined ? callLibrary(this, node, "__boundedPower", wide) : this.module.binary(instruction, ...wide);
       return narrowed(this, node, exact);
@@ -67,6 +66,8 @@ export function checkArithmetic() {
   }
   findOtherWraps();
   checkNegation();
+  checkAbs();
+  checkSmallQuotients();
   checkSteps();
   checkUnsignedShifts();
 }
@@ -98,6 +99,8 @@ function letWrap(given) {
   if (node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus) {
     meantToWrap.add(node);
     letWrap(node.operand);
+  } else if (node.kind === NodeKind.Call) {
+    meantToWrap.add(node);
   } else if (node.kind === NodeKind.Ternary) {
     [node.ifThen, node.ifElse].forEach(letWrap);
   } else if (node.kind === NodeKind.Binary && [...SUMS_AND_PRODUCTS, UNSIGNED_SHIFTS[0]].includes(node.operator)) {
@@ -121,7 +124,31 @@ function checkNegation() {
       if (node.operand.kind !== NodeKind.Literal || !type.isSignedIntegerValue) requireFit(this, node, -operand, type);
       return compiled;
     }
-    return type === Type.i32 ? trappingIf(this, node, compiled, BinaryOp.EqI32, I32_MIN) : compiled;
+    if (type.isSignedIntegerValue) return anyBut(this, node, compiled, type, rangeOf(type).least);
+    return isNumber(type) ? callLibrary(this, node, "__onlyZero", [compiled], type) : compiled;
+  };
+}
+
+/** The least integer is its own `abs` too. */
+function checkAbs() {
+  const { compileCallExpressionBuiltin } = Compiler.prototype;
+  Compiler.prototype.compileCallExpressionBuiltin = function (builtin, node, ...rest) {
+    const compiled = compileCallExpressionBuiltin.call(this, builtin, node, ...rest);
+    const type = this.currentType;
+    const isChecked = builtin.internalName === "~lib/builtins/abs" && isProgram(node) && !meantToWrap.has(node);
+    if (!isChecked || !type.isSignedIntegerValue || constantValue(this, compiled, type) >= 0n) return compiled;
+    return anyBut(this, node, compiled, type, rangeOf(type).least);
+  };
+}
+
+/** WebAssembly traps when the least integer is divided by -1, but it has no i8 or i16. */
+function checkSmallQuotients() {
+  const { makeDiv } = Compiler.prototype;
+  Compiler.prototype.makeDiv = function (left, right, type) {
+    const node = current;
+    const isChecked = node && isProgram(node) && type.isSignedIntegerValue && type.size < 32;
+    if (!isChecked || constantValue(this, right, type) > 0n) return makeDiv.call(this, left, right, type);
+    return callLibrary(this, node, "__quotient", [left, right], type);
   };
 }
 
@@ -149,15 +176,15 @@ function checkSteps() {
   for (const method of ["compileUnaryPrefixExpression", "compileUnaryPostfixExpression"]) {
     const compile = Compiler.prototype[method];
     Compiler.prototype[method] = function (node, ...rest) {
-      const end = { [Token.Plus_Plus]: I32_MIN, [Token.Minus_Minus]: I32_MAX }[node.operator];
+      const end = { [Token.Plus_Plus]: "least", [Token.Minus_Minus]: "most" }[node.operator];
       if (end && isProgram(node) && !counters.has(node)) wrapsTo.set(node.operand, end);
       return compile.call(this, node, ...rest);
     };
   }
   const { makeAssignment } = Compiler.prototype;
   Compiler.prototype.makeAssignment = function (target, value, type, node, ...rest) {
-    const end = type === Type.i32 && wrapsTo.get(node);
-    return makeAssignment.call(this, target, end ? trappingIf(this, node, value, BinaryOp.EqI32, end) : value, type, node, ...rest);
+    const end = isNumber(type) && wrapsTo.get(node);
+    return makeAssignment.call(this, target, end ? anyBut(this, node, value, type, rangeOf(type)[end]) : value, type, node, ...rest);
   };
 }
 
@@ -223,6 +250,16 @@ function requireFit(compiler, node, value, type) {
   complain(compiler, node, `\`${node.range}\` is ${value}, which does not fit in an ${type}${advice}`);
 }
 
+/** A `bool` is an integer to the compiler, but nothing that a sum could be meant to fit in. */
+function isNumber(type) {
+  return type.isIntegerValue && type !== Type.bool;
+}
+
+function rangeOf(type) {
+  const least = type.isSignedIntegerValue ? -(1n << BigInt(type.size - 1)) : 0n;
+  return { least, most: wrapped(least - 1n, type) };
+}
+
 function wrapped(value, type) {
   return type.isSignedIntegerValue ? BigInt.asIntN(type.size, value) : BigInt.asUintN(type.size, value);
 }
@@ -237,8 +274,17 @@ function constantValue(compiler, value, type) {
   return constant ? wrapped(BigInt(binaryen.getExpressionInfo(constant).value), type) : undefined;
 }
 
-function callLibrary(compiler, node, name, operands) {
-  return compiler.makeCallDirect(compiler.resolver.resolveFunction(compiler.program.lookup(name), null), operands, node);
+function callLibrary(compiler, node, name, operands, type) {
+  const instance = compiler.resolver.resolveFunction(compiler.program.lookup(name), type ? [type] : null);
+  return compiler.makeCallDirect(instance, operands, node);
+}
+
+/** An integer, or a trap if it is `unwanted`. */
+function anyBut(compiler, node, value, type, unwanted) {
+  if (type === Type.i32) return trappingIf(compiler, node, value, BinaryOp.EqI32, Number(unwanted));
+  const [low, high] = [unwanted, unwanted >> 32n].map((half) => Number(BigInt.asIntN(32, half)));
+  const constant = type.size > 32 ? compiler.module.i64(low, high) : compiler.module.i32(low);
+  return callLibrary(compiler, node, "__anyBut", [value, constant], type);
 }
 
 /** A lazy enum takes its locals from one file's start function and may run in another's, so it must have none. */

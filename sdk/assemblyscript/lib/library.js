@@ -6,6 +6,7 @@ import asc from "assemblyscript/asc";
 const PAGES_MAX = 128;
 
 export const OVERFLOW = "an i32 overflowed; use i64, or write `| 0` if it is meant to wrap";
+const OTHER_OVERFLOW = "an integer overflowed; bound it, or write `| 0` if it is meant to wrap";
 
 export function correctLibrary() {
   correctMemory();
@@ -155,6 +156,38 @@ function correctNumbers() {
       for (; exponent > 0 && abs(power) <= 0x8000_0000; exponent--) power *= base;
       return power;
     }`;
+  // And for the other integer types, of which the widest have none wider to be worked out in.
+  asc.libraryFiles.math += `
+    function __fits(isSo: bool): void { assert(isSo, "${OTHER_OVERFLOW}"); }
+    function __fitted<T>(exact: i64): T { __fits(exact == <i64><T>exact); return <T>exact; }
+    export function __sum<T>(a: T, b: T): T {
+      if (sizeof<T>() < 8) return __fitted<T>(<i64>a + <i64>b);
+      const sum = a + b;
+      __fits(isSigned<T>() ? ((a ^ sum) & (b ^ sum)) >= 0 : sum >= a);
+      return sum;
+    }
+    export function __difference<T>(a: T, b: T): T {
+      if (sizeof<T>() < 8) return __fitted<T>(<i64>a - <i64>b);
+      const difference = a - b;
+      __fits(isSigned<T>() ? ((a ^ b) & (a ^ difference)) >= 0 : a >= b);
+      return difference;
+    }
+    export function __product<T>(a: T, b: T): T {
+      if (sizeof<T>() < 8) return __fitted<T>(<i64>a * <i64>b);
+      if (isSigned<T>() && a == <T>-1) return __difference<T>(0, b);
+      const product = a * b;
+      __fits(a == 0 || product / a == b);
+      return product;
+    }
+    export function __quotient<T>(a: T, b: T): T { return __fitted<T>(<i64>a / <i64>b); }
+    export function __power<T>(base: T, exponent: T): T {
+      if (exponent < 0 || (base < 2 && !(isSigned<T>() && base < <T>-1))) return <T>(base ** exponent);
+      let power: T = 1;
+      for (; exponent > 0; exponent--) power = __product<T>(power, base);
+      return power;
+    }
+    export function __anyBut<T>(value: T, wrapped: T): T { __fits(value != wrapped); return value; }
+    export function __onlyZero<T>(value: T): T { __fits(value == 0); return value; }`;
 }
 
 function correctDates() {

@@ -87,7 +87,7 @@ const EXPRESSIONS = {
     parseInt(n); parseInt(n.slice(0, 9), r); parseFloat(n); x.toString(); parseFloat((x / y + 0).toString()); parseFloat((x * y + 0).toString()); Math.round(0.49999999999999994); p.toString(r); w.toString(r); x % y; x < y; !x
     Math.round(x); Math.floor(x); Math.ceil(x); Math.trunc(x); Math.sign(x); Math.abs(x); Math.max(x, y); Math.min(x, y); Math.sqrt(x); x || y; x && y`,
   operators: `
-    p + q; p - q; p * q; -p; p % q; (p + q) | 0; (p * i + q) & 255; -p | 0; p << q; p >> q; p >>> q; ~p; p ^ q; i ** l; p ** 2; p || q; p && q
+    p + q; p - q; p * q; -p; abs(p); abs(p) | 0; p % q; (p + q) | 0; (p * i + q) & 255; -p | 0; p << q; p >> q; p >>> q; ~p; p ^ q; i ** l; p ** 2; p || q; p && q
     (p += q, p); (p -= q, p); (p *= q, p); (p++, p); (--p, p); (a[0] += p, a); (a[0]++, a); i + (i = j) + i; i++ + i++; (i += i++, i); (a.push(i), a[0] = a.pop(), a)
     (a[i & 0] = (i = j)) + i; [i++, i++, i]; (p >>>= q, p); (p << q) | (p >>> -q); (a[0] = p, a[0]++, a); (a[0] = p, --a[0])
     ((i || j) > k ? 1 : 2); ((i && j) == k ? 1 : 2); ((i || j) - 1 ? 1 : 2); !((i || j) & 2); (1 + 1 == i ? 1 : 2); (~(i || j) ? 1 : 2); !~(i && j)
@@ -109,7 +109,7 @@ const IN_A_PROGRAM = `
   export function reset(): void { heap.reset(); }
   function list<T>(values: T[]): T[] { return values; }
   function time(text: string): i64 { return Date.parse(text).getTime(); }`;
-const IN_NODE = `const list = Array.from, time = Date.parse;`;
+const IN_NODE = `const list = Array.from, abs = Math.abs, time = Date.parse;`;
 
 /** Whether what a program gave, or `undefined` if it trapped, is what Node.js did. */
 function agree(got, expected, mayOverflow) {
@@ -152,6 +152,41 @@ function runProgram({ exports }, name, choice) {
   } catch {
     return undefined;
   }
+}
+
+/** Each is given `a` and `b`, in a program, and as BigInts in Node.js. */
+const INTEGER_EXPRESSIONS = [
+  ...["a + b", "a - b", "a * b", "a / b", "-a", "abs(a)", "a ** (b & 127)", "(a + b) * b", "(a += b, a)", "(a -= b, a)", "(a *= b, a)"],
+  ...["(a++, a)", "++a", "(a--, a)", "--a", "(all[0] += b, all[0])", "(all[0]++, all[0])", "(a + b) | 0", "(a * b) | 0", "-a | 0"],
+];
+
+for (const type of ["i8", "u8", "i16", "u16", "i32", "u32", "i64", "u64"]) {
+  test(`arithmetic on ${type} is exact, or traps`, async () => {
+    const bits = Number(type.slice(1));
+    const fitted = (value) => (type[0] === "i" ? BigInt.asIntN(bits, value) : BigInt.asUintN(bits, value));
+    const edges = [0n, 2n, 1n << BigInt(bits / 2), 1n << BigInt(bits - 2), 1n << BigInt(bits - 1)];
+    const values = [...new Set(edges.flatMap((edge) => [edge - 1n, edge, edge + 1n, -edge]).map(fitted))];
+    const functions = INTEGER_EXPRESSIONS.map((expression, index) => `
+      export function run${index}(x: i64, y: i64): i64 {
+        let a = <${type}>x, b = <${type}>y;
+        const all: ${type}[] = [a];
+        const result: ${type} = ${expression};
+        return <i64>result;
+      }`);
+    const { exports } = await compile(IN_A_PROGRAM + functions.join(""));
+    const attempt = (run) => { try { return run(); } catch { return undefined; } };
+    INTEGER_EXPRESSIONS.forEach((expression, index) => {
+      const inNode = new Function("a", "b", "abs", `const all = [a]; return ${expression.replace(/(?<=[&|] )\d+/, "$&n")};`);
+      for (const [a, b] of values.flatMap((a) => values.map((b) => [a, b]))) {
+        const exact = attempt(() => inNode(a, b, (value) => (value < 0n ? -value : value)));
+        const steps = expression === "(a + b) * b" ? [a + b, exact] : [exact];
+        const fits = steps.every((step) => step !== undefined && fitted(step) === step);
+        const expected = expression.endsWith("| 0") ? fitted(exact) : fits ? exact : undefined;
+        exports.reset();
+        assert.equal(attempt(() => fitted(exports[`run${index}`](a, b))), expected, `${expression} with a=${a} b=${b}`);
+      }
+    });
+  });
 }
 
 process.env.TZ = "UTC";

@@ -172,6 +172,14 @@ class Queue {
     return total;
   }
 
+  @message worth(price: i64, quantity: i64): i64 {
+    return price * quantity;
+  }
+
+  @message size(amount: i32): i32 {
+    return abs(amount);
+  }
+
   @message multiplyThenCast(price: i32, quantity: i32): i64 {
     return <i64>(price * quantity);
   }
