@@ -1,15 +1,14 @@
 # The audit's memory grows with large objects
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** The audit keeps every large object in memory, whatever its --cache. It needs 3 GB of room in TMPDIR.
+**How it showed.** The audit kept every large object in memory, whatever its `--cache`.
 
-**Cause.** `crates/audit/src/workspace.rs` take each entry for 256 bytes, and the cache cannot give up what is not saved.
+**Cause.** `crates/audit/src/workspace.rs` took each entry for 256 bytes, and the cache cannot give up what is not saved.
 
-**Fix.** Not tried yet. This is the plan. Have `Past::add` return the bytes that it stored, and let `keep_saving` go by those,
-plus 256 for each entry. Keep the count in `Workspace`, and not in `Progress`, so that existing work folders still open.
+**Fix.** The past counts the bytes of the states that it is given, and saving goes by those, plus 256 for each entry. The count is not
+saved, so existing work folders still open.
 
-**Test.** [`edges/audit_memory_grows_with_large_objects`](../cases/edges/audit_memory_grows_with_large_objects.py), expected to
-fail.
+**Test.** `large_objects_are_saved_before_they_pass_the_bound`, in that file.
 
-**Cost.** Not known yet.
+**Cost.** An audit of large objects saves more often.

@@ -1,13 +1,12 @@
 # The compiler's library differed from Node.js
 
-**Status.** Fixed, but for the last digits of a long fraction. Those may be printed otherwise than by Node.js, and read back as
-the same number.
+**Status.** Fixed.
 
 **How it showed.** Over 130 expressions were run in both, on every choice of awkward values.
 - `sort` did not keep equal elements in order beyond 48 of them, so orders at one price lost their turn.
 - `"   a".trim()` kept a space.
 - `parseInt("1\t")` was 19. `i64.parse` gave 0 for what is no number, and wrapped what is too large.
-- A whole `f64` was printed as `100.0`, and its radix was ignored.
+- A whole `f64` was printed as `100.0`, and its radix was ignored. One of 16 or 17 digits could end in other digits.
 - `replace` took `$&` and `$$` for plain text, and `localeCompare` put `Z` before `a`.
 - In a condition, `(limit || 100) > amount` compared `true` with the amount, and `~` had the same fault. That is corrected in
   `lib/expressions.js`.
@@ -22,5 +21,5 @@ to build. Each integer type is parsed within its own range. At first all went by
 **Test.** `sdk/assemblyscript/test/agreement.test.js`, and "an integer is parsed exactly, or traps" and "each integer type is
 parsed within its own range", in `sdk/assemblyscript/test/meaning`.
 
-**Cost.** More corrections to carry over when the compiler is upgraded. A module that is already deployed keeps its old behaviour
+**Cost.** A fraction of more than 15 digits takes more fuel to print, since it is worked out exactly. More corrections to carry over when the compiler is upgraded. A module that is already deployed keeps its old behaviour
 until it is built and deployed again.

@@ -39,6 +39,8 @@ struct Shard {
     saved_through: HistoryId,
     /// Of the last checkpoint that was begun.
     position: LogPosition,
+    /// Of the states that were added since it was opened.
+    state_bytes: u64,
 }
 
 impl Past {
@@ -81,6 +83,11 @@ impl Past {
         self.shard(number).begin_save(through)
     }
 
+    /// The size of the states that were added since it was opened.
+    pub fn state_bytes(&self) -> u64 {
+        (0..SHARDS).map(|number| self.shard(number).state_bytes).sum()
+    }
+
     /// How many shards are being saved.
     pub fn saving(&self) -> Result<usize> {
         (0..SHARDS).map(|number| self.shard(number).is_saving().map(usize::from)).sum()
@@ -105,7 +112,7 @@ impl Shard {
         let position = opened.checkpoint.as_ref().map(|saved| saved.position).unwrap_or_default();
         let saved = opened.checkpoint.map(|checkpoint| decode(&checkpoint.memory)).transpose();
         let saved_through = saved.map_err(|error| unusable(&error))?.unwrap_or_default();
-        Ok(Self { store: opened.store, saved_through, position })
+        Ok(Self { store: opened.store, saved_through, position, state_bytes: 0 })
     }
 
     fn add(&mut self, ((object, entry), before): Dealt) -> Result<()> {
@@ -121,6 +128,7 @@ impl Shard {
         }
         if entry.history_id > self.saved_through {
             let (request, version) = (RequestKey::default(), entry.version.clone());
+            self.state_bytes += version.state.as_ref().map_or(0, |state| state.plain.len() as u64);
             self.store.append(object, Entry { seq, request, version, ..*entry })?;
         }
         Ok(())

@@ -19,7 +19,7 @@ use crate::{ClusterDigest, Error, Finding, Result, Reuses, Total};
 
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 const SAVE_POLL: Duration = Duration::from_millis(2);
-/// Until it is saved, an entry may take about this much memory that no cache can give up.
+/// Until it is saved, an entry may take about this much memory that no cache can give up, and its state's.
 const UNSAVED_ENTRY_BYTES: usize = 256;
 
 /// All that an audit has concluded so far. `digest.at` is how far that is.
@@ -52,6 +52,7 @@ pub(crate) struct Workspace {
     path: PathBuf,
     pub past: Past,
     is_temporary: bool,
+    /// These count entries as [`weight`] does.
     unsaved_entries_max: u64,
     saved_entries: u64,
     saved_at: Instant,
@@ -95,10 +96,10 @@ impl Workspace {
     /// For between windows. It waits only if the disk has fallen so far behind that memory would
     /// pass its bound.
     pub fn keep_saving(&mut self, progress: &Progress) -> Result<()> {
-        let unsaved = progress.stored() - self.saved_entries;
+        let unsaved = weight(progress, &self.past) - self.saved_entries;
         let is_old = !self.is_temporary && self.saved_at.elapsed() >= SAVE_EVERY;
         if self.round.is_none() && (is_old || unsaved >= self.unsaved_entries_max / 2) {
-            self.round = Some(Round::begin(progress));
+            self.round = Some(Round::begin(progress, &self.past));
         }
         match unsaved >= self.unsaved_entries_max {
             true => self.finish_round(progress),
@@ -112,7 +113,7 @@ impl Workspace {
             return Ok(());
         }
         self.finish_round(progress)?;
-        self.round = Some(Round::begin(progress));
+        self.round = Some(Round::begin(progress, &self.past));
         self.finish_round(progress)
     }
 
@@ -154,10 +155,15 @@ impl Workspace {
 }
 
 impl Round {
-    fn begin(progress: &Progress) -> Self {
-        let (entries, progress) = (progress.stored(), encoding::encode(progress));
+    fn begin(progress: &Progress, past: &Past) -> Self {
+        let (entries, progress) = (weight(progress, past), encoding::encode(progress));
         Self { progress, entries, began: Instant::now(), shards_begun: 0 }
     }
+}
+
+/// The entries in the past, with each large state as so many more.
+fn weight(progress: &Progress, past: &Past) -> u64 {
+    progress.stored() + past.state_bytes() / UNSAVED_ENTRY_BYTES as u64
 }
 
 fn decode(bytes: &[u8]) -> Option<Progress> {
@@ -167,7 +173,7 @@ fn decode(bytes: &[u8]) -> Option<Progress> {
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::{Change, Entry, Item, Seq, Time, Transaction, Version};
+    use hopwire_model::{Change, Entry, Item, Seq, State, Tallies, Time, Transaction, Version};
 
     use super::*;
 
@@ -199,6 +205,23 @@ mod tests {
             std::thread::sleep(SAVE_POLL);
         }
         assert!(progress.entries - workspace.saved_entries <= workspace.unsaved_entries_max);
+    }
+
+    #[test]
+    fn large_objects_are_saved_before_they_pass_the_bound() {
+        const BOUND: usize = 1 << 20;
+        let dir = tempfile::tempdir().unwrap();
+        let (mut workspace, _) = Workspace::open(dir.path(), BOUND, false).unwrap();
+        let mut progress = Progress::default();
+        for time in 1..=10 {
+            let mut large = transaction(time);
+            let state = State { plain: vec![7; BOUND / 10].into(), tallies: Tallies::default() };
+            large.entries[0].1.version.state = Some(state);
+            workspace.past.add(&[large]).unwrap();
+            (progress.entries, progress.digest.at) = (time, HistoryId::cut_at(Time(time)));
+            workspace.keep_saving(&progress).unwrap();
+        }
+        assert!(workspace.path.exists(), "no round of saving has ended");
     }
 
     #[test]

@@ -5,6 +5,22 @@ use std::fmt;
 use serde::de::{Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value as Json};
 
+use crate::value::DEPTH_MAX;
+
+pub const BODY_BYTES_MAX: usize = 512 << 10;
+const BODY_VALUES_MAX: usize = 1 << 16;
+
+/// Why a request's body is not even parsed.
+#[derive(Debug, thiserror::Error)]
+pub enum Misshapen {
+    #[error("send at most {BODY_BYTES_MAX} bytes here")]
+    TooLong,
+    #[error("arrays may nest {DEPTH_MAX} deep at most")]
+    TooDeep,
+    #[error("the body has more than {BODY_VALUES_MAX} values; send less at once")]
+    TooManyValues,
+}
+
 /// A value in which every key is only a key, and every string only a string.
 ///
 /// [`Json`]'s own parser gives meanings to some keys, depending on the features that any crate in
@@ -16,6 +32,32 @@ struct Builder;
 
 pub fn parse(text: &[u8]) -> serde_json::Result<Json> {
     serde_json::from_slice(text).map(|Literal(value)| value)
+}
+
+/// A parsed `[` takes over a hundred times its size. So a body is parsed only if it is no deeper
+/// than arguments can be, and has not too many values.
+pub fn check_shape(body: &[u8]) -> Result<(), Misshapen> {
+    if body.len() > BODY_BYTES_MAX {
+        return Err(Misshapen::TooLong);
+    }
+    let (mut depth, mut values) = (0_usize, 0);
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    for &byte in body {
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = true,
+            b'"' => is_in_string = !is_in_string,
+            _ if is_in_string => {}
+            b'[' | b'{' => (depth, values) = (depth + 1, values + 1),
+            b']' | b'}' => depth = depth.saturating_sub(1),
+            b',' => values += 1,
+            _ => {}
+        }
+        if depth > 1 + DEPTH_MAX {
+            return Err(Misshapen::TooDeep);
+        }
+    }
+    (values <= BODY_VALUES_MAX).then_some(()).ok_or(Misshapen::TooManyValues)
 }
 
 impl<'de> Deserialize<'de> for Literal {

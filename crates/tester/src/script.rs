@@ -85,6 +85,10 @@ impl Script {
                 steps.push(Step::parse(Line { number, text: text.into() })?);
             }
         }
+        if let ([first, ..], []) = (&script.setup[..], &script.tests[..]) {
+            let advice = "no test would play this; add a line such as `test a jar starts empty`";
+            return Err(SyntaxError { line: first.line.clone(), advice: advice.into() });
+        }
         Ok(script)
     }
 }

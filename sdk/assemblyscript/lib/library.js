@@ -13,6 +13,7 @@ export function correctLibrary() {
   correctCollections();
   correctStrings();
   correctNumbers();
+  correctLastDigits();
   correctDates();
 }
 
@@ -188,6 +189,71 @@ function correctNumbers() {
     }
     export function __anyBut<T>(value: T, wrapped: T): T { __fits(value != wrapped); return value; }
     export function __onlyZero<T>(value: T): T { __fits(value == 0); return value; }`;
+}
+
+/**
+ * Grisu2 finds digits that read back as the number, but beyond 15 they may not be the fewest, or the
+ * nearest. Those are worked out again exactly, as by Burger and Dybvig (1996).
+ */
+function correctLastDigits() {
+  const rough = "let len = grisu2(value, buffer, sign, isSingle);";
+  replace("util/number", rough, `${rough}
+    if (!isSingle && (len - sign > 15 || value < f64.MIN_NORMAL_VALUE)) len = sign + exactDigits(value, buffer + (sign << 1), len - sign + _K - 1);`);
+  asc.libraryFiles["util/number"] += `
+    @lazy @inline const BIG_BYTES = 160;
+    @lazy @inline const BIGS = memory.data(5 * BIG_BYTES, 4);
+    /** How many bytes of each big number are in use. */
+    @lazy let bigBytes: usize = 0;
+    /** to = a * factor + b * sign. Returns what is carried out, which is negative if the result is. */
+    function bigCombine(to: usize, a: usize, factor: i64, b: usize = 0, sign: i64 = 0): i64 {
+      let carry: i64 = 0;
+      for (let at: usize = 0; at < bigBytes; at += 4) {
+        carry += <i64>load<u32>(a + at) * factor + <i64>load<u32>(b + at) * sign;
+        store<u32>(to + at, <u32>carry);
+        carry >>= 32;
+      }
+      return carry;
+    }
+    function bigScale(big: usize, base: i64, times: i32): void { for (; times > 0; times--) bigCombine(big, big, base); }
+    function bigCompare(a: usize, b: usize): i32 {
+      for (let at = bigBytes; at > 0; at -= 4) {
+        const x = load<u32>(a + at - 4), y = load<u32>(b + at - 4);
+        if (x != y) return x < y ? -1 : 1;
+      }
+      return 0;
+    }
+    /** Writes the digits, sets _K, and returns how many they are. At least \`point\` places come before the point. */
+    function exactDigits(value: f64, buffer: usize, point: i32): i32 {
+      const bits = reinterpret<u64>(value), biased = <i32>(bits >> 52), fraction = bits & 0xF_FFFF_FFFF_FFFF;
+      const exponent = max(biased, 1) - 1075, isEven = i32(!(bits & 1));
+      // The value is rest / unit, and what lies up to below / unit under it, or above / unit over it, reads back as it.
+      const rest = BIGS, unit = rest + BIG_BYTES, below = unit + BIG_BYTES, above = below + BIG_BYTES, spare = above + BIG_BYTES;
+      bigBytes = <usize>(abs(exponent) / 32 + 4) << 2;
+      memory.fill(BIGS, 0, 5 * BIG_BYTES);
+      store<u64>(rest, (fraction | (u64(biased != 0) << 52)) << 2);
+      store<u32>(unit, 4);
+      store<u32>(below, !fraction && biased > 1 ? 1 : 2);
+      store<u32>(above, 2);
+      for (let big = rest; big < spare; big += BIG_BYTES) {
+        bigScale(big, 2, big == unit ? -exponent : exponent);
+        bigScale(big, 10, big == unit ? point : -point);
+      }
+      for (; bigCombine(spare, rest, 1, above, 1) == 0 && bigCompare(spare, unit) + isEven > 0; point++) bigScale(unit, 10, 1);
+      let count = 0;
+      for (let isLast = false; !isLast; count++) {
+        bigScale(rest, 10, 1); bigScale(below, 10, 1); bigScale(above, 10, 1);
+        let digit = 0;
+        for (; bigCompare(rest, unit) >= 0; digit++) bigCombine(rest, rest, 1, unit, -1);
+        bigCombine(spare, rest, 1, above, 1);
+        const mayStay = bigCompare(rest, below) < isEven, mayRise = bigCompare(spare, unit) + isEven > 0;
+        bigCombine(spare, rest, 2);
+        if (mayRise && (!mayStay || bigCompare(spare, unit) + (digit & 1) > 0)) digit++;
+        store<u16>(buffer + (count << 1), CharCode._0 + digit);
+        isLast = mayStay || mayRise;
+      }
+      _K = point - count;
+      return count;
+    }`;
 }
 
 function correctDates() {

@@ -189,6 +189,22 @@ for (const type of ["i8", "u8", "i16", "u16", "i32", "u32", "i64", "u64"]) {
   });
 }
 
+test("a fraction is printed as Node.js prints it", async () => {
+  const program = await compile(`${IN_A_PROGRAM} export function print(value: f64): string { return value.toString(); }`);
+  const ofBits = (bits) => new Float64Array(new BigUint64Array([bits]).buffer)[0];
+  const bitsOf = (value) => new BigUint64Array(new Float64Array([value]).buffer)[0];
+  const upTo = (length, make) => Array.from({ length }, (_, index) => make(index));
+  const edges = [...upTo(2098, (index) => 2 ** (index - 1074)), ...upTo(632, (index) => Number(`1e${index - 323}`))];
+  const values = [
+    ...edges.flatMap((edge) => [-1n, 0n, 1n].map((step) => ofBits(bitsOf(edge) + step))),
+    ...upTo(20_000, (index) => ofBits(BigInt(index) ** 3n * 0x9e37_79b9_7f4a_7c15n)),
+    ...upTo(20_000, (index) => (index * 7919) / ((index % 997) + 1)),
+    ...upTo(2_000, (index) => ofBits(BigInt(index))),
+    ...upTo(2_000, (index) => 2 ** 49 + index / 8),
+  ];
+  for (const value of values) assert.equal(runProgram(program, "print", value), String(value));
+});
+
 process.env.TZ = "UTC";
 
 for (const [subject, text] of Object.entries(EXPRESSIONS)) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
 use hopwire_directory::CatalogVersion;
-use hopwire_model::value::DEPTH_MAX;
+use hopwire_model::json::{self, Misshapen};
 use hopwire_model::{HistoryId, ObjectId, RequestKey, Time};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
@@ -18,8 +18,7 @@ use super::lookout::Note;
 use super::places::Place;
 use super::problem::{Code, Problem};
 
-pub const JSON_BYTES_MAX: usize = 512 << 10;
-const JSON_VALUES_MAX: usize = 1 << 16;
+pub const JSON_BYTES_MAX: usize = json::BODY_BYTES_MAX;
 const KEY_BYTES_MAX: usize = 128;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
@@ -134,39 +133,17 @@ fn number(headers: &HeaderMap, name: &'static str) -> Result<Option<u64>, Proble
 
 /// An empty body is `null`. What it returns can take a few megabytes that no place accounts for,
 /// so a member's must not be kept across an `await`. For any JSON at all ask for a
-/// [`hopwire_model::json::Literal`]: a `Value` can hold more than [`check_shape`] has seen.
+/// [`hopwire_model::json::Literal`]: a `Value` can hold more than [`json::check_shape`] has seen.
 pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
-    check_shape(bytes)?;
+    json::check_shape(bytes).map_err(|misshapen| match misshapen {
+        Misshapen::TooDeep => Code::MalformedJson.because(misshapen),
+        Misshapen::TooLong | Misshapen::TooManyValues => Code::TooLarge.because(misshapen),
+    })?;
     let parsed = serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes });
     parsed.map_err(|error| match error.is_data() {
         true => Code::InvalidArguments.because(error),
         false => Code::MalformedJson.because(format_args!("the body is not JSON: {error}")),
     })
-}
-
-/// A parsed `[` takes over a hundred times its size. So a body is parsed only if it is no deeper
-/// than arguments can be, and has not too many values.
-fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
-    let (mut depth, mut values) = (0_usize, 0);
-    let (mut is_in_string, mut is_escaped) = (false, false);
-    for &byte in bytes {
-        match byte {
-            _ if is_escaped => is_escaped = false,
-            b'\\' => is_escaped = true,
-            b'"' => is_in_string = !is_in_string,
-            _ if is_in_string => {}
-            b'[' | b'{' => (depth, values) = (depth + 1, values + 1),
-            b']' | b'}' => depth = depth.saturating_sub(1),
-            b',' => values += 1,
-            _ => {}
-        }
-        if depth > 1 + DEPTH_MAX {
-            let advice = format_args!("arrays may nest {DEPTH_MAX} deep at most");
-            return Err(Code::MalformedJson.because(advice));
-        }
-    }
-    let advice = format_args!("the body has more than {JSON_VALUES_MAX} values; send less at once");
-    (values <= JSON_VALUES_MAX).then_some(()).ok_or_else(|| Code::TooLarge.because(advice))
 }
 
 pub async fn body(body: Body, bytes_max: usize, place: Option<&Place>) -> Result<Vec<u8>, Problem> {
