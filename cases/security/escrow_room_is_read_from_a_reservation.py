@@ -49,6 +49,7 @@ with dev("--controllers", "2", "--link-delay", "30ms") as cluster, ThreadPoolExe
         time.sleep(1.5)  # for the lane to let go of the escrow
         return has_met if answer.get("code") == "insufficient_funds" and answer.get("attempts", 1) > 1 else None
 
-    fitting, too_much = ([met for met in map(meets_a_reservation, [amount] * 5) if met is not None] for amount in (room, room + 1))
+    # In this order, since one that is met leaves the escrow marked hot for 10 s.
+    too_much, fitting = ([met for met in map(meets_a_reservation, [amount] * 5) if met is not None] for amount in (room + 1, room))
     assert fitting and too_much, "no deposit lost its race"
     verdict(any(fitting) and not any(too_much), f"of deposits that paid nothing, those that fitted were met {fitting}, and the others {too_much}")
