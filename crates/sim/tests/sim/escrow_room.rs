@@ -1,7 +1,8 @@
 //! What a member's deposit in a rival's escrow shows of the room there.
 
+use hopwire_check::probe;
 use hopwire_controller::{Answer, Failure, NamedCall, Rank, Request};
-use hopwire_model::{Caller, NodeId, Placement, Role, Topology};
+use hopwire_model::{Caller, HistoryId, NodeId, Placement, Role, Topology};
 use hopwire_sim::world::{Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained};
 use serde_json::{Value, json};
@@ -106,5 +107,61 @@ fn only_a_controller_that_was_asked_is_blamed_for_its_silence() {
         let is_named = matches!(&notices[..], [Notice::Answered(it, Answer::Failed(Failure::Unreachable(named)))]
             if Some(*it) == ticket && named.0 == silent);
         assert!(is_named, "{notices:?}");
+    }
+}
+
+/// With a schema that lets any member send it anything. The old one stays, under another name.
+fn interpreter_for_members() -> Vec<u8> {
+    const NAME: &[u8] = b"\x0ehopwire.schema";
+    let mut module = probe::INTERPRETER.to_vec();
+    let end = module.windows(NAME.len()).position(|it| it == NAME).unwrap() + NAME.len();
+    let mut values = serde_json::Deserializer::from_slice(&module[end..]).into_iter::<Value>();
+    let mut schema = values.next().unwrap().unwrap();
+    for kind in schema["kinds"].as_array_mut().unwrap() {
+        for message in kind["messages"].as_array_mut().unwrap() {
+            message["senders"] = "members".into();
+        }
+    }
+    module[end - 1] = b'_';
+    let section = [NAME, schema.to_string().as_bytes()].concat();
+    let size = section.len();
+    module.extend([0, size as u8 | 0x80, (size >> 7) as u8 | 0x80, (size >> 14) as u8]);
+    [module, section].concat()
+}
+
+/// The last prepare takes 300 ms to arrive, which is about as far ahead as a vote may be dated.
+#[test]
+fn a_bounded_add_that_asks_the_time_settles_on_the_longest_links_beside_readers() {
+    [Placement::Spread, Placement::Homed].into_iter().for_each(dated_adds_settle);
+}
+
+fn dated_adds_settle(placement: Placement) {
+    let topology = Topology { controllers: 3, placement };
+    let mut world = stage_planned(Plan { topology, link_delay: ms(100), ..Plan::ordinary(1, 3) });
+    world.deploy(interpreter_for_members());
+    world.run_for(ms(1_000));
+    let purses = [0, 1, 2].map(|controller| owned(&world, controller, "gen_purse").next().unwrap());
+    for purse in &purses {
+        settled(world.ask(GATEWAY, send(purse, probe::OPEN, &[], "open")));
+    }
+    let member = Caller { role: Role::Member, name: "member".into() };
+    for round in 0..9 {
+        let (own, other) = (&purses[round % 3], &purses[(round + 1) % 3]);
+        let steps = [format!("do now x; try {other} s y 1 0 100")];
+        let request = send_as(member.clone(), own, probe::RUN, &steps, &round.to_string());
+        let ticket = world.request(NodeId::DIRECTORY[round / 3], request);
+        let answer = (0..600).find_map(|_| {
+            // A cut that is yet to come keeps the floor right behind the clock.
+            let mut read = get(other);
+            if let Request::Read { at, .. } = &mut read {
+                *at = Some(HistoryId::cut_at(world.cluster_time() + ms(300)));
+            }
+            world.request(leader(&world, (round as u16 + 1) % 3), read);
+            world.run_for(ms(10)).into_iter().find_map(|notice| match notice {
+                Notice::Answered(it, answer) if Some(it) == ticket => Some(answer),
+                _ => None,
+            })
+        });
+        assert!(answer.as_ref().is_some_and(is_committed), "round {round}: {answer:?}");
     }
 }
