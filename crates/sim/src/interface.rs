@@ -130,9 +130,10 @@ pub(crate) fn entry_view(object: &str, entry: &Entry) -> Value {
 fn failed(failure: &Failure) -> (u16, Value) {
     match failure {
         Failure::Contended(_) => problem(429, "aborted", "contended"),
-        Failure::Overloaded(_) | Failure::OverFuelQuota { .. } | Failure::DiskFull(_) => {
-            problem(429, "aborted", "overloaded")
-        }
+        Failure::Overloaded(_)
+        | Failure::OverFuelQuota { .. }
+        | Failure::OverMemoryShare(_)
+        | Failure::DiskFull(_) => problem(429, "aborted", "overloaded"),
         Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate => {
             problem(503, "aborted", "unreachable")
         }

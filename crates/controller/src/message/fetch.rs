@@ -1,5 +1,7 @@
 //! Bringing many objects to a program, instead of sending the program to each.
 
+use std::sync::Arc;
+
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{Caller, NodeId, Version};
 use hopwire_vm::Need;
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Stop, TransactionId};
 use crate::api::Failure;
+use crate::owner::Berth;
 
 /// Asks any replica of one controller for copies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +32,9 @@ pub struct Fetch {
     pub is_new_work: bool,
     /// How often it was passed between replicas in search of one that could answer.
     pub detours: u8,
+    /// What it counts as where it waits.
+    #[serde(skip)]
+    pub berth: Option<Arc<Berth>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

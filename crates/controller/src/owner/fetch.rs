@@ -124,6 +124,10 @@ fn detour(mut fetch: Box<Fetch>, to: Option<NodeId>, cx: &mut Context) {
     }
 }
 
+pub(super) fn turn_away(fetch: &Fetch, failure: Failure, cx: &mut Context) {
+    answer(fetch, Err(failure), cx);
+}
+
 fn answer(
     fetch: &Fetch,
     answer: Result<(Stop, Vec<Option<ObjectCopy>>), Failure>,

@@ -13,7 +13,8 @@ use hopwire_vm::Need;
 use hopwire_vm::limits::FOOTPRINT_BYTES_MAX;
 
 use super::hop::go_home;
-use super::lobby::{Stay, Visit};
+use super::lobby::{LOBBY_BYTES_MIN, Stay, Visit};
+use super::quarters::Quarters;
 use super::{Owner, fuel};
 use crate::admission::Rank;
 use crate::api::{Counter, Failure};
@@ -34,20 +35,16 @@ const AWAITED: u16 = 0;
 const JOURNEY_FUEL_MAX: u64 = 64_000_000;
 /// A hop leaves the copies behind. With so many unread, even a single object is fetched instead.
 const COPIES_WORTH_STAYING_FOR: usize = 32;
-/// For all the programs that wait here, and their copies, reckoned as [`fuel`] does: under 256 MiB.
-const HELD_FUEL_MAX: u64 = 500_000_000;
 
 #[derive(Default)]
 pub struct Gatherings {
     open: BTreeMap<u64, Gathering>,
-    held: u64,
 }
 
 struct Gathering {
     run: Box<Run>,
     /// Those that are not yet answered.
     pieces: BTreeMap<u16, Piece>,
-    held: u64,
     resend_at: Moment,
     was_resent: bool,
     give_up_at: Moment,
@@ -70,10 +67,13 @@ impl Gatherings {
             && (needs_many || run.copies.len() >= COPIES_WORTH_STAYING_FOR)
     }
 
-    /// For a suspended program, whose continuation takes about `size` fuel's worth of memory.
-    pub fn begin(&mut self, run: Box<Run>, size: u64, cx: &mut Context) {
-        if self.open.len() >= cx.limits.visitors || self.held >= HELD_FUEL_MAX {
+    /// For a suspended program.
+    pub fn begin(&mut self, mut run: Box<Run>, quarters: &Quarters, cx: &mut Context) {
+        if self.open.len() >= cx.limits.visitors {
             return go_home(*run, Ending::Stopped(cx.overloaded()), cx);
+        }
+        if let Err(failure) = quarters.lodge(&mut run, LOBBY_BYTES_MIN, cx) {
+            return go_home(*run, Ending::TurnedAway(failure), cx);
         }
         let mut pieces = divide(&run, cx);
         pieces.retain(|_, piece| run.rank.passes(cx.bars.of(Some(piece.controller))));
@@ -83,14 +83,11 @@ impl Gatherings {
             return go_home(*run, Ending::TurnedAway(Failure::Overloaded(barred)), cx);
         }
         cx.count(Counter::Gathered);
-        let held = size + run.journey.gathered;
         let (serial, resend_at) = (cx.serial(), cx.now + cx.timing.resend_after);
         // A replica that keeps a request waiting gives up sooner, and says why.
         let give_up_at = resend_at + cx.timing.run_patience;
-        let mut gathering =
-            Gathering { run, pieces, held, resend_at, was_resent: false, give_up_at };
+        let mut gathering = Gathering { run, pieces, resend_at, was_resent: false, give_up_at };
         gathering.ask(serial, cx);
-        self.held += held;
         self.open.insert(serial, gathering);
     }
 
@@ -125,6 +122,7 @@ impl Gathering {
                 may_wait: !journey.is_for_a_lane(),
                 is_new_work: self.run.rank != Rank::FIRST && !journey.sources().any(has_begun),
                 detours: 0,
+                berth: None,
             };
             cx.send_watched(to, Message::Fetch(Box::new(fetch)));
         }
@@ -157,24 +155,22 @@ impl<S: Store> Owner<S> {
         Fetched { id, answer }: Fetched,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        let Gatherings { open, held } = &mut self.gatherings;
-        let Some(gathering) = open.get_mut(&id.gathering) else { return Ok(()) };
+        let Some(gathering) = self.gatherings.open.get_mut(&id.gathering) else { return Ok(()) };
         let run = &mut gathering.run;
         let is_ours = run.journey.transaction == id.transaction;
         let Some(piece) = is_ours.then(|| gathering.pieces.remove(&id.piece)).flatten() else {
             return Ok(());
         };
         match answer {
-            Ok(_) if *held >= HELD_FUEL_MAX => {
-                return self.end_gathering(id.gathering, Some(cx.overloaded()), cx);
-            }
             Ok((stop, copies)) => {
                 let cost = fuel::for_copies(piece.needs.len(), &copies);
-                (*held, gathering.held) = (*held + cost, gathering.held + cost);
                 run.journey.note_fetch(stop, cost);
                 let answered = piece.needs.into_iter().zip(copies);
                 run.copies.extend(answered.filter_map(|(need, copy)| Some((need, copy?))));
                 self.spending.charge(run.payer(), cost, cx.directory.catalog(), cx.now);
+                if let Err(failure) = self.quarters.lodge(run, LOBBY_BYTES_MIN, cx) {
+                    return self.end_gathering(id.gathering, Some(failure), cx);
+                }
             }
             Err(failure) if id.piece == AWAITED => {
                 return self.end_gathering(id.gathering, Some(failure), cx);
@@ -195,10 +191,11 @@ impl<S: Store> Owner<S> {
         failure: Option<Failure>,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        let Gathering { run, held, .. } = self.gatherings.open.remove(&serial).expect("it is open");
-        self.gatherings.held -= held;
+        let Gathering { run, .. } = self.gatherings.open.remove(&serial).expect("it is open");
         match failure {
-            Some(full @ Failure::DiskFull(_)) => go_home(*run, Ending::TurnedAway(full), cx),
+            Some(full @ (Failure::DiskFull(_) | Failure::OverMemoryShare(_))) => {
+                go_home(*run, Ending::TurnedAway(full), cx)
+            }
             Some(failure) => go_home(*run, Ending::Stopped(failure), cx),
             None => self.attend(Visit::Run(run), Stay { began: cx.now }, cx)?,
         }

@@ -10,6 +10,9 @@ use crate::limits::Footprint;
 use crate::message::{Errand, Fetch, Read, Run};
 use crate::timing::FLOOR_EVERY;
 
+/// The least that a program counts as here, so that one payer's take half of the places at most.
+pub const LOBBY_BYTES_MIN: usize = 16 << 10;
+
 pub enum Visit {
     Run(Box<Run>),
     Fetch(Box<Fetch>),

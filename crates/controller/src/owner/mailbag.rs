@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use hopwire_model::letter::{Letter, Line};
-use hopwire_model::{Claim, Digest, HistoryId, ObjectId, Revision, Time, Write};
+use hopwire_model::{Caller, Claim, Digest, HistoryId, ObjectId, Revision, Time, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::Footprint;
@@ -40,7 +40,7 @@ pub struct Waiting {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Poster([u8; 8]);
 
-/// A count of letters, by their poster.
+/// A count of letters, or of bytes, by their poster.
 #[derive(Default)]
 pub struct Shares {
     by_poster: HashMap<Poster, usize>,
@@ -49,7 +49,11 @@ pub struct Shares {
 
 impl Poster {
     pub fn of(letter: &Letter) -> Self {
-        let Digest(hash) = Digest::of_encoded(&letter.caller);
+        Self::named(&letter.caller)
+    }
+
+    pub fn named(caller: &Caller) -> Self {
+        let Digest(hash) = Digest::of_encoded(caller);
         Self(*hash.first_chunk().expect("a digest is longer"))
     }
 }
@@ -122,7 +126,7 @@ impl Mailbag {
             ("letters", self.letters.len()),
             ("lines with proposals", self.proposed.len()),
             ("news of letters", self.news.len()),
-            ("posters", self.shares.by_poster.len()),
+            ("posters", self.shares.posters()),
         ]);
     }
 }
@@ -130,6 +134,10 @@ impl Mailbag {
 impl Shares {
     pub fn of(&self, poster: Poster) -> usize {
         self.by_poster.get(&poster).copied().unwrap_or_default()
+    }
+
+    pub fn posters(&self) -> usize {
+        self.by_poster.len()
     }
 
     pub fn total(&self) -> usize {

@@ -210,7 +210,9 @@ impl From<Failure> for Problem {
                 Code::Unreachable.because(&failure).at(Some(*controller))
             }
             Failure::NoClock | Failure::OutOfDate => Code::Unreachable.because(failure).at(None),
-            Failure::Overloaded(controller) => Code::Overloaded.because(&failure).at(*controller),
+            Failure::Overloaded(controller) | Failure::OverMemoryShare(controller) => {
+                Code::Overloaded.because(&failure).at(*controller)
+            }
             Failure::OverFuelQuota { on, for_seconds } => {
                 let seconds = (*for_seconds).min(RETRY_AFTER_SECONDS_MAX.into()) as u16;
                 Limit::FuelQuota.met(&failure).at(Some(*on)).retry_after(seconds)

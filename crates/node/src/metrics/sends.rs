@@ -59,7 +59,10 @@ impl Ending {
             },
             Answer::Failed(Failure::Contended(_)) => Self::Contended,
             Answer::Failed(
-                Failure::Overloaded(_) | Failure::OverFuelQuota { .. } | Failure::DiskFull(_),
+                Failure::Overloaded(_)
+                | Failure::OverFuelQuota { .. }
+                | Failure::OverMemoryShare(_)
+                | Failure::DiskFull(_),
             ) => Self::Overloaded,
             Answer::Failed(
                 Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate | Failure::TooOld,

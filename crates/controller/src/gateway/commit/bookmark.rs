@@ -65,7 +65,8 @@ impl Commit {
             cx.tell_leader(source, Errand::RaiseFloor(cut.time));
         }
         let Journey { transaction, deployment, .. } = self.plan.journey;
-        let journey = Journey { cut: Some(cut), deployment, ..Journey::new(transaction, 0) };
+        let journey = Journey::new(transaction, 0, cx.time_at(withdraw_at));
+        let journey = Journey { cut: Some(cut), deployment, ..journey };
         let invocation = Invocation { now: cut.time, ..self.plan.invocation.clone() };
         let run = Run::new(cx.me, invocation, journey, Rank::FIRST);
         if let Some(first_stop) = cx.next_stop(&run) {
