@@ -1,18 +1,19 @@
 # A travelling program has no deadline
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** Thirty requests time out after 5 s, and their programs go on hopping for as long as they like, at everybody's
 cost.
 
-**Cause.** A `Run` does not know when its request ends (`crates/controller/src/message/run.rs`). Each relaunch adds a copy
-(`gateway/transaction.rs`), and a node that it has visited never asks about its quota again (`owner/hop.rs`).
+**Cause.** A `Run` did not know when its request ends (`crates/controller/src/message/run.rs`). Each relaunch added a copy, and a
+node that it had visited never asked about its quota again (`owner/hop.rs`).
 
-**Fix.** Not tried yet. This is the plan. Each launch puts the request's deadline in the `Journey`, in cluster time, and every
-stop drops a run that is past it. That is safe, since a run changes nothing. Give one to scouts (`owner/lanes.rs`), bookmarks
-(`gateway/commit/bookmark.rs`) and gatherings too, and to a delivery its doubling timeout. Do not check the quota at every hop
-instead: a program that costs more than a second's quota would never end.
+**Fix.** Every `Journey` has a deadline in cluster time, and every stop drops a run that is past it. That is safe, since a run
+changes nothing. It is the request's deadline, or for a delivery that try's. A run under a bookmark gets the time at which that is
+withdrawn, and a scout the time for which its lane may keep a transaction. A gathering ends by itself within about a second, and its
+program is then judged like any other. A node that cannot tell the time goes by its floor. The quota is still not asked at every
+hop: a program that costs more than a second's quota would never end.
 
-**Test.** [`security/abandoned_runs_go_on_hopping`](../cases/security/abandoned_runs_go_on_hopping.py), expected to fail.
+**Test.** `a_program_stops_hopping_when_its_request_has_timed_out`, in crates/sim/tests/sim/shares.rs.
 
-**Cost.** Not known yet.
+**Cost.** `PROTOCOL` 13. When time leaps, the runs under way are dropped, and launched again.

@@ -1,16 +1,19 @@
 # One firm's full share of letters blocks another's
 
-**Status.** Open.
+**Status.** Partly fixed. The letters in the way may go on until their poster has sixteen for each free place, which is 35,000 beyond
+its share. If their handlers would add more than that, the line still waits.
 
 **How it showed.** A firm that has its share of waiting letters stops ANOTHER firm's letter for as long as it likes.
 
-**Cause.** crates/controller/src/owner/desk/room.rs votes No when the handler's letters exceed the poster's share. Lines are
+**Cause.** crates/controller/src/owner/desk/room.rs voted No when the handler's letters exceeded the poster's share. Lines are
 shared by all posters (crates/model/src/letter.rs), and only the first letter may go (crates/controller/src/owner/courier.rs).
 
-**Fix.** Not tried yet. This is the plan. The courier marks a delivery behind which another poster waits, and the desk admits that
-one up to the whole room. Exempting all deliveries would let letters that breed fill it, and a line for each poster would break
-their order. Once the whole room is used, order, delivery and bounded memory cannot all hold; only a mailbag on disk lifts that.
+**Fix.** The courier marks a delivery behind which another poster waits, and the desk gives that one four times the usual share.
+Giving it the whole room would let one firm stop everybody's letters, once another had posted behind it. A line for each poster
+would break their order. Once the room is used, order, delivery and bounded memory cannot all hold. Only a mailbag on disk lifts
+that, and it has not been tried.
 
-**Test.** [`time/full_share_blocks_a_line`](../cases/time/full_share_blocks_a_line.py), expected to fail.
+**Test.** `a_firms_full_share_of_letters_does_not_block_anothers_on_its_line`, in crates/sim/tests/sim/shares.rs.
+`nor_does_a_handler_that_would_take_all_the_room_that_is_left` is expected to fail.
 
-**Cost.** Not known yet.
+**Cost.** `FORMAT` 10 and `PROTOCOL` 13. One firm can leave the others 14,700 places, where it left 50,000.

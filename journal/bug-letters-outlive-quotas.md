@@ -1,20 +1,23 @@
 # Letters outlive their quota and token
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** The threat model's cure for a firm that burns fuel and disk in letters is "Lower its quotas, or revoke its
 token". Neither has any effect: letters that send letters go on at full speed, in the name of a firm that has no token left. A
 member with a small fuel quota sends ONE request whose letters multiply. Its token is then revoked.
 
-**Cause.** The poster pays (`crates/controller/src/owner/hop.rs`), but the quota is asked of the courier, who is an operator.
-`Courier::set_out` (`owner/courier.rs`) looks at neither quotas nor tokens.
+**Cause.** The poster paid (`crates/controller/src/owner/hop.rs`), but the quota was asked of the courier, who is an operator.
+`Courier::set_out` (`owner/courier.rs`) looked at neither quotas nor tokens.
 
-**Fix.** Not tried yet. This is the plan. The courier paces each poster by its fuel quota, counting every try (`Journey.fuel`
-comes home to it), and by a small fixed quota once the name has no living token. Pace, and never drop: a revoked firm's timers are
-still owed to others. Use a bucket apart from requests', or a firm could put off a deadline by sending. A letter that has another
-poster's behind it on its line goes regardless. Promise 8 must then name this wait.
+**Fix.** Every run of a delivery brings its cost home, even one that has timed out, and the courier holds a member's letters back while they
+are over its fuel quota (`owner/pacing.rs`). Once all of its tokens have ended, the quota is a million at most. No letter is dropped: a revoked
+firm's timers are still owed to others. The bucket is apart from requests', or a firm could put off a deadline by sending.
 
-**Test.** [`security/letters_outlive_quota_and_revocation`](../cases/security/letters_outlive_quota_and_revocation.py),
-[`time/letters_outlive_quota_and_token`](../cases/time/letters_outlive_quota_and_token.py), expected to fail.
+A letter that is held back goes all the same if a firm that is not held back has one behind it on its line. Its poster still
+pays. Without that second condition, two firms could keep each other's chains at full speed.
 
-**Cost.** Not known yet.
+**Test.** `letters_that_send_letters_keep_to_the_fuel_quota_and_go_on`, `they_slow_to_a_trickle_once_the_firms_last_token_has_ended` and
+`a_letter_that_is_held_back_goes_for_another_firms_behind_it_but_not_for_one_that_is_held_too`, in crates/sim/tests/sim/shares.rs.
+
+**Cost.** `PROTOCOL` 13. The timers of a firm whose letters are over its quota are late, and `hopwire status` does not list them as blocked.
+Another firm's letter waits up to half a second for each held one before it. A new leader starts with empty buckets.

@@ -1,18 +1,25 @@
 # One member can fill the disks
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** One member, within the built-in quotas, fills its controller's disks with refused requests, and so stops every
 other firm there. It does not mend when the member is revoked, since nothing is ever pruned.
 
-**Cause.** Stored bytes cost only fuel (`crates/controller/src/owner/fuel.rs`), and the built-in quota
-(`crates/directory/src/quotas.rs`) buys 31 MB a second on each node, for ever. A full disk then stops everybody (`owner/hop.rs`).
+**Cause.** Stored bytes cost only fuel (`crates/controller/src/owner/fuel.rs`), and the built-in quota buys 31 MB a second on each
+node, for ever. A full disk then stops everybody.
 
-**Fix.** Not tried yet. This is the plan. The bytes cannot be taken back. Histories are never pruned, and the audit needs a
-refusal's arguments to replay it, so do not abridge those. Bound them as memory and letters are bounded: the ledger counts the
-bytes stored for each payer, and a member that has stored more than is still free above the reserve alone gets `disk_space`. One
-firm then takes half at most. A prepare must name its payer, so that entries on other controllers and letters count.
+**Fix.** The bytes cannot be taken back: histories are never pruned, and the audit needs a refusal's arguments. So they are bounded as
+memory and letters are. Each part of a prepare names its payer, and the ledger counts the entries and records that each member has
+stored (`owner/stored.rs`). A replica that has less than that free above its reserve tells its group, and that member alone gets
+`overloaded`, with the limit `disk_space`. One firm thus takes half at most, a second half of the rest, and so on. It is asked when a program
+or a fetch comes, and again at the vote, for a lane's work that never came there. Resends and reads are still answered.
 
-**Test.** [`security/member_fills_the_disks`](../cases/security/member_fills_the_disks.py), expected to fail.
+Such a firm's letters wait until there is room. One that [holds up another firm's](bug-full-share-blocks-a-line.md) goes, until its
+poster has four times what is free.
 
-**Cost.** Not known yet.
+**Test.** `a_member_that_has_stored_more_than_is_left_is_stopped_alone_and_after_a_restart_too` and
+`its_letters_wait_for_room_too_and_hold_up_nobody_elses`, in crates/sim/tests/sim/shares.rs. `a_member_cannot_fill_a_disk`, in
+crates/hopwire/tests/processes/full_disk.rs, which needs root.
+
+**Cost.** `FORMAT` 10 and `PROTOCOL` 13: ten bytes in each part of a vote, and a count for each member in the checkpoint. An honest firm
+that has most of a controller's data is stopped when the smallest disk is about half full, so disks must grow sooner.

@@ -1,19 +1,24 @@
 # Waiting programs are not bounded in bytes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** Members that stay within their quotas take a node beyond its 1 GB, with programs that wait there for a held
 object.
 
-**Cause.** The lobby takes 16,384 of any size (`crates/controller/src/owner/lobby.rs`), and the backlog any number (`hop.rs`). A
-fuel quota is asked only when a program's turn comes, and lets each member send 500 MB a second.
+**Cause.** The lobby took 16,384 of any size (`crates/controller/src/owner/lobby.rs`), and the backlog any number. So did the
+errands that wait for a leader. A fuel quota is asked only when a program's turn comes, and lets each member send 500 MB a second.
 
-**Fix.** Not tried yet. This is the plan. Keep one count of bytes for the lobby, the backlog and gatherings (`gather.rs`), by
-payer, and send a program home as `overloaded` if its payer would hold more than is left free. Count its copies too, and never
-turn away a small one for another's large ones. By reading, stranded prepares (`errands.rs`) need the same, though they stay only
-400 ms.
+**Fix.** One count of bytes, by payer, covers the lobby, the backlog, gatherings and stranded errands (`owner/quarters.rs`). A program
+counts with its arguments, memory, objects and copies. There are 256 MiB, and nobody may hold more than it leaves free, except for a first
+64 KiB. A program that does not fit goes home as `overloaded`, and an errand is dropped, since it is sent again. In the lobby a program counts as
+16 KiB at least, so that one payer cannot take all the places either.
 
-**Test.** [`security/waiting_programs_are_not_bounded_in_bytes`](../cases/security/waiting_programs_are_not_bounded_in_bytes.py),
-expected to fail.
+That alone left 1,029 MB, since the senders' queues to their peers took 64 MiB of programs each, twice over. Programs above 64 KiB now have
+16 MiB of their own in each (`crates/node/src/peer/link.rs`), where they shut out no heartbeat, vote or small program. That room is
+not shared out by payer: one firm's large programs can get another's large ones dropped, and launched again.
 
-**Cost.** Not known yet.
+**Test.** `large_programs_that_wait_for_a_held_object_take_half_of_the_room_at_most`, `so_do_those_that_wait_for_their_turn` and
+`errands_that_find_no_leader_take_half_of_the_room_at_most`, in crates/sim/tests/sim/shares.rs.
+`large_programs_take_little_of_a_queue_and_shut_nothing_else_out`, in crates/node/src/peer/tests.rs.
+
+**Cost.** `PROTOCOL` 13. One caller, an operator too, can have 128 MiB waiting at a replica, and 8,192 programs in its lobby.

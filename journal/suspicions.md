@@ -4,11 +4,9 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 
 | Suspicion | Raised in |
 |---|---|
-| Stranded prepares, and the copies of a program that waits, are not bounded in bytes | [A hostile review](a-hostile-review.md), [the second](a-second-hostile-review.md) |
 | Strangers' first kilobytes are not rationed, and a flood on the peer port delays a node's connections | [The second](a-second-hostile-review.md), [two machines in one seat](bug-two-machines-in-one-seat.md) |
 | A forged export that is within its bounds can still take several hundred MB to audit | [An export can attack its auditor](bug-export-attacks-its-auditor.md) |
 | A firm without room for letters fells every batch once | [Planted bugs in the lane](planted-bugs-in-the-lane.md) |
-| Seven firms with slow letters can fill a controller's places for deliveries | [Slow letters stop others](bug-slow-letters-stop-others.md) |
 | An empty follower beside a slow one stalls their controller. Under a light load it did not | [Catching up](catching-up.md) |
 | Under load, a follower that is being filled may be sent one snapshot after another | [The rebuild](the-rebuild.md) |
 | A cut link to an aide, or home, costs time again and again | [A hostile review](a-hostile-review.md), [grey failures](grey-failures.md) |

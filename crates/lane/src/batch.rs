@@ -1,7 +1,7 @@
 //! Transactions that are voted on together, as one attempt.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Claim, ControllerId, Time, Verdict, Write};
+use hopwire_model::{Caller, Claim, ControllerId, Time, Verdict, Write};
 use hopwire_vm::Invocation;
 
 use crate::Limits;
@@ -31,6 +31,8 @@ pub struct Executed {
     pub sources: Vec<ControllerId>,
     pub began: Time,
     pub deployment: CatalogVersion,
+    pub payer: Caller,
+    pub holds_up_others: bool,
     pub attempts: u16,
     pub hops: u16,
 }

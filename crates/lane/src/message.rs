@@ -75,6 +75,7 @@ pub struct HandOver {
     /// The lane only passes these on.
     pub began: Time,
     pub deployment: CatalogVersion,
+    pub holds_up_others: bool,
     pub attempts: u16,
     pub hops: u16,
 }

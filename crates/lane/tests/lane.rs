@@ -49,6 +49,7 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
         fuel: 50_000,
         began: time,
         deployment: Default::default(),
+        holds_up_others: false,
         attempts: 0,
         hops: 0,
     }

@@ -42,6 +42,8 @@ pub fn watch(
         }
         if is_nearly_full {
             replica.tell_disk_nearly_full();
+        } else {
+            replica.tell_disk_room(free_bytes.saturating_sub(reserve_bytes));
         }
     };
     let work = move || {

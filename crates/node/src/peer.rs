@@ -34,7 +34,7 @@ use self::connection::{Notice, Notices};
 use self::delay::DelayLine;
 pub use self::handshake::PROTOCOL;
 use self::handshake::ProcessId;
-use self::link::Link;
+use self::link::{Cargo, Link};
 use crate::config::ClusterConfig;
 use crate::frame;
 use crate::listener::Listener;
@@ -137,6 +137,15 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
 
     /// Queues a message for the next [`Self::exchange`].
     pub fn send(&mut self, to: NodeId, message: &M) {
+        self.send_as(Cargo::Other, to, message);
+    }
+
+    /// The same, for a message that carries a program.
+    pub fn send_program(&mut self, to: NodeId, message: &M) {
+        self.send_as(Cargo::Program, to, message);
+    }
+
+    fn send_as(&mut self, cargo: Cargo, to: NodeId, message: &M) {
         if self.links.get(usize::from(to.0)).is_none_or(|link| link.is_cut) {
             return;
         }
@@ -144,8 +153,8 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         let delay = self.network.delay_to(to);
         let mut frame = std::mem::take(&mut self.spare_frame);
         let queued = match frame::encode_in(message, &mut frame) {
-            Ok(()) if delay.is_zero() => self.enqueue(to, &frame),
-            Ok(()) => self.delay_line.hold(to, frame.clone(), delay),
+            Ok(()) if delay.is_zero() => self.enqueue(to, &frame, cargo),
+            Ok(()) => self.delay_line.hold(to, frame.clone(), cargo, delay),
             Err(error) => {
                 error!(%to, %error, "cannot send a message");
                 false
@@ -168,8 +177,8 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         while let Poll::Ready(Some(notice)) = self.notices.poll_recv(context) {
             events.extend(self.handle(notice));
         }
-        while let Poll::Ready((to, frame)) = self.delay_line.poll_release(context) {
-            let queued = self.enqueue(to, &frame);
+        while let Poll::Ready((to, frame, cargo)) = self.delay_line.poll_release(context) {
+            let queued = self.enqueue(to, &frame, cargo);
             self.count_if_dropped(queued);
         }
         let mut unflushed = std::mem::take(&mut self.unflushed);
@@ -244,9 +253,9 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         None
     }
 
-    fn enqueue(&mut self, to: NodeId, frame: &[u8]) -> bool {
+    fn enqueue(&mut self, to: NodeId, frame: &[u8], cargo: Cargo) -> bool {
         self.flush_soon(to);
-        self.link(to).enqueue(frame)
+        self.link(to).enqueue(frame, cargo)
     }
 
     fn flush_soon(&mut self, node: NodeId) {

@@ -17,6 +17,7 @@
 mod bars;
 mod gate;
 mod lag;
+mod rooms;
 mod space;
 
 use rand::Rng;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use self::bars::{Bars, Notices};
 pub use self::gate::{Gate, Tolerance};
 pub use self::lag::Lag;
+pub use self::rooms::DiskRooms;
 pub use self::space::FullDisks;
 
 /// In thousandths of a request. The lower, the surer of admission.

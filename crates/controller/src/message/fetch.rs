@@ -7,7 +7,7 @@ use hopwire_model::{Caller, NodeId, Version};
 use hopwire_vm::Need;
 use serde::{Deserialize, Serialize};
 
-use super::{Stop, TransactionId};
+use super::{Payer, Stop, TransactionId};
 use crate::api::Failure;
 use crate::owner::Berth;
 
@@ -30,6 +30,8 @@ pub struct Fetch {
     pub may_wait: bool,
     /// Whether a full disk turns it away, as it would the program.
     pub is_new_work: bool,
+    /// Whose share of the disk turns it away, likewise.
+    pub share_of: Option<Payer>,
     /// How often it was passed between replicas in search of one that could answer.
     pub detours: u8,
     /// What it counts as where it waits.

@@ -30,8 +30,12 @@ impl Agenda {
         self.change(poster, |queue| queue.remove(&(time, letter)));
     }
 
-    /// The next caller's earliest letter. Only the few callers with letters out can lack a place.
-    pub fn pop_due(&mut self, now: Time, has_place: impl Fn(Poster) -> bool) -> Option<ObjectId> {
+    /// The next caller's earliest letter. Only the few with letters out, or held back, lack a place.
+    pub fn pop_due(
+        &mut self,
+        now: Time,
+        has_place: impl Fn(Poster) -> bool,
+    ) -> Option<(ObjectId, Poster)> {
         while let Some(&(_, poster)) = self.waiting.first().filter(|(time, _)| *time <= now) {
             self.waiting.pop_first();
             self.due.insert(poster);
@@ -39,7 +43,8 @@ impl Agenda {
         let later = self.due.range((Excluded(self.last_served), Unbounded));
         let in_turn = later.chain(self.due.range(..=self.last_served));
         self.last_served = in_turn.copied().find(|&poster| has_place(poster))?;
-        self.change(self.last_served, BTreeSet::pop_first).map(|(_, letter)| letter)
+        self.change(self.last_served, BTreeSet::pop_first)
+            .map(|(_, letter)| (letter, self.last_served))
     }
 
     /// `None` if no caller that has a place has a letter.

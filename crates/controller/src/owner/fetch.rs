@@ -34,6 +34,10 @@ impl<S: Store> Owner<S> {
             answer(&fetch, Err(Failure::DiskFull(cx.me.controller())), cx);
             return Ok(());
         }
+        if fetch.share_of.is_some_and(|payer| self.ledger.stored().is_over_share(payer, cx)) {
+            answer(&fetch, Err(Failure::OverDiskShare(cx.me.controller())), cx);
+            return Ok(());
+        }
         if fetch.deployment.is_some_and(|deployment| deployment < self.ledger.deployment()) {
             answer(&fetch, Err(Failure::OutOfDate), cx);
             return Ok(());

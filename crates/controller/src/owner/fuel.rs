@@ -57,7 +57,7 @@ pub fn for_receipt(Record { call, verdict, appended, .. }: &Record) -> u64 {
     for_read(1, (record_bytes(call, verdict) + NEED_BYTES * appended.len()) as u64)
 }
 
-fn record_bytes(call: &Call, verdict: &Verdict) -> usize {
+pub fn record_bytes(call: &Call, verdict: &Verdict) -> usize {
     let answer = match verdict {
         Verdict::Returned(result) => result.len(),
         Verdict::Refused { message, .. } => message.len(),
@@ -84,7 +84,7 @@ fn bytes_stored(call: &Call, finished: &Finished) -> usize {
 pub struct Spending(HashMap<CompactString, Bucket>);
 
 #[derive(Default)]
-struct Bucket {
+pub struct Bucket {
     fuel: u64,
     at: Moment,
 }
@@ -93,8 +93,7 @@ impl Spending {
     pub fn charge(&mut self, caller: &Caller, fuel: u64, catalog: &Catalog, now: Moment) {
         if caller.role == Role::Member {
             let bucket = self.0.entry(caller.name.clone()).or_default();
-            let left = bucket.left(catalog.quotas(&caller.name).fuel_per_second, now);
-            *bucket = Bucket { fuel: left.saturating_add(fuel), at: now };
+            bucket.fill(fuel, catalog.quotas(&caller.name).fuel_per_second, now);
         }
     }
 
@@ -107,7 +106,11 @@ impl Spending {
 }
 
 impl Bucket {
-    fn left(&self, per_second: u64, now: Moment) -> u64 {
+    pub fn fill(&mut self, fuel: u64, per_second: u64, now: Moment) {
+        *self = Self { fuel: self.left(per_second, now).saturating_add(fuel), at: now };
+    }
+
+    pub fn left(&self, per_second: u64, now: Moment) -> u64 {
         self.fuel.saturating_sub((per_second as f64 * now.since(self.at).as_secs_f64()) as u64)
     }
 }

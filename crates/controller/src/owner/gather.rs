@@ -121,6 +121,7 @@ impl Gathering {
                 is_awaited: place == AWAITED,
                 may_wait: !journey.is_for_a_lane(),
                 is_new_work: self.run.rank != Rank::FIRST && !journey.sources().any(has_begun),
+                share_of: self.run.share_of(),
                 detours: 0,
                 berth: None,
             };
@@ -193,9 +194,11 @@ impl<S: Store> Owner<S> {
     ) -> StoreResult<()> {
         let Gathering { run, .. } = self.gatherings.open.remove(&serial).expect("it is open");
         match failure {
-            Some(full @ (Failure::DiskFull(_) | Failure::OverMemoryShare(_))) => {
-                go_home(*run, Ending::TurnedAway(full), cx)
-            }
+            Some(
+                full @ (Failure::DiskFull(_)
+                | Failure::OverDiskShare(_)
+                | Failure::OverMemoryShare(_)),
+            ) => go_home(*run, Ending::TurnedAway(full), cx),
             Some(failure) => go_home(*run, Ending::Stopped(failure), cx),
             None => self.attend(Visit::Run(run), Stay { began: cx.now }, cx)?,
         }

@@ -36,8 +36,10 @@ pub struct Waiting {
     pub poster: Poster,
 }
 
-/// Stands for the caller whose request caused a letter, however many letters lay between.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// Stands for the caller whose request caused a letter, or any other work, however many letters lay between.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Poster([u8; 8]);
 
 /// A count of letters, or of bytes, by their poster.
@@ -48,6 +50,9 @@ pub struct Shares {
 }
 
 impl Poster {
+    /// Nobody in particular: for what is done on behalf of several.
+    pub const SHARED: Self = Self([0; 8]);
+
     pub fn of(letter: &Letter) -> Self {
         Self::named(&letter.caller)
     }
@@ -138,6 +143,11 @@ impl Shares {
 
     pub fn posters(&self) -> usize {
         self.by_poster.len()
+    }
+
+    /// In no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = Poster> {
+        self.by_poster.keys().copied()
     }
 
     pub fn total(&self) -> usize {

@@ -7,19 +7,20 @@
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use hopwire_model::Caller;
+use hopwire_model::{Caller, Claim, Record, Write};
 
+use super::fuel::record_bytes;
 use super::mailbag::{Poster, Shares};
 use crate::api::Failure;
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Fetch, Run};
+use crate::message::{Errand, Fetch, Part, Run};
 
 /// A payer may hold this much however little is free: a few dozen payments.
 const BYTES_ALWAYS_GRANTED: usize = 64 << 10;
 /// What a program takes besides its bytes, or an object's name and bookkeeping.
 const BYTES_PER_RUN: usize = 1 << 10;
-pub const BYTES_PER_OBJECT: usize = 128;
+const BYTES_PER_OBJECT: usize = 128;
 
 #[derive(Clone, Default)]
 pub struct Quarters(Arc<Mutex<Shares>>);
@@ -99,6 +100,35 @@ fn weigh(run: &Run) -> usize {
     BYTES_PER_RUN + run.invocation.call.arguments.len() + stops + program + copies
 }
 
+/// Whose it is, and its bytes, for an errand that can be large. All of those are sent again. Lanes'
+/// errands count together, since each is for many payers.
+pub fn weigh_errand(errand: &Errand) -> Option<(Poster, usize)> {
+    let of_record = |record: &Record| {
+        record_bytes(&record.call, &record.verdict) + BYTES_PER_OBJECT * record.appended.len()
+    };
+    let of_claim = |claim: &Claim| {
+        BYTES_PER_OBJECT + claim.write.as_ref().and_then(Write::plain).map_or(0, |it| it.len())
+    };
+    let of_part = |part: &Part| {
+        part.claims.iter().map(of_claim).sum::<usize>()
+            + part.receipt.as_ref().map_or(0, |receipt| of_record(&receipt.record))
+    };
+    match errand {
+        Errand::Prepare(prepare) => {
+            let alone = prepare.parts.first().filter(|_| prepare.lane().is_none());
+            let payer = alone.map_or(Poster::SHARED, |part| part.payer.poster);
+            Some((payer, BYTES_PER_RUN + prepare.parts.iter().map(of_part).sum::<usize>()))
+        }
+        Errand::CloseBookmark(_, record, _) => {
+            Some((Poster::named(&record.call.caller), BYTES_PER_RUN + of_record(record)))
+        }
+        Errand::Reserve(reserve) => {
+            Some((Poster::SHARED, BYTES_PER_RUN + BYTES_PER_OBJECT * reserve.asks.len()))
+        }
+        _ => None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use hopwire_model::Role;
@@ -122,6 +152,6 @@ mod tests {
         assert_eq!(berths.len(), 63);
         assert!(quarters.take(firm(100), 4_000, 64 * MIB).is_some());
         berths.clear();
-        assert_eq!((quarters.shares().total(), quarters.shares().posters()), (0, 0));
+        assert_eq!(quarters.shares().total(), 0);
     }
 }

@@ -8,6 +8,7 @@ use hopwire_client::{Method, Outcome, fresh_key};
 use serde_json::json;
 
 use crate::harness::{TestCluster, committed, eventually, run};
+use crate::members::client_for;
 
 const NODE: &str = "c0-b";
 
@@ -84,4 +85,29 @@ async fn a_nearly_full_disk_refuses_new_work_until_there_is_room() {
         None => restart(&cluster, &[]).await,
     }
     eventually("a commit", async || write().await.is_settled().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_member_cannot_fill_a_disk() {
+    let cluster = TestCluster::start().await;
+    let post = include_bytes!("../../../../programs/post/post.wasm");
+    cluster.client.deploy(post.to_vec()).await.unwrap();
+    let (own, others) = (cluster.id_on(0, "box:own").await, cluster.id_on(0, "box:other").await);
+    let Some(_disk) = SmallDisk::mount(&cluster.folder().data_dir(NODE)) else { return };
+    restart(&cluster, &[]).await;
+    let flood = client_for(&cluster, "member", "flood").await;
+    committed(flood.send(&own, "open", &json!({})).await);
+
+    let (ballast, mut writes) = (json!({"ballast": "x".repeat(60_000)}), 0..2_000);
+    let problem = loop {
+        assert!(writes.next().is_some(), "it never refused");
+        match flood.send_once(&own, "look", &ballast, &fresh_key()).await {
+            Outcome::Aborted(problem) if problem.limit.is_some() => break problem,
+            _ => cluster.assert_no_node_stopped(),
+        }
+    };
+    assert_eq!(problem.limit.as_deref(), Some("disk_space"));
+    assert!(!cluster.log_of(NODE).contains("the disk is nearly full"));
+    let other = client_for(&cluster, "member", "other").await;
+    committed(other.send(&others, "open", &json!({})).await);
 }

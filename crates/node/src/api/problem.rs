@@ -217,7 +217,9 @@ impl From<Failure> for Problem {
                 let seconds = (*for_seconds).min(RETRY_AFTER_SECONDS_MAX.into()) as u16;
                 Limit::FuelQuota.met(&failure).at(Some(*on)).retry_after(seconds)
             }
-            Failure::DiskFull(group) => Limit::DiskSpace.met(&failure).at(*group),
+            Failure::DiskFull(group) | Failure::OverDiskShare(group) => {
+                Limit::DiskSpace.met(&failure).at(*group)
+            }
             Failure::TooOld => Code::TooOld.because(failure),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),

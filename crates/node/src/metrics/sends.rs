@@ -62,6 +62,7 @@ impl Ending {
                 Failure::Overloaded(_)
                 | Failure::OverFuelQuota { .. }
                 | Failure::OverMemoryShare(_)
+                | Failure::OverDiskShare(_)
                 | Failure::DiskFull(_),
             ) => Self::Overloaded,
             Answer::Failed(

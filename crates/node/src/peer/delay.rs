@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hopwire_model::{Moment, NodeId};
 
+use super::link::Cargo;
 use crate::clock::{self, Alarm};
 
 /// Arrivals are rounded up to this, which caps the wake-ups that the delay itself causes. A frame
@@ -21,7 +22,7 @@ pub fn arrival(delay: Duration) -> Moment {
 
 /// Every delayed link has the same delay, so one queue in order of sending serves them all.
 pub struct DelayLine {
-    held: VecDeque<(Moment, NodeId, Vec<u8>)>,
+    held: VecDeque<(Moment, NodeId, Vec<u8>, Cargo)>,
     held_bytes: usize,
     alarm: Alarm,
 }
@@ -32,23 +33,23 @@ impl DelayLine {
     }
 
     /// False if the frame was dropped.
-    pub fn hold(&mut self, to: NodeId, frame: Vec<u8>, delay: Duration) -> bool {
+    pub fn hold(&mut self, to: NodeId, frame: Vec<u8>, cargo: Cargo, delay: Duration) -> bool {
         let has_room = self.held_bytes < HELD_BYTES_MAX;
         if has_room {
             self.held_bytes += frame.len();
-            self.held.push_back((arrival(delay), to, frame));
+            self.held.push_back((arrival(delay), to, frame, cargo));
         }
         has_room
     }
 
     /// The next frame whose time has come. Poll it again after each `hold`.
-    pub fn poll_release(&mut self, context: &mut Context<'_>) -> Poll<(NodeId, Vec<u8>)> {
+    pub fn poll_release(&mut self, context: &mut Context<'_>) -> Poll<(NodeId, Vec<u8>, Cargo)> {
         let Some(&(due, ..)) = self.held.front() else { return Poll::Pending };
         if due > clock::now() {
             ready!(self.alarm.poll_at(due, context));
         }
-        let (_, to, frame) = self.held.pop_front().expect("it was just seen");
+        let (_, to, frame, cargo) = self.held.pop_front().expect("it was just seen");
         self.held_bytes -= frame.len();
-        Poll::Ready((to, frame))
+        Poll::Ready((to, frame, cargo))
     }
 }

@@ -23,7 +23,17 @@ const QUEUE_BYTES_MAX: usize = 8 << 20;
 /// so that they neither wait for room behind small ones nor shut the heartbeats out.
 const LARGE_FRAME_BYTES: usize = QUEUE_BYTES_MAX / 2;
 const LARGE_QUEUE_BYTES_MAX: usize = frame::PAYLOAD_BYTES_MAX;
+/// Any member can make a program large, and send it to every node. So those are counted apart too,
+/// and get less room. One that finds none is launched again.
+const LARGE_PROGRAM_BYTES: usize = 64 << 10;
+const PROGRAM_QUEUE_BYTES_MAX: usize = 16 << 20;
 const IDLE_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cargo {
+    Program,
+    Other,
+}
 
 #[derive(Default)]
 pub struct Link {
@@ -31,6 +41,8 @@ pub struct Link {
     queue: Vec<u8>,
     /// How much of the queue is large frames.
     large_bytes: usize,
+    /// And how much else is large programs.
+    program_bytes: usize,
     /// The favoured one last, as of the last flush.
     connections: Vec<Connection>,
     clog: Clog,
@@ -63,14 +75,18 @@ pub struct FarEnd {
 
 impl Link {
     /// False if the frame was dropped.
-    pub fn enqueue(&mut self, frame: &[u8]) -> bool {
-        let is_large = frame.len() > LARGE_FRAME_BYTES;
-        let has_room = match is_large {
-            true => self.large_bytes < LARGE_QUEUE_BYTES_MAX,
-            false => self.queue.len() - self.large_bytes < QUEUE_BYTES_MAX,
+    pub fn enqueue(&mut self, frame: &[u8], cargo: Cargo) -> bool {
+        let mut small_bytes = self.queue.len() - self.large_bytes - self.program_bytes;
+        let (waiting, most) = match frame.len() {
+            bytes if cargo == Cargo::Program && bytes > LARGE_PROGRAM_BYTES => {
+                (&mut self.program_bytes, PROGRAM_QUEUE_BYTES_MAX)
+            }
+            bytes if bytes > LARGE_FRAME_BYTES => (&mut self.large_bytes, LARGE_QUEUE_BYTES_MAX),
+            _ => (&mut small_bytes, QUEUE_BYTES_MAX),
         };
+        let has_room = *waiting < most;
         if has_room {
-            self.large_bytes += if is_large { frame.len() } else { 0 };
+            *waiting += frame.len();
             self.queue.extend_from_slice(frame);
         }
         has_room
@@ -119,7 +135,7 @@ impl Link {
         let is_stuck = self.connections.is_empty() && self.has_waiting();
         if is_stuck {
             self.failed_dials = self.failed_dials.saturating_add(1);
-            (self.queue, self.large_bytes) = (Vec::new(), 0);
+            (self.queue, self.large_bytes, self.program_bytes) = (Vec::new(), 0, 0);
         }
         is_stuck
     }
@@ -150,7 +166,7 @@ impl Link {
                 return finished;
             }
             std::mem::swap(&mut self.queue, &mut favoured.batch);
-            self.large_bytes = 0;
+            (self.large_bytes, self.program_bytes) = (0, 0);
         }
     }
 

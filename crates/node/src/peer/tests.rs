@@ -111,6 +111,18 @@ fn the_largest_messages_pass_a_full_queue_and_leave_room_behind_them_even_over_t
 }
 
 #[test]
+fn large_programs_take_little_of_a_queue_and_shut_nothing_else_out() {
+    on_one_thread(async {
+        let (mut a, mut b) = pair_with(example(), [None, None]);
+        let (program, heartbeat) = ("x".repeat(3 << 20), "heartbeat".to_owned());
+        (0..10).for_each(|_| a.send_program(B, &program));
+        a.send(B, &heartbeat);
+        assert_eq!(a.network.metrics.messages_dropped.get(), 4);
+        assert!(events(&mut a, &mut b, 7).await.last() == Some(&message(A, &heartbeat)));
+    });
+}
+
+#[test]
 fn knowing_the_secret_is_not_enough_without_the_seats_own_certificate() {
     on_one_thread(async {
         let (authority, config) = (TestAuthority::new(), example());

@@ -57,6 +57,7 @@ pub enum Input {
     LinkDown(NodeId),
     Request { ticket: Ticket, request: Box<Request>, latest: Duration },
     Synced(WriteNumber, Duration),
+    DiskRoom(u64),
 }
 
 impl Machine {
@@ -162,6 +163,7 @@ impl Process {
                     }
                     self.replica.handle_request(ticket, *request, now)?;
                 }
+                Input::DiskRoom(bytes) => self.replica.handle_disk_room(bytes, now),
                 Input::Synced(number, took) => self.replica.handle_synced(number, took),
             }
         }

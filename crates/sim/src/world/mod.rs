@@ -217,6 +217,11 @@ impl World {
         self.schedule(self.now, to, Event::Arrival { from, bytes: bytes.into() });
     }
 
+    /// What a node's watch on its disk says several times a second.
+    pub fn tell_disk_room(&mut self, node: NodeId, bytes: u64) {
+        self.deliver(node, Input::DiskRoom(bytes));
+    }
+
     pub fn status(&self, node: NodeId) -> Option<Status> {
         let now = self.machine(node).clocks.monotonic(self.now);
         Some(self.process(node)?.replica.status(now))

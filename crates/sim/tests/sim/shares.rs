@@ -1,8 +1,11 @@
 //! What a caller makes a replica hold or do counts against that caller, and ends at a deadline.
 
-use hopwire_controller::{Answer, Counter, Failure, Limits, NamedCall, Rank, Request, Thrift};
-use hopwire_model::{Caller, ControllerId, NodeId, Placement, Role, Topology};
-use hopwire_sim::world::{Notice, World};
+use hopwire_controller::{
+    Answer, Counter, Failure, Found, Limits, NamedCall, Rank, Request, Thrift,
+};
+use hopwire_directory::{Command, Credential, QuotaSettings};
+use hopwire_model::{Caller, ControllerId, Digest, NodeId, Placement, Role, Time, Topology};
+use hopwire_sim::world::{Death, FOUNDER, Notice, World};
 use hopwire_sim::{Plan, await_drained};
 use serde_json::{Value, json};
 
@@ -97,4 +100,196 @@ fn so_do_those_that_wait_for_their_turn() {
     let (mut world, [cell, ..]) = stage_post(Plan { thrift, ..small_room() });
     world.pause(NodeId::new(Some(ControllerId(0)), GATEWAY.replica()), DATING + ms(100));
     assert!(crowd(&mut world, &cell) >= 24);
+}
+
+/// Prepares are sent again and again to a controller that has no leader to take them.
+#[test]
+fn errands_that_find_no_leader_take_half_of_the_room_at_most() {
+    let (mut world, [cell, ..]) = stage_post(small_room());
+    let large = json!({"ballast": "x".repeat(LARGE_BYTES)});
+    for key in 0..30 {
+        world.request(GATEWAY, by("flood", &cell, "look", large.clone(), &key.to_string()));
+    }
+    world.run_for(DATING - ms(10));
+    let leader = leader(&world, 0);
+    world.crash(leader, Death::Killed, FOR_GOOD);
+    let mut most = 0;
+    for _ in 0..200 {
+        world.run_for(ms(5));
+        let footprints = ControllerId(0).replicas().map(|node| world.footprint(node));
+        most = footprints.iter().flatten().map(|it| it["stranded errands"]).fold(most, usize::max);
+    }
+    assert!((1..=5).contains(&most), "{most} were stranded");
+}
+
+/// How often `hear` or `repeat` has committed on a box that nothing else has changed.
+fn heard(world: &mut World, object: &str) -> u64 {
+    match world.ask(OTHER_GATEWAY, get(object)) {
+        Answer::Found { found: Found::Object(Some(entry)), .. } => {
+            entry.version.state.unwrap().tallies.first().map_or(0, |&got| got as u64)
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+const MB: u64 = 1_000_000;
+
+/// Lets time pass while one follower of controller 0 says that it has so much room.
+fn run_with_room(world: &mut World, bytes: u64, milliseconds: u64) {
+    let follower = leader(world, 0).sibling((leader(world, 0).replica() + 2) % 3);
+    for _ in 0..milliseconds / 100 {
+        world.tell_disk_room(follower, bytes);
+        world.run_for(ms(100));
+    }
+}
+
+fn is_over_disk_share(answer: &Answer) -> bool {
+    matches!(answer, Answer::Failed(Failure::OverDiskShare(Some(ControllerId(0)))))
+}
+
+/// Its requests are addressed to another controller, so the first has no record of whose they are.
+#[test]
+fn a_member_that_has_stored_more_than_is_left_is_stopped_alone_and_after_a_restart_too() {
+    let (mut world, [near, far, _]) = stage_post(Plan::ordinary(1, 3));
+    let write = |firm, key: u64| {
+        by(firm, &far, "write", json!({"boxes": [near], "bytes": 100_000 + key}), &key.to_string())
+    };
+    let mut writes = 0;
+    while writes < 20 {
+        run_with_room(&mut world, 2 * MB - 100_000 * writes, 200);
+        match world.ask(GATEWAY, write("flood", writes)) {
+            answer if is_over_disk_share(&answer) => break,
+            answer => assert!(is_committed(&answer), "{answer:?}"),
+        }
+        writes += 1;
+    }
+    assert_eq!(writes, 10);
+    assert!(is_committed(&world.ask(GATEWAY, write("other", 0))));
+    assert!(is_committed(&world.ask(GATEWAY, write("flood", 0))), "a resend");
+
+    ControllerId(0).replicas().into_iter().for_each(|it| world.crash(it, Death::Killed, ms(100)));
+    world.run_for(ms(10_000));
+    run_with_room(&mut world, MB, 200);
+    assert!(is_over_disk_share(&world.ask(GATEWAY, write("flood", 10))));
+    run_with_room(&mut world, 100 * MB, 2_500);
+    assert!(is_committed(&world.ask(GATEWAY, write("flood", 10))));
+}
+
+#[test]
+fn its_letters_wait_for_room_too_and_hold_up_nobody_elses() {
+    let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
+    let repeat = by("flood", &own, "repeat", json!({"work": 0, "bytes": 100_000}), "k");
+    assert!(is_committed(&world.ask(GATEWAY, repeat)));
+    run_with_room(&mut world, MB, 5_000);
+    let rounds = heard(&mut world, &own);
+    assert!((10..=12).contains(&rounds), "{rounds} rounds");
+
+    assert!(is_committed(
+        &world.ask(GATEWAY, by("other", &own, "tell", json!({"target": own}), "k"))
+    ));
+    run_with_room(&mut world, MB, 2_000);
+    assert_eq!(heard(&mut world, &own), rounds + 2, "the one in its way, and its own");
+    world.run_for(ms(4_000));
+    assert!(heard(&mut world, &own) > rounds + 5);
+}
+
+fn command(world: &mut World, command: Command) {
+    let answer = world.ask(GATEWAY, Request::Command(command, FOUNDER));
+    assert!(matches!(answer, Answer::Directory(Ok(()))), "{answer:?}");
+}
+
+fn set_fuel_quota(world: &mut World, firm: &str, fuel: u64) {
+    let settings = QuotaSettings { fuel_per_second: Some(fuel), ..QuotaSettings::default() };
+    command(world, Command::SetQuotas { member: Some(firm.into()), settings });
+}
+
+/// Each round burns somewhat more than a million.
+fn start_chain(world: &mut World, firm: &str, object: &str) {
+    assert!(is_committed(
+        &world.ask(GATEWAY, by(firm, object, "repeat", json!({"work": 100_000}), "k"))
+    ));
+}
+
+fn rounds_in_ten_seconds(world: &mut World, object: &str) -> u64 {
+    world.run_for(ms(3_000));
+    let before = heard(world, object);
+    world.run_for(ms(10_000));
+    heard(world, object) - before
+}
+
+#[test]
+fn letters_that_send_letters_keep_to_the_fuel_quota_and_go_on() {
+    let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
+    start_chain(&mut world, "flood", &own);
+    assert!(rounds_in_ten_seconds(&mut world, &own) > 30);
+    set_fuel_quota(&mut world, "flood", 1_000_000);
+    let rounds = rounds_in_ten_seconds(&mut world, &own);
+    assert!((1..=10).contains(&rounds), "{rounds} rounds");
+    set_fuel_quota(&mut world, "flood", 1_000_000_000);
+    assert!(rounds_in_ten_seconds(&mut world, &own) > 30);
+}
+
+#[test]
+fn they_slow_to_a_trickle_once_the_firms_last_token_has_ended() {
+    let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
+    let token = |number: u8, revoked| {
+        let (hash, caller) = (Digest::of(&[number]), member("flood"));
+        Credential { hash, caller, issued: Time(0), expires: Time::MAX, revoked }
+    };
+    command(&mut world, Command::Record(vec![token(1, true), token(2, false)]));
+    start_chain(&mut world, "flood", &own);
+    assert!(rounds_in_ten_seconds(&mut world, &own) > 30);
+    command(&mut world, Command::Record(vec![token(2, true)]));
+    let rounds = rounds_in_ten_seconds(&mut world, &own);
+    assert!((1..=10).contains(&rounds), "{rounds} rounds");
+}
+
+#[test]
+fn a_letter_that_is_held_back_goes_for_another_firms_behind_it_but_not_for_one_that_is_held_too() {
+    let (mut world, [shared, ..]) = stage_post(Plan::ordinary(1, 3));
+    for firm in ["flood", "accomplice"] {
+        set_fuel_quota(&mut world, firm, 1_000);
+        world.run_for(ms(1_000));
+        start_chain(&mut world, firm, &shared);
+    }
+    assert_eq!(rounds_in_ten_seconds(&mut world, &shared), 0);
+    let before = heard(&mut world, &shared);
+    let tell = by("other", &shared, "tell", json!({"target": shared}), "k");
+    assert!(is_committed(&world.ask(GATEWAY, tell)));
+    world.run_for(ms(2_000));
+    assert_eq!(heard(&mut world, &shared), before + 3);
+    assert_eq!(rounds_in_ten_seconds(&mut world, &shared), 0);
+}
+
+/// The flood has all the timers that it may on the target's controller. Its letter, which is first
+/// on the line, would set so many more.
+fn post_behind_a_full_share(timers: usize) {
+    let (mut world, [sender, target, _]) =
+        stage_post(Plan { letters_max: 100, ..Plan::ordinary(1, 3) });
+    let remind = |timers, key| by("flood", &target, "remind", json!({"timers": timers}), key);
+    assert!(is_committed(&world.ask(GATEWAY, remind(80, "share"))));
+    assert!(!is_committed(&world.ask(GATEWAY, remind(1, "more"))));
+    let ask = by("flood", &sender, "ask", json!({"target": target, "timers": timers}), "ask");
+    assert!(is_committed(&world.ask(GATEWAY, ask)));
+    world.run_for(ms(5_000));
+    assert_eq!(world.status(leader(&world, 1)).unwrap().letters.waiting, 80);
+
+    let tell = by("other", &sender, "tell", json!({"target": target}), "tell");
+    assert!(is_committed(&world.ask(GATEWAY, tell)));
+    world.run_for(ms(3_000));
+    let remind = by("other", &target, "remind", json!({"timers": 1}), "own");
+    assert!(is_committed(&world.ask(GATEWAY, remind)), "no room is left");
+    assert_eq!(heard(&mut world, &target), 1, "the letter is held up");
+}
+
+#[test]
+fn a_firms_full_share_of_letters_does_not_block_anothers_on_its_line() {
+    post_behind_a_full_share(10);
+}
+
+/// Open: see journal/bug-full-share-blocks-a-line.md.
+#[test]
+#[should_panic(expected = "the letter is held up")]
+fn nor_does_a_handler_that_would_take_all_the_room_that_is_left() {
+    post_behind_a_full_share(20);
 }

@@ -45,7 +45,15 @@ impl Commit {
         let patience = 2 * took;
         let mut attempt =
             Attempt::new(record.attempt, Origin::Bookmark(patience), None, cx.topology);
-        attempt.push(&record, Vec::new(), [], plan.journey.sent_after, plan.journey.deployment);
+        let Journey { sent_after, deployment, .. } = plan.journey;
+        attempt.push(
+            &record,
+            Vec::new(),
+            [],
+            sent_after,
+            deployment,
+            plan.journey.payer(&record.call),
+        );
         let coordinator = plan.coordinate(attempt, cx.me, cx);
         coordinator.ask(|_| true, cx);
         Self { plan, record, coordinator, bookmark: Some(Bookmark::Placing(patience)) }

@@ -72,6 +72,7 @@ impl Plan {
             self.sources(),
             self.journey.sent_after,
             self.journey.deployment,
+            self.journey.payer(&record.call),
         );
         let mut coordinator = self.coordinate(attempt, gateway, cx);
         // A member can see another's hold, and can have its own attempt refused where its key and its

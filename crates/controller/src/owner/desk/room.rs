@@ -25,14 +25,20 @@ pub struct Room {
 
 impl Room {
     /// A caller can always put one letter in the place of another, as a timer that repeats does.
-    pub fn admits(&self, claims: &[Claim], mailbag: &Mailbag, places: usize) -> bool {
+    pub fn admits(
+        &self,
+        claims: &[Claim],
+        mailbag: &Mailbag,
+        places: usize,
+        leeway: usize,
+    ) -> bool {
         let Some((poster, sent)) = posting(claims) else { return true };
         let written = claims.iter().filter(|claim| claim.write.is_some());
         let ended = written.filter_map(|claim| mailbag.get(&claim.object));
         let added = sent.saturating_sub(ended.filter(|ended| ended.poster == poster).count());
         let own = mailbag.shares().of(poster) + self.promised.of(poster) + added;
         let all = mailbag.shares().total() + self.promised.total() + added;
-        added == 0 || own <= LETTERS_PER_FREE_PLACE * places.saturating_sub(all)
+        added == 0 || own <= leeway * LETTERS_PER_FREE_PLACE * places.saturating_sub(all)
     }
 
     pub fn promise(&mut self, attempt: AttemptId, claims: &[Claim]) {
@@ -107,11 +113,11 @@ mod tests {
         }
         let attempt = AttemptId { time: Time(1), serial: 1 };
         room.promise(attempt, &vec![send("flood", 1); 80]);
-        assert!(!room.admits(&[send("flood", 2)], &mailbag, 100));
-        assert!(!room.admits(&[end("other", 0), send("flood", 2)], &mailbag, 100));
-        assert!(room.admits(&[end("flood", 0), send("flood", 2)], &mailbag, 100));
-        assert!(room.admits(&[send("other", 1)], &mailbag, 100));
+        assert!(!room.admits(&[send("flood", 2)], &mailbag, 100, 1));
+        assert!(!room.admits(&[end("other", 0), send("flood", 2)], &mailbag, 100, 1));
+        assert!(room.admits(&[end("flood", 0), send("flood", 2)], &mailbag, 100, 1));
+        assert!(room.admits(&[send("other", 1)], &mailbag, 100, 1));
         room.settle(attempt);
-        assert!(room.admits(&[send("flood", 2)], &mailbag, 100));
+        assert!(room.admits(&[send("flood", 2)], &mailbag, 100, 1));
     }
 }
