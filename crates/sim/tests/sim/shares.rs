@@ -1,9 +1,10 @@
 //! What a caller makes a replica hold or do counts against that caller, and ends at a deadline.
 
 use hopwire_controller::{
-    Answer, Counter, Failure, Found, Limits, NamedCall, Rank, Request, Thrift,
+    Answer, Counter, Failure, Found, Limits, Message, NamedCall, Rank, Request, Thrift,
 };
 use hopwire_directory::{Command, Credential, QuotaSettings};
+use hopwire_model::encoding::decode;
 use hopwire_model::{Caller, ControllerId, Digest, NodeId, Placement, Role, Time, Topology};
 use hopwire_sim::world::{Death, FOUNDER, Notice, World};
 use hopwire_sim::{Plan, await_drained};
@@ -102,24 +103,26 @@ fn so_do_those_that_wait_for_their_turn() {
     assert!(crowd(&mut world, &cell) >= 24);
 }
 
-/// Prepares are sent again and again to a controller that has no leader to take them.
+/// One prepare comes again and again to a replica that has no leader to take it.
 #[test]
 fn errands_that_find_no_leader_take_half_of_the_room_at_most() {
     let (mut world, [cell, ..]) = stage_post(small_room());
     let large = json!({"ballast": "x".repeat(LARGE_BYTES)});
-    for key in 0..30 {
-        world.request(GATEWAY, by("flood", &cell, "look", large.clone(), &key.to_string()));
-    }
-    world.run_for(DATING - ms(10));
-    let leader = leader(&world, 0);
-    world.crash(leader, Death::Killed, FOR_GOOD);
-    let mut most = 0;
-    for _ in 0..200 {
-        world.run_for(ms(5));
-        let footprints = ControllerId(0).replicas().map(|node| world.footprint(node));
-        most = footprints.iter().flatten().map(|it| it["stranded errands"]).fold(most, usize::max);
-    }
-    assert!((1..=5).contains(&most), "{most} were stranded");
+    world.request(GATEWAY, by("flood", &cell, "look", large, "k"));
+    let is_prepare = |bytes: &[u8]| {
+        bytes.len() > LARGE_BYTES && matches!(decode(bytes), Ok(Message::ForLeader { .. }))
+    };
+    let prepare = (0..1_000).find_map(|_| {
+        world.run_for(ms(1));
+        world.in_flight().find(|(.., bytes)| is_prepare(bytes)).map(|(.., bytes)| bytes.to_vec())
+    });
+    let [survivor, others @ ..] = ControllerId(0).replicas();
+    others.into_iter().for_each(|node| world.crash(node, Death::Killed, FOR_GOOD));
+    world.crash(survivor, Death::Killed, ms(1_000));
+    world.run_for(ms(10_000));
+    (0..30).for_each(|_| world.forge(GATEWAY, survivor, prepare.as_ref().unwrap()));
+    world.run_for(ms(50));
+    assert_eq!(world.footprint(survivor).unwrap()["stranded errands"], 4);
 }
 
 /// How often `hear` or `repeat` has committed on a box that nothing else has changed.
