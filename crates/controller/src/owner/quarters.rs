@@ -1,5 +1,5 @@
 //! Sharing out the memory for what waits at a replica: programs in the lobby, in the backlog or in a
-//! gathering, with their copies, and errands that have no leader to go to.
+//! gathering, with their copies, and reads, and errands that have no leader to go to.
 //!
 //! As with the room for letters, nobody may hold more than is then left free. So one payer takes half
 //! at most, and whoever has much is stopped while there is still room for whoever has little.
@@ -14,7 +14,7 @@ use super::mailbag::{Poster, Shares};
 use crate::api::Failure;
 use crate::context::Context;
 use crate::limits::Footprint;
-use crate::message::{Errand, Fetch, Part, Run};
+use crate::message::{Errand, Fetch, Part, Read, Run};
 
 /// A payer may hold this much however little is free: a few dozen payments.
 const BYTES_ALWAYS_GRANTED: usize = 64 << 10;
@@ -63,6 +63,12 @@ impl Quarters {
         Ok(())
     }
 
+    pub fn lodge_read(&self, read: &mut Read, least: usize, cx: &Context) -> Result<(), Failure> {
+        read.berth = None;
+        read.berth = Some(self.take_for(&read.reader.caller, least.max(BYTES_PER_RUN), cx)?);
+        Ok(())
+    }
+
     fn take_for(&self, payer: &Caller, bytes: usize, cx: &Context) -> Result<Arc<Berth>, Failure> {
         let berth = self.take(Poster::named(payer), bytes, cx.limits.waiting_bytes);
         berth.map(Arc::new).ok_or(Failure::OverMemoryShare(cx.me.controller()))
@@ -97,7 +103,8 @@ fn weigh(run: &Run) -> usize {
     let copies = run.copies.values().map(|copy| super::appends::size(&copy.version));
     let copies = copies.map(|bytes| BYTES_PER_OBJECT + bytes).sum::<usize>();
     let stops = size_of_val(run.journey.stops.as_slice());
-    BYTES_PER_RUN + run.invocation.call.arguments.len() + stops + program + copies
+    let journey = stops + BYTES_PER_OBJECT * run.journey.at_hand.len();
+    BYTES_PER_RUN + run.invocation.call.arguments.len() + journey + program + copies
 }
 
 /// Whose it is, and its bytes, for an errand that can be large. All of those are sent again. Lanes'
