@@ -9,11 +9,11 @@ object.
 errands that wait for a leader. A fuel quota is asked only when a program's turn comes, and lets each member send 500 MB a second.
 
 **Fix.** One count of bytes, by payer, covers the lobby, the backlog, gatherings and stranded errands (`owner/quarters.rs`). A program
-counts with its arguments, memory, objects and copies. There are 256 MiB, and nobody may hold more than it leaves free, except for a first
+counts with its arguments, memory, objects and copies. There are 128 MiB, and nobody may hold more than it leaves free, except for a first
 64 KiB. A program that does not fit goes home as `overloaded`, and a read or an errand is dropped, since it is sent again. In the lobby each counts as
-16 KiB at least, so that one payer cannot take all the places either.
+8 KiB at least, so that one payer cannot take all the places either.
 
-That alone left 1,029 MB, since the senders' queues to their peers took 64 MiB of programs each, twice over. Programs above 64 KiB now have
+With 256 MiB, that alone left 1,029 MB, since the senders' queues to their peers took 64 MiB of programs each, twice over. Programs above 64 KiB now have
 16 MiB of their own in each (`crates/node/src/peer/link.rs`), where they shut out no heartbeat, vote or small program. That room is
 not shared out by payer: one firm's large programs can get another's large ones dropped, and launched again.
 
@@ -21,4 +21,4 @@ not shared out by payer: one firm's large programs can get another's large ones 
 `errands_that_find_no_leader_take_half_of_the_room_at_most`, in crates/sim/tests/sim/shares.rs.
 `large_programs_take_little_of_a_queue_and_shut_nothing_else_out`, in crates/node/src/peer/tests.rs.
 
-**Cost.** `PROTOCOL` 13. One caller, an operator too, can have 128 MiB waiting at a replica, and 8,192 programs and reads in its lobby.
+**Cost.** `PROTOCOL` 13. One caller, an operator too, can have 64 MiB waiting at a replica, and 8,192 programs and reads in its lobby.

@@ -11,7 +11,7 @@ use crate::message::{Errand, Fetch, Read, Run};
 use crate::timing::FLOOR_EVERY;
 
 /// The least that a visitor counts as here, so that one payer's take half of the places at most.
-pub const LOBBY_BYTES_MIN: usize = 16 << 10;
+pub const LOBBY_BYTES_MIN: usize = 8 << 10;
 
 pub enum Visit {
     Run(Box<Run>),
