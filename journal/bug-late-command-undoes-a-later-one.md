@@ -16,6 +16,9 @@ A node that has stood still takes, for a request with no version, the one that i
 `too_old` if that is overtaken. A node that ran, but held the request for a quarter of a second, as when it is cut off from the
 directory, takes the version that it had when the request came. Revocations never wait for any of this.
 
+A rejection need not be remembered. Each reason either lasts, as an ended token, a kind that is taken and a full table of tokens do, or can be lifted only by a change
+that overtakes the command (`a_late_copy_of_a_rejected_deployment_changes_nothing`).
+
 **Test.** `a_late_command_undoes_no_later_one` on processes, `a_late_copy_of_a_command_does_not_undo_a_later_one` in the directory,
 `a_command_goes_by_the_catalog_of_before_the_pause_unless_its_client_names_one` and
 `a_command_that_waited_for_the_directory_goes_by_the_catalog_of_its_arrival` in the node, and

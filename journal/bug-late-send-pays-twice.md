@@ -23,6 +23,9 @@ And that No gave no reason, so the gateway blamed the object and tried again in 
   grace before it arrives is turned away before it runs, so no client can fell a lane's batches by its dates.
   A send whose receipt is still there gets that. After an `unknown`, the clients still report `unknown`.
 
+A send grows old by cluster time, and receipts aged by their leader's clock. So while the witnesses froze again and again, a resend could outlast its receipt without growing old.
+A leader now counts no more than it has seen cluster time advance (`a_resend_that_is_held_up_while_the_witnesses_freeze_does_not_pay_twice`).
+
 A caller that itself resends after the retention makes a new request, as before. A client that has never been told a time
 [learns it first](bug-first-send-has-no-date.md).
 

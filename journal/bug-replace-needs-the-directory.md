@@ -1,20 +1,21 @@
 # `replace` needs the directory that it is to mend
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** One directory replica is dead, and a second restarts with its disk intact. The whole cluster stops, and
-`replace` cannot help.
+`replace` cannot help. The same happened if the second restarted in the middle of a `replace`.
 
-**Cause.** crates/hopwire/src/replace.rs commits the new address before it starts the node, and the directory cannot commit until
-that node answers.
+**Cause.** `replace` had the directory log the new address before it started the node, and the directory could log nothing until that node answered.
 
-**Fix.** Not tried yet. This is the plan. For a directory seat, start the node first: peers answer on the connection that it
-dials. It only answers `Ask`, as an empty disk, so the survivors rejoin and commit the move, and after that it takes part. Each
-survivor must first save the move, which `crates/consensus/src/seating.rs` now takes only from the catalog or from a peer that has. Do this before
-demotion, which is far larger.
+**Fix.** If the directory has not answered within 5 s, `replace` starts the node first, and it *stands in*. It hears from both peers which move of its seat is the latest,
+and *claims* the seat as the next one (`consensus/src/seating.rs`). The peers save a claim and pass it on like any move, so [the old machine is shut out](bug-two-machines-in-one-seat.md)
+before they listen to the new one. It reports as the empty disk that it is, and the restarted peer rejoins by the usual rules. No timeout lets a disk vote.
 
-**Test.**
-[`storage/restart_beside_a_dead_directory_replica_stops_the_cluster`](../cases/storage/restart_beside_a_dead_directory_replica_stops_the_cluster.py),
-expected to fail.
+It neither votes nor witnesses until the move has been logged and confirmed, since other nodes must first stop dating requests by the old machine.
+A machine claims once, so one that has been replaced in its turn stays out. The next logged move comes after every claim.
 
-**Cost.** Not known yet.
+**Test.** `a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it`, on processes. In `consensus`,
+`a_successor_that_stands_in_lets_a_restarted_peer_rejoin_and_takes_no_part_itself` and `a_machine_whose_seat_was_claimed_vouches_for_nobody_even_if_it_had_claimed_it_too`. The model `seating`.
+
+**Cost.** A `replace` that is stopped after its claim must be run again, even if the old machine has come back. It gives up after two minutes. While the directory is down, a seat that has moved
+cannot go back to the address in its peers' configuration. Greetings carry the claims (protocol). They are saved after the vote, where older disks have nothing, so those are still read.

@@ -16,7 +16,7 @@ for good and leaves its disk as it is. It tells the leader, and the whole group 
 transactions. An operator can accept the loss, and that disk then stops only itself.
 
 A returning disk that also had a gap was at first still overwritten, since it fills that from its peers before it hears any leader. So each
-offer of a filling carries the lineage of what its sender has applied, and is checked too: it stops if [both peers](bug-lost-disk-fills-a-gap.md) are of another history. And entries after a gap are never given up if one
+offer of a filling carries the lineage of what its sender has applied, and is checked too: it stops if a peer is of another history, [unless that history's loss was accepted](bug-lost-disk-fills-a-gap.md). And entries after a gap are never given up if one
 of them is known to be committed.
 
 Two limits remain. A disk that was away for more than 1,024 elections is taken for merely old. An entry that the disk does not know to be

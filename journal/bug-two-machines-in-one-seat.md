@@ -23,6 +23,10 @@ At first a seat could still be moved *back* to a machine that had never stopped,
 reason to ask its peers, and a laggard elected it without its successor's commits. So a move is now dated by its own version of the catalog, which an
 accepted loss does not raise. Every move shuts out the seat's life, even if it names the same machine, and a replica that hears of one of its own seat rejoins as at a start.
 
+The model `seating` then found three more ways in, each with a peer that forgets in the middle of a move. A successor could rest on the report of a peer that forgot the move before the other
+had saved it, so it now greets the first again once the second has agreed. And a machine that is given its seat back now passes that move on, and begins a new life even if it has heard of a later one.
+It also waits for the directory's landmark again, as at a start. Without that it vouched for an empty disk, and its successor's commits were lost.
+
 **Test.** `crates/consensus/tests/group/replacing.rs`, `running_nodes_whose_seats_are_moved_to_where_they_are_rejoin` on real processes, and `only_a_move_dates_a_seat_anew_and_a_renewal_does_not` in `directory`. In `crates/node`: `a_machine_that_claims_its_successors_address_is_turned_away`,
 `a_machine_is_not_heard_once_its_seat_has_moved` and `a_stranger_cannot_have_a_node_call_an_address_of_its_choosing`.
 
@@ -30,4 +34,4 @@ accepted loss does not raise. Every move shuts out the seat's life, even if it n
 A running node whose seat is moved, even to where it is, waits for both its peers. Each connection takes a second, short one to open. A node that cannot be dialled at its own address is not let in. Replicas whose configurations differ on
 a seat's address wait for each other, unless `replace` moved it. A replica that has forgotten a move and reaches the old machine waits until it
 reaches the directory, or that machine is stopped. If both other directory replicas stop before either has saved a move of the third, and the
-successor has not either, they need the override, as they would have a moment before the move.
+successor has not either, `replace` must be run again. A start in a seat that has moved takes two more round trips.

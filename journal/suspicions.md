@@ -13,7 +13,3 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | A second slow leader cannot resign for 15 s | [A hostile review](a-hostile-review.md) |
 | Modules are trusted to be instrumented | [How programs move](how-programs-move.md) |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
-| A command that was rejected is not remembered, so a late copy of it might be obeyed | [A late command](bug-late-command-undoes-a-later-one.md) |
-| If the witnesses freeze, a resend from the retention's last seconds that is then held for a whole grace might pay twice | [A late send](bug-late-send-pays-twice.md) |
-| A returning disk with a gap stops its forked group only once it has reached both peers, and a contradicted replica still finishes a download that it had begun | [A lost disk fills a gap](bug-lost-disk-fills-a-gap.md) |
-| After a seat has moved, its last machine's refusal may still count toward a stop. A replica that hears of its own move does not wait for the directory, as a start does | [Two machines in one seat](bug-two-machines-in-one-seat.md) |

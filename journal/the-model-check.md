@@ -72,6 +72,7 @@ under a minute together.
 | `adds` | 3 attempts, one a batch of 2; 6 kinds of claim; a cut inside a batch | 187,913 | 3 batches | 1,295,054 |
 | `dating` | 3 requests, 3 ticks, a lane's clock that says anything | 230,400 | 6 ticks | 6,681,805 |
 | `hand_over` | 2 hand-overs, 2 nodes, frozen clocks, 1 restart | 623,226 | 3 restarts | 3,027,090 |
+| `seating` | 3 machines, 1 logged move, 2 claims, 1 peer that forgets | 1,952,255 | | |
 | `rejoin` | 4 terms | 505,441 | | |
 | | 3 terms, 1 old disk | 2,111,478 | | |
 | | 2 terms, 1 old disk, 1 crash | 1,032,995 | 3 terms | 27,934,290 |

@@ -37,7 +37,7 @@ No code was merged. Its journal tells of bugs that were found in it, and each wa
 | A torn write brings an old batch of the log back | [Fixed](bug-torn-write-revives-a-batch.md) |
 | The folders above the log are not synced | [Fixed](bug-folders-above-the-log.md) |
 | Two survivors split the vote again and again | [Fixed](bug-split-votes.md) |
-| A replica that needs a snapshot does not apply its own log | [Mostly fixed](bug-laggard-leaves-its-log-unapplied.md) |
+| A replica that needs a snapshot does not apply its own log | [Fixed](bug-laggard-leaves-its-log-unapplied.md) |
 | A late refusal asks for a snapshot that the follower has; a start must write its last batch again; an outcome finds no room; a broken link; a leader without the time; a silent witness is called ready; a wrong clock is not named | Found here too, and fixed apart from it |
 | One snapshot follows another under load, since each has costs that do not shrink | Not tried. Here a second one has only the newer history and the checkpoint. It could repeat only if those take longer than 160 MB of log |
 | Admission measures slow commits by the oldest entry that waits, and so misses some | The same code, and not changed. It decides only how early work is shed |

@@ -12,14 +12,24 @@ impl Client {
     /// A client whose deployments, relocations, quotas and leaps replace only what has not changed
     /// from now on, and are otherwise `overtaken`. For a change that rests on what is read first.
     pub async fn as_of_now(&self) -> Result<Self, Error> {
+        Ok(self.as_of(self.catalog_version().await?))
+    }
+
+    /// The same, from an earlier [`Self::catalog_version`] on.
+    pub fn as_of(&self, version: u64) -> Self {
+        let mut client = self.clone();
+        client.seen = Some(version);
+        client
+    }
+
+    /// It rises with every change of programs, tokens, quotas and addresses.
+    pub async fn catalog_version(&self) -> Result<u64, Error> {
         #[derive(Deserialize)]
         struct Catalog {
             version: u64,
         }
         let Catalog { version } = self.fetch("/v1/catalog").await?.success()?.json()?;
-        let mut client = self.clone();
-        client.seen = Some(version);
-        Ok(client)
+        Ok(version)
     }
 
     /// Every try names one version of the catalog, so that none can arrive late and undo a later change.

@@ -92,6 +92,15 @@ impl Lineage {
         })
     }
 
+    pub fn accepted_in(&self) -> u64 {
+        self.accepted_in
+    }
+
+    /// Whether this history is known to have it, if it goes that far.
+    pub fn has(&self, entry: LogPosition) -> bool {
+        self.place_of(entry.term).is_some() && !self.lacks(entry)
+    }
+
     pub fn has_accepted_loss_of(&self, entry: LogPosition) -> bool {
         entry.term < self.accepted_in
     }

@@ -6,16 +6,21 @@
 //! only once it has saved that. When it learns that a seat has moved, it shuts out the life that it
 //! had admitted there.
 //!
-//! A successor takes no part until both peers have reported to it. By then both have saved the
-//! move, and neither hears the old machine. If one forgets, it must hear from the other before it
+//! A successor takes no part until both peers have reported to it, each after the other had saved the
+//! move. By then neither hears the old machine. If one forgets, it must hear from the other before it
 //! takes part, and is told of the move. None of this needs the directory, which is a group too.
 //!
 //! A seat may be moved back to a machine that has been running all along. So every move counts, even
 //! one that names the same machine, and a replica that hears of a move of its own seat begins a new life.
+//!
+//! The directory logs the moves, and may itself be waiting for the seat that is to move. A successor
+//! can then *claim* the seat: it names a move just after the latest that either peer knows of. Nothing
+//! above asks who made a move, only that all put the moves in one order. It claims once, so one that
+//! has been replaced in its turn stays out. The next move that is logged comes after every claim.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SEATS, peers_of};
+use crate::SEATS;
 
 /// The machine in one seat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +29,20 @@ pub struct Occupant {
     pub machine: u64,
     /// Which move put it there. Later ones are higher. It is zero for the configuration's word.
     pub as_of: u64,
+    /// How many claims have followed that move. An owner gives zero.
+    pub claims: u64,
+}
+
+impl Occupant {
+    pub(crate) fn has_moved(&self) -> bool {
+        self.as_of > 0 || self.claims > 0
+    }
+
+    /// Two machines may make the same claim at once, and then one of them must win everywhere.
+    pub(crate) fn is_later_than(&self, other: &Self) -> bool {
+        let place = |it: &Self| (it.as_of, it.claims, (it.claims > 0).then_some(it.machine));
+        place(self) > place(other)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -36,15 +55,16 @@ impl Seating {
 
     /// What must outlast a restart.
     pub fn moves(&self) -> [Option<Occupant>; SEATS] {
-        self.0.map(|occupant| (occupant.as_of > 0).then_some(occupant))
+        self.0.map(|occupant| occupant.has_moved().then_some(occupant))
     }
 
     /// With what the owner of the replica in `own` says. Only it knows which machine this is.
     pub fn with_owners_word(self, own: u8, said: Self) -> Self {
         let mut seating = self.with_peers_word(own, said);
         for (seat, known) in seating.0.iter_mut().enumerate() {
-            if seat == usize::from(own) || known.as_of == 0 {
-                *known = said.0[seat];
+            let said = said.0[seat];
+            if (seat == usize::from(own) && known.machine != said.machine) || !known.has_moved() {
+                *known = said;
             }
         }
         seating
@@ -52,9 +72,10 @@ impl Seating {
 
     /// A replica never stops naming itself, so one that was replaced agrees with nobody who knows.
     pub fn with_peers_word(mut self, own: u8, said: Self) -> Self {
-        for seat in peers_of(own).map(usize::from) {
-            if said.0[seat].as_of > self.0[seat].as_of {
-                self.0[seat] = said.0[seat];
+        for (seat, (known, said)) in self.0.iter_mut().zip(said.0).enumerate() {
+            let may_change = seat != usize::from(own) || said.machine == known.machine;
+            if may_change && said.is_later_than(known) {
+                *known = said;
             }
         }
         self

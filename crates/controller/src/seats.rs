@@ -32,6 +32,11 @@ impl Context {
 }
 
 fn occupant(address: &str, as_of: u64) -> Occupant {
+    Occupant { machine: machine_at(address), as_of, claims: 0 }
+}
+
+/// What a group calls the machine that listens there.
+pub fn machine_at(address: &str) -> u64 {
     let digest = Digest::of(address.as_bytes());
-    Occupant { machine: u64::from_le_bytes(std::array::from_fn(|at| digest.0[at])), as_of }
+    u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]))
 }

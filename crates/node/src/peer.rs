@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use hopwire_model::NodeId;
+use hopwire_model::{NodeId, REPLICAS};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
@@ -205,6 +205,13 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
             info!(%node, address, "a node has moved");
             self.network.addresses.borrow_mut()[usize::from(node.0)] = address.into();
             self.link(node).keep_only(address);
+        }
+    }
+
+    /// By seat of this node's group. The machine that was there may be paused, with its connection open.
+    pub fn favour_claimants(&mut self, claimant: impl Fn(u8) -> Option<u64>) {
+        for seat in 0..REPLICAS {
+            self.link(self.network.me.sibling(seat)).claimant = claimant(seat);
         }
     }
 

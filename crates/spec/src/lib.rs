@@ -22,3 +22,4 @@ pub mod forgetting;
 pub mod hand_over;
 pub mod receipt;
 pub mod rejoin;
+pub mod seating;

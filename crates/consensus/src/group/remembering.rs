@@ -18,7 +18,12 @@ impl Group {
     /// For an owner that is sure to call [`Self::handle_own_landmark`]. Until it has, or this replica
     /// has caught up with a leader, it vouches for nothing and helps to elect nobody.
     pub fn await_landmark(&mut self) {
-        self.awaits_landmark = true;
+        (self.is_remembered, self.awaits_landmark) = (true, true);
+    }
+
+    /// Whenever this has changed, what others remember is to be asked for again, as at a start.
+    pub fn renewals(&self) -> u64 {
+        self.renewals
     }
 
     /// For nodes outside the group to remember. Only what was committed in its own term will do,
@@ -108,6 +113,11 @@ impl Group {
                 return false;
             }
             self.followed = Some(leader);
+            self.accepted_in = self.accepted_in.max(theirs.accepted_in());
+            let log = &self.raft.raft_log;
+            let mut unsure = (log.committed + 1..=log.last_index())
+                .filter_map(|index| Some(LogPosition { term: log.term(index).ok()?, index }));
+            self.shared = unsure.rfind(|&entry| theirs.has(entry)).unwrap_or_default();
         }
         true
     }
@@ -125,11 +135,21 @@ impl Group {
             || theirs.reuses_a_term_of(&self.lineage)
     }
 
+    /// Whether a peer that has applied so far may have a checkpoint of commits whose loss was accepted.
+    /// Only entries from before the acceptance can show that it is merely behind.
+    pub(super) fn may_have_lost_history(&self, applied: LogPosition) -> bool {
+        let Some(gap) = &self.gap else { return false };
+        let beside = gap.fragments.nearest_in_end(applied.index);
+        applied.term < self.accepted_in && beside.term > applied.term
+    }
+
     /// Marks the entry with which the library has just opened this replica's term.
     pub(super) fn open_term(&mut self) -> Lineage {
         let opening = Opening { mark: self.fences.life(), accepts_loss: self.accepts_loss };
         library::fill_opening_entry(&mut self.raft, opening.encode());
-        self.lineage_of_log()
+        let lineage = self.lineage_of_log();
+        self.accepted_in = self.accepted_in.max(lineage.accepted_in());
+        lineage
     }
 
     fn lineage_of_log(&self) -> Lineage {

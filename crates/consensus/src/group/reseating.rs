@@ -14,10 +14,28 @@ impl Group {
         self.reseat(self.seating.with_owners_word(self.settings.replica, Seating(occupants)));
     }
 
+    /// For a successor whose move cannot be logged until its group goes on. It claims the seat, and
+    /// answers its peers' questions. It takes no other part until [`Self::take_seat`].
+    pub fn stand_in(&mut self) {
+        (self.claim, self.is_standing_in) = (Some([false; SEATS]), true);
+    }
+
+    /// The move has been logged.
+    pub fn take_seat(&mut self) {
+        (self.claim, self.is_standing_in, self.needs_advance) = (None, false, true);
+    }
+
+    /// The machine that has claimed `seat`, if no move has been logged since.
+    pub fn claimant(&self, seat: u8) -> Option<u64> {
+        let occupant = self.seating.0[usize::from(seat)];
+        (occupant.claims > 0).then_some(occupant.machine)
+    }
+
     /// Whether `hello` may be heeded. If not, it will be sent again.
     pub(super) fn agree_on_seating(&mut self, peer: u8, hello: Hello, theirs: Seating) -> bool {
         self.note_own_move(theirs);
         self.reseat(self.seating.with_peers_word(self.settings.replica, theirs));
+        self.claim_if_due(peer);
         let is_agreed = self.seating.agrees_with(&theirs);
         if !is_agreed && hello.wants_reply() {
             self.send(peer, Body::Hello(Hello::default(), self.seating));
@@ -25,16 +43,54 @@ impl Group {
         is_agreed && self.disk.has_saved(&self.seating)
     }
 
+    /// The first peer may have forgotten the move, and rejoined, before `latest` had saved it.
+    pub(super) fn greet_first_peer_again(&mut self, latest: u8) {
+        let has_both = self.peers().iter().all(|&peer| self.fences.admitted(peer).is_some());
+        let is_due = has_both && self.own_move.has_moved() && !self.rejoin.is_finished();
+        if is_due && !std::mem::replace(&mut self.has_greeted_again, true) {
+            for first in self.peers().into_iter().filter(|&peer| peer != latest) {
+                self.fences.shut_out(first, &mut self.random);
+                self.rejoin.void_report(first);
+                self.ask(first);
+            }
+        }
+    }
+
+    fn claim_if_due(&mut self, heard: u8) {
+        let peers = self.peers();
+        self.claim.iter_mut().for_each(|has_said| has_said[usize::from(heard)] = true);
+        if self
+            .claim
+            .take_if(|has_said| peers.iter().all(|&it| has_said[usize::from(it)]))
+            .is_some()
+        {
+            let Occupant { as_of, claims, .. } = self.own_move;
+            let own = &mut self.seating.0[usize::from(self.settings.replica)];
+            (own.as_of, own.claims) = (as_of, claims.saturating_add(1));
+            self.note_own_move(self.seating);
+        }
+    }
+
     /// Another machine may have made promises in this seat, so this one is like an old disk.
     fn note_own_move(&mut self, said: Seating) {
-        let as_of = said.0[usize::from(self.settings.replica)].as_of;
-        if as_of > self.own_move {
-            self.own_move = as_of;
+        let occupant = said.0[usize::from(self.settings.replica)];
+        let own = self.seating.0[usize::from(self.settings.replica)];
+        let is_latest = occupant.is_later_than(&self.own_move);
+        if is_latest {
+            self.own_move = occupant;
+        }
+        // A later move that it has heard of may since have been forgotten by both peers.
+        if is_latest || (occupant.machine == own.machine && occupant.is_later_than(&own)) {
             // The operator vouched for the disk as it was at the start.
             self.settings.trust_disk &= !self.rejoin.is_finished();
             self.step_down(self.raft.term);
             self.fences = Fences::new(&mut self.random);
             self.rejoin.start_over();
+            self.renewals += 1;
+            self.has_greeted_again = false;
+            if self.is_remembered && !std::mem::replace(&mut self.awaits_landmark, true) {
+                self.reach_at_start = self.extent().reach;
+            }
         }
     }
 

@@ -314,9 +314,7 @@ fn a_follower_that_waits_for_a_snapshot_applies_its_own_log_meanwhile() {
     }
 }
 
-/// Open: see journal/bug-laggard-leaves-its-log-unapplied.md.
 #[test]
-#[should_panic(expected = "its last entries wait for the snapshot")]
 fn a_follower_that_waits_for_a_snapshot_applies_all_its_log_after_a_change_of_term() {
     let lacking = unapplied_while_waiting_for_a_snapshot(true);
     assert_eq!(lacking, 0, "its last entries wait for the snapshot");

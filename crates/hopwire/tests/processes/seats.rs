@@ -48,6 +48,26 @@ async fn one_command_puts_a_new_machine_at_another_address_in_a_dead_nodes_seat(
     ledger.audit(&newcomers[2].2).await;
 }
 
+/// The directory cannot log the move until it has heard from that seat. The second time, the seat has moved before.
+#[tokio::test]
+async fn a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it() {
+    let cluster = TestCluster::start().await;
+    let ledger = Ledger::open(&cluster, 3).await;
+    let (payer, payee) = (&ledger.accounts[0], &ledger.accounts[1]);
+    cluster.kill("dir-c").unwrap();
+    for (restarted, ports) in ["dir-b", "dir-a"].map(|it| (it, PortPair::reserve_any().unwrap())) {
+        cluster.restart(restarted).unwrap();
+        let mut command = replace(&cluster, "dir-c", &ports);
+        let _ = fs::remove_dir_all(cluster.folder().path().join("new-dir-c/disk"));
+        let _process = Background::start(&mut command);
+        let client = Client::new([ports.address().url], cluster.manifest().token).unwrap();
+        eventually("the newcomer to catch up", async || client.is_ready().await.then_some(()))
+            .await;
+        committed(ledger.pay(&cluster.client, payer, payee, 10).await);
+        ledger.audit(&cluster.client).await;
+    }
+}
+
 /// Each begins a new life without stopping, whether or not it leads.
 #[tokio::test]
 async fn running_nodes_whose_seats_are_moved_to_where_they_are_rejoin() {

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
+use hopwire_controller::machine_at;
 use hopwire_model::Moment;
 use tokio::task::Id;
 
@@ -50,6 +51,8 @@ pub struct Link {
     pub is_dialling: bool,
     pub is_unflushed: bool,
     pub is_cut: bool,
+    /// The machine that has claimed the seat, though the catalog does not say so yet.
+    pub claimant: Option<u64>,
 }
 
 /// The writing half of a connection. Dropping it ends the connection.
@@ -148,8 +151,10 @@ impl Link {
         context: &mut Context<'_>,
         metrics: &Metrics,
     ) -> Poll<()> {
-        self.connections
-            .sort_by_key(|other| (*other.far_end.address == *address, other.favoured_at.get()));
+        self.connections.sort_by_key(|Connection { far_end, favoured_at, .. }| {
+            let is_claimant = self.claimant.is_some_and(|it| it == machine_at(&far_end.address));
+            (is_claimant, *far_end.address == *address, favoured_at.get())
+        });
         let Some((favoured, others)) = self.connections.split_last_mut() else {
             return Poll::Ready(());
         };

@@ -1,8 +1,8 @@
 //! Several disks of one group forget at once. Every commit is kept, or the group stops and says so.
 
 use hopwire_consensus::Loss;
-use hopwire_controller::Answer;
-use hopwire_model::{ControllerId, Digest, NodeId};
+use hopwire_controller::{Answer, Request};
+use hopwire_model::{ControllerId, Digest, NodeId, Time};
 use hopwire_sim::world::{Death, World};
 use hopwire_sim::{Disk, await_drained, await_service};
 
@@ -329,16 +329,12 @@ fn time_does_not_go_back_with_the_directory_below_what_a_controller_has_logged()
     assert_time_outlasts_an_accepted_loss([-300; 3], Controllers::Restart);
 }
 
-/// See journal/bug-time-goes-back-with-an-accepted-loss.md.
 #[test]
-#[should_panic(expected = "a commit is missing")]
 fn time_does_not_go_back_with_a_directory_that_starts_alone_on_wrong_clocks() {
     assert_time_outlasts_an_accepted_loss([-300; 3], Controllers::StartLate);
 }
 
-/// See journal/bug-revocations-unheeded-after-an-accepted-loss.md.
 #[test]
-#[should_panic(expected = "vouches for a catalog that lacks the revocation")]
 fn every_node_heeds_a_directory_that_was_restored_twice_from_one_backup() {
     let mut world = stage();
     world.record_token(GATEWAY, 0, false);
@@ -362,4 +358,63 @@ fn every_node_heeds_a_directory_that_was_restored_twice_from_one_backup() {
     }
     world.run_for(ms(10_000));
     assert_eq!(token(&world, 0), [Some(true); 12], "a revocation is not heeded");
+}
+
+fn time(world: &mut World) -> Time {
+    match world.ask(GATEWAY, Request::Now { timeout: ms(1_000) }) {
+        Answer::Now(cut) => cut.time,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Returns a time that was told, and that no controller has logged, just before everything stopped.
+fn accept_a_loss_after_an_idle_while() -> (World, Time) {
+    let mut world = stage();
+    let old = NodeId::DIRECTORY.map(|node| world.copy_disk(node));
+    world.run_for(ms(100_000));
+    let (before, nodes) = (time(&mut world), world.topology().nodes());
+    stop(&mut world, nodes);
+    world.run_for(ms(1_000));
+    for (node, disk) in NodeId::DIRECTORY.into_iter().zip(old) {
+        world.put_disk(node, disk);
+        world.accept_loss(node);
+    }
+    (world, before)
+}
+
+#[test]
+fn wall_clocks_that_are_ahead_fire_nothing_early_after_an_accepted_loss() {
+    let (mut world, before) = accept_a_loss_after_an_idle_while();
+    for node in world.topology().nodes() {
+        world.set_wall_error(node, 3_600_000_000_000);
+        world.start_now(node);
+    }
+    world.run_for(ms(15_000));
+    assert!(time(&mut world) < before + ms(75_000));
+}
+
+#[test]
+fn after_an_accepted_loss_the_directory_waits_for_a_lost_controller_until_it_is_told_not_to() {
+    let (mut world, before) = accept_a_loss_after_an_idle_while();
+    let lost = ControllerId(if GATEWAY.controller() == Some(GROUP) { 1 } else { 0 });
+    let others = world.topology().nodes().filter(|node| node.controller() != Some(lost));
+    others.for_each(|node| world.start_now(node));
+    world.run_for(ms(15_000));
+    let [a, ..] = NodeId::DIRECTORY;
+    let status = world.status(a).unwrap();
+    assert_eq!((status.ready, status.awaited_controllers), (false, vec![lost]));
+    stop(&mut world, [a]);
+    world.start_with_override(a);
+    world.run_for(ms(15_000));
+    assert!(time(&mut world) > before);
+}
+
+/// See journal/bug-time-goes-back-with-an-accepted-loss.md.
+#[test]
+#[should_panic(expected = "time went back")]
+fn a_time_that_was_only_told_outlasts_an_accepted_loss_and_a_restart_of_everything() {
+    let (mut world, before) = accept_a_loss_after_an_idle_while();
+    world.topology().nodes().for_each(|node| world.start_now(node));
+    world.run_for(ms(15_000));
+    assert!(time(&mut world) > before, "time went back");
 }
