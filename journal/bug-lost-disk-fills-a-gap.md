@@ -16,6 +16,7 @@ A checkpoint from before the acceptance is not taken if the asker has a later te
 A replica that its leader has contradicted offers nothing, and serves no download that it had begun. What a peer has offered is void once it has restarted or been replaced.
 
 **Test.** In `consensus`: `a_lost_disk_does_not_stop_a_replica_with_a_gap` and `a_lost_disk_gives_its_checkpoint_to_no_replica_with_a_gap`. Also
-`a_lost_disk_that_has_heard_no_leader_fills_no_gap_that_ends_with_its_checkpoint` and `a_returning_disk_with_a_gap_stops_a_forked_group_as_soon_as_it_reaches_the_leader`.
+`a_lost_disk_that_has_heard_no_leader_fills_no_gap_that_ends_with_its_checkpoint`,
+`what_a_seat_offered_before_its_disk_was_changed_does_not_count_toward_a_stop` and `a_returning_disk_with_a_gap_stops_a_forked_group_as_soon_as_it_reaches_the_leader`.
 
 **Cost.** A replica with a gap whose only filling is on a contradicted disk waits, and says so. After an accepted loss each write is about 35 bytes longer. Older disks are still read.
