@@ -17,6 +17,10 @@ With 256 MiB, that alone left 1,029 MB, since the senders' queues to their peers
 16 MiB of their own in each (`crates/node/src/peer/link.rs`), where they shut out no heartbeat, vote or small program. That room is
 not shared out by payer: one firm's large programs can get another's large ones dropped, and launched again.
 
+Under the same flood the largest node now has 400 to 700 MB. On a machine with three times as much work as cores, the flooded controller
+and gateway still changed leader, and other firms' payments took up to 5 s or were `unreachable`. A replica must read a program before it can
+turn it away. Whether that happens with a core for each node [is not known](suspicions.md).
+
 **Test.** `large_programs_that_wait_for_a_held_object_take_half_of_the_room_at_most`, `so_do_those_that_wait_for_their_turn` and
 `errands_that_find_no_leader_take_half_of_the_room_at_most`, in crates/sim/tests/sim/shares.rs.
 `large_programs_take_little_of_a_queue_and_shut_nothing_else_out`, in crates/node/src/peer/tests.rs.

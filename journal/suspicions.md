@@ -4,6 +4,7 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 
 | Suspicion | Raised in |
 |---|---|
+| A flood of programs of several MB, from many nodes to one, makes its turns so late that it loses the lead. This was seen only on an overloaded machine | [Waiting programs](bug-waiting-programs.md) |
 | Strangers' first kilobytes are not rationed, and a flood on the peer port delays a node's connections | [The second](a-second-hostile-review.md), [two machines in one seat](bug-two-machines-in-one-seat.md) |
 | A forged export that is within its bounds can still take several hundred MB to audit | [An export can attack its auditor](bug-export-attacks-its-auditor.md) |
 | A firm without room for letters fells every batch once | [Planted bugs in the lane](planted-bugs-in-the-lane.md) |

@@ -95,7 +95,9 @@ async fn a_member_cannot_fill_a_disk() {
     let (own, others) = (cluster.id_on(0, "box:own").await, cluster.id_on(0, "box:other").await);
     let Some(_disk) = SmallDisk::mount(&cluster.folder().data_dir(NODE)) else { return };
     restart(&cluster, &[]).await;
-    let flood = client_for(&cluster, "member", "flood").await;
+    // By way of the small disk's own node, which then cannot fall behind the writes.
+    let issued = cluster.client.issue_tokens("member", &["flood"], None).await.unwrap();
+    let flood = cluster.client_of(NODE).with_token(&issued[0].token).unwrap();
     committed(flood.send(&own, "open", &json!({})).await);
 
     let (ballast, mut writes) = (json!({"ballast": "x".repeat(60_000)}), 0..2_000);
