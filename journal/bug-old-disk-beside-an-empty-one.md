@@ -1,7 +1,7 @@
 # An old disk beside an empty one lost commits in silence
 
 **Status.** Partly fixed. What is left is a disk that has lost only what it wrote since the directory last heard from it: a quarter of a
-second, or about three quarters if the whole directory died too. Likewise if the directory's own disks forget while every other node restarts.
+second, or about half a second if the whole directory died too, and [up to two seconds' work](bug-work-ahead-of-the-directorys-log.md) if its log was stalled as well. Likewise if the directory's own disks forget while every other node restarts.
 
 **How it showed.** One replica was down for 20 payments. Of the other two, one came back empty and one from a backup. They went on without
 the payments, and nothing said so.
@@ -9,7 +9,7 @@ the payments, and nothing said so.
 **Cause.** Within the group, that is byte for byte what a power cut before the payments leaves beside an empty disk, and that must heal.
 
 **Fix.** Somebody outside the group remembers (`consensus/src/group/remembering.rs`). Each poll of the directory carries the replica's
-*landmark*, the last entry that it has applied, and the directory logs these twice a second. A replica that starts helps to elect nobody,
+*landmark*, the last entry that it has applied, and the directory logs these four times a second. A replica that starts helps to elect nobody,
 and vouches for nothing, until two directory replicas have answered or it has caught up with a leader. It follows no leader before that
 either, unless both peers are sound: the model found an old disk following a leader that it had helped to depose. Then:
 
@@ -33,4 +33,4 @@ majority of the directory has saved its position, which makes the directory a fo
 
 **Cost.** Availability: an old disk beside an empty or old one now stops its group even if the third has everything. Two restarted
 replicas of a controller, or one with the override, do not rejoin while the directory has no majority, in which time it could not serve anyway. Polls and
-bulletins grow by about 35 bytes, and the directory logs at most two more entries a second. Its checkpoint's format changed.
+bulletins grow by about 35 bytes, and the directory logs about four more entries a second. Its checkpoint's format changed.

@@ -3,7 +3,7 @@
 use hopwire_consensus::Loss;
 use hopwire_controller::{Answer, Request};
 use hopwire_model::{ControllerId, Digest, NodeId, Time};
-use hopwire_sim::world::{Death, World};
+use hopwire_sim::world::{Death, Notice, World};
 use hopwire_sim::{Disk, await_drained, await_service};
 
 use crate::stage::*;
@@ -176,6 +176,47 @@ fn the_directory_remembers_how_far_a_controller_had_come_through_a_restart_of_ev
     scene.world.heal();
     assert_stops_and_says_so(&mut scene.world, GROUP.replicas());
     scene.assert_heals_once_real_disk_is_back(0);
+}
+
+/// The directory can still tell the time, for five seconds, but it saves nothing of what it hears.
+#[test]
+fn work_does_not_run_far_ahead_of_a_directory_whose_disks_hang() {
+    let (mut world, [a, b, laggard]) = (stage(), GROUP.replicas());
+    let [own, other, _] = open_cells(&mut world);
+    stop(&mut world, [laggard]);
+    world.run_for(ms(3_000));
+    NodeId::DIRECTORY.into_iter().for_each(|node| world.stall_disk(node, ms(20_000)));
+    for key in 0..16 {
+        world.request(GATEWAY, append(&[&other, &own], &key.to_string()));
+        world.run_for(ms(100));
+    }
+    world.run_for(ms(1_000));
+    let old = [a, b].map(|node| (node, world.copy_disk(node)));
+    let ticket = world.request(GATEWAY, append(&[&other, &own], "late"));
+    let is_acknowledged = world.run_for(ms(2_000)).iter().any(|notice| {
+        matches!(notice, Notice::Answered(to, it) if Some(*to) == ticket && is_committed(it))
+    });
+    let nodes = world.topology().nodes();
+    stop(&mut world, nodes);
+    old.into_iter().for_each(|(node, disk)| world.put_disk(node, disk));
+    world.heal();
+    if is_acknowledged {
+        world.run_for(ms(10_000));
+        return assert_stops_and_says_so(&mut world, GROUP.replicas());
+    }
+    await_service(&mut world, |_, _| {});
+    assert_eq!(history(&mut world, &own).len(), history(&mut world, &other).len());
+}
+
+#[test]
+fn a_directory_with_very_slow_disks_still_lets_work_through() {
+    let mut world = stage();
+    let [own, other, _] = open_cells(&mut world);
+    NodeId::DIRECTORY.into_iter().for_each(|node| world.slow_disk(node, ms(500), FOR_GOOD));
+    for key in 0..30 {
+        world.run_for(ms(300));
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&other, &own], &key.to_string()))));
+    }
 }
 
 #[test]
