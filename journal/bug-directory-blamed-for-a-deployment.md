@@ -1,7 +1,6 @@
 # Sends blamed a healthy directory
 
-**Status.** Partly fixed. If a lane returns a try of a replaced version after the request's patience is used up, the client is
-told `contended`, of an object that nothing contends for.
+**Status.** Fixed.
 
 **How it showed.** While one controller had no majority, 11 sends of 6,470 were told `unreachable` with no controller, which names
 the directory. In a second run, all such answers from healthy nodes came just as a program was deployed. After the first fix,
@@ -18,12 +17,12 @@ time just then, the client was told of the directory. So it was in two other cas
 **Fix.** That wait is an obstacle only once it has itself lasted for 600 ms. And a request forgets a want of the time as soon as
 it is launched again (`gateway/transaction.rs`). A gateway that has stood still for 600 ms begins its patience anew. A run that is
 out of date is always launched again, and so is the first under each deployment that a vote refuses without naming an object.
-A lane that returns a replaced version still counts as contention.
+So is one that a lane returns for its version, or that a vote refuses there in the same way.
 
 **Test.** In `crates/sim/tests/sim`: `no_majority::requests_that_wait_for_it_in_vain_do_not_blame_the_directory_for_a_deployment`,
 `no_majority::a_gateway_that_was_paused_does_not_blame_the_directory`,
-`replaced_versions::a_request_that_a_deployment_overtakes_is_run_again_however_long_it_has_taken` and
-`replaced_versions::nor_is_the_directory_blamed_for_a_run_that_was_held_up`.
-`replaced_versions::a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too` is expected to fail.
+`replaced_versions::a_request_that_a_deployment_overtakes_is_run_again_however_long_it_has_taken`,
+`replaced_versions::nor_is_the_directory_blamed_for_a_run_that_was_held_up` and
+`replaced_versions::a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too`.
 
 **Cost.** A request that would have failed during that wait fails after it. Others may fail one try later, or 1.5 s after a pause.

@@ -1,19 +1,30 @@
-# On links of 100 ms, hot objects are contended and letters fall behind
+# On links of 100 ms, hot objects were contended and letters fall behind
 
-**Status.** Open.
+**Status.** Partly fixed. A line still delivers one letter in about four round trips, which is 1.2 a second on these links, and falls
+behind if it is fed faster. While two regions are cut apart, about one contended request in 1,000 still fails, after 4 s or more.
 
 **How it showed.** In [the check from outside](../docs/checked-from-outside.md#after-the-fixes), with links of 100 ms,
-transactions on busy objects got `contended` for up to 15 s, also with no fault, though on a busy machine. With two regions cut
-apart, about 16% of all probes failed for 15 s, twice of two. And one line of letters, fed at 1.2 a second, fell 85 s behind.
+transactions on busy objects got `contended` for up to 15 s, also with no fault. With two regions cut apart, about 16% of all
+probes failed for 15 s. And one line of letters, fed at 1.2 a second, fell 85 s behind.
 
-**Cause.** Not found. The likeliest is that the date and [the seal](bug-seals-on-long-links.md) made each batch and each delivery
-two round trips longer, while a lane's patience and the other timeouts stayed as they were.
+**Cause.** There were four.
+- The bursts followed deployments. Hand-overs of the older version came for half a second more, and each felled its batch. They
+  were returned as `contended`, and others were shed meanwhile.
+- With the date and [the seal](bug-seals-on-long-links.md), one try takes about 1.7 s, and a gateway gave up after 1.5 s. A grant
+  could take longer than the lane's 500 ms, since a rival holds its objects for two round trips.
+- On a detour a vote takes 800 ms, but a batch that calls `now()` was dated at most 500 ms ahead, and so fell. And a ping took
+  longer than a node was given to answer.
+- A lane's node that had yet to hear of a version was passed over, so that a second lane fought the first.
 
-**Fix.** Not tried yet.
+**Fix.** A lane that sees a newer deployment returns all that are older and not in the vote, and their gateways run them again.
+Beyond a round trip of 100 ms, the lane's patience, the wait for its reply and the patience of a contended request grow in
+proportion (`Context::stretched`). The round trip is read from the clock's bounds, so load does not lengthen it. It counts twice on
+a node that has a detour. A batch may be dated ahead by as long as its votes take, and a leader that lacks a version gets a second try.
 
-**Test.**
-[`commit/hot_objects_are_contended_on_the_longest_links`](../cases/commit/hot_objects_are_contended_on_the_longest_links.py) is
-listed as expected to fail, but **has not shown the bug yet**: with two workloads everything settled, in up to 2.8 s. It still
-needs the check's mix of requests.
+For letters, only the date could be left out of the four round trips, and promise 9 needs it: no older version may begin a delivery.
 
-**Cost.** Not known yet.
+**Test.** `long_links` in `crates/sim/tests/sim`. Of 1,600 requests, 21 failed with no fault and now none. With two regions cut
+apart, up to 156 of 1,100 still failed once deployments and patience were mended, and now one at most. The test allows five.
+
+**Cost.** A lane's reply has one more reason, so the protocol changed. On links of 100 ms a request may be told `contended` only
+after 3 s, or 6 s beside a detour, and never later than its timeout. A dead node beyond a detour is suspected 300 ms later.

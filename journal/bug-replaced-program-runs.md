@@ -23,8 +23,8 @@ identifier takes no hold, so the new version may still change that object betwee
 
 **Test.** `replaced_versions.rs` in the simulator has one for each of the rules, `deployments::a_letter_is_not_delivered_by_the_version_that_its_sender_replaced`, and
 `frozen::a_node_that_comes_back_does_not_run_a_superseded_program`.
-A lane's refusal of an older try can still [be called `contended`](bug-directory-blamed-for-a-deployment.md), which
-`replaced_versions::a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too` shows. It is expected to fail.
+A lane's refusal of an older try could [be called `contended`](bug-directory-blamed-for-a-deployment.md), which
+`replaced_versions::a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too` now rules out.
 
 **Cost.** A round trip for each further try. At a deployment, transactions of every program that are on their way to a vote run again, and an add
 waits for older ones on its object. The log's format and the protocol changed: `deployment` moved from the receipt to the part, and runs and fetches carry a version.

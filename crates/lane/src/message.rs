@@ -100,6 +100,8 @@ pub enum Return {
     NoLane(Option<NodeId>),
     /// Its key's receipt may have expired while it was on its way.
     TooOld,
+    /// Its version of the program has been replaced, or a vote refused it and named no object.
+    Refused,
 }
 
 /// To a leader: all that has changed in what a lane wants there.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_lane::{
     Grant, Grants, HandOver, HandOverId, Intake, Lane, LaneId, Limits, Output, ProgramId, Reply,
     Reservation, Return, Runner, Timing,
@@ -186,7 +187,7 @@ fn a_lane_that_ends_returns_only_what_was_never_put_to_the_vote() {
     run(&mut lane, request(1, "firm", "cell:hot", at(1)), 0, at(1));
     lane.next_batch(at(2), NOW).unwrap();
     run(&mut lane, request(2, "firm", "cell:hot", at(1)), 0, at(3));
-    let replies = Vec::from_iter(lane.end(None, NOW).filter_map(|output| match output {
+    let replies = Vec::from_iter(lane.end(None).filter_map(|output| match output {
         Output::Reply(id, reply) => Some((id.transaction, reply)),
         _ => None,
     }));
@@ -223,10 +224,78 @@ fn a_transaction_that_was_returned_does_not_run_when_its_grants_come() {
 fn a_lane_that_ends_releases_what_it_had_kept_for_later() {
     let (mut lane, awaited) = (lane(), request(1, "firm", "cell:hot", at(1)));
     lane.handle_grants(ControllerId(0), grants_for(&awaited, 0), NOW);
-    let asks = lane.end(None, NOW).flat_map(|output| match output {
+    let asks = lane.end(None).flat_map(|output| match output {
         Output::Reserve(_, reserve) => reserve.asks,
         _ => Vec::new(),
     });
     let released = asks.filter(|ask| ask.wanted.is_none()).count();
     assert_eq!(released, awaited.needs.len());
+}
+
+/// A leader ignores a message that a later one has overtaken.
+#[test]
+fn a_lane_that_ends_releases_everything_in_its_last_message() {
+    let (mut lane, awaited) = (lane(), request(1, "firm", "cell:hot", at(1)));
+    lane.handle_grants(ControllerId(0), grants_for(&awaited, 0), NOW);
+    lane.handle_hand_over(request(2, "firm", "cell:other", at(1)), NOW);
+    lane.advance(NOW);
+    let last = lane.end(None).filter_map(|output| match output {
+        Output::Reserve(_, reserve) => Some(reserve.asks),
+        _ => None,
+    });
+    assert_eq!(last.last().unwrap().iter().filter(|ask| ask.wanted.is_none()).count(), 4);
+}
+
+#[test]
+fn a_deployment_returns_all_from_before_it_that_are_not_in_the_vote() {
+    let mut lane = lane();
+    run(&mut lane, request(1, "firm", "cell:hot", at(1)), 0, at(1));
+    lane.next_batch(at(2), NOW).unwrap();
+    run(&mut lane, request(2, "firm", "cell:hot", at(1)), 0, at(3));
+    lane.handle_hand_over(request(3, "firm", "cell:other", at(1)), NOW);
+    let deployment = CatalogVersion(1);
+    run(&mut lane, HandOver { deployment, ..request(4, "firm", "cell:hot", at(1)) }, 0, at(3));
+    lane.handle_hand_over(request(5, "firm", "cell:hot", at(1)), NOW);
+    assert_eq!(returned(&mut lane), [2, 3, 5].map(|number| (number, Return::Refused)));
+    lane.handle_abort(Default::default());
+    assert_eq!(returned(&mut lane), [(1, Return::Refused)]);
+    lane.run(&mut Adder, at(4), NOW);
+    let (batch, _) = lane.next_batch(at(4), NOW).unwrap();
+    assert!(matches!(&batch.transactions[..], [only] if only.invocation.call.key == "4"));
+}
+
+/// It has time for one run in each pause.
+struct Pausing(bool);
+
+impl Runner for Pausing {
+    fn has_time(&self) -> bool {
+        true
+    }
+
+    fn has_time_for(&self, _: &HandOver) -> bool {
+        self.0
+    }
+
+    fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step {
+        self.0 = false;
+        Adder.run(request, world)
+    }
+}
+
+#[test]
+fn firms_take_turns_at_the_time_that_is_left_for_heavy_work() {
+    let mut lane = lane();
+    for (number, firm) in (0..).zip(["greedy", "greedy", "greedy", "greedy", "modest", "modest"]) {
+        let request = request(number, firm, &format!("cell:{number}"), at(1));
+        let request =
+            HandOver { fuel: request.fuel * if firm == "greedy" { 3 } else { 1 }, ..request };
+        let grants = grants_for(&request, 0);
+        lane.handle_hand_over(request, NOW);
+        lane.handle_grants(ControllerId(0), grants, NOW);
+    }
+    lane.run(&mut Pausing(false), at(1), NOW);
+    (0..4).for_each(|_| lane.run(&mut Pausing(true), at(1), NOW));
+    let (batch, _) = lane.next_batch(at(2), NOW).unwrap();
+    let keys = Vec::from_iter(batch.transactions.iter().map(|run| &*run.invocation.call.key));
+    assert_eq!(keys, ["0", "4", "5", "1"]);
 }

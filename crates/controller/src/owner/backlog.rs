@@ -47,6 +47,8 @@ struct Account<T> {
     /// The virtual time at which its last run ended.
     tag: u64,
     is_heavy: bool,
+    /// Until when it is known for long runs in a lane.
+    is_long_until: Moment,
     ran_at: Moment,
 }
 
@@ -123,6 +125,19 @@ impl<T> Backlog<T> {
         self.pause = Pause::Due { run_began: began };
     }
 
+    pub fn note_long_run_in_lane(&mut self, payer: &Caller, began: Moment) {
+        self.note_long_run(began);
+        let account = self.accounts.entry(payer.clone()).or_default();
+        (account.is_long_until, account.ran_at) = (began + ACTIVE_FOR, began);
+    }
+
+    /// For a transaction whose first run took `fuel`. A pause can use up most of a lane's patience, so
+    /// there it holds back only those whose own runs are long.
+    pub fn may_run_in_lane(&self, payer: &Caller, fuel: u64, now: Moment) -> bool {
+        let was_long = || self.accounts.get(payer).is_some_and(|own| now < own.is_long_until);
+        fuel < HEAVY_FUEL || !self.is_paused(now) || fuel < LONG_RUN_FUEL && !was_long()
+    }
+
     pub fn end_turn(&mut self) {
         self.burnt_this_turn = 0;
     }
@@ -164,7 +179,7 @@ impl<T> Backlog<T> {
     }
 
     /// Whether heavy work must leave the thread alone.
-    pub fn is_paused(&self, now: Moment) -> bool {
+    fn is_paused(&self, now: Moment) -> bool {
         !matches!(self.pause, Pause::Until(end) if now >= end)
     }
 
@@ -179,6 +194,12 @@ impl<T> Backlog<T> {
 
 impl<T> Default for Account<T> {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), tag: 0, is_heavy: false, ran_at: Moment::default() }
+        Self {
+            waiting: VecDeque::new(),
+            tag: 0,
+            is_heavy: false,
+            is_long_until: Moment::default(),
+            ran_at: Moment::default(),
+        }
     }
 }

@@ -182,6 +182,11 @@ impl Cache {
         self.update(subjects, |versions| *versions = Versions::new(versions.committed.clone()));
     }
 
+    /// Drops the open batch's changes to `subjects`.
+    pub fn roll_back_open<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
+        self.update(subjects, |versions| versions.latest = versions.voting.clone());
+    }
+
     fn update<'a>(
         &mut self,
         subjects: impl Iterator<Item = &'a Subject>,

@@ -6,8 +6,9 @@ use foldhash::HashSet;
 use hopwire_model::{Claim, Moment, ObjectId, Subject, Time, Version};
 use hopwire_vm::{Finished, Need, Step, World};
 
+use super::postponed::Candidate;
 use super::queues::Queues;
-use super::{Lane, Note, Ticket};
+use super::{Lane, Member, Note, Ticket};
 use crate::cache::Cache;
 use crate::{HandOver, Reservation};
 
@@ -31,10 +32,12 @@ impl Lane {
 
     /// `time` is the cluster's, or a little later.
     pub fn run(&mut self, runner: &mut impl Runner, time: Time, now: Moment) {
-        let has_time = |ticket: &mut Ticket| {
-            self.waiting.get(ticket).is_none_or(|member| runner.has_time_for(&member.request))
+        let look_up = |ticket| {
+            let Member { request, has_fallen, .. } = &**self.waiting.get(&ticket)?;
+            let has_time = runner.has_time_for(request);
+            Some(Candidate { has_time, has_fallen: *has_fallen, fuel: request.fuel })
         };
-        if let Some(ticket) = self.postponed.pop_front_if(has_time) {
+        if let Some(ticket) = self.postponed.pop(look_up) {
             self.ready.push_front(ticket);
         }
         while self.backlog() > 0 && runner.has_time() {
@@ -45,10 +48,11 @@ impl Lane {
                 return self.votes.close_early();
             }
             if !runner.has_time_for(&member.request) {
-                self.postponed.push_back(ticket);
+                self.postponed.push(&member.request.payer, ticket);
                 continue;
             }
             if self.votes.is_too_early_for(member.request.invocation.time) {
+                member.has_run = true;
                 self.votes.defer(ticket);
                 self.note(Note::Deferred);
                 continue;
@@ -69,14 +73,18 @@ impl Lane {
     /// what is reserved.
     fn run_afresh(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
         self.return_to_place(ticket);
-        let finished = match self.run_guessing(ticket, runner, now) {
+        let (step, sought_by_time) = self.run_guessing(ticket, runner, now);
+        let finished = match step {
             Step::Finished(finished) => finished,
             Step::Suspended { need, continuation } => {
                 return self.scout(ticket, need, continuation, now);
             }
         };
         self.stop_scouting(ticket);
-        self.reserve_for_run(ticket, &finished, now);
+        if let Some(controller) = self.silent_participant(&finished) {
+            return self.await_controller(ticket, controller);
+        }
+        self.reserve_for_run(ticket, &finished, &sought_by_time, now);
         let meets_a_queue =
             finished.claims.iter().any(|claim| self.queues.has_queue(&claim.object));
         if meets_a_queue || self.waiting[&ticket].lacking(&self.cache).is_some() {
@@ -88,13 +96,16 @@ impl Lane {
 
     /// It is first in all its queues, and has all the grants that its speculation asked for.
     fn run_in_turn(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
-        if let Some(finished) = self.take_speculation_if_true(ticket) {
+        let speculated = self.take_speculation_if_true(ticket);
+        if let Some(finished) = speculated.filter(|run| self.silent_participant(run).is_none()) {
             return self.join_batch(ticket, finished);
         }
         let member = &self.waiting[&ticket];
         let view = &mut View::new(&self.cache, None, &member.past);
-        if let Step::Finished(finished) = runner.run(&member.request, view) {
-            self.reserve_for_run(ticket, &finished, now);
+        if let Step::Finished(finished) = runner.run(&member.request, view)
+            && self.silent_participant(&finished).is_none()
+        {
+            self.reserve_for_run(ticket, &finished, &[], now);
             if self.waiting[&ticket].lacking(&self.cache).is_none() {
                 return self.join_batch(ticket, finished);
             }
@@ -104,8 +115,14 @@ impl Lane {
     }
 
     /// An object of which the lane has no copy is first taken not to exist. If the program creates
-    /// it, that was very likely right, and nobody need go and look.
-    fn run_guessing(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) -> Step {
+    /// it, that was very likely right, and nobody need go and look. Nor can anybody look for one
+    /// that is named by the time, since the next run wants another. Those are returned with the run.
+    fn run_guessing(
+        &mut self,
+        ticket: Ticket,
+        runner: &mut impl Runner,
+        now: Moment,
+    ) -> (Step, Vec<ObjectId>) {
         let member = &self.waiting[&ticket];
         let is_sought = |need: &Need| self.scouts.contains_key(need);
         let mut view = View::new(&self.cache, Some(&self.queues), &member.past);
@@ -116,22 +133,43 @@ impl Lane {
             Step::Finished(run) if !guessed.is_empty() => run.tried_to_create().collect(),
             _ => HashSet::default(),
         };
-        if !guessed.iter().all(|object| created.contains(object)) {
+        let sought = Vec::from_iter(guessed.iter().filter(|it| !created.contains(it)).cloned());
+        // They are if a run that differs only in its time does without them. A wrong guess fells the
+        // batch, so a scout must first have shown that it asks for what does not exist.
+        let mut are_named_by_time = || {
+            let mut earlier = member.request.clone();
+            earlier.invocation.now = earlier.invocation.time.next();
+            let is_finished = matches!(runner.run(&earlier, &mut view), Step::Finished(_));
+            let guessed_then: HashSet<_> = view.guessed.iter().collect();
+            is_finished && !sought.iter().any(|object| guessed_then.contains(object))
+        };
+        let called_now = matches!(&step, Step::Finished(run) if run.called_now);
+        let is_good =
+            sought.is_empty() || called_now && member.scouted_in_vain && are_named_by_time();
+        if !is_good {
             view.may_guess = None;
-            return runner.run(&member.request, &mut view);
+            return (runner.run(&member.request, &mut view), Vec::new());
         }
         guessed.into_iter().for_each(|object| self.cache.offer(object, Version::default(), now));
-        step
+        (step, sought)
     }
 
-    fn reserve_for_run(&mut self, ticket: Ticket, run: &Finished, now: Moment) {
+    fn reserve_for_run(
+        &mut self,
+        ticket: Ticket,
+        run: &Finished,
+        sought_by_time: &[ObjectId],
+        now: Moment,
+    ) {
         let need = |claim: &Claim| (Subject::Object(claim.object.clone()), Reservation::of(claim));
         let key = (self.waiting[&ticket].key.clone(), Reservation::Exclusive);
         self.need(ticket, run.claims.iter().map(need).chain([key]).collect(), now);
         // An id made from the time is another in every run, so its grant would always come too late.
         if run.called_now {
-            let mut claims = run.claims.iter();
-            self.member(ticket).needs.retain(|_| !claims.next().is_some_and(Claim::creates));
+            let waived: HashSet<_> = run.tried_to_create().chain(sought_by_time).collect();
+            let is_waived =
+                |subject: &Subject| subject.object().is_some_and(|it| waived.contains(it));
+            self.member(ticket).needs.retain(|(subject, _)| !is_waived(subject));
         }
     }
 }

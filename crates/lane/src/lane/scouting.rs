@@ -34,6 +34,9 @@ impl Lane {
         self.scouts.remove(&sought);
         match copies {
             Ok(copies) => {
+                let is_absent =
+                    |(need, copy): &(Need, Version)| *need == sought && copy.state.is_none();
+                self.member(ticket).scouted_in_vain |= copies.iter().any(is_absent);
                 self.take_copies(ticket, copies, now);
                 self.ready.push_front(ticket);
             }

@@ -267,10 +267,9 @@ fn nor_is_the_directory_blamed_for_a_run_that_was_held_up() {
     await_receipt(&mut world, ticket);
 }
 
-/// Open: see journal/bug-directory-blamed-for-a-deployment.md. As if something else had used up
-/// their time. They meet in a lane over one cell, but each addresses a cell that no other touches.
+/// As if something else had used up their time. They meet in a lane over one cell, but each
+/// addresses a cell that no other touches.
 #[test]
-#[should_panic(expected = "called contended for a deployment")]
 fn a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too() {
     for is_replaced in [false, true] {
         let timing = Timing { give_up_after: ms(1), ..Timing::default() };

@@ -61,3 +61,13 @@ fn an_operator_does_not_wait_behind_a_member_of_its_name() {
     backlog.push(Caller { role: Role::Operator, ..firm("a") }, ("O", 10), at(0));
     assert!(turn(&mut backlog, at(0)).contains('O'));
 }
+
+#[test]
+fn in_a_lane_a_pause_holds_back_only_those_whose_own_runs_are_long() {
+    let mut backlog = Costed::new(RATION);
+    backlog.note_long_run_in_lane(&firm("a"), at(0));
+    assert!(!backlog.may_run_in_lane(&firm("a"), HEAVY_FUEL, at(1)));
+    assert!(!backlog.may_run_in_lane(&firm("b"), LONG_RUN_FUEL, at(1)));
+    assert!(backlog.may_run_in_lane(&firm("b"), HEAVY_FUEL, at(1)));
+    assert!(backlog.may_run_in_lane(&firm("a"), 1, at(1)));
+}

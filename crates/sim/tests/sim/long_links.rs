@@ -1,0 +1,131 @@
+//! A mix of contended work, with deployments, on links up to as long as the timeouts are said to suit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hopwire_check::probe;
+use hopwire_controller::{Answer, Counter, Request};
+use hopwire_directory::Command;
+use hopwire_model::{Placement, Topology};
+use hopwire_sim::Plan;
+use hopwire_sim::world::{Cut, FOUNDER, Notice, World};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::stage::*;
+
+fn stage_far(placement: Placement, link_ms: u64) -> World {
+    let topology = Topology { controllers: 3, placement };
+    stage_planned(Plan { topology, link_delay: ms(link_ms), ..Plan::ordinary(1, 3) })
+}
+
+/// Opens so many cells on each controller, after the first `skipped`.
+fn open(world: &mut World, skipped: usize, each: usize) -> Vec<String> {
+    let all = Vec::from_iter((0..3).flat_map(|it| cells(world, it).skip(skipped).take(each)));
+    all.iter().for_each(|cell| _ = world.request(GATEWAY, send(cell, probe::OPEN, &[], "open")));
+    world.run_for(ms(3_000));
+    all
+}
+
+/// A hundred requests a second, through any node, and a deployment every four seconds. Returns each
+/// that did not settle, of those that were sent after `grace`.
+fn mix(world: &mut World, grace: Duration, fault: impl FnOnce(&mut World)) -> Vec<String> {
+    let (hot, tight, cold) = (open(world, 0, 2), open(world, 2, 2), open(world, 4, 40));
+    let (nodes, random) = (world.others(&[]), &mut ChaCha8Rng::seed_from_u64(1));
+    let (mut open, mut failed) = (BTreeMap::new(), Vec::new());
+    let judged_from = world.now() + grace;
+    fault(world);
+    for number in 0..2_100 {
+        let mut steps = Vec::new();
+        for _ in 0..random.random_range(1..=3) {
+            let [hot, from, to, cold] = [&hot, &tight, &tight, &cold].map(|it| it.choose(random));
+            let [hot, from, to, cold] = [hot, from, to, cold].map(Option::unwrap);
+            steps.push(match random.random_range(0..10) {
+                0..3 => format!("append {hot}"),
+                3 => format!("read {hot}"),
+                4 | 5 => format!("offer {from} {to} 60"),
+                6 => format!("append {cold}"),
+                7 => format!("read {cold}"),
+                8 => format!("force {cold} {to} 1"),
+                // It calls `now()`.
+                _ => format!("post {cold} 3600000 read {cold}"),
+            });
+        }
+        if number < 1_600 {
+            let addressed = steps[0].split(' ').nth(1).unwrap();
+            let request = send(addressed, probe::RUN, &steps, &number.to_string());
+            let ticket = world.request(*nodes.choose(random).unwrap(), request).unwrap();
+            open.extend((world.now() >= judged_from).then_some((ticket, (world.now(), steps))));
+        }
+        if [400, 800, 1_200].contains(&number) {
+            let module = if number == 800 { probe::MODULE } else { probe::NEXT_MODULE };
+            let deploy = Command::Deploy { module: module.into() };
+            world.request(GATEWAY, Request::Command(deploy, FOUNDER));
+        }
+        for notice in world.run_for(ms(10)) {
+            if let Notice::Answered(ticket, answer) = notice
+                && let Some((sent, steps)) = open.remove(&ticket)
+            {
+                let took = world.now() - sent;
+                if !matches!(answer, Answer::Settled { .. }) {
+                    failed.push(format!("{steps:?} at {sent:.1?}: {answer:?} after {took:.1?}"));
+                }
+            }
+        }
+    }
+    assert!(open.is_empty());
+    failed
+}
+
+fn cut_two_regions_apart(world: &mut World, spared: u8) {
+    let topology = world.topology();
+    let region = |it| Vec::from_iter(topology.nodes().filter(|&n| topology.region(n).0 == it));
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    let (one, other) = (region((spared + 1) % 3), region((spared + 2) % 3));
+    world.break_links(&one, &other, cut);
+    world.break_links(&other, &one, cut);
+}
+
+#[test]
+fn hot_objects_are_not_contended_for_a_deployment_or_the_length_of_the_links() {
+    for placement in [Placement::Homed, Placement::Spread] {
+        for link_ms in [0, 30, 100] {
+            let failed = mix(&mut stage_far(placement, link_ms), ms(0), |_| {});
+            assert!(failed.is_empty(), "{placement:?}, {link_ms} ms: {failed:#?}");
+        }
+    }
+}
+
+/// A round trip then takes 400 ms. One that runs twice, for a deployment, needs most of its 5 s.
+#[test]
+fn hardly_any_of_a_thousand_fails_while_two_far_regions_are_cut_apart() {
+    for placement in [Placement::Homed, Placement::Spread] {
+        for spared in 0..3 {
+            let world = &mut stage_far(placement, 100);
+            let failed = mix(world, ms(5_000), |world| cut_two_regions_apart(world, spared));
+            assert!(failed.len() <= 5, "{placement:?}, by way of region {spared}: {failed:#?}");
+        }
+    }
+}
+
+/// Nothing else comes from the lane's node meanwhile, so only a ping shows that it lives.
+#[test]
+fn a_quiet_lane_beyond_a_detour_is_not_taken_for_dead() {
+    for spared in 0..3 {
+        let mut world = stage_far(Placement::Spread, 100);
+        let cells = open_cells(&mut world);
+        cut_two_regions_apart(&mut world, spared);
+        let mut before = 0;
+        for round in 0..8 {
+            if round == 3 {
+                before = world.coverage().times(Counter::HandOverUnanswered);
+            }
+            for (number, node) in world.others(&[]).into_iter().enumerate() {
+                world.request(node, append(&[&cells[0]], &format!("{round}-{number}")));
+            }
+            world.run_for(ms(5_000));
+        }
+        assert_eq!(world.coverage().times(Counter::HandOverUnanswered), before, "region {spared}");
+    }
+}
