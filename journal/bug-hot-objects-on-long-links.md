@@ -25,6 +25,7 @@ For letters, only the date could be left out of the four round trips, and promis
 
 **Test.** `long_links` in `crates/sim/tests/sim`. Of 1,600 requests, 21 failed with no fault and now none. With two regions cut
 apart, up to 156 of 1,100 still failed once deployments and patience were mended, and now one at most. The test allows five.
+`long_links::a_line_keeps_up_with_three_letters_in_two_seconds` is expected to fail.
 
 **Cost.** A lane's reply has one more reason, so the protocol changed. On links of 100 ms a request may be told `contended` only
 after 3 s, or 6 s beside a detour, and never later than its timeout. A dead node beyond a detour is suspected 300 ms later.

@@ -129,3 +129,18 @@ fn a_quiet_lane_beyond_a_detour_is_not_taken_for_dead() {
         assert_eq!(world.coverage().times(Counter::HandOverUnanswered), before, "region {spared}");
     }
 }
+
+/// Open: see journal/bug-hot-objects-on-long-links.md.
+#[test]
+#[should_panic(expected = "the line fell behind")]
+fn a_line_keeps_up_with_three_letters_in_two_seconds() {
+    let mut world = stage_far(Placement::Spread, 100);
+    let [from, to, _] = open_cells(&mut world);
+    let steps = [format!("post {to} now append {to}")];
+    for key in 0..90 {
+        world.request(GATEWAY, send(&from, probe::RUN, &steps, &key.to_string()));
+        world.run_for(ms(667));
+    }
+    let waiting = world.footprint(leader(&world, 0)).unwrap()["letters"];
+    assert!(waiting <= 5, "the line fell behind by {waiting} letters");
+}
