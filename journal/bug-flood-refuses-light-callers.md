@@ -1,17 +1,26 @@
 # One member's flood gets light callers refused
 
-**Status.** Open.
+**Status.** Partly fixed. On a machine that is starved of processor time, a flood of transactions that each touch hundreds of objects can still
+fail some of a light firm's.
 
 **How it showed.** In [the check from outside](../docs/checked-from-outside.md#after-the-fixes), on a busy machine, a member with
 no quota sent a flood that burnt fuel, and up to a third of light callers' requests got `overloaded`, for 11 s. That was in three
 runs of six.
 
-**Cause.** Not found.
+**Cause.** Admission counts requests, and lowers its bar until the lag ends. A run of a few million fuel was too short to be followed by a
+pause, so one of them open at each gateway filled every turn of the replica. On a slow machine such a turn is itself more than the lag
+allowed. The bar then fell below one request for each caller, where it bars everybody alike. Besides, a sudden flood won every race for room
+under the door's ramp, for longer than a request waits there.
 
-**Fix.** Not tried yet.
+**Fix.** While a replica is behind or has a bar up, and light callers are about, every heavy run or read of a member ends the turn, and heavy
+callers then pause (`Backlog::is_long`). A caller with next to nothing inside may pass the ramp, up to twice its room.
 
-**Test.** [`commit/a_heavy_flood_gets_light_callers_refused`](../cases/commit/a_heavy_flood_gets_light_callers_refused.py),
-expected to fail. There the light firm's failures are [called `unreachable`](bug-overload-called-unreachable.md), so its cause may
-differ.
+Left: only fuel that a program burns counts as heavy for this, and votes take no fair turns. Requests that `fuel_quota` turns away end so
+soon that their caller keeps a low rank, and still cost a hop each. Neither has been tried.
 
-**Cost.** Not known yet.
+**Test.** `a_flood_of_heavy_runs_through_many_gateways_does_not_get_light_callers_barred`, a model in which 6,737 light requests were barred
+and none is now, and `a_flood_that_fills_the_ramp_keeps_no_light_caller_waiting`.
+[`commit/a_heavy_flood_gets_light_callers_refused`](../cases/commit/a_heavy_flood_gets_light_callers_refused.py) is still expected to fail. It
+gives twelve nodes part of one core. In five runs each, the light firm had 15% of its payments settled before, and 78 to 100% after.
+
+**Cost.** On a strained replica, members whose runs take over 500,000 fuel get about a quarter of its time between them.

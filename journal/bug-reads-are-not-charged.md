@@ -10,7 +10,7 @@ A receipt brings its whole record (`pin.rs`). A page becomes a tree of JSON valu
 (`crates/model/src/schema.rs`, from `crates/node/src/api/read.rs` and `privacy.rs`).
 
 **Fix.** At the replica a read takes its caller's turn in the backlog, and pays for what the store loaded, also for entries that only
-showed the way. Receipts travel without long arguments and the list of what they appended, for resends too.
+showed the way. No caller has more reads open at a gateway than it leaves free. Receipts travel without long arguments and the list of what they appended, for resends too.
 
 A read says how much room its gateway holds for it: 4 KiB, or 400 bytes for each entry of a page. If that is too little the replica gives
 only the size, and the gateway takes the room and asks again. A caller loads 4 MiB at a time at each gateway, or a quarter of its quota, and its

@@ -5,7 +5,7 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | Suspicion | Raised in |
 |---|---|
 | A flood of programs of several MB, from many nodes to one, makes its turns so late that it loses the lead. This was seen only on an overloaded machine | [Waiting programs](bug-waiting-programs.md) |
-| Strangers' first kilobytes are not rationed, and a flood on the peer port delays a node's connections | [The second](a-second-hostile-review.md), [two machines in one seat](bug-two-machines-in-one-seat.md) |
+| Strangers' first kilobytes are not rationed. [A ration of their own was tried](bug-strangers-delay-connections.md), and made newcomers wait | [The second](a-second-hostile-review.md) |
 | A forged export that is within its bounds can still take several hundred MB to audit | [An export can attack its auditor](bug-export-attacks-its-auditor.md) |
 | An empty follower beside a slow one stalls their controller. Under a light load it did not | [Catching up](catching-up.md) |
 | Under load, a follower that is being filled may be sent one snapshot after another | [The rebuild](the-rebuild.md) |

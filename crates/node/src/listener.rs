@@ -44,6 +44,10 @@ impl Listener {
         Ok(Self { socket, places: Arc::new(Semaphore::new(places)) })
     }
 
+    pub fn is_full(&self) -> bool {
+        self.places.available_permits() == 0
+    }
+
     pub async fn accept(&self) -> (TcpStream, OwnedSemaphorePermit) {
         self.accept_watched(|| {}, || {}).await
     }

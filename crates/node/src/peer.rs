@@ -14,6 +14,7 @@ mod link;
 mod probe;
 #[cfg(test)]
 mod tests;
+mod unproven;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;

@@ -119,6 +119,13 @@ impl<T> Backlog<T> {
         }
     }
 
+    /// Whether a run must be followed by a pause. On a replica that is strained any heavy run must,
+    /// while light callers are about. Otherwise a few heavy runs at each gateway fill every turn,
+    /// and admission, which counts requests, can end the lag only by barring everybody.
+    pub fn is_long(&self, fuel: u64, is_strained: bool, now: Moment) -> bool {
+        fuel >= LONG_RUN_FUEL || (fuel >= HEAVY_FUEL && is_strained && self.has_light(now))
+    }
+
     /// Ends the turn for programs, and pauses the heavy callers for a few times its length.
     pub fn note_long_run(&mut self, began: Moment) {
         self.burnt_this_turn = self.burnt_this_turn.max(self.ration);
@@ -161,7 +168,7 @@ impl<T> Backlog<T> {
     /// The longest wait. Admission counts requests, so it would answer a heavy caller's queue by
     /// barring whoever sends many light ones. Therefore that queue counts only while none does.
     pub fn delay(&self, now: Moment) -> Duration {
-        let has_light = self.light_ran_at.is_some_and(|ran_at| now < ran_at + ACTIVE_FOR);
+        let has_light = self.has_light(now);
         let counted = self.queues().filter(|account| !(has_light && account.is_heavy));
         let oldest = counted.filter_map(|account| Some(account.waiting.front()?.0)).min();
         oldest.map_or(Duration::ZERO, |since| now.since(since))
@@ -181,6 +188,10 @@ impl<T> Backlog<T> {
     /// Whether heavy work must leave the thread alone.
     fn is_paused(&self, now: Moment) -> bool {
         !matches!(self.pause, Pause::Until(end) if now >= end)
+    }
+
+    fn has_light(&self, now: Moment) -> bool {
+        self.light_ran_at.is_some_and(|ran_at| now < ran_at + ACTIVE_FOR)
     }
 
     fn may_run(&self, caller: &Caller, now: Moment) -> bool {

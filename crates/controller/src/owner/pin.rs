@@ -3,7 +3,6 @@
 
 use hopwire_model::{Entry, HistoryId, NodeId, Role, Seq, Store, StoreResult, Subject, value};
 
-use super::backlog::LONG_RUN_FUEL;
 use super::ledger::Ledger;
 use super::lobby::{Obstacle, Stay, Visit, Visitor};
 use super::{Owner, fuel, scan};
@@ -116,7 +115,9 @@ impl<S: Store> Owner<S> {
             entries,
             self.store.bytes_loaded().saturating_sub(before).max(bytes as u64),
         );
-        if cost >= LONG_RUN_FUEL && read.reader.caller.role != Role::Operator {
+        if self.backlog.is_long(cost, cx.is_strained(), cx.now)
+            && read.reader.caller.role != Role::Operator
+        {
             self.backlog.note_long_run(cx.now);
         }
         self.backlog.charge(&read.reader.caller, cost, cx.now);

@@ -114,7 +114,7 @@ impl Knock<'_> {
 
     pub async fn enter(&mut self) -> Result<Pass, Problem> {
         let (rank, lowest) = (self.party.next_rank(), self.lowest_bar());
-        let has_room = self.door.ramp.has_room();
+        let has_room = self.door.ramp.has_room(self.party.open());
         if has_room && lowest.is_none() {
             return Ok(self.go_in(rank));
         }
@@ -157,7 +157,7 @@ impl Knock<'_> {
         }
         let try_rank = || {
             let (rank, bar) = (self.party.next_rank(), self.lowest_bar().map(|(bar, _)| bar));
-            (rank.passes(bar) && self.door.ramp.has_room()).then_some(rank)
+            (rank.passes(bar) && self.door.ramp.has_room(self.party.open())).then_some(rank)
         };
         let rank = line.wait(try_rank, until).await;
         self.waited += joined.elapsed();

@@ -22,6 +22,7 @@ use tracing::{debug, warn};
 use super::halves::{self, Reader};
 use super::handshake::{self, Hello, ProcessId, Purpose, Refusal};
 use super::link::{Connection, FarEnd};
+use super::unproven::Unproven;
 use super::{Network, probe};
 use crate::listener::Listener;
 use crate::tls::Stream;
@@ -144,11 +145,29 @@ pub async fn accept_all<M: DeserializeOwned + 'static>(
     network: Rc<Network>,
     notices: Notices<M>,
 ) {
+    let mut unproven = Unproven::default();
     loop {
-        let (socket, place) = listener.accept().await;
+        let is_full = listener.is_full();
+        let make_way = async {
+            if is_full {
+                unproven.dismiss_one().await;
+            }
+            std::future::pending::<Infallible>().await
+        };
+        let (socket, place) = tokio::select! {
+            biased;
+            accepted = listener.accept() => accepted,
+            never = make_way => match never {},
+        };
+        let Ok(address) = socket.peer_addr() else { continue };
+        let dismissed = unproven.enter(address.ip());
         let (network, notices) = (network.clone(), notices.clone());
         spawn_local(async move {
-            let admitted = admit(socket, &network).await;
+            let admitted = tokio::select! {
+                biased;
+                admitted = admit(socket, &network) => admitted,
+                _ = dismissed => Err(ErrorKind::ConnectionAborted.into()),
+            };
             drop(place);
             match admitted {
                 Ok((stream, Hello { purpose: Purpose::Messages, from, address, process, .. })) => {

@@ -1,10 +1,10 @@
 //! What a read costs the replica that answers it counts against its caller.
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Found, Query, Rank, Reader, Request};
+use hopwire_controller::{Answer, Found, Limits, Query, Rank, Reader, Request};
 use hopwire_model::{Caller, ReceiptKey, Role, Seq};
-use hopwire_sim::interface;
 use hopwire_sim::world::{Notice, World};
+use hopwire_sim::{Plan, interface};
 
 use crate::stage::*;
 
@@ -72,4 +72,17 @@ fn a_receipt_travels_without_its_arguments() {
         assert!(receipt.record.call.arguments.len() < 100);
         assert_eq!(receipt.record.verdict, first.record.verdict);
     }
+}
+
+#[test]
+fn one_callers_reads_that_wait_leave_room_at_the_gateway_for_anothers() {
+    let limits = Limits { reads: 16, ..Limits::default() };
+    let mut world = stage_planned(Plan { limits, ..Plan::ordinary(1, 3) });
+    let [lost, sound, _] = open_cells(&mut world).map(|cell| Query::Object(cell.parse().unwrap()));
+    cut_off(&mut world, 0);
+    for _ in 0..16 {
+        world.request(GATEWAY, read(lost.clone(), "bolt", u32::MAX));
+    }
+    world.run_for(ms(100));
+    found(world.ask(GATEWAY, read(sound, "acme", u32::MAX)));
 }

@@ -1,6 +1,10 @@
 use hopwire_model::Role;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::admission::{Gate, Rank, Tolerance};
+use crate::timing::TICK;
 
 const RATION: u64 = 800;
 
@@ -70,4 +74,55 @@ fn in_a_lane_a_pause_holds_back_only_those_whose_own_runs_are_long() {
     assert!(!backlog.may_run_in_lane(&firm("b"), LONG_RUN_FUEL, at(1)));
     assert!(backlog.may_run_in_lane(&firm("b"), HEAVY_FUEL, at(1)));
     assert!(backlog.may_run_in_lane(&firm("a"), 1, at(1)));
+}
+
+#[test]
+fn on_a_strained_replica_every_heavy_run_makes_way_for_light_callers_if_there_are_any() {
+    let mut backlog = Costed::new(RATION);
+    assert!(!backlog.is_long(HEAVY_FUEL, true, at(0)));
+    backlog.charge(&firm("l"), 10, at(0));
+    assert!(backlog.is_long(HEAVY_FUEL, true, at(1)));
+    assert!(!backlog.is_long(HEAVY_FUEL, false, at(1)) && !backlog.is_long(10, true, at(1)));
+}
+
+/// A slow machine, on which a turn's ration takes longer than the lag that the gate allows. The
+/// flood comes through a dozen gateways, each of which lets in one whenever the bar allows.
+#[test]
+fn a_flood_of_heavy_runs_through_many_gateways_does_not_get_light_callers_barred() {
+    let (mut backlog, mut gate) = (Costed::new(4_000_000), Gate::new(Tolerance::default()));
+    let (mut random, mut now, mut lateness) = (ChaCha8Rng::seed_from_u64(1), 0, [0; 2]);
+    let (mut barred, mut heavy_runs) = (0, 0);
+    let mut heavy_waiting = 0;
+    while now < 20_000 {
+        for _ in 0..lateness[1] / 2 {
+            match gate.admits(Rank::behind(0, &mut random)) {
+                true => queue(&mut backlog, "l", 15_000, 1, at(now)),
+                false => barred += u32::from(now > 2_000),
+            }
+        }
+        let free_gateways = 12 - heavy_waiting;
+        for _ in 0..free_gateways {
+            if gate.admits(Rank::behind(0, &mut random)) {
+                queue(&mut backlog, "h", 1_000_000, 1, at(now));
+                heavy_waiting += 1;
+            }
+        }
+        let lag = Duration::from_millis(lateness[0].min(lateness[1]));
+        let (is_strained, mut burnt) = (lag > TICK || gate.bar().is_some(), 0);
+        while let Some((caller, fuel)) = backlog.pop(at(now)) {
+            if backlog.is_long(fuel, is_strained, at(now)) {
+                backlog.note_long_run(at(now));
+            }
+            backlog.charge(&firm(caller), fuel, at(now));
+            let is_heavy = usize::from(caller == "h");
+            (heavy_waiting, heavy_runs) = (heavy_waiting - is_heavy, heavy_runs + is_heavy);
+            burnt += fuel;
+        }
+        backlog.end_turn();
+        lateness = [lateness[1], 2 + burnt / 50_000];
+        now += lateness[1];
+        gate.tick(lag.max(backlog.delay(at(now))), at(now));
+    }
+    assert_eq!(barred, 0);
+    assert!(heavy_runs > 100, "{heavy_runs}");
 }

@@ -28,8 +28,12 @@ pub struct Party {
 }
 
 impl Party {
+    pub fn open(&self) -> usize {
+        Arc::strong_count(&self.inside) - 1
+    }
+
     pub fn next_rank(&self) -> Rank {
-        let open = (Arc::strong_count(&self.inside) - 1) as f32;
+        let open = self.open() as f32;
         let admitted_share = 1.0 - *lock(&self.refused_share);
         let weight = (ADMITTED_SHARE_FAIR / admitted_share).sqrt().clamp(1.0, WEIGHT_MAX);
         Rank::behind((open * weight) as usize, &mut rand::rng())

@@ -1,7 +1,8 @@
 //! Keeps the number of requests inside from jumping, as TCP's slow start does.
 //!
 //! A bar appears only some tenths of a second after the work that calls for it. By then a sudden
-//! flood would have put more inside than can be finished before the timeouts.
+//! flood would have put more inside than can be finished before the timeouts. Whoever has
+//! next to none of those inside is not the flood, and would lose every race with it for room.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -12,6 +13,8 @@ use super::lock;
 
 /// There is always room for this many, and for twice the usual number.
 const ROOM_MIN: f32 = 256.0;
+/// A caller with less than this part of the room may use as much again.
+const LIGHT_PART: f32 = 1.0 / 32.0;
 /// What is usual is taken over about this long.
 const MEMORY: Duration = Duration::from_millis(400);
 
@@ -27,12 +30,14 @@ impl Ramp {
         Self { inside: Arc::default(), usual: Mutex::new((0.0, Instant::now())) }
     }
 
-    pub fn has_room(&self) -> bool {
+    /// For a caller that has `own` inside.
+    pub fn has_room(&self, own: usize) -> bool {
         let (inside, now) = ((Arc::strong_count(&self.inside) - 1) as f32, Instant::now());
         let (usual, counted_at) = &mut *lock(&self.usual);
         *usual += (inside - *usual) * (now - *counted_at).div_duration_f32(MEMORY).min(1.0);
         *counted_at = now;
-        inside < ROOM_MIN.max(2.0 * *usual)
+        let room = ROOM_MIN.max(2.0 * *usual);
+        inside < if (own as f32) < LIGHT_PART * room { 2.0 * room } else { room }
     }
 
     /// The request is counted until this is dropped.

@@ -1,6 +1,7 @@
 //! The door on a paused clock, with the test setting the bars.
 
 use axum::response::IntoResponse;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use hopwire_model::{Moment, Role};
 
@@ -148,4 +149,14 @@ async fn a_flood_does_not_hold_up_an_operator_of_the_same_name() {
     };
     let (_, told) = tokio::join!(offer(&door, "operator", BUSY, 2_000, 3), operator);
     assert_eq!(told, (true, Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_fills_the_ramp_keeps_no_light_caller_waiting() {
+    let door = Door::new(NodeId(0), watch::channel(Bars::default()).1);
+    let mut flood: Vec<_> = (0..256).map(|_| door.knock(&firm("bolt"), IDLE, SECOND)).collect();
+    join_all(flood.iter_mut().map(Knock::enter)).await;
+    let gets_in = |name| door.knock(&firm(name), IDLE, SECOND).enter().now_or_never().is_some();
+    assert!(!gets_in("bolt"));
+    assert!(gets_in("acme"));
 }
