@@ -5,10 +5,11 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::mem;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{RwLock, RwLockReadGuard};
+use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::thread;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use tracing::{error, warn};
 
 use crate::directory::{restore_directory, sync_directory};
 use crate::fault::At;
-use crate::sectors::read_patiently;
+use crate::sectors::{Salvaged, read_patiently};
 
 const PIECE_BYTES: u64 = 4 << 20;
 /// A copy leaves this much of the disk free, for the log.
@@ -29,6 +30,14 @@ const UNPOISONED: &str = "nothing panics while it swaps the file";
 pub(crate) struct HeldFile {
     pub path: PathBuf,
     file: RwLock<File>,
+}
+
+/// A part of a file that the disk refused when that was put back. The copy has zeros there.
+#[derive(Clone)]
+pub(crate) struct Unread {
+    /// The old one, which lasts for as long as it is held.
+    pub file: Arc<File>,
+    pub range: Range<u64>,
 }
 
 impl HeldFile {
@@ -52,14 +61,14 @@ impl HeldFile {
     ///
     /// If it has no other name, this is its only copy, and ending the process would destroy it. So
     /// then this never fails, but tries until it can.
-    pub fn put_back(&self) -> StoreResult<()> {
+    pub fn put_back(&self) -> StoreResult<Vec<Unread>> {
         let room = |file: &File| fstatvfs(file).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
         self.put_back_given(room)
     }
 
-    fn put_back_given(&self, room: impl Fn(&File) -> u64) -> StoreResult<()> {
+    fn put_back_given(&self, room: impl Fn(&File) -> u64) -> StoreResult<Vec<Unread>> {
         if self.is_in_place()? {
-            return Ok(());
+            return Ok(Vec::new());
         }
         warn!(path = %self.path.display(), "found damage: a file is gone; writing it again");
         let held = self.get().metadata().at(&self.path)?;
@@ -78,32 +87,53 @@ impl HeldFile {
             retry_if(is_only_copy, || copy_durably(held, &copy, piece.clone()).at(&self.path))
         };
         let pieces = (0..length.div_ceil(PIECE_BYTES)).map(|number| number * PIECE_BYTES);
-        let mut pieces = pieces.map(|start| start..length.min(start + PIECE_BYTES));
-        if is_only_copy && room(&copy) < length + ROOM_BYTES_MIN {
+        let pieces = pieces.map(|start| start..length.min(start + PIECE_BYTES));
+        let mut unread = Vec::new();
+        let old = if is_only_copy && room(&copy) < length + ROOM_BYTES_MIN {
             // There is no room for both, so it is moved, from the end. Readers wait.
             let mut held = self.file.write().expect(UNPOISONED);
             for piece in pieces.rev() {
-                copy_piece(&held, &piece)?;
-                retry_if(true, || held.set_len(piece.start).at(&self.path))?;
+                let refused = copy_piece(&held, &piece)?;
+                if unread.is_empty() && refused.is_empty() {
+                    retry_if(true, || held.set_len(piece.start).at(&self.path))?;
+                } else if refused.is_empty() {
+                    free(&held, piece);
+                }
+                unread.extend(refused);
             }
-            *held = copy;
+            mem::replace(&mut *held, copy)
         } else {
-            pieces.try_for_each(|piece| copy_piece(&self.get(), &piece))?;
-            *self.file.write().expect(UNPOISONED) = copy;
-        }
-        Ok(())
+            for piece in pieces {
+                unread.extend(copy_piece(&self.get(), &piece)?);
+            }
+            mem::replace(&mut *self.file.write().expect(UNPOISONED), copy)
+        };
+        let file = Arc::new(old);
+        Ok(unread.into_iter().map(|range| Unread { file: file.clone(), range }).collect())
     }
 }
+
+/// Gives up the room that a piece takes, if the file system can.
+#[cfg(target_os = "linux")]
+fn free(file: &File, piece: Range<u64>) {
+    use rustix::fs::{FallocateFlags, fallocate};
+
+    let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    let _ = fallocate(file, hole, piece.start, piece.end - piece.start);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn free(_: &File, _: Range<u64>) {}
 
 pub(crate) fn open_or_make(path: &Path) -> StoreResult<File> {
     File::options().read(true).write(true).create(true).truncate(false).open(path).at(path)
 }
 
-/// What has taken a file's place may be a sounder copy of it, from a backup.
-fn set_aside(path: &Path) -> StoreResult<()> {
+/// Keeps a file that is in the way, if there is one. It may be a sounder copy, from a backup.
+pub(crate) fn set_aside(path: &Path) -> StoreResult<()> {
     let Some(other) = fs::metadata(path).ok().filter(fs::Metadata::is_file) else { return Ok(()) };
     let aside = path.with_extension(format!("found-{}", other.ino()));
-    warn!(path = %aside.display(), "another file had taken its place, and is kept here");
+    warn!(path = %aside.display(), "a file was in the way, and is kept here");
     fs::rename(path, aside).at(path)
 }
 
@@ -119,10 +149,11 @@ fn retry_if<T>(must_succeed: bool, step: impl Fn() -> StoreResult<T>) -> StoreRe
     }
 }
 
-/// What cannot be read becomes zeros, which is damage that the peers repair.
-fn copy_durably(from: &File, to: &File, piece: Range<u64>) -> io::Result<()> {
-    to.write_all_at(&read_patiently(from, piece.clone())?.bytes, piece.start)?;
-    to.sync_data()
+/// Returns what it could not read.
+fn copy_durably(from: &File, to: &File, piece: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let Salvaged { bytes, unreadable } = read_patiently(from, piece.clone())?;
+    to.write_all_at(&bytes, piece.start)?;
+    to.sync_data().map(|()| unreadable)
 }
 
 #[cfg(test)]

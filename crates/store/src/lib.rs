@@ -11,6 +11,7 @@
 //!   archive/
 //!     history           every entry and record, append-only, and the same on every replica
 //!     blocks            a summary of each stretch of `history`
+//!     *.aside           what belongs in those two, but beside a sector that cannot be read
 //!     run-N             immutable pieces of the two indexes
 //! ```
 //!
@@ -45,6 +46,9 @@ mod scanner;
 mod sealed;
 mod sectors;
 mod snapshot;
+mod sparing_file;
+#[cfg(test)]
+mod worn;
 
 pub use directory::{OpenError, Opened, Options, open, sync_path};
 pub use file_store::FileStore;

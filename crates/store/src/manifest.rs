@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use hopwire_model::encoding::{FORMAT, decode};
 use hopwire_model::{Checkpoint, Damage, Part, StoreError, StoreResult, Time, decode_stored};
 use serde::{Deserialize, Serialize};
+use tracing::error;
 
 use crate::block::Extent;
 use crate::directory::{restore_directory, sync_directory};
@@ -30,6 +31,9 @@ pub(crate) struct Manifest {
     pub receipts: Vec<Description>,
     pub next_run: u64,
     pub owner: Owner,
+    /// For copies that the disk refuses. A later start may read them, so only a checkpoint replaces them.
+    #[serde(skip)]
+    pub is_stand_in: bool,
 }
 
 impl Manifest {
@@ -40,7 +44,8 @@ impl Manifest {
         found: &mut Vec<Damage>,
     ) -> Result<Option<Self>, OpenError> {
         let read = |name| read_file_around(&data.join(name)).at(&data.join(name));
-        let copies = [&read(COPIES[0])?.bytes[..], &read(COPIES[1])?.bytes];
+        let salvaged = [read(COPIES[0])?, read(COPIES[1])?];
+        let copies = salvaged.each_ref().map(|it| &it.bytes[..]);
         let mut intact = copies.iter().filter_map(|copy| frame::body(copy, 0));
         intact.try_for_each(|body| Self::check_format(body, data))?;
         for (copy, name) in copies.iter().zip(COPIES) {
@@ -60,6 +65,13 @@ impl Manifest {
         }
         if let Err(StoreError::Damaged(damage)) = checked {
             found.push(damage);
+        }
+        let is_stand_in = salvaged.iter().any(|it| !it.unreadable.is_empty());
+        if manifest.is_none() && is_stand_in {
+            error!(
+                "the disk refuses the manifests; they are kept until the archive is fetched again"
+            );
+            return Ok(Some(Self { owner, is_stand_in, ..Self::default() }));
         }
         Ok(manifest)
     }
@@ -84,6 +96,9 @@ impl Manifest {
 
     /// Replaces the manifest, atomically and durably.
     pub fn save(&self, data: &Path) -> StoreResult<()> {
+        if self.is_stand_in {
+            return Ok(());
+        }
         let (draft, mut bytes) = (data.join("manifest.new"), Vec::new());
         sealed::put(&(FORMAT, self), 0, &mut bytes);
         restore_directory(data)?;

@@ -118,7 +118,7 @@ impl Saver {
             self.files.put_back()?;
             self.manifest.save(&self.data)?;
         }
-        Ok(())
+        if is_kept { self.files.read_again() } else { Ok(()) }
     }
 
     fn report(&self, report: Report) {

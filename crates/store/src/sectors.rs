@@ -12,10 +12,10 @@ use std::time::Duration;
 use rustix::io::Errno;
 
 const SECTOR_BYTES: u64 = 512;
-const PAGE_BYTES: u64 = 4096;
+pub(crate) const PAGE_BYTES: u64 = 4096;
 /// A write to a file waits for any read of it that passes by the cache, so those are kept short.
 const PIECE_BYTES: u64 = 128 << 10;
-/// Before each further try at a sector that is about to be given up.
+/// Before each further try at a sector that is about to be done without.
 const PAUSES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(100), Duration::from_millis(500)];
 
@@ -38,7 +38,7 @@ impl Salvaged {
 /// Reads through the cache, and goes on after a sector that the disk refuses. Any other error is
 /// returned. `0..u64::MAX` is the whole file.
 pub(crate) fn read_around(file: &File, range: Range<u64>) -> io::Result<Salvaged> {
-    salvage(within(file, range)?, |bytes, offset| match file.read_at(bytes, offset) {
+    salvage(within(file, range)?, |bytes, offset| match read_at(file, bytes, offset) {
         // The cache refuses a whole page or more for one sector.
         Err(error) if is_refusal(&error) && bytes.len() as u64 <= SECTOR_BYTES => {
             uncached(file).and_then(|it| read_aligned(&it, bytes, offset)).unwrap_or(Err(error))
@@ -47,8 +47,7 @@ pub(crate) fn read_around(file: &File, range: Range<u64>) -> io::Result<Salvaged
     })
 }
 
-/// The same, for a caller that will put zeros in place of what is refused. A refusal may pass, and
-/// this may be the last copy.
+/// The same, for a caller that will go on without what is refused. A refusal may soon pass.
 pub(crate) fn read_patiently(file: &File, range: Range<u64>) -> io::Result<Salvaged> {
     persist(range, |range| read_around(file, range))
 }
@@ -72,32 +71,80 @@ pub(crate) fn read_device(file: &File, range: Range<u64>) -> io::Result<Salvaged
     let uncached = uncached(file);
     salvage(within(file, range)?, |bytes, offset| {
         let read = uncached.as_ref().and_then(|it| read_aligned(it, bytes, offset));
-        read.unwrap_or_else(|| file.read_at(bytes, offset))
+        read.unwrap_or_else(|| read_at(file, bytes, offset))
     })
 }
 
-/// Writes, even beside or into a sector that cannot be read. Nobody else may write meanwhile.
-///
-/// Linux first reads a page that is only partly written. If it cannot, the whole page is written,
-/// with all that can be read of it. Returns what could not, outside `data`: that is now zeros.
-pub(crate) fn write_over(file: &File, data: &[u8], offset: u64) -> io::Result<Vec<Range<u64>>> {
-    match file.write_all_at(data, offset) {
+/// Writes all of `data` that can be written without destroying what cannot be read, and returns the
+/// rest: at most its parts of the first page and of the last. Nobody else may write meanwhile.
+pub(crate) fn write_around(file: &File, data: &[u8], offset: u64) -> io::Result<Vec<Range<u64>>> {
+    match write_all_at(file, data, offset) {
         Err(error) if is_refusal(&error) => {}
         written => return written.map(|()| Vec::new()),
     }
+    let end = offset + data.len() as u64;
+    let first = offset.next_multiple_of(PAGE_BYTES).min(end);
+    let last = (end - end % PAGE_BYTES).max(first);
+    let mut left = Vec::new();
+    for part in [offset..first, first..last, last..end].into_iter().filter(|it| !it.is_empty()) {
+        let data = &data[(part.start - offset) as usize..(part.end - offset) as usize];
+        let after = read_around(file, part.end..part.end.next_multiple_of(PAGE_BYTES))?;
+        if !after.unreadable.is_empty() || !write_pages(file, data, part.start, &after.bytes)? {
+            left.push(part);
+        }
+    }
+    Ok(left)
+}
+
+/// For where all that follows holds nothing. Returns false if what comes before is in the way.
+pub(crate) fn write_at_end(file: &File, data: &[u8], offset: u64) -> io::Result<bool> {
+    match write_all_at(file, data, offset) {
+        Err(error) if is_refusal(&error) => write_pages(file, data, offset, &[]),
+        written => written.map(|()| true),
+    }
+}
+
+/// Linux first reads a page that is only partly written. So this writes whole ones, unless what
+/// comes before `data` in the first cannot be read.
+fn write_pages(file: &File, data: &[u8], offset: u64, after: &[u8]) -> io::Result<bool> {
     let (start, end) = (offset - offset % PAGE_BYTES, offset + data.len() as u64);
     let (beyond, length) = (end.next_multiple_of(PAGE_BYTES), file.metadata()?.len().max(end));
-    let before = read_patiently(file, start..offset)?;
-    let after = read_patiently(file, end..beyond)?;
-    let mut pages = before.bytes;
+    let Ok(mut pages) = read_around(file, start..offset)?.whole() else { return Ok(false) };
     pages.resize((offset - start) as usize, 0);
-    pages.extend(data.iter().chain(&after.bytes));
+    pages.extend(data.iter().chain(after));
     pages.resize((beyond - start) as usize, 0);
-    file.write_all_at(&pages, start)?;
+    write_all_at(file, &pages, start)?;
     if beyond > length {
         file.set_len(length)?;
     }
-    Ok([before.unreadable, after.unreadable].concat())
+    Ok(true)
+}
+
+/// What is left of `range` on either side of `cut`.
+pub(crate) fn without(
+    range: &Range<u64>,
+    cut: &Range<u64>,
+) -> impl Iterator<Item = Range<u64>> + use<> {
+    let sides = [range.start..range.end.min(cut.start), range.start.max(cut.end)..range.end];
+    sides.into_iter().filter(|side| !side.is_empty())
+}
+
+pub(crate) fn read_exact_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    #[cfg(test)]
+    crate::worn::check(file, offset..offset + bytes.len() as u64, false)?;
+    file.read_exact_at(bytes, offset)
+}
+
+fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+    #[cfg(test)]
+    crate::worn::check(file, offset..offset + bytes.len() as u64, false)?;
+    file.read_at(bytes, offset)
+}
+
+pub(crate) fn write_all_at(file: &File, data: &[u8], offset: u64) -> io::Result<()> {
+    #[cfg(test)]
+    crate::worn::check(file, offset..offset + data.len() as u64, true)?;
+    file.write_all_at(data, offset)
 }
 
 fn is_refusal(error: &io::Error) -> bool {
@@ -185,7 +232,7 @@ fn read_aligned(uncached: &File, bytes: &mut [u8], offset: u64) -> Option<io::Re
         let mut buffer = vec![0; length + PAGE_BYTES as usize];
         let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES as usize;
         let aligned = &mut buffer[start..][..length];
-        match uncached.read_at(aligned, offset - skipped as u64) {
+        match read_at(uncached, aligned, offset - skipped as u64) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => None,
             read => Some(read.map(|count| {
                 let count = count.saturating_sub(skipped).min(bytes.len());

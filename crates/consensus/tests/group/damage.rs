@@ -85,3 +85,26 @@ fn entries_that_are_known_to_be_committed_are_not_given_up_on_the_word_of_an_old
     assert_eq!(world.leader(), None);
     assert!(world.status(0).gap.unwrap().is_stuck);
 }
+
+#[test]
+fn a_log_whose_end_cannot_be_read_is_replaced_only_once_a_leader_has_what_it_lacks() {
+    let mut world = World::settled(1, Tuning::default());
+    world.propose(0);
+    world.run(500);
+    let last = world.status(1).last;
+    SEATS.into_iter().for_each(|seat| world.crash(seat));
+    let is_the_end = |write: &LogWrite| write.entries.last().is_some_and(|it| it.position == last);
+    // The note of the end keeps the term and vote.
+    let term_and_vote = world.machine(1).disk.log.term_and_vote.clone();
+    world.machine(1).disk.log =
+        SavedLog { term_and_vote, ..log_without(&mut world, 1, is_the_end) };
+
+    world.start(1);
+    world.machine(1).process.as_mut().unwrap().group.rewrite_log();
+    world.run(5000);
+    assert!(!world.machine(1).disk.log.before_damage.is_empty(), "it was replaced");
+    [0, 2].into_iter().for_each(|seat| world.start(seat));
+    world.run(5000);
+    assert!(world.machine(1).disk.log.before_damage.is_empty());
+    assert_eq!(SEATS.map(|seat| world.applied(seat)), [1; 3]);
+}

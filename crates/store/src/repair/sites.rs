@@ -64,6 +64,7 @@ impl Sites {
         let Some(place) = self.all.iter().position(|site| !site.repair.is_waiting) else {
             return Ok(None);
         };
+        files.read_again()?;
         let (mut site, mut reports) = (self.all.remove(place), Vec::new());
         match site.repair.step(files)? {
             Progress::Busy => self.all.push(site),

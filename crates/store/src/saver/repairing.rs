@@ -73,7 +73,7 @@ impl Saver {
     }
 
     fn repair_history_a_little(&mut self) -> StoreResult<bool> {
-        self.files.take_blanked().into_iter().for_each(|it| self.report(Report::Found(it)));
+        self.files.take_unreadable().into_iter().for_each(|it| self.report(Report::Found(it)));
         let extents = self.extents();
         let Some(reports) = self.repairs.history.step(&self.files, extents)? else {
             return Ok(false);
