@@ -9,7 +9,7 @@ write it again, ran out of space and exited, which dropped the only copy.
 
 **Fix.** It is written under its real name, 4 MB at a time. If there is no room for both and 1 GiB more, it
 is moved: each piece is synced, and then cut off the end of the old file. A file that still has another name is never
-cut. Unreadable sectors become zeros, for the peers to repair. While the node holds the only copy it tries again every
+cut. Unreadable sectors [stay in the old file](bug-unreadable-sectors-of-history.md) until they are read or repaired. While the node holds the only copy it tries again every
 second, and does not exit. A store that closes puts it back first. A `kill -9` in the middle still loses what had not
 been written.
 

@@ -1,7 +1,6 @@
 # A repair took frames that did not belong there
 
-**Status.** Partly fixed. After an accepted loss, a peer's frames of the lost history are still taken if nothing contradicts them:
-the summary cannot be asked, since no copy fills the block, and they differ from no frame that is whole here.
+**Status.** Fixed.
 
 **How it showed.** In three ways. A program put a frame in its own data. Its entry was lost, the search beyond it found that frame
 in a peer's damaged copy, and zeros were written over the only copies of the entries that followed. One flipped bit in 4 MB of
@@ -17,10 +16,15 @@ proportion to the stretch (`item::search`), and wants the fixed byte that ends a
 times the stretch, and more than 1,024 holes count as 1,024. A forged frame that is valid only thanks to the very damage that a copy
 has can still keep that block from being repaired, beside a lost entry or summary. It destroys nothing.
 
-To end what is left, a peer would have to name the lineage of the bytes that it gives, and for those beyond its checkpoint it does not know it.
+That left a frame of a lost history which fits exactly, beside a lost entry, where no summary can be asked. So a copy now comes
+with its giver's lineage, and the end of what that has applied (`Descent::shared_with`). Without a summary's word, nothing is taken
+from a peer whose lineage has parted from this one's. Once either has accepted a loss, nothing is taken from beyond that end either.
 
 **Test.** In the store's `tests/disk/repair.rs`: `a_frame_that_a_program_forged_in_a_lost_entry_is_not_written_over_real_ones`,
 `a_flip_in_an_entry_that_is_full_of_forged_frames_is_repaired_in_good_time` and `a_peers_frames_of_another_history_are_not_taken`.
-`a_frame_of_another_history_that_fits_exactly_is_not_taken_beside_a_lost_one` is expected to fail.
+`a_frame_of_another_history_that_fits_exactly_is_not_taken_beside_a_lost_one`,
+`what_a_peer_has_beyond_its_checkpoint_is_taken_after_a_loss_only_if_the_summary_confirms_it`, and in consensus
+`after_an_accepted_loss_only_what_both_have_applied_of_one_history_is_shared`.
 
-**Cost.** A block that cannot be repaired whole is read up to four times for each answer of a peer.
+**Cost.** A block that cannot be repaired whole is read up to four times for each answer of a peer. Protocol 13: a copy carries
+a lineage, of up to some 20 KB. A peer of the lost history no longer helps with a block that has a lost entry, even from before they parted.

@@ -6,7 +6,7 @@
 //! checkpoint lists where each term began. A replica follows no leader before it has seen that list.
 
 use bytes::Bytes;
-use hopwire_model::LogPosition;
+use hopwire_model::{LogPosition, Shared};
 use serde::{Deserialize, Serialize};
 
 use crate::fence::Life;
@@ -35,6 +35,31 @@ pub(crate) struct Lineage {
     beginnings: Vec<Landmark>,
     /// The last term that opened by accepting a loss.
     accepted_in: u64,
+}
+
+/// Which history a replica has applied, and how far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Descent {
+    pub(crate) applied: LogPosition,
+    pub(crate) lineage: Lineage,
+}
+
+impl Descent {
+    pub fn shared_with(&self, peer: &Self) -> Shared {
+        let (shorter, longer) =
+            if self.applied.index <= peer.applied.index { (self, peer) } else { (peer, self) };
+        let (end, lineage) = (shorter.applied, &longer.lineage);
+        if lineage.lacks(end) || lineage.reuses_a_term_of(&shorter.lineage) {
+            Shared::Nothing
+        } else if self.lineage.accepted_in == 0 && peer.lineage.accepted_in == 0 {
+            Shared::Everything
+        } else if lineage.mark_of(end.term).is_some() {
+            Shared::Applied
+        } else {
+            // It is too long ago to say.
+            Shared::Nothing
+        }
+    }
 }
 
 impl Opening {
@@ -128,6 +153,33 @@ mod tests {
         let lacks = |(term, index)| lineage.lacks(LogPosition { term, index });
         assert_eq!([(0, 0), (1, 1), (2, 5), (4, 6), (4, 99)].map(lacks), [false; 5]);
         assert_eq!([(1, 2), (2, 6), (3, 5), (4, 5), (5, 7)].map(lacks), [true; 5]);
+    }
+
+    #[test]
+    fn after_an_accepted_loss_only_what_both_have_applied_of_one_history_is_shared() {
+        let at = |term, index, lineage: &Lineage| Descent {
+            applied: LogPosition { term, index },
+            lineage: lineage.clone(),
+        };
+        let (old, mut new) = (of([(1, 1), (2, 2)]), of([(1, 1), (2, 2)]));
+        new.open(
+            LogPosition { term: 9, index: 6 },
+            Opening { accepts_loss: true, ..Opening::default() },
+        );
+        let reused = of([(1, 1), (2, 4)]);
+        for (one, other, shared) in [
+            (at(2, 5, &old), at(2, 9, &old), Shared::Everything),
+            (at(2, 5, &old), at(0, 0, &Lineage::default()), Shared::Everything),
+            (at(2, 5, &old), at(2, 9, &reused), Shared::Nothing),
+            (at(9, 8, &new), at(2, 5, &old), Shared::Applied),
+            (at(9, 8, &new), at(9, 20, &new), Shared::Applied),
+            (at(9, 8, &new), at(2, 6, &old), Shared::Nothing),
+            (at(9, 8, &new), at(2, 8, &old), Shared::Nothing),
+            (at(9, 8, &new), at(2, 20, &old), Shared::Nothing),
+            (at(9, 8, &new), at(0, 0, &Lineage::default()), Shared::Nothing),
+        ] {
+            assert_eq!([one.shared_with(&other), other.shared_with(&one)], [shared; 2]);
+        }
     }
 
     #[test]

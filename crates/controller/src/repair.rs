@@ -4,9 +4,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
-use hopwire_consensus::Group;
-use hopwire_model::{Health, Moment, NodeId, Part, REPLICAS, Repairs, StoreResult};
+use hopwire_consensus::{Descent, Group};
+use hopwire_model::{Health, HistoryCopy, Moment, NodeId, Part, REPLICAS, Repairs, StoreResult};
 
 use crate::api::Counter;
 use crate::context::Context;
@@ -77,20 +76,29 @@ impl Repairer {
     }
 }
 
-pub fn give_copy(to: NodeId, range: Range<u64>, store: &impl Repairs, cx: &mut Context) {
+pub fn give_copy(
+    to: NodeId,
+    range: Range<u64>,
+    (store, group): (&mut impl Repairs, &mut Group),
+    cx: &mut Context,
+) {
     if is_peer(to, cx) {
-        cx.send(to, Message::Copy { bytes: store.copy(range.clone()), range });
+        let copy = Box::new((store.copy(range.clone()), group.descent()));
+        cx.send(to, Message::Copy { range, copy });
     }
 }
 
 pub fn take_copy(
     from: NodeId,
     range: Range<u64>,
-    bytes: Bytes,
-    store: &mut impl Repairs,
+    (copy, descent): (HistoryCopy, Descent),
+    (store, group): (&mut impl Repairs, &mut Group),
     cx: &Context,
 ) -> StoreResult<()> {
-    if is_peer(from, cx) { store.take_copy(from.replica(), range, bytes) } else { Ok(()) }
+    if !is_peer(from, cx) {
+        return Ok(());
+    }
+    store.take_copy(from.replica(), range, copy, group.descent().shared_with(&descent))
 }
 
 fn is_peer(node: NodeId, cx: &Context) -> bool {

@@ -62,6 +62,27 @@ impl Health {
     }
 }
 
+/// What a replica has of a range of the history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryCopy {
+    /// Not checked: a copy that is damaged in one place can still repair a peer that is damaged in
+    /// another.
+    pub bytes: Bytes,
+    /// Where the history ends that it has applied. Any bytes beyond are left from an earlier life.
+    pub applied: u64,
+    /// Its summaries of the range, in an encoding of the store's own.
+    pub summaries: Bytes,
+}
+
+/// How much of a peer's history is known to be this replica's too. Once a loss has been accepted,
+/// there may be two histories, both made of sound frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shared {
+    Nothing,
+    Applied,
+    Everything,
+}
+
 impl StoreError {
     pub fn damaged(part: Part, what: impl Into<String>) -> Self {
         Self::Damaged(Damage { part, what: what.into() })
@@ -78,12 +99,18 @@ pub trait Repairs {
 
     fn health(&self) -> Health;
 
-    /// As much of this range of the history as is here. It is not checked: a copy that is damaged
-    /// in one place can still repair a peer that is damaged in another.
-    fn copy(&self, range: Range<u64>) -> Bytes;
+    /// As much of this range of the history as is here.
+    fn copy(&self, range: Range<u64>) -> HistoryCopy;
 
-    /// A peer's [`Self::copy`] of a wanted range. Only what proves sound is used.
-    fn take_copy(&mut self, peer: u8, range: Range<u64>, bytes: Bytes) -> StoreResult<()>;
+    /// A peer's [`Self::copy`] of a wanted range. Only what proves sound is used, and what is not
+    /// `shared` only if this replica's own checksums confirm it.
+    fn take_copy(
+        &mut self,
+        peer: u8,
+        range: Range<u64>,
+        copy: HistoryCopy,
+        shared: Shared,
+    ) -> StoreResult<()>;
 
     /// For the result of a read that can be tried again: `None` if it met damage, which is then
     /// being repaired.

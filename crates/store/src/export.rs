@@ -51,7 +51,7 @@ impl Export {
         let checkpoint = of.manifest.checkpoint.clone()?;
         let extent = of.manifest.history;
         // The peer gets its own last byte again, so there is always a block to compare it with.
-        let first = of.files.block_holding(archived.saturating_sub(1), extent);
+        let first = of.files.block_holding(archived.saturating_sub(1), extent.blocks);
         let mut whole = Vec::new();
         frame::put(&Ending { checkpoint, history: extent.end }, 0, &mut whole);
         let whole = Bytes::from(whole);

@@ -180,6 +180,8 @@ impl FileStore {
             }
             Report::Found(damage) => self.repair(damage)?,
             Report::Waiting { part, wanted, is_stuck } => {
+                // Its job may have crossed a report that it was repaired, and it asks for others too.
+                self.findings.add(live.history.files().damage(part));
                 self.findings.note_waiting(part, wanted, is_stuck);
             }
             Report::Repaired(repaired) => self.findings.note_repaired(repaired),

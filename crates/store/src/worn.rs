@@ -9,8 +9,8 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use hopwire_model::{
-    Archive, Checkpoint, Checkpoints, Claim, Entry, HistoryId, LogEntry, LogPosition, LogWrite,
-    ObjectId, Repairs, Revision, Time, Write,
+    Archive, Checkpoint, Checkpoints, Claim, Entry, HistoryCopy, HistoryId, LogEntry, LogPosition,
+    LogWrite, ObjectId, Repairs, Revision, Shared, Time, Write,
 };
 use rustix::io::Errno;
 
@@ -51,7 +51,7 @@ pub(crate) fn check(file: &File, range: Range<u64>, is_write: bool) -> io::Resul
     Ok(())
 }
 
-fn open(dir: &Path) -> Opened {
+pub(crate) fn open(dir: &Path) -> Opened {
     crate::open(dir, Options { cache_bytes: 0, ..Options::default() }).unwrap()
 }
 
@@ -66,7 +66,7 @@ fn entry(number: u64) -> Entry {
     Entry::after(None, &claim, HistoryId { time: Time(number), serial: 1 }, "key".into())
 }
 
-fn wait_until(mut is_done: impl FnMut() -> bool) {
+pub(crate) fn wait_until(mut is_done: impl FnMut() -> bool) {
     let began = Instant::now();
     while !is_done() {
         assert!(began.elapsed() < Duration::from_secs(90));
@@ -75,7 +75,7 @@ fn wait_until(mut is_done: impl FnMut() -> bool) {
 }
 
 /// Each in a checkpoint, and so in a block, of its own.
-fn add(store: &mut FileStore, numbers: Range<u64>) {
+pub(crate) fn add(store: &mut FileStore, numbers: Range<u64>) {
     for index in numbers {
         store.append(&object(index), entry(index)).unwrap();
         let position = LogPosition { term: 1, index };
@@ -124,7 +124,8 @@ fn a_sector_that_is_refused_for_good_beside_an_append_is_repaired() {
         store.poll_repairs().unwrap();
         for range in store.health().repairs.into_iter().filter_map(|it| it.wanted) {
             let bytes = sound[range.start as usize..range.end as usize].to_vec();
-            store.take_copy(1, range, bytes.into()).unwrap();
+            let copy = HistoryCopy { bytes: bytes.into(), ..HistoryCopy::default() };
+            store.take_copy(1, range, copy, Shared::Everything).unwrap();
         }
         store.health().repaired > 0
     });

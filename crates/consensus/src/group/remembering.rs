@@ -10,7 +10,7 @@ use hopwire_model::LogPosition;
 use super::Group;
 use crate::fence::Life;
 use crate::library;
-use crate::lineage::{Landmark, Lineage, Opening};
+use crate::lineage::{Descent, Landmark, Lineage, Opening};
 use crate::message::can_be_committed;
 use crate::rejoin::Report;
 
@@ -120,6 +120,10 @@ impl Group {
             self.shared = unsure.rfind(|&entry| theirs.has(entry)).unwrap_or_default();
         }
         true
+    }
+
+    pub fn descent(&self) -> Descent {
+        Descent { applied: self.applied, lineage: self.lineage.clone() }
     }
 
     /// For a peer that offers to fill a gap. One that is merely behind shows nothing.

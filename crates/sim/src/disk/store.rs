@@ -10,9 +10,9 @@ use bytes::Bytes;
 use hopwire_controller::Receipt;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, Checkpoint, Checkpoints, Chunk, Damage, Entry, Gathering, Health, HistoryId,
-    LogPosition, ObjectId, Part, REPLICAS, ReceiptKey, Record, Repairs, Seq, StoreResult, Stretch,
-    Time, Version,
+    Archive, Checkpoint, Checkpoints, Chunk, Damage, Entry, Gathering, Health, HistoryCopy,
+    HistoryId, LogPosition, ObjectId, Part, REPLICAS, ReceiptKey, Record, Repairs, Seq, Shared,
+    StoreResult, Stretch, Time, Version,
 };
 
 use super::archive::{Addition, Contents};
@@ -288,13 +288,22 @@ impl Repairs for MemoryStore {
         self.0.borrow().rot.health.clone()
     }
 
-    fn copy(&self, range: Range<u64>) -> Bytes {
-        self.0.borrow().rot.copy(&self.contents().additions, range.start as usize)
+    fn copy(&self, range: Range<u64>) -> HistoryCopy {
+        let all = &self.contents().additions;
+        let bytes = self.0.borrow().rot.copy(all, range.start as usize);
+        HistoryCopy { bytes, applied: all.len() as u64, ..HistoryCopy::default() }
     }
 
-    fn take_copy(&mut self, _: u8, range: Range<u64>, bytes: Bytes) -> StoreResult<()> {
+    fn take_copy(
+        &mut self,
+        _: u8,
+        range: Range<u64>,
+        copy: HistoryCopy,
+        shared: Shared,
+    ) -> StoreResult<()> {
         let inner = &mut *self.0.borrow_mut();
-        inner.rot.take_copy(&inner.contents.additions, range, &bytes);
+        let bytes = if shared == Shared::Nothing { &[][..] } else { &copy.bytes };
+        inner.rot.take_copy(&inner.contents.additions, range, bytes);
         Ok(())
     }
 }

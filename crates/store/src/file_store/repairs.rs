@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use hopwire_model::{Damage, Health, Part, Repairs, StoreResult};
+use hopwire_model::encoding::encode;
+use hopwire_model::{Damage, Health, HistoryCopy, Part, Repairs, Shared, StoreResult};
 
 use super::FileStore;
 use crate::repair::{COPY_BYTES_MAX, PeerCopy};
@@ -34,12 +34,42 @@ impl Repairs for FileStore {
         self.findings.health.clone()
     }
 
-    fn copy(&self, range: Range<u64>) -> Bytes {
-        let end = range.end.min(range.start.saturating_add(COPY_BYTES_MAX));
-        self.live.history.copy(range.start..end).into()
+    fn copy(&self, range: Range<u64>) -> HistoryCopy {
+        let range = range.start..range.end.min(range.start.saturating_add(COPY_BYTES_MAX));
+        let history = &self.live.history;
+        let summaries = history.files().summaries_over(&range, history.written_blocks());
+        let (bytes, summaries) = (history.copy(range).into(), encode(&summaries).into());
+        HistoryCopy { bytes, applied: history.end(), summaries }
     }
 
-    fn take_copy(&mut self, peer: u8, range: Range<u64>, bytes: Bytes) -> StoreResult<()> {
-        self.saver.send(Job::Copy(PeerCopy { peer, range, bytes }))
+    fn take_copy(
+        &mut self,
+        peer: u8,
+        range: Range<u64>,
+        copy: HistoryCopy,
+        shared: Shared,
+    ) -> StoreResult<()> {
+        self.saver.send(Job::Copy(PeerCopy::new(peer, range, copy, shared)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::worn::{add, open, wait_until};
+
+    /// The saver may report a finding repaired while the job for it is still on its way.
+    #[test]
+    fn a_job_that_outlives_its_finding_does_not_ask_the_peers_unheard() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = open(dir.path()).store;
+        add(&mut store, 1..2);
+        store.live.history.files().overwrite(b"rot", 300).unwrap();
+        store.saver.send(Job::Repair(Part::History(0))).unwrap();
+        store.repair(Damage { part: Part::History(300), what: "a read met it".into() }).unwrap();
+        wait_until(|| {
+            store.poll_repairs().unwrap();
+            store.health().repairs.iter().any(|repair| repair.wanted.is_some())
+        });
     }
 }

@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use hopwire_model::{HistoryId, Part, REPLICAS, StoreResult};
+use hopwire_model::encoding::decode;
+use hopwire_model::{HistoryCopy, HistoryId, Part, REPLICAS, Shared, StoreResult};
 
-use super::mend::Mending;
+use super::mend::{Mending, Trust};
 use crate::block::{BlockFiles, Extent, Prefix, Summary};
 use crate::{frame, scan};
 
@@ -22,10 +23,34 @@ pub(crate) const COPY_BYTES_MAX: u64 = 32 << 20;
 const ANSWERS_PER_TURN: usize = 6;
 
 /// What a peer has of a range of the history.
+#[derive(Clone)]
 pub(crate) struct PeerCopy {
-    pub peer: u8,
-    pub range: Range<u64>,
-    pub bytes: Bytes,
+    peer: u8,
+    range: Range<u64>,
+    bytes: Bytes,
+    /// The offset up to which they are known to be of this replica's history, as all `summaries` are.
+    shared: u64,
+    summaries: Vec<Summary>,
+}
+
+impl PeerCopy {
+    pub fn new(peer: u8, range: Range<u64>, copy: HistoryCopy, shared: Shared) -> Self {
+        let shared = match shared {
+            Shared::Nothing => 0,
+            Shared::Applied => copy.applied,
+            Shared::Everything => u64::MAX,
+        };
+        let mut summaries: Vec<Summary> = decode(&copy.summaries).unwrap_or_default();
+        summaries.retain(|summary| summary.end().bytes <= shared);
+        Self { peer, range, bytes: copy.bytes, shared, summaries }
+    }
+
+    /// Empty if it has nothing there.
+    fn between(&self, start: u64, end: u64) -> &[u8] {
+        let Some(skipped) = start.checked_sub(self.range.start) else { return &[] };
+        let rest = self.bytes.get(skipped as usize..).unwrap_or_default();
+        &rest[..end.saturating_sub(start).min(rest.len() as u64) as usize]
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -49,8 +74,11 @@ pub(crate) struct HistoryRepair {
     start: Prefix,
     end: Prefix,
     are_summaries_lost: bool,
-    are_summaries_erased: bool,
-    /// All before this is sound, and has these identifiers since `start`.
+    /// None is written until all are made, for the old ones may yet be readable again.
+    made: Vec<Summary>,
+    /// What it has passed on the word of a peer's summary, and so is still to be repaired.
+    pub bridged: Vec<Range<u64>>,
+    /// All before this is sound or bridged, and has these identifiers since the last of `made`.
     reached: Prefix,
     ids: Option<(HistoryId, HistoryId)>,
     /// What is looked at next. It is beyond `reached` once a hole has been passed over.
@@ -63,7 +91,7 @@ pub(crate) struct HistoryRepair {
     /// How much is read, or asked for, at once.
     window: u64,
     wanted: Range<u64>,
-    copies: BTreeMap<u8, Bytes>,
+    copies: BTreeMap<u8, PeerCopy>,
     answers: usize,
     pub is_waiting: bool,
     /// Both peers have answered, and that did not help.
@@ -76,7 +104,7 @@ impl HistoryRepair {
         let Extents { saved, written: extent } = extents;
         let number = match part {
             Part::History(offset) if offset < extent.end.bytes => {
-                let number = files.block_holding(offset, extent);
+                let number = files.block_holding(offset, extent.blocks);
                 number + u64::from(files.summary(number).is_ok_and(|it| it.end().bytes <= offset))
             }
             Part::Summary(number) => number,
@@ -111,7 +139,8 @@ impl HistoryRepair {
             start,
             end,
             are_summaries_lost,
-            are_summaries_erased: false,
+            made: Vec::new(),
+            bridged: Vec::new(),
             reached: start,
             ids: None,
             next: start.bytes,
@@ -137,7 +166,8 @@ impl HistoryRepair {
                     self.unsound.push(offset..offset + 1);
                 }
                 self.starts.insert(offset);
-                if offset < self.reached.bytes {
+                if offset < self.reached.bytes && !self.has_bridged(part) {
+                    self.made.retain(|summary| summary.end().bytes <= offset);
                     self.rewind();
                 }
             }
@@ -155,6 +185,10 @@ impl HistoryRepair {
             Part::Summary(number) => self.are_summaries_lost && self.blocks.contains(&number),
             _ => false,
         }
+    }
+
+    pub fn has_bridged(&self, part: Part) -> bool {
+        matches!(part, Part::History(offset) if self.bridged.iter().any(|it| it.contains(&offset)))
     }
 
     /// Where each hole begins that it is waiting for, and the first summary that it still lacks.
@@ -176,7 +210,7 @@ impl HistoryRepair {
 
     pub fn take_copy(&mut self, copy: &PeerCopy) {
         if copy.range == self.wanted {
-            self.copies.insert(copy.peer, copy.bytes.clone());
+            self.copies.insert(copy.peer, copy.clone());
             self.answers += 1;
             self.is_waiting = false;
         }
@@ -207,15 +241,13 @@ impl HistoryRepair {
             return self.finish(files);
         }
         let copies = self.copies.clone();
-        let skipped = range.start.checked_sub(self.wanted.start);
-        let theirs = copies.values().filter_map(|copy| copy.get(skipped? as usize..));
-        let mut mended = self.plan(files, &theirs.collect::<Vec<_>>())?;
+        let mut mended = self.plan(files, &copies)?;
         self.has_written |= mended.write()?;
         self.note_holes(&range, &mended.holes);
         let sound_until = mended.holes.first().map_or(range.end, |hole| hole.start);
         if sound_until > range.start {
             if self.reached.bytes == range.start {
-                self.pass(&mended.own[..(sound_until - range.start) as usize], files)?;
+                self.pass(&mended.own[..(sound_until - range.start) as usize]);
             }
             self.next = sound_until;
             return Ok(Progress::Busy);
@@ -226,35 +258,99 @@ impl HistoryRepair {
             self.window = size;
             return Ok(Progress::Busy);
         }
+        if self.bridge() {
+            return Ok(Progress::Busy);
+        }
+        self.wait_for(range, files)
+    }
+
+    fn wait_for(&mut self, range: Range<u64>, files: &BlockFiles) -> StoreResult<Progress> {
+        // What looks sound may be another history's, so it asks for all that a summary can confirm.
+        let whole = Some(self.start.bytes..self.end.bytes);
+        let whole =
+            whole.filter(|it| !self.are_summaries_lost && it.end - it.start <= COPY_BYTES_MAX);
+        let range = whole.clone().unwrap_or(range);
         if range.start < self.wanted.start || self.wanted.end < range.end {
             (self.wanted, self.answers) = (range, 0);
             self.copies.clear();
+        }
+        if let Some(whole) = whole
+            && self.replace(whole, files)?
+        {
+            self.rewind();
+            return Ok(Progress::Busy);
         }
         self.is_stuck = self.copies.len() + 1 == usize::from(REPLICAS);
         self.is_waiting = true;
         Ok(Progress::Waiting)
     }
 
-    /// Leaves out any peer whose frames the summary shows to be of another history.
-    fn plan<'a>(&self, files: &'a BlockFiles, theirs: &[&'a [u8]]) -> StoreResult<Mending<'a>> {
-        let range = self.range();
-        let plan = |theirs: &[&'a [u8]], is_wary| {
-            Mending::plan(files, range.clone(), theirs.iter().copied(), &self.starts, is_wary)
+    /// Writes the block as the peers have it, whatever is here, if the summary confirms theirs.
+    fn replace(&mut self, block: Range<u64>, files: &BlockFiles) -> StoreResult<bool> {
+        let theirs = self.copies.values().map(|copy| copy.between(block.start, block.end));
+        let mut theirs: Vec<_> = theirs.filter(|bytes| !bytes.is_empty()).collect();
+        theirs.dedup();
+        let is_confirmed = |bytes: &[u8]| self.start.followed_by(bytes) == self.end;
+        match theirs.iter().find(|bytes| is_confirmed(bytes)) {
+            Some(&sound) => theirs = vec![sound],
+            None if theirs.len() < 2 => return Ok(false),
+            None => {}
+        }
+        let theirs = theirs.into_iter();
+        let mut mending = Mending::plan(files, block, theirs, &self.starts, Trust::Peers)?;
+        if !is_confirmed(&mending.own) {
+            return Ok(false);
+        }
+        self.has_written |= mending.write()?;
+        Ok(mending.holes.is_empty())
+    }
+
+    /// Passes a hole among lost summaries. Nothing here tells its checksum or its identifiers, and
+    /// without those a scan would pass over it in silence. A peer's summary tells both.
+    fn bridge(&mut self) -> bool {
+        let hole = self.next;
+        let mut theirs = self.copies.values().flat_map(|copy| &copy.summaries);
+        let over = theirs.find(|it| (it.start.bytes..it.end().bytes).contains(&hole)).copied();
+        let Some(over) = over.filter(|_| self.are_summaries_lost && self.reached.bytes == hole)
+        else {
+            return false;
         };
+        self.reached = if over.end().bytes < self.end.bytes { over.end() } else { self.end };
+        self.next = self.reached.bytes;
+        self.bridged.retain(|it| it.start != hole);
+        self.bridged.push(hole..self.next);
+        [over.lowest, over.highest].into_iter().for_each(|id| self.note_id(id));
+        self.end_block_if_full();
+        true
+    }
+
+    /// Leaves out any peer whose frames the summary shows to be of another history. If it cannot
+    /// say, only what is known to be of this one is taken.
+    fn plan<'a>(
+        &self,
+        files: &'a BlockFiles,
+        copies: &'a BTreeMap<u8, PeerCopy>,
+    ) -> StoreResult<Mending<'a>> {
+        let range = self.range();
+        let plan = |theirs: &[&'a [u8]], trust| {
+            Mending::plan(files, range.clone(), theirs.iter().copied(), &self.starts, trust)
+        };
+        let theirs: Vec<_> = copies.values().map(|it| it.between(range.start, range.end)).collect();
+        let shared: Vec<_> = copies.values().map(|it| it.between(range.start, it.shared)).collect();
         if range != (self.reached.bytes..self.end.bytes) {
-            return plan(theirs, true);
+            return plan(&shared, Trust::Own);
         }
         let is_confirmed = |it: &Mending| self.reached.followed_by(&it.own) == self.end;
-        let choices = || [theirs].into_iter().chain(theirs.chunks(1).filter(|_| theirs.len() > 1));
+        let alone = theirs.chunks(1).filter(|_| theirs.len() > 1);
         let mut is_contradicted = false;
-        for choice in choices() {
-            let mending = plan(choice, false)?;
+        for choice in [&theirs[..]].into_iter().chain(alone) {
+            let mending = plan(choice, Trust::All)?;
             if is_confirmed(&mending) {
                 return Ok(mending);
             }
             is_contradicted |= mending.holes.is_empty();
         }
-        plan(if is_contradicted { &[] } else { theirs }, true)
+        plan(if is_contradicted { &[] } else { &shared }, Trust::Own)
     }
 
     fn range(&self) -> Range<u64> {
@@ -262,7 +358,12 @@ impl HistoryRepair {
     }
 
     fn rewind(&mut self) {
-        (self.reached, self.ids, self.next) = (self.start, None, self.start.bytes);
+        let start = self.block_start();
+        (self.reached, self.ids, self.next) = (start, None, start.bytes);
+    }
+
+    fn block_start(&self) -> Prefix {
+        self.made.last().map_or(self.start, Summary::end)
     }
 
     fn note_holes(&mut self, seen: &Range<u64>, holes: &[Range<u64>]) {
@@ -272,21 +373,33 @@ impl HistoryRepair {
         self.unsound = unseen.chain(holes.iter().cloned()).collect();
     }
 
-    fn pass(&mut self, mut frames: &[u8], files: &BlockFiles) -> StoreResult<()> {
+    fn pass(&mut self, mut frames: &[u8]) {
         while let Some(size) = frame::claimed_size(frames) {
             let frame;
             (frame, frames) = frames.split_at(size);
             self.reached = self.reached.followed_by(frame);
             if let Some(id) = scan::identifier_of(&frame[frame::HEADER_BYTES..]) {
-                let (lowest, highest) = self.ids.unwrap_or((id, id));
-                self.ids = Some((lowest.min(id), highest.max(id)));
+                self.note_id(id);
             }
-            let is_full = self.reached.bytes - self.start.bytes >= self.block_bytes;
-            if is_full && self.blocks.start + 1 < self.blocks.end {
-                self.write_summary(files)?;
-            }
+            self.end_block_if_full();
         }
-        Ok(())
+    }
+
+    fn note_id(&mut self, id: HistoryId) {
+        let (lowest, highest) = self.ids.unwrap_or((id, id));
+        self.ids = Some((lowest.min(id), highest.max(id)));
+    }
+
+    fn end_block_if_full(&mut self) {
+        let is_full = self.reached.bytes - self.block_start().bytes >= self.block_bytes;
+        if is_full && self.blocks.start + self.made.len() as u64 + 1 < self.blocks.end {
+            self.end_block();
+        }
+    }
+
+    fn end_block(&mut self) {
+        let ids = self.ids.take().unwrap_or_default();
+        self.made.push(Summary::spanning(self.block_start(), self.reached, ids));
     }
 
     fn finish(&mut self, files: &BlockFiles) -> StoreResult<Progress> {
@@ -298,25 +411,28 @@ impl HistoryRepair {
         if self.reached != self.end {
             // Sound frames, but not those that were written here.
             self.unsound = std::iter::once(self.start.bytes..self.end.bytes).collect();
+            if !self.are_summaries_lost {
+                return self.wait_for(0..0, files);
+            }
             (self.wanted, self.answers, self.is_waiting, self.is_stuck) = (0..0, 0, true, true);
             return Ok(Progress::Waiting);
         }
-        // Checkpoints ended some blocks early, at places now forgotten. So the last may be empty.
-        while self.are_summaries_lost && !self.blocks.is_empty() {
-            self.write_summary(files)?;
+        if self.are_summaries_lost {
+            self.write_summaries(files)?;
         }
         Ok(Progress::Done)
     }
 
-    fn write_summary(&mut self, files: &BlockFiles) -> StoreResult<()> {
-        // One that can be read again later would not fit those that are made now.
-        if !std::mem::replace(&mut self.are_summaries_erased, true) {
-            files.erase_summaries(self.blocks.clone())?;
+    fn write_summaries(&mut self, files: &BlockFiles) -> StoreResult<()> {
+        // After a crash, an old one that can be read again would not fit those that are made now.
+        files.erase_summaries(self.blocks.clone())?;
+        for (place, number) in self.blocks.clone().enumerate() {
+            // Checkpoints ended some blocks early, at places now forgotten. So the last may be empty.
+            if place == self.made.len() {
+                self.end_block();
+            }
+            files.rewrite_summary(number, self.made[place])?;
         }
-        let ids = self.ids.take().unwrap_or_default();
-        files
-            .rewrite_summary(self.blocks.start, Summary::spanning(self.start, self.reached, ids))?;
-        (self.blocks.start, self.start) = (self.blocks.start + 1, self.reached);
         self.has_written = true;
         Ok(())
     }

@@ -45,7 +45,7 @@ impl IndexRepair {
         extent: Extent,
         numbers: &mut RunNumbers,
     ) -> StoreResult<bool> {
-        let mut number = files.block_holding(self.next, extent);
+        let mut number = files.block_holding(self.next, extent.blocks);
         // The summary that is needed is then the next, and is damaged.
         number += u64::from(files.summary(number)?.end().bytes <= self.next);
         let block = files.block(files.summary(number)?)?;

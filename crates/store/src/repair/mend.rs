@@ -37,6 +37,14 @@ pub(super) struct Mending<'a> {
     search: Option<Search>,
 }
 
+/// Whose whole frames a plan goes by. Any but `Own` needs a summary to confirm it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Trust {
+    Own,
+    All,
+    Peers,
+}
+
 struct Search {
     /// Where whole frames begin, for each of `Mending::all`.
     found: Vec<BTreeSet<u64>>,
@@ -50,12 +58,14 @@ impl<'a> Mending<'a> {
         range: Range<u64>,
         theirs: impl Iterator<Item = &'a [u8]>,
         starts: &BTreeSet<u64>,
-        is_wary: bool,
+        trust: Trust,
     ) -> StoreResult<Self> {
         let length = (range.end - range.start) as usize;
-        let mut own = files.read_what_is_there(range.clone());
+        let (mut own, device) = match trust {
+            Trust::Peers => Default::default(),
+            _ => (files.read_what_is_there(range.clone()), files.read_device(range.clone())?),
+        };
         own.resize(length, 0);
-        let device = files.read_device(range.clone())?;
         let mut it = Self {
             files,
             start: range.start,
@@ -66,7 +76,7 @@ impl<'a> Mending<'a> {
             stale: Vec::new(),
             search: None,
         };
-        if is_wary {
+        if trust == Trust::Own {
             it.search();
             it.leave_out_dissenters();
         }

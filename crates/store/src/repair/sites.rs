@@ -39,7 +39,11 @@ impl Sites {
 
     /// Returns false if `part` is not in the history that is kept.
     pub fn add(&mut self, part: Part, files: &BlockFiles, extents: Extents) -> bool {
-        if let Some(place) = self.all.iter_mut().position(|site| site.repair.take_on(part)) {
+        // A finding has one site, or each would unsay what the other waits for.
+        if let Some(site) = self.all.iter_mut().find(|site| site.parts.contains_key(&part)) {
+            site.repair.take_on(part);
+            site.last_turn = 0;
+        } else if let Some(place) = self.all.iter_mut().position(|site| site.repair.take_on(part)) {
             self.all[place].parts.entry(part).or_default();
             self.all[place].last_turn = 0;
         } else if let Some(repair) = HistoryRepair::of(part, files, extents, self.block_bytes) {
@@ -89,10 +93,18 @@ impl Sites {
                     let part = Part::Summary(site.repair.blocks.end);
                     next = HistoryRepair::of(part, files, extents, self.block_bytes);
                 }
+                let left = site.parts.extract_if(.., |&part, _| site.repair.has_bridged(part));
+                let left: Vec<_> = left.map(|(part, _)| part).collect();
                 match next.filter(|next| !self.all.iter().any(|it| overlap(&it.repair, next))) {
                     Some(next) => self.open(next, site.parts, site.has_place),
                     None => reports.extend(site.parts.into_keys().map(Report::Repaired)),
                 }
+                // Their blocks now have summaries, and are repaired like any other.
+                for part in left {
+                    self.add(part, files, extents);
+                }
+                let holes = site.repair.bridged.iter().map(|hole| Part::History(hole.start));
+                reports.extend(holes.map(|part| Report::Found(files.damage(part))));
             }
         }
         Ok(Some(reports))
@@ -181,4 +193,48 @@ impl Site {
 
 fn overlap(one: &HistoryRepair, other: &HistoryRepair) -> bool {
     one.blocks.start < other.blocks.end && other.blocks.start < one.blocks.end
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{HistoryCopy, Shared};
+
+    use super::*;
+    use crate::block::{Block, Extent};
+
+    /// However many answers come between two steps, and whether or not there are places for all.
+    #[test]
+    fn every_lost_block_is_said_to_be_stuck_at_any_pace_of_answers() {
+        for (blocks, rounds) in
+            [1, 2, 5, 3 * PLACES].into_iter().flat_map(|it| [1, 3, 50].map(|r| (it, r)))
+        {
+            let (dir, mut written) = (tempfile::tempdir().unwrap(), Extent::default());
+            let files = BlockFiles::open(dir.path(), written, &mut Vec::new()).unwrap();
+            for _ in 0..blocks {
+                let block = Block::new(written.end, vec![9; 100].into(), Default::default());
+                files.append(&mut written, &block).unwrap();
+            }
+            files.overwrite(&vec![0; 100 * blocks], 0).unwrap();
+            let (mut sites, extents) = (Sites::new(100), Extents { saved: written, written });
+            for block in 0..blocks as u64 {
+                assert!(sites.add(Part::History(100 * block), &files, extents));
+            }
+            let mut said = BTreeMap::new();
+            for _ in 0..20 * blocks {
+                for report in sites.step(&files, extents).unwrap().unwrap_or_default() {
+                    if let Report::Waiting { part, wanted, is_stuck } = report {
+                        said.insert(part, (wanted, is_stuck));
+                    }
+                }
+                for range in said.values().filter_map(|(wanted, _)| wanted.clone()) {
+                    for peer in [1, 2].repeat(rounds) {
+                        let (range, copy) = (range.clone(), HistoryCopy::default());
+                        sites.take_copy(&PeerCopy::new(peer, range, copy, Shared::Everything));
+                    }
+                }
+            }
+            let stuck = said.values().filter(|(_, is_stuck)| *is_stuck).count();
+            assert_eq!(stuck, blocks, "with {rounds} rounds of answers to a step");
+        }
+    }
 }

@@ -8,7 +8,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use hopwire_model::{Archive, Damage, LogEntry, LogPosition, LogWrite, Part, Repairs, SavedLog};
+use hopwire_model::{
+    Archive, Damage, Gathering, LogEntry, LogPosition, LogWrite, Part, Repair, Repairs, SavedLog,
+    Shared,
+};
 use hopwire_store::{Opened, Options};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -16,13 +19,15 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use crate::files::{files_under, scratch, tiny};
-use crate::reference::{Reference, entry_after, object, save};
+use crate::reference::{Reference, entry_after, id_at, object, save};
 
 struct Replica {
     disk: Opened,
     log: SavedLog,
     reference: Reference,
     dir: TempDir,
+    /// What consensus tells its peers of its history.
+    shared: Shared,
 }
 
 fn open(dir: &Path) -> Opened {
@@ -46,7 +51,7 @@ impl Replica {
                 save(&mut disk.store, index).unwrap();
             }
         }
-        Self { disk, log, reference, dir }
+        Self { disk, log, reference, dir, shared: Shared::Everything }
     }
 
     fn restarted_after(self, spoil: impl FnOnce(&Path)) -> Self {
@@ -75,8 +80,13 @@ fn exchange_copies(group: &mut [Replica], is_done: impl Fn(&[Replica]) -> bool) 
                 for (peer, range) in
                     (0..group.len()).filter(|&p| p != me).zip(repair.wanted.iter().cycle())
                 {
-                    let bytes = group[peer].disk.store.copy(range.clone());
-                    group[me].disk.store.take_copy(peer as u8, range.clone(), bytes).unwrap();
+                    let (copy, shared) =
+                        (group[peer].disk.store.copy(range.clone()), group[peer].shared);
+                    group[me]
+                        .disk
+                        .store
+                        .take_copy(peer as u8, range.clone(), copy, shared)
+                        .unwrap();
                 }
             }
         }
@@ -486,7 +496,8 @@ fn beginning_with(data: &[u8]) -> (Replica, usize) {
         disk.store.append(&object, entry).unwrap();
     }
     save(&mut disk.store, 1).unwrap();
-    let replica = Replica { disk, log: SavedLog::default(), reference: Reference::default(), dir };
+    let (log, reference) = Default::default();
+    let replica = Replica { disk, log, reference, dir, shared: Shared::Everything };
     let at = replica.history().windows(16).position(|it| *it == data[..16]).unwrap();
     (replica, at)
 }
@@ -570,20 +581,53 @@ fn summaries_that_were_lost_only_for_a_while_do_not_come_back_beside_those_made_
     assert_sound(alone, &history, rng);
 }
 
+/// A scan must not pass over a lost entry in silence, nor fail elsewhere.
+#[test]
+fn summaries_beyond_a_lost_entry_are_made_again() {
+    for lost in [&[20][..], &[5000, 8000, 20_000, 30_000]] {
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        let group = [(); 3].map(|()| Replica::filled(0, rng));
+        let sound = group[0].history();
+        let feed = |replica: &Replica| -> Vec<_> {
+            let at = |time| Gathering::new(id_at(time), id_at(time + 10), usize::MAX);
+            let read = |time| replica.disk.store.stretch(at(time)).ok();
+            (0..6200).step_by(10).map(|it| Some(read(it)?.rows().unwrap().len())).collect()
+        };
+        let before = feed(&group[0]);
+        let lose = |it| with_history(it, |it| lost.iter().for_each(|&at| it[at] ^= 1));
+        let [own, one, other] = group.map(lose);
+        let path = own.dir.path().join("data/archive/blocks");
+        let mut group = [own.restarted_after(|_| fs::write(&path, "").unwrap()), one, other];
+        exchange_copies(&mut group, |group| {
+            let repairs = group[0].disk.store.health().repairs;
+            let is_lost = |it: &Repair| it.is_stuck && matches!(it.damage.part, Part::History(_));
+            repairs.len() >= lost.len() && repairs.iter().all(is_lost)
+        });
+        let after = feed(&group[0]);
+        assert!(before.iter().zip(&after).all(|(was, is)| is.is_none() || is == was));
+        assert!(after[560..].iter().all(Option::is_some), "the feed is lost beyond the entry");
+
+        let history = group[1].dir.path().join("data/archive/history");
+        File::options().write(true).open(history).unwrap().write_all_at(&sound, 0).unwrap();
+        exchange_copies(&mut group, is_repaired_after(1));
+        assert_sound(group, &sound, rng);
+    }
+}
+
+/// Open: see journal/bug-lost-history-blocks-other-repairs.md.
 #[test]
 #[should_panic(expected = "the feed is lost beyond the entry")]
-fn summaries_beyond_a_lost_entry_are_made_again() {
+fn summaries_are_made_again_beyond_an_entry_that_all_have_lost_with_its_summary() {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    let group = [(); 3].map(|()| Replica::filled(0, rng));
-    let [own, one, other] = group.map(|it| with_history(it, |it| it[20] ^= 1));
-    let path = own.dir.path().join("data/archive/blocks");
-    let mut group = [own.restarted_after(|_| fs::write(&path, "").unwrap()), one, other];
-    let last = group[0].history().len() as u64 - 1;
-    let (sound, history) = (group[0].history(), group[0].dir.path().join("data/archive/history"));
-    // Once this is mended, the repair has been through everything.
-    flip(&history, last, 0).unwrap();
-    exchange_copies(&mut group, |group| group[0].history() == sound);
-    let rows = fs::read(path).unwrap();
+    let blocks = |dir: &Path| dir.join("data/archive/blocks");
+    let mut group = [(); 3].map(|()| {
+        let replica = with_history(Replica::filled(0, rng), |it| it[20] ^= 1);
+        replica.restarted_after(|dir| fs::write(blocks(dir), "").unwrap())
+    });
+    exchange_copies(&mut group, |it| {
+        it[0].disk.store.health().repairs.iter().any(|it| it.is_stuck)
+    });
+    let rows = fs::read(blocks(group[0].dir.path())).unwrap();
     assert!(rows.iter().any(|&byte| byte != 0), "the feed is lost beyond the entry");
 }
 
@@ -604,10 +648,10 @@ fn rot_in_any_page_of_the_note_of_the_logs_end_is_found_by_the_scrubber() {
 }
 
 /// After an accepted loss, a peer may still have the old history, in frames that are sound.
-fn check_beside_another_history(its_first_size: usize, spoil: fn(&mut Vec<u8>)) {
+fn check_beside_another_history(its_first_size: usize, shared: Shared, spoil: fn(&mut Vec<u8>)) {
     let replica = |data: &[u8]| with_history(beginning_with(data).0, spoil);
     let [own, peer] = [(); 2].map(|()| replica(&[b'p'; 100]));
-    let [one, other] = [(); 2].map(|()| replica(&vec![b'o'; its_first_size]));
+    let [one, other] = [(); 2].map(|()| Replica { shared, ..replica(&vec![b'o'; its_first_size]) });
     let history = own.history();
     let mut group = [with_history(own, |it| it[90] ^= 1), one, other];
     let (damaged, part) = (group[0].history(), report(&mut group[0], 0));
@@ -622,13 +666,38 @@ fn check_beside_another_history(its_first_size: usize, spoil: fn(&mut Vec<u8>)) 
 
 #[test]
 fn a_peers_frames_of_another_history_are_not_taken() {
-    [100, 110, 60].into_iter().for_each(|size| check_beside_another_history(size, |_| {}));
+    [100, 110, 60]
+        .into_iter()
+        .for_each(|size| check_beside_another_history(size, Shared::Everything, |_| {}));
 }
 
 #[test]
-#[should_panic(expected = "two histories are mixed")]
 fn a_frame_of_another_history_that_fits_exactly_is_not_taken_beside_a_lost_one() {
-    check_beside_another_history(100, |history| history[500] ^= 1);
+    check_beside_another_history(100, Shared::Nothing, |history| history[500] ^= 1);
+}
+
+#[test]
+fn what_a_peer_has_beyond_its_checkpoint_is_taken_after_a_loss_only_if_the_summary_confirms_it() {
+    for (data, is_beside_a_lost_one) in [(b'o', true), (b'p', false)] {
+        let spoil = |it: &mut Vec<u8>| it[500] ^= u8::from(is_beside_a_lost_one);
+        let own = with_history(beginning_with(&[b'p'; 100]).0, spoil);
+        let (history, own) = (own.history(), with_history(own, |it| it[90] ^= 1));
+        let expected = if is_beside_a_lost_one { own.history() } else { history };
+        let [one, other] = [(); 2].map(|()| {
+            let peer = with_history(beginning_with(&[data; 100]).0, spoil).restarted_after(|dir| {
+                for name in ["data/manifest", "data/manifest.copy"] {
+                    fs::remove_file(dir.join(name)).unwrap();
+                }
+            });
+            Replica { shared: Shared::Applied, ..peer }
+        });
+        let mut group = [own, one, other];
+        report(&mut group[0], 0);
+        exchange_copies(&mut group, |group| {
+            group[0].disk.store.health().repairs.iter().all(|repair| repair.is_stuck)
+        });
+        assert!(group[0].history() == expected);
+    }
 }
 
 #[test]
@@ -643,9 +712,7 @@ fn a_file_that_was_put_in_place_of_the_history_is_not_written_over() {
     assert!(files_under(&archive).iter().any(is_it));
 }
 
-/// Open: see journal/bug-another-nodes-files.md.
 #[test]
-#[should_panic(expected = "it cannot repair, beside sound peers")]
 fn the_history_of_another_seat_is_replaced_from_sound_peers() {
     let [own, one, other] = [(); 3].map(|()| beginning_with(&[b'p'; 100]).0);
     let (history, foreign) = (own.history(), beginning_with(&[b'o'; 100]).0.history());
@@ -656,4 +723,32 @@ fn the_history_of_another_seat_is_replaced_from_sound_peers() {
         group[0].history() == history || repairs.iter().any(|it| it.is_stuck)
     });
     assert!(group[0].history() == history, "it cannot repair, beside sound peers");
+}
+
+#[test]
+fn the_history_of_another_seat_is_never_read_after_a_start_and_is_kept() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let ([own, peer], foreign) =
+        ([0, 0].map(|it| Replica::filled(it, rng)), Replica::filled(1, rng));
+    let (history, foreign) = (own.history(), foreign.history());
+    let mut group = [with_history(own, |it| it.clone_from(&foreign)), peer];
+    assert!(group[0].disk.store.copy(0..1000).bytes.iter().all(|&byte| byte == 0));
+    exchange_copies(&mut group, is_repaired_after(1));
+    let is_it = |path| fs::read(path).is_ok_and(|bytes| bytes == foreign);
+    assert!(files_under(group[0].dir.path()).iter().any(is_it));
+    assert_sound(group, &history, rng);
+}
+
+#[test]
+fn the_history_of_another_seat_that_is_copied_over_a_running_replicas_is_replaced() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let mut groups = [0, 1, 2].map(|seed| [(); 3].map(|()| Replica::filled(seed, rng)));
+    let histories = groups.each_ref().map(|group| group[0].history());
+    for (number, group) in groups.iter_mut().enumerate() {
+        let (own, foreign) = (&histories[number], &histories[(number + 1) % 3]);
+        let file =
+            File::options().write(true).open(group[0].dir.path().join("data/archive/history"));
+        file.unwrap().write_all_at(&foreign[..foreign.len().min(own.len())], 0).unwrap();
+        exchange_copies(group, |group| group[0].history() == *own);
+    }
 }
