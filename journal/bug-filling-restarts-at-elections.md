@@ -1,6 +1,6 @@
 # An empty replica starts again at every election
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** Every election throws away all that an empty replica has been sent. If filling it takes longer than the time
 between two elections, it is never filled, and its group stays one fault from a stop.
@@ -8,13 +8,15 @@ between two elections, it is never filled, and its group stays one fault from a 
 **Cause.** A new term drops the import (crates/consensus/src/group.rs). The receiver reports only its checkpoint's length
 (crates/store/src/file_store.rs), and the next transfer discards what was indexed (crates/store/src/saver.rs).
 
-**Fix.** Not tried yet. This is the plan. Keep the store's import across transfers, and report its checked end as where to resume,
-though never as durable. Another leader ends its blocks elsewhere, so join by `prefix_of` and `part_after`. Its checkpoint may be
-shorter than what has arrived: wait for its next one, or the indexes would be ahead of the ledger. Downloads for a gap
-(crates/consensus/src/group/filling.rs) need the same.
+**Fix.** The store keeps its import across transfers, and reports its end as where to go on (`Checkpoints::received`), though never as
+durable. Another peer ends its blocks elsewhere, so the two are joined by checksum. Downloads for a gap go on in the same way.
 
-**Test.**
-[`scale/an_empty_replica_starts_again_at_every_election`](../cases/scale/an_empty_replica_starts_again_at_every_election.py),
-expected to fail.
+A checkpoint may be shorter than what has arrived, and the indexes would then be ahead of the ledger. So a leader that has less saves a
+checkpoint of its own term first. If a short one comes all the same, the receiver refuses it, and asks for everything next time.
+A restart of the receiver itself still begins again.
 
-**Cost.** Not known yet.
+**Test.** `a_transfer_goes_on_from_what_earlier_ones_brought_from_either_peer` and
+`a_checkpoint_that_is_shorter_than_what_has_arrived_is_taken_only_from_its_beginning` in the store, and
+`a_new_leader_leaves_out_what_the_last_one_sent_and_waits_for_a_checkpoint_that_covers_it` in consensus.
+
+**Cost.** Protocol 13: each block that is sent says how long its checkpoint's history is.

@@ -1,6 +1,6 @@
 # An index is not made again across a lost entry
 
-**Status.** Open.
+**Status.** Partly fixed. It still needs one peer whose index is sound where it points into that block.
 
 **How it showed.** One old entry that no replica has, and later one flipped bit in an index, stop a replica for good. On two, they
 stop the controller once it has logged 64 MB more.
@@ -8,15 +8,17 @@ stop the controller once it has logged 64 MB more.
 **Cause.** crates/store/src/repair/index.rs needs every block whole. A replica that needs the run applies nothing more
 (crates/controller/src/repair.rs), and after 64 MB it takes no more of the log (crates/consensus/src/group.rs).
 
-**Fix.** Not tried yet. This is the plan. Index the block's sound frames, and fetch from a peer's index the keys that point into
-the hole, as [an export must](bug-lost-entry-keeps-disks-empty.md). Only skipping the frame is unsafe: a lost head or receipt
-would give an old balance or a second payment.
+**Fix.** Only skipping the frame is unsafe: a lost head or receipt would give an old balance or a second payment. So the replica
+asks its peers for the keys that point into the damaged block (`lost_keys.rs`), and a read of one that is lost is an error. No frame of that
+block is indexed, since what looks like one beyond a hole may be a program's data.
 
-The peer's index is of another checkpoint. If that is later, it may have replaced a key that points into the hole with one that
-points beyond this replica's history, so the keys in the hole are not enough.
+The peer's index is of another checkpoint, and may have replaced such a key with one beyond this replica's history. So the peer also
+reads the history that the asker lacks: each entry links to the one that it follows. A receipt is replaced only once it has expired.
 
-**Test.**
-[`storage/index_is_not_made_again_across_a_lost_entry`](../cases/storage/index_is_not_made_again_across_a_lost_entry.py), expected
-to fail.
+If all three lose the entry and that part of their index, nothing says whose the entry was, and any object or key may be. Then no
+answer is safe, and they wait. They also wait if the only peer that could answer has lost a second entry, beyond the asker's checkpoint.
 
-**Cost.** Not known yet.
+**Test.** `indexes_are_made_again_across_lost_entries_even_from_a_peer_that_has_replaced_their_keys`.
+`an_index_is_made_again_across_an_entry_that_all_have_lost_with_their_index` is expected to fail.
+
+**Cost.** Protocol 13: two messages. For each damaged block, a peer reads the runs that reach into it, in the background.

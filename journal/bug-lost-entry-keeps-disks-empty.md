@@ -1,6 +1,6 @@
 # One lost entry keeps every new disk empty
 
-**Status.** Open.
+**Status.** Partly fixed. An empty disk is filled. One that lags, and has entries in its log that it has not applied, still waits.
 
 **How it showed.** One old entry of which no replica has a sound copy means that no replica of that controller can ever be
 replaced.
@@ -8,15 +8,18 @@ replaced.
 **Cause.** crates/store/src/export.rs sends only intact blocks, and crates/store/src/file_store.rs waits for a repair that cannot
 come. crates/store/src/import.rs takes no others.
 
-**Fix.** Not tried yet. This is the plan. Once the repair is stuck, send the block's summary and sound frames, and name the hole.
-The receiver lists that as its own damage, and keeps any bytes that it has there. It indexes from frames, so a lost head or
-receipt would vanish silently, giving an old balance or a second payment. So also send the sender's index keys that point into the
-hole.
+**Fix.** Once the repair is stuck, the block is sent as it is, with its summary and
+[the keys that point into it](bug-index-across-a-lost-entry.md). So a lost head or receipt is an error on the new disk too, and not an
+old balance or a second payment. The receiver lists the block as its own damage. It keeps what it has written there itself, and
+copies what an earlier life left there to `history.left-N`. Its receipts expire no sooner than the block's latest identifier.
 
-A stuck repair does not prove the entry lost: the receiver's own log may still hold it, and an import clears that log. So a hole
-may be sent only to a replica that cannot make the entry again. And a run of receipts must not expire before a lost record would.
+A stuck repair does not prove the entry lost: the receiver's own log may still hold it, and an import clears that log. So a replica
+with entries that it has not applied takes no such block. To end that wait it would have to learn which of them were committed,
+and [apply those](bug-laggard-leaves-its-log-unapplied.md). A stuck repair also needs both peers' answers, so nothing is sent past a
+damaged entry while the third replica is down.
 
-**Test.** [`storage/one_lost_entry_keeps_every_new_disk_empty`](../cases/storage/one_lost_entry_keeps_every_new_disk_empty.py),
-expected to fail.
+**Test.** `an_empty_replica_is_filled_past_lost_entries_and_gives_no_answer_in_their_place` and
+`history_with_a_hole_replaces_no_log_that_may_fill_it`.
+`a_laggard_with_entries_that_it_has_not_applied_catches_up_past_a_lost_entry` is expected to fail.
 
-**Cost.** Not known yet.
+**Cost.** Protocol 13: a block may come with keys. The filling pauses at each such block, while the peers are asked and the keys found.

@@ -123,12 +123,20 @@ impl Import {
     }
 
     /// Gives the store every chunk that is now in order. True once it has had the last.
-    pub fn take(&mut self, piece: Piece, store: &mut impl Checkpoints) -> StoreResult<bool> {
+    pub fn take(
+        &mut self,
+        piece: Piece,
+        has_unapplied_log: bool,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<bool> {
         let in_window = (self.taken..self.taken + WINDOW).contains(&piece.number);
         if in_window && (piece.transfer, piece.position) == (self.transfer, self.position) {
             self.early.insert(piece.number, piece.chunk);
         }
         while let Some(chunk) = self.early.remove(&self.taken) {
+            if !store.may_import(self.taken, &chunk, has_unapplied_log) {
+                break;
+            }
             store.import(self.taken, &chunk)?;
             self.taken += 1;
             if chunk.is_last {

@@ -4,8 +4,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hopwire_consensus::{Descent, Group};
-use hopwire_model::{Health, HistoryCopy, Moment, NodeId, Part, REPLICAS, Repairs, StoreResult};
+use hopwire_model::{
+    Health, HistoryCopy, Moment, NodeId, Part, REPLICAS, Repairs, Shared, StoreResult,
+};
 
 use crate::api::Counter;
 use crate::context::Context;
@@ -21,6 +24,7 @@ pub struct Repairer {
     awaited: Vec<Part>,
     /// What the peers have been asked for, and when to ask again.
     asked: Vec<(Range<u64>, Moment)>,
+    ask_for_keys_at: Moment,
     /// The log has been written afresh since damage was found in this segment.
     rewritten_for: Option<u64>,
     next_poll: Moment,
@@ -31,7 +35,13 @@ impl Repairer {
         let parts = store.health().repairs.into_iter().map(|repair| repair.damage.part);
         let awaited: Vec<_> = parts.filter(|part| !matches!(part, Part::Log(_))).collect();
         group.set_suspended(!awaited.is_empty());
-        Self { awaited, asked: Vec::new(), rewritten_for: None, next_poll: Moment::MAX }
+        Self {
+            awaited,
+            asked: Vec::new(),
+            ask_for_keys_at: Moment::default(),
+            rewritten_for: None,
+            next_poll: Moment::MAX,
+        }
     }
 
     pub fn advance(
@@ -53,6 +63,13 @@ impl Repairer {
                 group.rewrite_log();
             }
         }
+        if !health.repairs.is_empty() && cx.now >= self.ask_for_keys_at {
+            self.ask_for_keys_at = cx.now + ASK_EVERY;
+            store
+                .questions()
+                .into_iter()
+                .for_each(|it| tell_peers(|| Message::AskKeys(it.clone()), cx));
+        }
         self.ask_peers(health, cx);
         Ok(())
     }
@@ -66,10 +83,7 @@ impl Repairer {
         for range in health.repairs.into_iter().filter_map(|repair| repair.wanted) {
             if self.asked.iter().all(|(asked, _)| *asked != range) {
                 cx.count(Counter::CopyAskedFor);
-                for step in 1..REPLICAS {
-                    let peer = cx.me.sibling((cx.me.replica() + step) % REPLICAS);
-                    cx.send(peer, Message::AskCopy(range.clone()));
-                }
+                tell_peers(|| Message::AskCopy(range.clone()), cx);
                 self.asked.push((range, cx.now + ASK_EVERY));
             }
         }
@@ -99,6 +113,36 @@ pub fn take_copy(
         return Ok(());
     }
     store.take_copy(from.replica(), range, copy, group.descent().shared_with(&descent))
+}
+
+pub fn give_keys(
+    to: NodeId,
+    question: &[u8],
+    (store, group): (&mut impl Repairs, &mut Group),
+    cx: &mut Context,
+) -> StoreResult<()> {
+    if is_peer(to, cx)
+        && let Some(answer) = store.answer(question)?
+    {
+        cx.send(to, Message::Keys(Box::new((answer, group.descent()))));
+    }
+    Ok(())
+}
+
+pub fn take_keys(
+    from: NodeId,
+    (answer, descent): (Bytes, Descent),
+    (store, group): (&mut impl Repairs, &mut Group),
+    cx: &Context,
+) -> StoreResult<()> {
+    let is_heeded = is_peer(from, cx) && group.descent().shared_with(&descent) != Shared::Nothing;
+    if is_heeded { store.take_answer(&answer) } else { Ok(()) }
+}
+
+fn tell_peers(message: impl Fn() -> Message, cx: &mut Context) {
+    for step in 1..REPLICAS {
+        cx.send(cx.me.sibling((cx.me.replica() + step) % REPLICAS), message());
+    }
 }
 
 fn is_peer(node: NodeId, cx: &Context) -> bool {

@@ -112,6 +112,22 @@ pub trait Repairs {
         shared: Shared,
     ) -> StoreResult<()>;
 
+    /// What it needs of a peer's indexes, to make its own again across history that is lost. Only
+    /// stores know what is in these questions, and in the answers.
+    fn questions(&self) -> Vec<Bytes> {
+        Vec::new()
+    }
+
+    /// It takes a while to work out, so the first asking is never answered.
+    fn answer(&mut self, _question: &[u8]) -> StoreResult<Option<Bytes>> {
+        Ok(None)
+    }
+
+    /// From a peer that has applied the same history.
+    fn take_answer(&mut self, _answer: &[u8]) -> StoreResult<()> {
+        Ok(())
+    }
+
     /// For the result of a read that can be tried again: `None` if it met damage, which is then
     /// being repaired.
     fn unless_damaged<T>(&mut self, result: StoreResult<T>) -> StoreResult<Option<T>> {

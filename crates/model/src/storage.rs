@@ -120,8 +120,14 @@ pub trait Checkpoints {
     /// the same order, so this tells a peer which part of its own archive is not needed here.
     fn archived(&self) -> u64;
 
+    /// The same, or further if imports that were cut short have brought more. That is not durable,
+    /// but need not be sent again in this life.
+    fn received(&self) -> u64 {
+        self.archived()
+    }
+
     /// Keeps the newest durable checkpoint readable for `peer`, in place of any kept for it
-    /// before, and says which it is. The peer has `archived` at least that much.
+    /// before, and says which it is. The peer has `archived`, or received, that much.
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition>;
 
     /// Chunk `number`, from zero, of the checkpoint kept for `peer`. Any may be asked for again.
@@ -130,7 +136,13 @@ pub trait Checkpoints {
 
     fn end_export(&mut self, peer: u8);
 
-    /// Takes a peer's chunks, each once and in order; chunk zero starts afresh. The store is
+    /// False if the next chunk must wait, or its transfer be given up. A chunk may lack history that
+    /// its sender has lost, which will not do if this replica `has_unapplied_log` that may make it again.
+    fn may_import(&mut self, _number: u64, _chunk: &Chunk, _has_unapplied_log: bool) -> bool {
+        true
+    }
+
+    /// Takes a peer's chunks, each once and in order; chunk zero begins a transfer. The store is
     /// unchanged until [`Self::finish_import`].
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()>;
 

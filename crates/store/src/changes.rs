@@ -9,6 +9,7 @@ use crate::block::Block;
 use crate::frame;
 use crate::history::Kind;
 use crate::index::KEY_BYTES;
+use crate::lost_keys::LostKeys;
 
 #[derive(Default)]
 pub(crate) struct Changes {
@@ -33,6 +34,17 @@ impl Changes {
     /// The error is the offset of a frame that cannot be indexed.
     pub fn note_block(&mut self, block: &Block) -> Result<(), u64> {
         frame::for_each(block.start(), &block.data, |offset, body| note(self, offset, body))
+    }
+
+    /// In place of [`Self::note_block`]. No record of that block is later than `highest`.
+    pub fn note_lost(&mut self, keys: &LostKeys, highest: HistoryId) {
+        for (object, offset) in &keys.heads {
+            self.appended.push(object, *offset);
+        }
+        for &(key, offset) in &keys.receipts {
+            let newest = self.receipts.get(&ReceiptKey(key)).map_or(offset, |&it| it.max(offset));
+            self.note_record(ReceiptKey(key), highest, newest);
+        }
     }
 
     /// Starts the next interval. It will be much like this one, and growing a table is a stall.

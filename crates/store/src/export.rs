@@ -1,8 +1,10 @@
 //! Cuts a checkpoint into chunks for a peer: the blocks of history that it lacks, then the rest.
 //!
 //! Indexes are not sent, for the peer can make them from the blocks. Everything is checked as it is
-//! read, so a damaged replica learns of it and a sound one never catches it.
+//! read, so a damaged replica learns of it and a sound one never catches it. Only a block that no
+//! replica can repair is sent as it is, with [its keys](crate::lost_keys).
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,14 +14,24 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, BlockFiles, Prefix};
 use crate::frame;
+use crate::lost_keys::{LostKeys, Question};
 use crate::snapshot::Snapshot;
 
 /// What a chunk holds.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Piece {
-    Block(Block),
+    Block(Carried),
     /// Part of an [`Ending`]'s frame, which is as large as the replica's memory was.
     Ending(Bytes),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Carried {
+    pub block: Block,
+    /// If it is damaged beyond repair.
+    pub lost: Option<LostKeys>,
+    /// Of the whole checkpoint.
+    pub history_bytes: u64,
 }
 
 /// The checkpoint, and the history that goes with it.
@@ -41,8 +53,11 @@ pub(crate) struct Export {
     files: Arc<BlockFiles>,
     blocks: Range<u64>,
     ending: Vec<Bytes>,
-    /// The damage that a chunk last met. It is not read again while that is being repaired.
-    pub awaits: Option<Part>,
+    history_bytes: u64,
+    /// By the number of their chunk.
+    lost: BTreeMap<u64, LostKeys>,
+    /// The last chunk that met damage. It is not read again while that is being repaired.
+    pub awaits: Option<(u64, Part)>,
 }
 
 impl Export {
@@ -56,7 +71,25 @@ impl Export {
         frame::put(&Ending { checkpoint, history: extent.end }, 0, &mut whole);
         let whole = Bytes::from(whole);
         let ending = whole.chunks(piece_bytes).map(|piece| whole.slice_ref(piece)).collect();
-        Some(Self { files: of.files.clone(), blocks: first..extent.blocks, ending, awaits: None })
+        Some(Self {
+            files: of.files.clone(),
+            blocks: first..extent.blocks,
+            ending,
+            history_bytes: extent.end.bytes,
+            lost: BTreeMap::new(),
+            awaits: None,
+        })
+    }
+
+    /// For the keys of the block in this chunk.
+    pub fn question(&self, number: u64) -> StoreResult<Question> {
+        let summary = self.files.summary(self.blocks.start + number)?;
+        Ok(Question { block: summary.start.bytes..summary.end().bytes, known: self.history_bytes })
+    }
+
+    pub fn give_up_on(&mut self, number: u64, keys: LostKeys) {
+        self.lost.insert(number, keys);
+        self.awaits = None;
     }
 
     pub fn chunk(&self, number: u64) -> StoreResult<Option<Chunk>> {
@@ -71,7 +104,14 @@ impl Export {
     fn piece(&self, number: u64) -> StoreResult<Option<(Piece, bool)>> {
         let Some(rest) = number.checked_sub(self.blocks.end - self.blocks.start) else {
             let summary = self.files.summary(self.blocks.start + number)?;
-            return Ok(Some((Piece::Block(self.files.block(summary)?), false)));
+            let (block, lost) = match (self.files.block(summary), self.lost.get(&number)) {
+                (Err(StoreError::Damaged(_)), Some(keys)) => {
+                    (self.files.unchecked_block(summary)?, Some(keys.clone()))
+                }
+                (block, _) => (block?, None),
+            };
+            let carried = Carried { block, lost, history_bytes: self.history_bytes };
+            return Ok(Some((Piece::Block(carried), false)));
         };
         let piece = self.ending.get(rest as usize).cloned().map(Piece::Ending);
         Ok(piece.map(|piece| (piece, rest + 1 == self.ending.len() as u64)))

@@ -2,6 +2,7 @@
 //! saver does the writing.
 
 mod repairs;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -17,11 +18,12 @@ use hopwire_model::{
 
 use crate::chain::{self, Chain, Linked, Stored};
 use crate::changes::Changes;
-use crate::export::{Export, Piece};
+use crate::export::{Carried, Export, Piece};
 use crate::heads::Heads;
 use crate::history::{History, Kind};
 use crate::index::Shelf;
 use crate::log::Segments;
+use crate::lost_keys::{LostKeys, Question};
 use crate::manifest::Manifest;
 use crate::repair::Findings;
 use crate::saver::{Job, Report, Saver};
@@ -40,6 +42,12 @@ pub struct FileStore {
     exports: BTreeMap<u8, Export>,
     /// The number of the chunk that the import under way needs next.
     next_chunk: Option<u64>,
+    /// Where the blocks end that the saver's import has had, from any number of transfers.
+    received: u64,
+    /// What its indexes need of a peer's.
+    questions: Vec<Question>,
+    /// The latest that it has been asked, each with its answer once the saver has found that.
+    answers: Vec<(Question, Option<LostKeys>)>,
     saver: SaverLink,
     /// Started by the first scan.
     scanner: Option<Scanner>,
@@ -131,6 +139,9 @@ impl FileStore {
             live: Live::new(snapshot, options),
             exports: BTreeMap::new(),
             next_chunk: None,
+            received: 0,
+            questions: Vec::new(),
+            answers: Vec::new(),
             saver: SaverLink::start(saver, lock)?,
             scanner: None,
             findings: Findings::default(),
@@ -185,6 +196,11 @@ impl FileStore {
                 self.findings.note_waiting(part, wanted, is_stuck);
             }
             Report::Repaired(repaired) => self.findings.note_repaired(repaired),
+            Report::Asking(questions) => self.questions = questions,
+            Report::Searched(question, keys) => {
+                self.answers.retain(|(asked, _)| *asked != question);
+                self.answers.extend(keys.map(|keys| (question, Some(keys))));
+            }
             Report::Scrubbed => self.findings.health.scrubs += 1,
             Report::Stopped(error) => return Err(error),
         }
@@ -299,6 +315,10 @@ impl Checkpoints for FileStore {
         self.live.durable.manifest.history.end.bytes
     }
 
+    fn received(&self) -> u64 {
+        self.received.max(self.archived())
+    }
+
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
         let position = self.checkpointed()?;
         self.end_export(peer);
@@ -308,38 +328,42 @@ impl Checkpoints for FileStore {
     }
 
     fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
-        let Some(export) = self.exports.get_mut(&peer) else { return Ok(None) };
-        if export.awaits.is_some_and(|part| self.findings.is_damaged(part)) {
-            return Ok(None);
-        }
-        let chunk = export.chunk(number);
-        export.awaits = match &chunk {
-            Err(StoreError::Damaged(damage)) => Some(damage.part),
-            _ => None,
-        };
-        Ok(self.unless_damaged(chunk)?.flatten())
+        self.next_of_export(peer, number)
     }
 
     fn end_export(&mut self, peer: u8) {
         self.exports.remove(&peer);
     }
 
+    fn may_import(&mut self, number: u64, chunk: &Chunk, has_unapplied_log: bool) -> bool {
+        if number > 0 && !has_unapplied_log {
+            return true;
+        }
+        let Ok(piece) = Piece::from_chunk(number, chunk) else { return true };
+        let Piece::Block(Carried { block, lost, .. }) = &piece else { return true };
+        if number == 0 && block.start() > self.archived() && !self.continues(&piece) {
+            // It was meant to follow blocks that it cannot. The next will be asked to bring them again.
+            self.received = 0;
+            return false;
+        }
+        lost.is_none() || !has_unapplied_log
+    }
+
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
         let piece = Piece::from_chunk(number, chunk)?;
-        if number == 0 {
-            self.saver.send(Job::StartImport)?;
-        } else if self.next_chunk != Some(number) {
+        if number > 0 && self.next_chunk != Some(number) {
             return Err(StoreError::damaged(
                 Part::Other,
                 format!("chunk {number} came out of turn"),
             ));
         }
         self.next_chunk = Some(number + 1);
-        self.saver.send(Job::Import(piece))
+        self.pass_on(number, piece)
     }
 
     fn finish_import(&mut self) -> StoreResult<Checkpoint> {
         self.next_chunk.take().expect("an import is finished only after its chunks");
+        self.received = 0;
         self.saver.send(Job::FinishImport)?;
         let mut is_done = false;
         while !is_done {

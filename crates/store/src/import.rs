@@ -2,15 +2,16 @@
 //!
 //! Replicas append the same frames in the same order, so the history file of one that lags is the
 //! beginning of its peers'. That is checked and not assumed. The blocks go straight to their place
-//! in the file, beyond what any checkpoint counts.
+//! in the file, beyond what any checkpoint counts. A transfer that is cut short leaves them there, and
+//! the next goes on from them, from whichever peer.
 
 use std::sync::Arc;
 
 use hopwire_model::{Checkpoint, StoreError, StoreResult};
 
-use crate::block::{Block, BlockFiles, Extent, Prefix, Summary};
+use crate::block::{BlockFiles, Extent, Prefix, Summary};
 use crate::changes::Changes;
-use crate::export::{Ending, Piece};
+use crate::export::{Carried, Ending, Piece};
 use crate::fault::damaged;
 use crate::frame;
 use crate::index::{Indexes, RunNumbers};
@@ -31,18 +32,32 @@ pub(crate) struct Import {
     pub indexes: Indexes,
     unindexed: Changes,
     ending: Vec<u8>,
+    /// Where each block that came damaged is first so.
+    pub holes: Vec<u64>,
 }
 
 impl Import {
     /// `indexes` are empty.
     pub fn start(files: Arc<BlockFiles>, own: Prefix, indexes: Indexes) -> Self {
         let unindexed = Changes::default();
-        Self { files, own, summaries: Vec::new(), indexes, unindexed, ending: Vec::new() }
+        Self {
+            files,
+            own,
+            summaries: Vec::new(),
+            indexes,
+            unindexed,
+            ending: Vec::new(),
+            holes: Vec::new(),
+        }
+    }
+
+    pub fn begin_another_transfer(&mut self) {
+        self.ending.clear();
     }
 
     pub fn take(&mut self, piece: Piece, numbers: &mut RunNumbers) -> StoreResult<()> {
         match piece {
-            Piece::Block(block) => self.take_block(&block, numbers)?,
+            Piece::Block(carried) => self.take_block(carried, numbers)?,
             Piece::Ending(data) => self.ending.extend_from_slice(&data),
         }
         Ok(())
@@ -65,24 +80,37 @@ impl Import {
         Ok((checkpoint, self.indexes, self.unindexed))
     }
 
-    fn take_block(&mut self, block: &Block, numbers: &mut RunNumbers) -> StoreResult<()> {
-        let start = block.summary.start;
-        let follows = match self.summaries.last() {
-            Some(last) => start == last.end(),
-            None => start.bytes <= self.own.bytes,
-        };
-        if !follows || !block.is_intact() {
+    fn take_block(&mut self, carried: Carried, numbers: &mut RunNumbers) -> StoreResult<()> {
+        let (Carried { block, lost, .. }, last) =
+            (carried, self.summaries.last().map(Summary::end));
+        let reached = last.unwrap_or(self.own);
+        if block.start() > reached.bytes || !(block.is_intact() || lost.is_some()) {
             return Err(self.refusal("a peer sent a block that does not fit"));
         }
-        if block.prefix_of(self.own.bytes).is_some_and(|theirs| theirs != self.own) {
+        // Nothing can be compared beyond a hole.
+        let sound_until = lost.as_ref().map_or(block.end(), |_| block.first_bad_frame());
+        let differs = |own: Prefix| {
+            own.bytes <= sound_until && block.prefix_of(own.bytes).is_some_and(|it| it != own)
+        };
+        if differs(self.own) || differs(reached) {
             return Err(self.refusal("it is not the beginning of a peer's"));
         }
-        let noted = self.unindexed.note_block(block);
-        noted.map_err(|_| self.refusal("a peer sent a block that cannot be read"))?;
-        // What the checkpoint has was compared by its checksum, and may have been damaged since.
-        let from = self.own.bytes.clamp(block.start(), block.end());
-        self.files.write(from, &block.data[(from - block.start()) as usize..])?;
-        self.summaries.push(block.summary);
+        if last.is_some_and(|last| block.end() <= last.bytes) {
+            return Ok(());
+        }
+        if let Some(keys) = lost {
+            self.unindexed.note_lost(&keys, block.summary.highest);
+            self.files.write_damaged(&block)?;
+            self.holes.push(sound_until);
+        } else {
+            let noted = self.unindexed.note_block(&block);
+            noted.map_err(|_| self.refusal("a peer sent a block that cannot be read"))?;
+            // What the checkpoint has was compared by its checksum, and may have been damaged since.
+            let from = self.own.bytes.clamp(block.start(), block.end());
+            self.files.write(from, &block.data[(from - block.start()) as usize..])?;
+        }
+        // Each peer ends its blocks in its own places.
+        self.summaries.push(last.map_or(block.summary, |last| block.summary.part_after(last)));
         if self.summaries.len().is_multiple_of(BLOCKS_PER_RUN) {
             self.files.sync()?;
             self.indexes.add(&self.unindexed.take(), numbers)?;
@@ -104,6 +132,7 @@ mod tests {
     use hopwire_model::HistoryId;
 
     use super::*;
+    use crate::block::Block;
     use crate::history::Kind;
     use crate::index::Shelf;
 
@@ -115,7 +144,7 @@ mod tests {
         std::fs::create_dir(&shelf.dir).unwrap();
         let indexes = Indexes::new(Default::default(), &shelf, Duration::MAX);
         let mut import = Import::start(files, Prefix::default(), indexes);
-        import.take(Piece::Block(block), numbers)?;
+        import.take(Piece::Block(Carried { block, lost: None, history_bytes: 0 }), numbers)?;
         import.indexes.add(&import.unindexed, numbers)
     }
 

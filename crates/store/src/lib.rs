@@ -36,6 +36,7 @@ mod import;
 mod index;
 mod item;
 mod log;
+mod lost_keys;
 mod manifest;
 mod owner;
 mod repair;

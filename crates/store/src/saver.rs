@@ -21,6 +21,7 @@ use crate::export::Piece;
 use crate::import::Import;
 use crate::index::{Indexes, RunNumbers, Shelf};
 use crate::log::Segments;
+use crate::lost_keys::{LostKeys, Question};
 use crate::manifest::Manifest;
 use crate::repair::{PeerCopy, Scrubber};
 use crate::snapshot::Snapshot;
@@ -29,10 +30,13 @@ pub(crate) enum Job {
     Write(Block),
     Checkpoint(Checkpoint, Arc<Changes>),
     StartImport,
+    ContinueImport,
     Import(Piece),
     FinishImport,
     Repair(Part),
     Copy(PeerCopy),
+    Search(Question),
+    Keys(Question, LostKeys),
     /// Closing a deleted file, or freeing a large table, takes too long for the replica's thread.
     Drop(Box<dyn Any + Send>),
 }
@@ -51,6 +55,9 @@ pub(crate) enum Report {
         is_stuck: bool,
     },
     Repaired(Part),
+    /// All that its indexes need of a peer's.
+    Asking(Vec<Question>),
+    Searched(Question, Option<LostKeys>),
     Scrubbed,
     Stopped(StoreError),
 }
@@ -138,6 +145,9 @@ impl Saver {
                     self.report(Report::Checkpointed(Arc::new(snapshot)));
                 }
                 Job::StartImport => self.start_import()?,
+                Job::ContinueImport => {
+                    self.import.as_mut().expect(IMPORTING).begin_another_transfer()
+                }
                 Job::Import(piece) => {
                     self.import.as_mut().expect(IMPORTING).take(piece, &mut self.numbers)?;
                 }
@@ -147,6 +157,8 @@ impl Saver {
                 }
                 Job::Repair(part) => self.begin_repair(part)?,
                 Job::Copy(copy) => self.take_copy(&copy),
+                Job::Search(question) => self.begin_search(question),
+                Job::Keys(question, keys) => self.take_keys(&question, &keys),
                 Job::Drop(garbage) => drop(garbage),
             }
         }
@@ -218,6 +230,8 @@ impl Saver {
     /// Whatever this replica appended after its last checkpoint, the import has indexed too.
     fn finish_import(&mut self) -> StoreResult<Snapshot> {
         let import = self.import.take().expect(IMPORTING);
+        let holes = import.holes.iter().map(|&hole| self.files.damage(Part::History(hole)));
+        holes.for_each(|damage| self.report(Report::Found(damage)));
         let (checkpoint, indexes, changes) = import.finish(&mut self.written)?;
         self.indexes.adopt(indexes)?;
         self.checkpoint(checkpoint, &changes)

@@ -129,6 +129,11 @@ pub(crate) fn without(
     sides.into_iter().filter(|side| !side.is_empty())
 }
 
+pub(crate) fn without_any(range: Range<u64>, cuts: &[Range<u64>]) -> Vec<Range<u64>> {
+    let cut = |rest: Vec<_>, cut| rest.iter().flat_map(|it| without(it, cut)).collect();
+    cuts.iter().fold(without(&range, &(0..0)).collect(), cut)
+}
+
 pub(crate) fn read_exact_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
     #[cfg(test)]
     crate::worn::check(file, offset..offset + bytes.len() as u64, false)?;

@@ -129,11 +129,8 @@ impl SparingFile {
         for Unread { file, range } in all {
             let Salvaged { bytes, unreadable } =
                 sectors::read_around(&file, range.clone()).at(self.path())?;
-            let there = std::iter::once(range.start..range.start + bytes.len() as u64).collect();
-            let readable = unreadable.iter().fold(there, |rest: Vec<_>, bad| {
-                rest.iter().flat_map(|it| without(it, bad)).collect()
-            });
-            for Range { start, end } in readable {
+            let there = range.start..range.start + bytes.len() as u64;
+            for Range { start, end } in sectors::without_any(there, &unreadable) {
                 let part = (start - range.start) as usize..(end - range.start) as usize;
                 self.write(&bytes[part], start)?;
                 self.held.get().sync_data().at(self.path())?;

@@ -12,7 +12,7 @@ use crate::{Event, SEATS, SnapshotProgress};
 
 #[derive(Default)]
 pub(super) struct Snapshots {
-    /// How much of the archive this replica has durably.
+    /// How much of the archive this replica has, durably or from transfers that were cut short.
     pub archived: u64,
     transfers_begun: u64,
     recipients: [Recipient; SEATS],
@@ -119,6 +119,16 @@ impl Group {
         let mut export = match (recipient.export.take(), recipient.archived) {
             (Some(export), _) => export,
             (None, None) => return Ok(()),
+            // It has had part of an earlier leader's checkpoint, which one of this term will cover.
+            (None, Some(archived))
+                if archived > store.archived()
+                    && self.checkpoints.durable().term < self.raft.term =>
+            {
+                if self.applied.term == self.raft.term {
+                    self.checkpoints.hasten(self.now);
+                }
+                return Ok(());
+            }
             (None, Some(archived)) => {
                 self.counters.snapshots_begun += 1;
                 self.counters.snapshots_shortened += u64::from(archived > 0);
@@ -150,7 +160,7 @@ impl Group {
         if self.raft.raft_log.committed < position.index {
             let current = self.snapshots.import.take().filter(|i| i.transfer() >= piece.transfer);
             let mut import = current.unwrap_or_else(|| Import::begin(leader, &piece));
-            if !import.take(piece, store)? {
+            if !import.take(piece, self.has_unapplied_log(), store)? {
                 let (transfer, count) = (import.transfer(), import.progress().chunks_done);
                 self.send_rpc(leader, Rpc::PiecesTaken { transfer, count });
                 self.snapshots.import = Some(import);
@@ -160,6 +170,12 @@ impl Group {
         }
         self.send_rpc(leader, Rpc::Accepted { index: position.index });
         Ok(())
+    }
+
+    /// Whether an import would clear entries from which this replica could make more of the history.
+    pub(super) fn has_unapplied_log(&self) -> bool {
+        let last = self.gap.as_ref().map_or(self.last(), |gap| gap.fragments.last_before_gap());
+        last.index > self.applied.index
     }
 
     /// A crash before the log is cleared leaves one that `Log::reconcile` drops.

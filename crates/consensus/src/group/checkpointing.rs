@@ -51,6 +51,12 @@ impl CheckpointSchedule {
         }
     }
 
+    pub fn hasten(&mut self, now: Moment) {
+        if self.saving.is_none() && self.due_at != Moment::MAX {
+            self.due_at = self.due_at.min(now);
+        }
+    }
+
     pub fn note_unneeded(&mut self, index: u64) {
         self.unneeded = index;
     }

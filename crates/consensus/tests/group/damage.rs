@@ -108,3 +108,38 @@ fn a_log_whose_end_cannot_be_read_is_replaced_only_once_a_leader_has_what_it_lac
     assert!(world.machine(1).disk.log.before_damage.is_empty());
     assert_eq!(SEATS.map(|seat| world.applied(seat)), [1; 3]);
 }
+
+/// Whether a replica that the log no longer reaches takes a checkpoint that lacks some history.
+fn takes_a_hole(is_emptied: bool) -> bool {
+    let mut world = World::settled(1, Tuning { retain_bytes: 0, ..Tuning::default() });
+    world.propose(0);
+    world.run(500);
+    world.isolate(0);
+    world.propose(0);
+    world.run_until(3000, |world| world.leader() == Some(1)).unwrap();
+    world.crash(0);
+    world.open_links();
+    for _ in 0..5 {
+        world.propose(1);
+        world.run(30_000);
+    }
+    if is_emptied {
+        world.machine(0).disk = Disk::default();
+    }
+    world.start(0);
+    world.machine(0).process.as_mut().unwrap().store.is_sent_holes = true;
+    world.run(10_000);
+    world.status(0).counters.snapshots_installed > 0
+}
+
+#[test]
+fn history_with_a_hole_replaces_no_log_that_may_fill_it() {
+    assert_eq!([true, false].map(takes_a_hole), [true, false]);
+}
+
+/// Open: see journal/bug-lost-entry-keeps-disks-empty.md.
+#[test]
+#[should_panic(expected = "it waits")]
+fn a_laggard_with_entries_that_it_has_not_applied_catches_up_past_a_lost_entry() {
+    assert!(takes_a_hole(false), "it waits");
+}

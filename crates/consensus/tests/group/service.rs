@@ -166,6 +166,23 @@ fn a_snapshot_leaves_out_all_that_the_follower_has_saved() {
 }
 
 #[test]
+fn a_new_leader_leaves_out_what_the_last_one_sent_and_waits_for_a_checkpoint_that_covers_it() {
+    let checkpoint_every = std::time::Duration::from_secs(3600);
+    let mut world = busy(1, Tuning { checkpoint_every, ..small_log() });
+    world.crash(2);
+    world.run(5000);
+    world.weather.load = 0.0;
+    world.run(500);
+    let brought = world.status(0).last.index;
+    assert!([0, 1].iter().all(|&seat| world.status(seat).checkpoint < brought));
+    world.crash(0);
+    [0, 2].into_iter().for_each(|seat| world.start(seat));
+    world.machine(2).process.as_mut().unwrap().store.brought = brought;
+    world.run_until(10_000, |world| world.status(2).counters.snapshots_installed == 1).unwrap();
+    assert_eq!(world.process(2).unwrap().store.left_out, brought);
+}
+
+#[test]
 fn one_snapshot_is_enough_however_long_it_takes_over_a_bad_link() {
     let mut world = World::new(1);
     (world.tuning, world.snapshot_chunks) = (small_log(), 500);

@@ -9,6 +9,10 @@ pub struct MemoryStore {
     pub saving: Option<Checkpoint>,
     /// How much of the archive the last snapshot that it took left out.
     pub left_out: u64,
+    /// How much of it transfers have brought that were cut short.
+    pub brought: u64,
+    /// Whatever it is sent lacks an entry that its sender has lost.
+    pub is_sent_holes: bool,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
     exports: [Vec<Chunk>; 3],
@@ -46,6 +50,10 @@ impl Checkpoints for MemoryStore {
         self.durable.position.index
     }
 
+    fn received(&self) -> u64 {
+        self.archived().max(self.brought)
+    }
+
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
         let data = Bytes::from(postcard::to_stdvec(&(archived, &self.durable)).unwrap());
         let last = self.padding_chunks;
@@ -60,6 +68,10 @@ impl Checkpoints for MemoryStore {
 
     fn end_export(&mut self, peer: u8) {
         self.exports[usize::from(peer)].clear();
+    }
+
+    fn may_import(&mut self, _: u64, _: &Chunk, has_unapplied_log: bool) -> bool {
+        !(self.is_sent_holes && has_unapplied_log)
     }
 
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
@@ -77,8 +89,9 @@ impl Checkpoints for MemoryStore {
         assert!(chunks.iter().all(|chunk| chunk.data == chunks[0].data), "two transfers mixed");
         self.saving = None;
         let (left_out, checkpoint): (u64, _) = postcard::from_bytes(&chunks[0].data).unwrap();
-        assert!(left_out <= self.archived(), "a snapshot left out what this replica lacks");
+        assert!(left_out <= self.received(), "a snapshot left out what this replica lacks");
         (self.left_out, self.durable) = (left_out, checkpoint);
+        assert!(self.brought <= self.archived(), "its indexes are ahead of its checkpoint");
         Ok(self.durable.clone())
     }
 }

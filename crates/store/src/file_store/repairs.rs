@@ -3,12 +3,38 @@
 
 use std::ops::Range;
 
-use hopwire_model::encoding::encode;
+use bytes::Bytes;
+use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{Damage, Health, HistoryCopy, Part, Repairs, Shared, StoreResult};
 
 use super::FileStore;
+use crate::lost_keys::{LostKeys, Question};
 use crate::repair::{COPY_BYTES_MAX, PeerCopy};
 use crate::saver::Job;
+
+/// Each may be as large as a block.
+const ANSWERS_KEPT: usize = 16;
+
+impl FileStore {
+    /// Sets the saver to find them, if it has not.
+    pub(super) fn keys_for(&mut self, question: Question) -> StoreResult<Option<LostKeys>> {
+        self.take_reports()?;
+        // An answer for one who knew less will do, so a long search outlasts the export that began it.
+        let will_do =
+            |asked: &Question| asked.block == question.block && asked.known <= question.known;
+        if let Some((_, keys)) = self.answers.iter().find(|(asked, _)| will_do(asked)) {
+            return Ok(keys.clone());
+        }
+        if self.answers.len() >= ANSWERS_KEPT {
+            let Some(oldest) = self.answers.iter().position(|(_, keys)| keys.is_some()) else {
+                return Ok(None);
+            };
+            self.answers.remove(oldest);
+        }
+        self.answers.push((question.clone(), None));
+        self.saver.send(Job::Search(question)).map(|()| None)
+    }
+}
 
 impl Repairs for FileStore {
     fn repair(&mut self, damage: Damage) -> StoreResult<()> {
@@ -40,6 +66,19 @@ impl Repairs for FileStore {
         let summaries = history.files().summaries_over(&range, history.written_blocks());
         let (bytes, summaries) = (history.copy(range).into(), encode(&summaries).into());
         HistoryCopy { bytes, applied: history.end(), summaries }
+    }
+
+    fn questions(&self) -> Vec<Bytes> {
+        self.questions.iter().map(|question| encode(question).into()).collect()
+    }
+
+    fn answer(&mut self, question: &[u8]) -> StoreResult<Option<Bytes>> {
+        let Ok(question) = decode::<Question>(question) else { return Ok(None) };
+        Ok(self.keys_for(question.clone())?.map(|keys| encode(&(question, keys)).into()))
+    }
+
+    fn take_answer(&mut self, answer: &[u8]) -> StoreResult<()> {
+        decode(answer).map_or(Ok(()), |(question, keys)| self.saver.send(Job::Keys(question, keys)))
     }
 
     fn take_copy(

@@ -158,6 +158,17 @@ impl Run {
         self.read(|table| table.range(above).take(limit).map(parse).collect())
     }
 
+    /// The first `limit` keys above `after`, with their offsets.
+    pub fn keys(&self, after: Option<&[u8]>, limit: usize) -> StoreResult<Vec<(Vec<u8>, u64)>> {
+        let parse = |item: lsm_tree::Result<InternalValue>| {
+            let InternalValue { key, value } = item.read_from(&self.path)?;
+            let offset = encoding::decode(&value).map_err(|error| damaged(&self.path, error))?;
+            Ok((key.user_key.to_vec(), offset))
+        };
+        let above = after.map_or(Bound::Unbounded, |key| Bound::Excluded(UserKey::from(key)));
+        self.read(|table| table.range((above, Bound::Unbounded)).take(limit).map(parse).collect())
+    }
+
     pub(super) fn scan(&self) -> StoreResult<Scanner> {
         self.read(|table| table.scan().read_from(&self.path))
     }

@@ -33,6 +33,11 @@ impl Findings {
         self.health.is_damaged(part) || self.unlisted.contains_key(&part)
     }
 
+    pub fn is_stuck(&self, part: Part) -> bool {
+        let listed = self.health.repairs.iter().find(|repair| repair.damage.part == part);
+        listed.or(self.unlisted.get(&part)).is_some_and(|repair| repair.is_stuck)
+    }
+
     pub fn note_waiting(&mut self, part: Part, wanted: Option<Range<u64>>, is_stuck: bool) {
         let update = |repair: &mut Repair| {
             if is_stuck && !repair.is_stuck {

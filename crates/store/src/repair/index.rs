@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use hopwire_model::StoreResult;
 
-use crate::block::{BlockFiles, Extent};
+use super::Extents;
+use crate::block::BlockFiles;
 use crate::changes::Changes;
 use crate::import::BLOCKS_PER_RUN;
 use crate::index::{Indexes, Replacement, Run, RunNumbers};
+use crate::lost_keys::{LostKeys, Question};
 
 pub(crate) struct IndexRepair {
     replacement: Replacement,
@@ -18,8 +20,10 @@ pub(crate) struct IndexRepair {
     next: u64,
     unindexed: Changes,
     blocks_read: usize,
-    /// For a repair of the history.
+    /// For a repair of the history, or for a peer's keys if there can be none.
     pub is_waiting: bool,
+    pub question: Option<Question>,
+    answer: Option<LostKeys>,
 }
 
 impl IndexRepair {
@@ -31,6 +35,8 @@ impl IndexRepair {
             unindexed: Changes::default(),
             blocks_read: 0,
             is_waiting: false,
+            question: None,
+            answer: None,
         }))
     }
 
@@ -38,19 +44,34 @@ impl IndexRepair {
         &self.replacement.of
     }
 
+    pub fn take_answer(&mut self, question: &Question, keys: &LostKeys) {
+        if self.question.as_ref() == Some(question) {
+            (self.answer, self.is_waiting) = (Some(keys.clone()), false);
+        }
+    }
+
     /// Reads one block. Returns whether that was the last.
     pub fn step(
         &mut self,
         files: &BlockFiles,
-        extent: Extent,
+        Extents { saved, written }: Extents,
         numbers: &mut RunNumbers,
     ) -> StoreResult<bool> {
-        let mut number = files.block_holding(self.next, extent.blocks);
-        // The summary that is needed is then the next, and is damaged.
-        number += u64::from(files.summary(number)?.end().bytes <= self.next);
-        let block = files.block(files.summary(number)?)?;
-        self.unindexed.note_block(&block).map_err(|offset| files.bad_frame(offset))?;
-        (self.next, self.blocks_read) = (block.end(), self.blocks_read + 1);
+        let summary = files.summary_holding(self.next, written)?;
+        let (block, asked) = (summary.start.bytes..summary.end().bytes, self.question.take());
+        let asked = asked.filter(|asked| asked.block == block);
+        match (files.block(summary), self.answer.take().filter(|_| asked.is_some())) {
+            (Ok(block), _) => {
+                self.unindexed.note_block(&block).map_err(|offset| files.bad_frame(offset))?;
+            }
+            (Err(_), Some(keys)) => self.unindexed.note_lost(&keys, summary.highest),
+            (Err(error), None) => {
+                // A crash would take it back to its checkpoint, which needs the heads as they were then.
+                self.question = asked.or(Some(Question { block, known: saved.end.bytes }));
+                return Err(error);
+            }
+        }
+        (self.next, self.blocks_read) = (summary.end().bytes, self.blocks_read + 1);
         let is_last = self.next > *self.run().description.covers.end();
         if is_last || self.blocks_read.is_multiple_of(BLOCKS_PER_RUN) {
             self.replacement.add(&self.unindexed.take(), numbers)?;

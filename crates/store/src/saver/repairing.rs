@@ -6,16 +6,19 @@ use std::time::Instant;
 use hopwire_model::{Part, StoreError, StoreResult};
 
 use super::{Report, Saver};
+use crate::lost_keys::{KeySearch, LostKeys, Question};
 use crate::repair::{Extents, IndexRepair, PeerCopy, Scrubbed, Sites};
 
 pub(super) struct UnderWay {
     history: Sites,
     index: Vec<IndexRepair>,
+    /// For a peer's index, or an export.
+    searches: Vec<KeySearch>,
 }
 
 impl UnderWay {
     pub fn new(block_bytes: usize) -> Self {
-        Self { history: Sites::new(block_bytes as u64), index: Vec::new() }
+        Self { history: Sites::new(block_bytes as u64), index: Vec::new(), searches: Vec::new() }
     }
 }
 
@@ -44,9 +47,22 @@ impl Saver {
         self.repairs.history.take_copy(copy);
     }
 
+    pub(super) fn begin_search(&mut self, question: Question) {
+        match KeySearch::of(question.clone(), &self.indexes, &self.files, self.synced) {
+            Some(search) => self.repairs.searches.push(search),
+            None => self.report(Report::Searched(question, None)),
+        }
+    }
+
+    pub(super) fn take_keys(&mut self, question: &Question, keys: &LostKeys) {
+        self.repairs.index.iter_mut().for_each(|repair| repair.take_answer(question, keys));
+    }
+
     /// Returns whether there was anything to do.
     pub(super) fn repair_a_little(&mut self) -> StoreResult<bool> {
-        Ok(self.repair_history_a_little()? | self.repair_index_a_little()?)
+        Ok(self.repair_history_a_little()?
+            | self.repair_index_a_little()?
+            | self.search_a_little()?)
     }
 
     pub(super) fn scrub_if_due(&mut self) -> StoreResult<()> {
@@ -66,6 +82,17 @@ impl Saver {
             other => return other.map(Some),
         }
         Ok(None)
+    }
+
+    fn search_a_little(&mut self) -> StoreResult<bool> {
+        let Some(mut search) = self.repairs.searches.pop() else { return Ok(false) };
+        match self.unless_damaged(search.step(&self.files, self.synced))? {
+            Some(false) => self.repairs.searches.push(search),
+            is_done => {
+                self.report(Report::Searched(search.question, is_done.and(Some(search.found))))
+            }
+        }
+        Ok(true)
     }
 
     fn extents(&self) -> Extents {
@@ -89,7 +116,13 @@ impl Saver {
         let Some(place) = self.repairs.index.iter().position(|it| !it.is_waiting) else {
             return Ok(false);
         };
-        let stepped = self.repairs.index[place].step(&self.files, self.written, &mut self.numbers);
+        let (extents, repair) = (self.extents(), &mut self.repairs.index[place]);
+        let had_asked = repair.question.is_some();
+        let stepped = repair.step(&self.files, extents, &mut self.numbers);
+        if had_asked || repair.question.is_some() {
+            let questions = self.repairs.index.iter().filter_map(|it| it.question.clone());
+            self.report(Report::Asking(questions.collect()));
+        }
         // The replacement itself is damaged. Nothing lists it yet, so a fresh start is rid of it.
         if matches!(&stepped, Err(StoreError::Damaged(it)) if matches!(it.part, Part::Index(_))) {
             return stepped;

@@ -263,3 +263,43 @@ fn an_export_stays_the_same_while_its_store_catches_up() {
     follower.catch_up(&leader, &imported);
     assert_eq!(chunks(&mut follower.store).unwrap(), exported);
 }
+
+#[test]
+fn a_transfer_goes_on_from_what_earlier_ones_brought_from_either_peer() {
+    let [mut one, mut other, mut empty] = [11, 11, 11].map(Replica::new);
+    one.apply_and_save(3000, 9);
+    (1..=8).for_each(|index| other.apply_and_save(375, index + 1));
+    let mut peers = [one, other];
+    for turn in 0.. {
+        assert!(turn < 20, "it starts again each time");
+        let peer = &mut peers[turn % 2];
+        peer.store.begin_export(1, empty.store.received()).unwrap();
+        let chunks = chunks(&mut peer.store).unwrap();
+        assert!(empty.store.may_import(0, &chunks[0], true));
+        if chunks.len() <= 25 {
+            empty.catch_up(peer, &chunks);
+            break;
+        }
+        take_some(&mut empty.store, &chunks[..25]);
+        assert_eq!(empty.store.archived(), 0);
+    }
+    empty.check();
+    empty.restarted().check();
+}
+
+#[test]
+fn a_checkpoint_that_is_shorter_than_what_has_arrived_is_taken_only_from_its_beginning() {
+    let [mut ahead, mut behind, mut empty] = [12, 12, 12].map(Replica::new);
+    ahead.apply_and_save(3000, 9);
+    behind.apply_and_save(1000, 5);
+    let longer = ahead.chunks_for(&empty);
+    take_some(&mut empty.store, &longer[..longer.len() - 1]);
+    for is_taken in [false, true] {
+        behind.store.begin_export(1, empty.store.received()).unwrap();
+        let chunks = chunks(&mut behind.store).unwrap();
+        assert_eq!(empty.store.may_import(0, &chunks[0], false), is_taken);
+    }
+    let chunks = chunks(&mut behind.store).unwrap();
+    empty.catch_up(&behind, &chunks);
+    empty.check();
+}

@@ -147,6 +147,22 @@ impl Reference {
         self.check_objects(store, rng)
     }
 
+    /// For a store that has lost history: each answer is right, or an error. Returns the errors.
+    pub fn check_latest(&self, store: &mut FileStore) -> usize {
+        store.expire_receipts(self.newest_record - RETENTION);
+        let mut errors = 0;
+        for object in (0..OBJECTS).map(object) {
+            let expected = self.histories.get(&object).and_then(|history| history.last());
+            let checked = store.head(&object).map(|head| assert_eq!(head.as_ref(), expected));
+            errors += usize::from(checked.is_err());
+        }
+        for key in (0..500).map(key) {
+            let checked = store.receipt(key).map(|found| assert_eq!(found, self.receipt(key)));
+            errors += usize::from(checked.is_err());
+        }
+        errors
+    }
+
     pub fn check_histories(&self, store: &mut FileStore, rng: &mut impl Rng) -> StoreResult<()> {
         for object in (0..OBJECTS).map(object) {
             let history = self.histories.get(&object).map_or(&[][..], Vec::as_slice);

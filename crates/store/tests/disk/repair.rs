@@ -9,8 +9,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use hopwire_model::{
-    Archive, Damage, Gathering, LogEntry, LogPosition, LogWrite, Part, Repair, Repairs, SavedLog,
-    Shared,
+    Archive, Checkpoints, Damage, Gathering, LogEntry, LogPosition, LogWrite, Part, Repair,
+    Repairs, SavedLog, Shared,
 };
 use hopwire_store::{Opened, Options};
 use rand::seq::IndexedRandom;
@@ -71,6 +71,12 @@ fn exchange_copies(group: &mut [Replica], is_done: impl Fn(&[Replica]) -> bool) 
     while !is_done(group) {
         for me in 0..group.len() {
             group[me].disk.store.poll_repairs().unwrap();
+            for question in group[me].disk.store.questions() {
+                for peer in (0..group.len()).filter(|&peer| peer != me) {
+                    let answer = group[peer].disk.store.answer(&question).unwrap();
+                    answer.inspect(|answer| group[me].disk.store.take_answer(answer).unwrap());
+                }
+            }
             for repair in group[me].disk.store.health().repairs {
                 if let Part::Log(_) = repair.damage.part {
                     let entries = group[me].log.entries.clone();
@@ -751,4 +757,104 @@ fn the_history_of_another_seat_that_is_copied_over_a_running_replicas_is_replace
         file.unwrap().write_all_at(&foreign[..foreign.len().min(own.len())], 0).unwrap();
         exchange_copies(group, |group| group[0].history() == *own);
     }
+}
+
+/// Among the recent ones, so that many are heads, or receipts that have not expired.
+fn lose_frames(history: &mut [u8], end: usize) {
+    (1..=12).for_each(|number| history[end - 2900 * number..][..300].fill(0));
+}
+
+#[test]
+fn indexes_are_made_again_across_lost_entries_even_from_a_peer_that_has_replaced_their_keys() {
+    for seed in 0..6 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [own, other, mut ahead] = [(); 3].map(|()| Replica::filled(seed, rng));
+        let (mut sound, end) = (own.history(), own.history().len());
+        for index in 61..61 + seed % 2 * 70 {
+            // Entries alone, so that no receipt expires.
+            for object in (0..300).map(object).filter(|_| rng.random_ratio(1, 50)) {
+                let head = ahead.disk.store.head(&object).unwrap();
+                if head.as_ref().is_none_or(|head| !head.version.is_destroyed()) {
+                    let entry = entry_after(head.as_ref(), &object, Some("x".into()), 1000 * index);
+                    ahead.disk.store.append(&object, entry).unwrap();
+                }
+            }
+            save(&mut ahead.disk.store, index).unwrap();
+        }
+        let lose = |it| with_history(it, |it| lose_frames(it, end));
+        let [mut own, other, ahead] = [own, other, ahead].map(lose);
+        let errors = own.reference.check_latest(&mut own.disk.store);
+        assert!(errors > 0);
+        let [own, other] = [own, other].map(|it| it.restarted_after(delete_indexes));
+        let mut group = [own, other, ahead];
+        exchange_copies(&mut group, |group| {
+            let repairs = group[0].disk.store.health().repairs;
+            repairs.iter().all(|repair| !matches!(repair.damage.part, Part::Index(_)))
+        });
+        let [own, ..] = group;
+        let mut own = own.restarted_after(|_| {});
+        assert_eq!(own.reference.check_latest(&mut own.disk.store), errors, "seed {seed}");
+        let mut own = with_history(own, |it| std::mem::swap(it, &mut sound));
+        own.reference.check(&mut own.disk.store, rng).unwrap();
+    }
+}
+
+#[test]
+fn an_empty_replica_is_filled_past_lost_entries_and_gives_no_answer_in_their_place() {
+    for seed in 0..6 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [one, other] = [(); 2].map(|()| Replica::filled(seed, rng));
+        let sound = one.history();
+        let [mut one, other] =
+            [one, other].map(|it| with_history(it, |it| lose_frames(it, sound.len())));
+        let (errors, dir) = (one.reference.check_latest(&mut one.disk.store), scratch());
+        let (disk, log, reference) = (open(dir.path()), SavedLog::default(), one.reference.clone());
+        let mut group =
+            [one, other, Replica { disk, log, reference, dir, shared: Shared::Everything }];
+        group[0].disk.store.begin_export(2, 0).unwrap();
+        let (began, mut number, mut refusals) = (Instant::now(), 0, 0);
+        loop {
+            assert!(began.elapsed() < Duration::from_secs(90), "chunk {number} never comes");
+            let is_done = std::cell::Cell::new(false);
+            let Some(chunk) = group[0].disk.store.export(2, number).unwrap() else {
+                exchange_copies(&mut group, |_| is_done.replace(true));
+                continue;
+            };
+            let store = &mut group[2].disk.store;
+            refusals += usize::from(!store.may_import(number, &chunk, true));
+            assert!(store.may_import(number, &chunk, false));
+            store.import(number, &chunk).unwrap();
+            number += 1;
+            if chunk.is_last {
+                break;
+            }
+        }
+        let filled = &mut group[2];
+        filled.disk.store.finish_import().unwrap();
+        assert!(refusals > 0 && filled.disk.store.health().repairs.len() == refusals);
+        assert_eq!(filled.reference.check_latest(&mut filled.disk.store), errors, "seed {seed}");
+
+        let history = group[1].dir.path().join("data/archive/history");
+        File::options().write(true).open(history).unwrap().write_all_at(&sound, 0).unwrap();
+        exchange_copies(&mut group, is_repaired_after(1));
+        assert_sound(group, &sound, rng);
+    }
+}
+
+/// Open: see journal/bug-index-across-a-lost-entry.md.
+#[test]
+#[should_panic(expected = "no index is made")]
+fn an_index_is_made_again_across_an_entry_that_all_have_lost_with_their_index() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let mut group = [(); 3].map(|()| {
+        with_history(Replica::filled(0, rng), |it| it[20] ^= 1).restarted_after(delete_indexes)
+    });
+    exchange_copies(&mut group, |group| group[0].disk.store.health().scrubs > 1);
+    let repairs = group[0].disk.store.health().repairs;
+    assert!(repairs.iter().all(|it| !matches!(it.damage.part, Part::Index(_))), "no index is made");
+}
+
+fn delete_indexes(dir: &Path) {
+    let runs = files_under(dir).into_iter().filter(|it| it.to_string_lossy().contains("/run-"));
+    runs.for_each(|run| fs::remove_file(run).unwrap());
 }
