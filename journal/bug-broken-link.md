@@ -2,7 +2,7 @@
 
 **Status.** Partly fixed. A link that flaps or is throttled is not gone round: at half a second down and half a second up, 9% of
 probes fail. Keeping a detour for 5 to 40 s removed most of that, but failed 2 of 3,000 storms, where the longer way outlasted
-tight timeouts. An idle link that is broken loses its first messages, for about half a second. `hopwire status` does not show a
+tight timeouts. An idle link that is broken loses its first messages, for about half a second, [but for programs](bug-programs-lost-on-idle-links.md). `hopwire status` does not show a
 detour, and only the counter `went_round` does.
 
 **How it showed.** With the link between two regions down, and both still reaching the third, no payment from one that needed a

@@ -20,7 +20,7 @@ impl ProgramId {
     }
 
     /// The controllers whose leaders may run its lane. Gateways use the first that they can reach.
-    pub fn hosts(self, topology: Topology) -> impl Iterator<Item = ControllerId> {
+    pub fn hosts(self, topology: Topology) -> impl Iterator<Item = ControllerId> + Clone {
         let count = u32::from(topology.controllers);
         (0..count).map(move |step| ControllerId(((self.0 % count + step) % count) as u16))
     }
