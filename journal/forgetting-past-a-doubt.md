@@ -51,8 +51,8 @@ The model had one attempt, so no attempt could stand behind another. The simulat
 all is forgotten, but only after healing, when no doubt is left. The tests of a lost controller lasted
 seconds, and looked at answers and not at memory. There was no metric either. Now there is `remembered_outcomes`.
 
-## Still open
+## A partial partition
 
-Seed 3217419450331 fails the simulator's memory check. Two leaders cannot reach each other for over three minutes,
-though other replicas reach both. Their inquiries take no detour, so the attempts that they share stay in doubt, and
-one controller gathers 58 pending votes.
+Seed 3217419450331 failed the simulator's memory check. Two leaders could not reach each other for over three minutes,
+though other replicas reached both, and one controller gathered 58 pending votes. Inquiries now [take a detour](bug-broken-link.md), and
+`broken_links::doubts_do_not_gather_in_a_partial_partition` plays that partition.

@@ -25,6 +25,7 @@ cargo run --profile sim -p hopwire-sim -- --seed 2550 --trace
 - **Healing is demanded, not assumed**: every request answered once, twelve new calls that may not be
   turned away, no holds, no remembered outcomes, the preferred leaders back, and every replica
   holding all that any replica ever applied. Three of the four bugs below were found only by this.
+- **So is [progress while a fault lasts](progress-during-a-fault.md).**
 - **The HTTP layer is imitated** (`interface.rs`), since the real handlers are tied to the runtime.
   The files on disk are too: a write that a crash tears keeps some of its entries and loses its term
   and vote. That is harsher than the real log, which drops it whole by its checksum, as the simulator

@@ -24,10 +24,13 @@ const LOOK_EVERY: Duration = ms(250);
 /// only for what load can explain.
 pub fn await_end_of_deliveries(world: &mut World, mut on_notice: impl FnMut(Notice, &mut World)) {
     let delivered = |world: &World| world.coverage().times(Counter::DeliverySettled);
-    let deadline = world.now() + DELIVERIES_END_WITHIN;
+    let (began, deadline) = (world.now(), world.now() + DELIVERIES_END_WITHIN);
     await_no_complaint(world, SERVICE_WITHIN, &mut on_notice, |world| complain(world, unwell));
     loop {
         assert!(world.now() < deadline, "after {DELIVERIES_END_WITHIN:?} letters still arrive");
+        if world.now() > began + SERVICE_WITHIN {
+            complain(world, long_in_doubt).inspect(|complaint| panic!("amid letters, {complaint}"));
+        }
         let before = delivered(world);
         await_no_complaint(world, SERVICE_WITHIN, &mut on_notice, |world| {
             complain(world, out_of_service).filter(|_| delivered(world) == before)
@@ -65,6 +68,11 @@ fn unwell(world: &World, status: &Status) -> Option<&'static str> {
         (world.unanswered(status.node) > 0, "has not answered every request"),
         (!status.disk.repairs.is_empty(), "has not repaired its disk"),
     ])
+}
+
+/// Load keeps some holds in place at all times, but never the same ones.
+fn long_in_doubt(_: &World, status: &Status) -> Option<&'static str> {
+    first([(status.in_doubt.iter().any(|it| it.waited > SERVICE_WITHIN), "still has an old hold")])
 }
 
 fn out_of_service(world: &World, status: &Status) -> Option<&'static str> {

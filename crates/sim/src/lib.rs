@@ -4,6 +4,7 @@
 //! the [`world`] of machines, clocks, disks and links. A seed draws a [`Plan`], and [`simulate`]
 //! carries it out: clients call the probe and generated programs while a storm of faults rages, the faults end,
 //! the cluster must heal unaided and give its memory back, and the clients' record goes to the checker.
+//! Last comes a fault that is not mended, during which work must go on.
 //!
 //! A seed replays exactly. Whatever goes wrong is a panic, be it a replica's own assertion or one
 //! of the simulator's demands.

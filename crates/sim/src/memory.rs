@@ -9,7 +9,7 @@ use crate::world::World;
 const LIMITED: [&str; 5] =
     ["early reports", "letters", "letters on agendas", "posters", "hot objects"];
 /// These also wait for as long as a controller is away, up to a limit.
-const LIMITED_DURING_A_FAULT: [&str; 3] = ["letters in lines", "letters tried", "backlogged adds"];
+const LIMITED_DURING_A_FAULT: [&str; 2] = ["letters in lines", "backlogged adds"];
 /// Letters that cannot be delivered are tried all the time, so no table is quite at rest.
 const ENTRIES_PER_DELIVERY: usize = 2;
 /// In entries of the log.
@@ -44,7 +44,7 @@ impl Census {
     }
 
     /// For two pauses in the load, during one fault.
-    pub fn demand_no_growth_since(&self, earlier: &Self, aborts: usize, returns: usize) {
+    pub fn demand_no_growth_since(&self, earlier: &Self, aborts: usize) {
         let total = |table| self.0.iter().filter_map(|(_, it)| it.get(table)).sum::<usize>();
         let slack = 8 + ENTRIES_PER_DELIVERY * total("deliveries");
         for (node, footprint) in &self.0 {
@@ -60,10 +60,14 @@ impl Census {
                     assert!(entries <= letters, "{node} has {entries} lines for {letters} letters");
                     continue;
                 }
+                if *table == "letters tried" {
+                    let letters = footprint["letters"];
+                    assert!(entries <= letters, "{node} has tried {entries} of {letters} letters");
+                    continue;
+                }
                 // Each recent try that failed leaves an entry for some seconds.
                 let slack = match *table {
-                    "outcomes" | "lane objects" => slack + aborts,
-                    "hand-overs" => slack + aborts + returns,
+                    "outcomes" | "hand-overs" => slack + aborts,
                     // Emptied every 50 ms, but it outlasts a delivery that gives up at once.
                     "admitted ranks" => slack + total("letters tried"),
                     _ => slack,
