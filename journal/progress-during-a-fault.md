@@ -32,6 +32,7 @@ gateway no second try after one has met a silent node, a request may be sent aga
 
 The open bugs of a half-connected [leader](bug-half-connected-leader.md) and [follower](bug-half-connected-follower.md) are excused. If a
 replica has no way to a node, though both have one to a third, then nothing is owed that needs its controller, or may need a lane.
+If it is a replica of the directory, nothing is.
 
 Links that flap or are throttled are not drawn, and neither are generated programs.
 

@@ -125,7 +125,7 @@ impl Reach {
         self.can_add_majorities(&[gateway], &Vec::from_iter(groups))
     }
 
-    /// Whether one of its replicas has no way to a node, though both have one to a third.
+    /// Whether a replica of it or of the directory has no way to a node, though both have one to a third.
     fn is_half_connected(&self, controller: ControllerId) -> bool {
         let nodes = || self.topology.nodes();
         let is_apart = |one, other| {
@@ -133,11 +133,8 @@ impl Reach {
                 && nodes()
                     .any(|it| self.reach_each_other(one, it) && self.reach_each_other(it, other))
         };
-        !self.broken.is_empty()
-            && controller
-                .replicas()
-                .into_iter()
-                .any(|one| nodes().any(|other| is_apart(one, other)))
+        let mut replicas = controller.replicas().into_iter().chain(NodeId::DIRECTORY);
+        !self.broken.is_empty() && replicas.any(|one| nodes().any(|other| is_apart(one, other)))
     }
 
     fn can_add_majorities(&self, chosen: &[NodeId], groups: &[Option<ControllerId>]) -> bool {
