@@ -24,6 +24,8 @@ const MEMORY: Duration = Duration::from_secs(3);
 pub(crate) struct SyncTimes {
     usual: Duration,
     worst: Duration,
+    /// What was usual when it gave up the lead, for as long as that is held against it.
+    probation: Option<Duration>,
 }
 
 impl SyncTimes {
@@ -33,7 +35,12 @@ impl SyncTimes {
 
     /// Far short of having to yield, so that a disk on the border does not get the lead back.
     pub fn may_follow_on_from(self, leader: Self, slow_sync: Duration) -> bool {
-        self.usual < slow_sync / 2 || self.usual / 3 < leader.usual / 2
+        let usual = self.probation.unwrap_or(self.usual);
+        usual < slow_sync / 2 || usual / 3 < leader.usual / 2
+    }
+
+    pub fn is_on_probation(self) -> bool {
+        self.probation.is_some()
     }
 }
 
@@ -41,7 +48,7 @@ impl SyncTimes {
 pub(crate) struct SyncHistory {
     /// When each ended, and how long it took.
     syncs: VecDeque<(Moment, Duration)>,
-    probation: Option<(Moment, SyncTimes)>,
+    probation: Option<(Moment, Duration)>,
 }
 
 impl SyncHistory {
@@ -59,18 +66,16 @@ impl SyncHistory {
         let worst = times.last().copied().unwrap_or_default();
         times.truncate(times.len().saturating_sub(SYNCS_EXCUSED));
         let usual = times.iter().sum::<Duration>().checked_div(times.len() as u32);
-        SyncTimes { usual: usual.unwrap_or_default(), worst }
+        SyncTimes { usual: usual.unwrap_or_default(), worst, probation: None }
     }
 
     /// What a leader is told.
     pub fn reported(&self, now: Moment) -> SyncTimes {
-        match self.probation {
-            Some((until, times)) if now < until => times,
-            _ => self.measured(now),
-        }
+        let probation = self.probation.filter(|&(until, _)| now < until).map(|(_, usual)| usual);
+        SyncTimes { probation, ..self.measured(now) }
     }
 
     pub fn begin_probation(&mut self, span: Duration, now: Moment) {
-        self.probation = Some((now + span, self.measured(now)));
+        self.probation = Some((now + span, self.measured(now).usual));
     }
 }
