@@ -1,19 +1,16 @@
 # A replica whose disk has hung is called ready
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** A replica whose disk has hung takes no part in its group, for as long as that lasts. Yet it is `ready`, and its
 group `ok`.
 
-**Cause.** crates/controller/src/replica.rs reports `is_ready`, which stays true once the replica has caught up after its start
-(crates/consensus/src/group.rs).
+**Cause.** Readiness was `Group::is_ready`, which stays true once the replica has caught up after its start.
 
-**Fix.** Not tried yet. This is the plan. Report ready only if `is_current` holds, the disk is not stalled, and a leader was heard
-in the last few seconds, which also covers a follower that is cut off. `is_current` alone is not enough, since a stalled replica
-drops heartbeats (crates/consensus/src/group/receiving.rs). Leave `Group::is_ready` itself alone: reads, reports and the witness
-depend on it. Show the reason in `hopwire status`.
+**Fix.** A replica is ready only if, within the last 3 s, it had a leader and was keeping up with it (`Group::is_taking_part`). One whose
+disk has stalled drops heartbeats, so this covers it, and also one that is cut off or has fallen behind. `hopwire status` names a
+stalled disk. `Group::is_ready`, on which reads, reports and the witness depend, is as it was.
 
-**Test.** [`storage/replica_with_a_hung_disk_is_reported_ready`](../cases/storage/replica_with_a_hung_disk_is_reported_ready.py),
-expected to fail.
+**Test.** `broken_links::a_replica_that_takes_no_part_in_its_group_is_not_ready`, in the simulator.
 
-**Cost.** Not known yet.
+**Cost.** The last replica of a group with no majority is not ready either, though it still serves as a gateway.

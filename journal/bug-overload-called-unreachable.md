@@ -1,18 +1,17 @@
 # Overload is called `unreachable`
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** Under plain overload, with every node up and no change of leader, clients are told that a controller is
 `unreachable`.
 
-**Cause.** crates/controller/src/coordinator/mod.rs calls silent whoever has not voted in 600 ms, and
-crates/controller/src/gateway/transaction.rs turns that into `unreachable`.
+**Cause.** A coordinator calls silent whoever has not voted in 600 ms, and the gateway turned that into `unreachable`.
 
-**Fix.** Not tried yet. This is the plan. Choose in one place: `overloaded` if the controller has lately voted on anything, or has
-a bar up, and otherwise `unreachable`. A pong is no evidence, since a replica with no majority sends those too. Use it for the
-twins: crates/lane/src/lane/voting.rs and, in crates/controller/src, gateway/transaction.rs, gateway/read.rs, owner/hop.rs,
-owner/gather.rs and owner/fetch.rs. A send that may have committed must still end `unknown`.
+**Fix.** The word is chosen in one place, as the client is answered (`Context::blame`), for sends and reads alike. It is `overloaded` if the
+controller has reported on a new attempt to this node within the last second, and has either done so steadily for a second or has a
+bar up. A pong is no evidence, since a replica with no majority sends those too. So a controller that votes on nothing of this
+node's for a whole second is still `unreachable`. A send that may have committed still ends `unknown`.
 
-**Test.** [`known/overload_is_called_unreachable`](../cases/known/overload_is_called_unreachable.py), expected to fail.
+**Test.** `unreachable::a_controller_that_votes_all_the_time_but_too_late_is_called_overloaded`, in the simulator.
 
-**Cost.** Not known yet.
+**Cost.** For up to a second after a busy controller is lost, a request that gives up may be told `overloaded`.

@@ -1,18 +1,17 @@
 # A read blames a healthy controller
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** A GET that times out soon after a controller is lost is told that the object's own, healthy, controller is
 unreachable.
 
-**Cause.** crates/controller/src/gateway/read.rs names the object's controller unless it was told of another. Only a leader tells
-it (crates/controller/src/owner/pin.rs), and only once a second inquiry has gone out (crates/controller/src/owner/recover.rs),
-after about 1 s.
+**Cause.** The gateway named the object's controller unless it was told of another. Only a leader told it, and only once a second
+inquiry had gone out, after about 1 s.
 
-**Fix.** Not tried yet. This is the plan. Any replica at which a read waits for a pending vote says so at once, with the vote's
-other participants. The gateway names one that it cannot hear, and otherwise the first. An owner that has answered is never
-`unreachable`.
+**Fix.** Any replica with a leader, at which a read waits for a pending vote, tells the gateway that vote's other participants
+(`owner/pin.rs`): at once if the read has little time, and otherwise once the vote is overdue. The gateway pings their replicas. If
+time runs out, it names the controller of which the fewest have answered.
 
-**Test.** [`known/a_read_blames_a_healthy_controller`](../cases/known/a_read_blames_a_healthy_controller.py), expected to fail.
+**Test.** `unreachable::a_read_that_gives_up_before_any_inquiry_names_the_controller_that_is_lost`, in the simulator.
 
-**Cost.** Not known yet.
+**Cost.** A new message, `WaitsFor`, which changes the protocol, and three pings for each participant. An ordinary wait causes neither.

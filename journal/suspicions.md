@@ -9,7 +9,5 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | A forged export that is within its bounds can still take several hundred MB to audit | [An export can attack its auditor](bug-export-attacks-its-auditor.md) |
 | An empty follower beside a slow one stalls their controller. Under a light load it did not | [Catching up](catching-up.md) |
 | Under load, a follower that is being filled may be sent one snapshot after another | [The rebuild](the-rebuild.md) |
-| A cut link to an aide, or home, costs time again and again | [A hostile review](a-hostile-review.md), [grey failures](grey-failures.md) |
-| A second slow leader cannot resign for 15 s | [A hostile review](a-hostile-review.md) |
 | Modules are trusted to be instrumented | [How programs move](how-programs-move.md) |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |

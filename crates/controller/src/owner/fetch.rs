@@ -8,7 +8,7 @@ use super::objects::{Halt, Objects};
 use super::{Owner, fuel};
 use crate::api::{Counter, Failure};
 use crate::context::Context;
-use crate::message::{Fetch, Fetched, Message, ObjectCopy, Stop};
+use crate::message::{Fetch, Fetched, Message, ObjectCopy, Stop, Work};
 
 impl<S: Store> Owner<S> {
     pub fn handle_fetch(&mut self, fetch: Box<Fetch>, cx: &mut Context) -> StoreResult<()> {
@@ -25,7 +25,10 @@ impl<S: Store> Owner<S> {
         let Some(leader) = self.leader(cx).filter(|_| self.group.is_current()) else {
             match self.expects_a_leader(cx) {
                 true => self.delay_fetch(fetch, Obstacle::NotReady, stay, cx),
-                false => detour(fetch, cx.links.alive_after(cx.me), cx),
+                false => match cx.links.other_than(cx.me) {
+                    None => cx.send(fetch.asker, Message::HandedBack(Work::Fetch(fetch))),
+                    sibling => detour(fetch, sibling, cx),
+                },
             }
             return Ok(());
         };
@@ -130,6 +133,16 @@ fn detour(mut fetch: Box<Fetch>, to: Option<NodeId>, cx: &mut Context) {
 
 pub(super) fn turn_away(fetch: &Fetch, failure: Failure, cx: &mut Context) {
     answer(fetch, Err(failure), cx);
+}
+
+/// Sends it to a sibling of the replica that has handed it back.
+pub fn redirect_fetch(mut fetch: Box<Fetch>, from: NodeId, cx: &mut Context) {
+    fetch.detours = fetch.detours.saturating_add(1);
+    match (cx.links.other_than(from).filter(|_| fetch.detours <= REPLICAS), from.controller()) {
+        (Some(to), _) => cx.send_watched(to, Message::Fetch(fetch)),
+        (None, Some(owner)) => answer(&fetch, Err(Failure::Unreachable(owner)), cx),
+        (None, None) => {}
+    }
 }
 
 fn answer(

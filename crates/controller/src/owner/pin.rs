@@ -8,7 +8,7 @@ use super::lobby::{Obstacle, Stay, Visit, Visitor};
 use super::{Owner, fuel, scan};
 use crate::api::{Counter, Found, Query, Receipt, Scan, entry_bytes};
 use crate::context::Context;
-use crate::message::{Message, Read};
+use crate::message::{Message, Read, Work};
 
 /// Several pages of history fit in a link's queue, beside what else it carries.
 const PAGE_BYTES_MAX: usize = 1 << 20;
@@ -16,6 +16,8 @@ const PAGE_BYTES_MAX: usize = 1 << 20;
 const ENTRIES_IN_FIRST_FETCH: usize = 4;
 /// A page that is read whole could be 256 MB before it is cut short, and stall the replica.
 const ENTRIES_PER_FETCH: usize = 64;
+/// Of the oldest pending votes, for the one that a read waits on.
+const VOTES_SEARCHED_MAX: usize = 256;
 
 /// What keeps `subject` at `cut` from being final, if anything.
 pub fn obstacle(ledger: &Ledger, subject: Subject, cut: HistoryId) -> Option<Obstacle> {
@@ -63,6 +65,13 @@ impl<S: Store> Owner<S> {
         {
             cx.send(read.gateway, Message::HeldUp { read: read.serial, by });
         }
+        match &obstacle {
+            Some(_) if self.is_adrift(cx) && stay.began == cx.now => {
+                cx.send(read.gateway, Message::HandedBack(Work::Read(read.serial)));
+            }
+            Some(Obstacle::Subject(subject)) => self.tell_what_waits(&read, subject, cx),
+            _ => {}
+        }
         match obstacle {
             None => {
                 let answered = self.answer(&read, cx);
@@ -79,6 +88,23 @@ impl<S: Store> Owner<S> {
             Some(_) => {}
         }
         Ok(())
+    }
+
+    /// In case the read's time runs out, so that this controller is not blamed. Nearly every wait is
+    /// short, so a gateway that will ask again is told only of a vote that is overdue.
+    fn tell_what_waits(&self, read: &Read, subject: &Subject, cx: &mut Context) {
+        if self.leader(cx).is_none() {
+            return;
+        }
+        let (resend_after, now) = (cx.timing.resend_after, cx.now);
+        let is_hasty = read.patience < 6 * resend_after;
+        let pending = self.ledger.pending().values().take(VOTES_SEARCHED_MAX);
+        let mut overdue = pending.take_while(|it| is_hasty || now >= it.since + resend_after);
+        if let Some(found) = overdue.find(|it| it.vote.changes().any(|other| other == *subject)) {
+            let mut others = found.vote.prepare.participants.clone();
+            others.retain(|other| Some(*other) != cx.me.controller());
+            cx.send(read.gateway, Message::WaitsFor { read: read.serial, others });
+        }
     }
 
     fn answer(&mut self, read: &Read, cx: &mut Context) -> StoreResult<()> {

@@ -9,6 +9,8 @@ use std::time::Duration;
 use hopwire_model::{AttemptId, ControllerId, Moment, Time};
 
 const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// A controller that reports on no new attempt for this long may have been without a leader.
+const SILENCE: Duration = Duration::from_millis(1_000);
 
 pub struct Reminders(Vec<Recipient>);
 
@@ -16,6 +18,8 @@ pub struct Reminders(Vec<Recipient>);
 struct Recipient {
     /// The time of the latest attempt that it has reported on.
     reported: Time,
+    /// When its present run of reports on new attempts began, and when the last of them came.
+    voting: Option<(Moment, Moment)>,
     probe_at: Moment,
 }
 
@@ -24,9 +28,21 @@ impl Reminders {
         Self(vec![Recipient::default(); controllers.into()])
     }
 
-    pub fn note_report(&mut self, from: ControllerId, attempt: AttemptId) {
+    pub fn note_report(&mut self, from: ControllerId, attempt: AttemptId, now: Moment) {
         let recipient = &mut self.0[usize::from(from.0)];
-        recipient.reported = recipient.reported.max(attempt.time);
+        if attempt.time > recipient.reported {
+            let unbroken = recipient.voting.filter(|&(_, last)| now < last + SILENCE);
+            recipient.voting = Some((unbroken.map_or(now, |(since, _)| since), now));
+            recipient.reported = attempt.time;
+        }
+    }
+
+    /// Whether it is at work, and has not just come back. One that says it is full need only have
+    /// voted lately.
+    pub fn is_voting(&self, controller: ControllerId, is_full: bool, now: Moment) -> bool {
+        self.0[usize::from(controller.0)].voting.is_some_and(|(since, last)| {
+            now < last + SILENCE && (is_full || now >= since + SILENCE)
+        })
     }
 
     pub fn allow(&mut self, to: ControllerId, attempt: AttemptId, now: Moment) -> bool {
@@ -54,7 +70,7 @@ mod tests {
             (1..=9).filter(|&time| reminders.allow(to, attempt(time), now)).count()
         };
         assert_eq!(allowed(&mut reminders), 1);
-        reminders.note_report(to, attempt(6));
+        reminders.note_report(to, attempt(6), now);
         assert_eq!(allowed(&mut reminders), 6);
     }
 }

@@ -66,6 +66,25 @@ async fn a_machine_whose_clock_stood_still_sees_what_was_acknowledged_meanwhile(
 }
 
 #[tokio::test]
+async fn a_witness_whose_clock_stands_still_is_named_by_the_status_the_metrics_and_the_log() {
+    let cluster = TestCluster::start_small().await;
+    let mut witness = Shimmed::restart(&cluster, "dir-c", 0);
+    cluster.wait_ready().await.unwrap();
+    let client = cluster.client_of("c0-a");
+    eventually("the clock to be named", async || {
+        witness.freeze(sleep(Duration::from_millis(1_000))).await;
+        sleep(Duration::from_millis(1_500)).await;
+        let status = run(&mut cluster.hopwire(["status"])).stdout;
+        let is_logged = |line: &str| line.contains("a monotonic clock") && line.contains("dir-c");
+        let is_named = status.contains("The monotonic clock of dir-c seems wrong")
+            && client.metrics().await.ok()?.contains("hopwire_wrong_clock{of=\"dir-c\"} 1")
+            && cluster.log_of("c0-a").lines().any(is_logged);
+        is_named.then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_no_further_than_allowed() {
     let cluster = TestCluster::start_shaped(Shape { controllers: 1, ..Shape::default() }).await;
     cold_start(&cluster, |_| 25).await;
