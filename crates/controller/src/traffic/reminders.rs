@@ -31,7 +31,8 @@ impl Reminders {
     pub fn note_report(&mut self, from: ControllerId, attempt: AttemptId, now: Moment) {
         let recipient = &mut self.0[usize::from(from.0)];
         if attempt.time > recipient.reported {
-            let unbroken = recipient.voting.filter(|&(_, last)| now < last + SILENCE);
+            // One pause may be longer, as when a queue first forms.
+            let unbroken = recipient.voting.filter(|&(_, last)| now < last + 2 * SILENCE);
             recipient.voting = Some((unbroken.map_or(now, |(since, _)| since), now));
             recipient.reported = attempt.time;
         }
