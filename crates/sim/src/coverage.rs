@@ -45,13 +45,22 @@ impl Coverage {
         other.0.iter().for_each(|(name, times)| self.add(name, *times));
     }
 
+    /// Counts each path that `seed` reached, once.
+    pub(crate) fn count_reached(&mut self, seed: &Self) {
+        seed.0.iter().for_each(|(name, times)| self.add(name, (*times).min(1)));
+    }
+
     pub fn times(&self, counter: Counter) -> u64 {
         self.0[&format!("{counter:?}")]
     }
 
     pub fn never_reached(&self) -> Vec<&str> {
-        let unreached = self.0.iter().filter(|(_, times)| **times == 0).map(|(name, _)| &**name);
-        unreached.filter(|name| !OUT_OF_REACH.contains(name)).collect()
+        self.reached_less_than(1).into_iter().map(|(name, _)| name).collect()
+    }
+
+    pub(crate) fn reached_less_than(&self, least: u64) -> Vec<(&str, u64)> {
+        let paths = self.0.iter().map(|(name, times)| (&**name, *times));
+        paths.filter(|(name, times)| *times < least && !OUT_OF_REACH.contains(name)).collect()
     }
 
     fn add(&mut self, name: &str, times: u64) {
