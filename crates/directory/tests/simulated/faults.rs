@@ -3,14 +3,11 @@
 use std::time::Duration;
 
 use hopwire_clock::LEASE;
-use hopwire_directory::Command;
-use hopwire_model::Time;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::commands::ask;
 use crate::disk::Disk;
-use crate::machine::{EPOCH, Machine};
+use crate::machine::Machine;
 use crate::world::{HOUR_NANOS, Network, World, millis, seconds};
 
 const WITNESSES: [usize; 3] = [0, 1, 2];
@@ -185,8 +182,6 @@ fn time_does_not_go_back_with_the_wall_clocks_when_everything_restarts() {
 #[test]
 fn time_follows_a_witness_that_started_hours_ahead_and_died_at_once() {
     let mut world = settled_world(0);
-    let limit = Time(EPOCH.0.strict_add_signed(8 * HOUR_NANOS));
-    assert_eq!(ask(&mut world, 4, Some(Command::AllowLeap(limit))), Ok(()));
     // It takes all three wall clocks, so this goes on reporting the third's while that is paused.
     let reporter = world.machines.len();
     world.machines.push(Machine::new(world.machines[2].seat, Disk::default()));

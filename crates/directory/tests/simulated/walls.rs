@@ -54,7 +54,6 @@ fn allow_leap(world: &mut World, nanos: i64) {
 fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
     for seed in 0..6 {
         let mut world = settled_world(seed);
-        allow_leap(&mut world, 3 * DAY_NANOS);
         step_walls(&mut world, WITNESSES.filter(|&w| w != seed as usize % 3), DAY_NANOS);
         restart_all(&mut world);
         assert!(world.error() < seconds(2), "seed {seed}: off by {:?}", world.error());
@@ -70,21 +69,15 @@ fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
     }
 }
 
+/// See journal/bug-wall-clocks-fire-timers.md.
 #[test]
-fn a_cold_start_believes_the_wall_clocks_for_a_minute_at_most() {
-    const SECOND_NANOS: i64 = 1_000_000_000;
-    for (ahead, is_followed) in [(45, true), (70, false), (3_600, false), (2 * 86_400, false)] {
-        let mut world = settled_world(0);
-        step_walls(&mut world, EVERYONE, ahead * SECOND_NANOS);
-        restart_all(&mut world);
-        if !is_followed {
-            world.run_for(seconds(60));
-            assert!(world.error() < seconds(2) && offset(&world).needs_operator, "{ahead} s");
-            allow_leap(&mut world, ahead * SECOND_NANOS + HOUR_NANOS);
-            world.run_for(seconds(10));
-        }
-        assert_ahead_by(&world, ahead * SECOND_NANOS);
-    }
+#[should_panic(expected = "it followed wrong clocks")]
+fn a_cold_start_does_not_follow_wall_clocks_that_are_all_an_hour_ahead() {
+    let mut world = settled_world(0);
+    step_walls(&mut world, EVERYONE, HOUR_NANOS);
+    restart_all(&mut world);
+    assert!(world.tells_time());
+    assert!(world.error() < seconds(60), "it followed wrong clocks");
 }
 
 #[test]

@@ -85,13 +85,8 @@ async fn a_witness_whose_clock_stands_still_is_named_by_the_status_the_metrics_a
 }
 
 #[tokio::test]
-async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_no_further_than_allowed() {
+async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_not_for_two_centuries() {
     let cluster = TestCluster::start_shaped(Shape { controllers: 1, ..Shape::default() }).await;
-    cold_start(&cluster, |_| 25).await;
-    assert_eq!(hours_ahead(&cluster.client).await, 0, "nobody had allowed it");
-    cold_start(&cluster, |_| 0).await;
-    let to = humantime::format_rfc3339(SystemTime::now() + 72 * HOUR).to_string();
-    run(&mut cluster.hopwire(["leap", "--to", &to])).expect_code(0);
     cold_start(&cluster, |name| if ["dir-a", "dir-b"].contains(&name) { 25 } else { 0 }).await;
     assert_eq!(hours_ahead(&cluster.client).await, 0);
     cold_start(&cluster, |_| 200 * 365 * 24).await;
