@@ -14,8 +14,13 @@ before they listen to the new one. It reports as the empty disk that it is, and 
 It neither votes nor witnesses until the move has been logged and confirmed, since other nodes must first stop dating requests by the old machine.
 A machine claims once, so one that has been replaced in its turn stays out. The next logged move comes after every claim.
 
-**Test.** `a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it`, on processes. In `consensus`,
+At first it read the catalog's version only once the directory was back. So a `replace` that had stood still took the seat from a later one when it woke.
+It now names the version that a node had when it found the seat empty, which `GET /v1/cluster` gives, and is overtaken.
+
+**Test.** `a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it`, its twin for a paused one, and `a_replace_that_wakes_late_does_not_take_the_seat_from_a_later_one`, on processes.
+`messages_go_to_the_claimant_of_a_seat_though_the_old_machine_is_still_connected` in `node`. In `consensus`,
 `a_successor_that_stands_in_lets_a_restarted_peer_rejoin_and_takes_no_part_itself` and `a_machine_whose_seat_was_claimed_vouches_for_nobody_even_if_it_had_claimed_it_too`. The model `seating`.
 
-**Cost.** A `replace` that is stopped after its claim must be run again, even if the old machine has come back. It gives up after two minutes. While the directory is down, a seat that has moved
+**Cost.** A `replace` that is stopped after its claim must be run again, even if the old machine has come back. It gives up after two minutes. Once the directory has been down for an hour, it takes the founding token.
+If the old machine is only paused, a peer that is still connected to it must first find a way round, which took 10 to 20 s more with 24 controllers. While the directory is down, a seat that has moved
 cannot go back to the address in its peers' configuration. Greetings carry the claims (protocol). They are saved after the vote, where older disks have nothing, so those are still read.

@@ -59,6 +59,9 @@ pub struct Cluster {
     /// The delay injected between regions, one way.
     #[serde(default)]
     pub link_delay_ms: f64,
+    /// Of the answering node's copy, which may be behind.
+    #[serde(default)]
+    pub catalog_version: u64,
     /// Every node, up or not.
     pub nodes: Vec<Node>,
     /// Everything else.

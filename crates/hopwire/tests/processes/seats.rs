@@ -3,8 +3,9 @@
 use std::fs;
 use std::process::Command;
 
-use hopwire_client::Client;
+use hopwire_client::{Client, Method};
 use hopwire_local::PortPair;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Background, PATIENCE, TestCluster, committed, eventually, run};
 use crate::ledger::Ledger;
@@ -66,6 +67,53 @@ async fn a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it
         committed(ledger.pay(&cluster.client, payer, payee, 10).await);
         ledger.audit(&cluster.client).await;
     }
+}
+
+/// Its connection to `dir-a` stays open, and must not swallow what is meant for its successor.
+#[tokio::test]
+async fn a_paused_directory_replica_is_replaced_while_a_restarted_one_waits_for_it() {
+    let cluster = TestCluster::start().await;
+    let ledger = Ledger::open(&cluster, 3).await;
+    let (payer, payee) = (&ledger.accounts[0], &ledger.accounts[1]);
+    cluster.pause("dir-c").unwrap();
+    cluster.restart("dir-b").unwrap();
+    let ports = PortPair::reserve_any().unwrap();
+    let _process = Background::start(&mut replace(&cluster, "dir-c", &ports));
+    let client = Client::new([ports.address().url], cluster.manifest().token).unwrap();
+    eventually("the newcomer to catch up", async || client.is_ready().await.then_some(())).await;
+    cluster.resume("dir-c").unwrap();
+    committed(ledger.pay(&cluster.client, payer, payee, 10).await);
+    ledger.audit(&cluster.client).await;
+}
+
+/// The operator has given up on the first machine, which stood still before the directory had answered it.
+#[tokio::test]
+async fn a_replace_that_wakes_late_does_not_take_the_seat_from_a_later_one() {
+    let cluster = TestCluster::start_small().await;
+    ["dir-b", "dir-c"].into_iter().for_each(|name| cluster.kill(name).unwrap());
+    let [first, second] = [(); 2].map(|()| PortPair::reserve_any().unwrap());
+    let mut late = Background::start(&mut replace(&cluster, "dir-c", &first));
+    let [early_client, client] =
+        [&first, &second].map(|it| Client::new([it.address().url], cluster.manifest().token));
+    let (early_client, client) = (early_client.unwrap(), client.unwrap());
+    let greet = async || early_client.request(Method::GET, "/healthz", None, "").await.ok();
+    eventually("the first to stand in", greet).await;
+    kill_process(Pid::from_child(&late.0), Signal::STOP).unwrap();
+
+    cluster.restart("dir-b").unwrap();
+    let machine = cluster.folder().path().join("new-dir-c");
+    fs::rename(&machine, machine.with_file_name("given-up")).unwrap();
+    let _process = Background::start(&mut replace(&cluster, "dir-c", &second));
+    eventually("the second to catch up", async || client.is_ready().await.then_some(())).await;
+
+    kill_process(Pid::from_child(&late.0), Signal::CONT).unwrap();
+    let exit = eventually("the first to give up", async || {
+        let listed = cluster.survey().await.into_iter().find(|node| node.name == "dir-c").unwrap();
+        assert_ne!(listed.url, first.address().url, "it undid a later move");
+        late.0.try_wait().unwrap()
+    })
+    .await;
+    assert_eq!(exit.code(), Some(1));
 }
 
 /// Each begins a new life without stopping, whether or not it leads.

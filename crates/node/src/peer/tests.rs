@@ -244,6 +244,24 @@ fn turn_away_a_replaced_machine(is_catalog_current: bool) {
 }
 
 #[test]
+fn messages_go_to_the_claimant_of_a_seat_though_the_old_machine_is_still_connected() {
+    on_one_thread(async {
+        let mut config = example();
+        let (mut a, mut paused) = pair(&mut config);
+        a.send(B, &"before".into());
+        events(&mut a, &mut paused, 1).await;
+        let listener = listen(&mut config, B);
+        let mut successor = start(&config, B, listener);
+        successor.send(A, &"I claim the seat".into());
+        events(&mut successor, &mut a, 1).await;
+        let machine = hopwire_controller::machine_at(&config.address(B).peer);
+        a.favour_claimants(|seat| (seat == B.replica()).then_some(machine));
+        a.send(B, &"after".into());
+        assert_eq!(events(&mut a, &mut successor, 1).await, [message(A, "after")]);
+    });
+}
+
+#[test]
 fn a_machine_that_claims_its_successors_address_is_turned_away() {
     [false, true].into_iter().for_each(turn_away_a_second_process);
 }
