@@ -1,6 +1,6 @@
 # A full disk ends the node
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** A node whose disk something else fills exits, with no new work taken, and so stops answering reads, resends and
 rejoining peers.
@@ -8,11 +8,19 @@ rejoining peers.
 **Cause.** crates/store/src/fault.rs turns ENOSPC into `Failed`, which ends the saver (crates/store/src/saver.rs) and the process.
 crates/node/src/disk_space.rs allocates nothing, so anybody can take the reserve.
 
-**Fix.** Not tried yet. This is the plan. On ENOSPC from a create or write, the saver deletes its draft and retries later, while
-the replica serves. Allocate spare log segments ahead, since reads log floors; when those run out, act as a stalled disk. Never
-retry a failed *sync*, which would succeed without writing. A retried checkpoint must not add its runs twice (saver.rs), nor a
-full queue block the replica (crates/store/src/saver_link.rs).
+**Fix.** A write that is refused for lack of room waits, on the log's thread or the saver's, and is made again
+(crates/store/src/room.rs). A run of an index is begun again in a new file. Meanwhile the node counts as nearly full, and its
+replica serves. The log holds 4 MiB of the disk beyond its end, for the floors that reads add and for elections. Once that is used
+too, the replica is one with a stalled disk until there is room: its group goes on if the other two can write.
 
-**Test.** [`storage/full_disk_stops_the_node`](../cases/storage/full_disk_stops_the_node.py), expected to fail.
+The replica's own thread never waits for room. If it would have to, at a start, at the end of an import or behind a full queue,
+the replica is started again each second within the process. It then trusts its disk no more than a new process would.
 
-**Cost.** Not known yet.
+A failed *sync* still ends the node, whatever its error, since [a second would succeed without
+writing](bug-write-whose-sync-failed.md). Storage that takes a write for which it has no room, such as a thin volume, is a disk
+that fails.
+
+**Test.** `disks_that_something_else_has_filled_end_no_node_and_lose_nothing`, on real processes, which needs root for a tmpfs.
+`a_refused_write_is_made_again_and_a_failed_sync_never`, in `store`.
+
+**Cost.** 4 MiB of disk, and one `fallocate` for each 256 KiB of a new segment.

@@ -1,19 +1,17 @@
 # A lane goes on writing to a nearly full disk
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** A lane goes on writing to a controller whose disk is nearly full, and can fill it until the node exits.
 
 **Cause.** Only a stop (crates/controller/src/owner/hop.rs) and a fetch look at the disk. A lane's run makes neither, and the vote
 (crates/controller/src/owner/desk/mod.rs) does not look.
 
-**Fix.** Not tried yet. This is the plan. The leader objects to every transaction that would store something, with a reason that
-reaches the client as `disk_space`. That covers the twins too: retries, scouts and bookmarks, which have `Rank::FIRST`. A No fells
-a whole batch, so the lane must remember the full controller for a while, and return such transactions before batching. Never
-refuse outcomes, seals or floors.
+**Fix.** The leader votes No on every transaction that would store something, and says why, so the client gets `disk_space`. That
+covers retries and bookmarks too. Outcomes, seals and floors are never refused, and a resend still finds its receipt. The lane
+does not remember the controller: the rest of a fallen batch are run again without newcomers, so they cannot be starved.
 
-**Test.**
-[`commit/a_lane_goes_on_writing_to_a_nearly_full_disk`](../cases/commit/a_lane_goes_on_writing_to_a_nearly_full_disk.py), expected
-to fail.
+**Test.** `neither_a_lane_nor_a_retry_stores_anything_on_a_controller_that_has_no_room`, in the simulator.
 
-**Cost.** Not known yet.
+**Cost.** Work that had begun when the disks filled is now refused too. Each batch that has such a transaction falls once, and its
+No is a few bytes of log. An objection has one more field, in format 10 and protocol 13.

@@ -1,18 +1,17 @@
 # A merge of indexes overruns the disk's reserve
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** A node whose disk is nearly full fills the rest itself, by merging its indexes, and exits. It does so again at
 every start.
 
 **Cause.** crates/store/src/index/mod.rs begins any merge that is due. The store is never told the free space or the reserve.
 
-**Fix.** Not tried yet. This is the plan. Begin a merge only if its inputs' size fits above the reserve, counting the merges under
-way, and abandon those when the disk becomes nearly full. Inputs are deleted only at the next checkpoint
-(crates/store/src/saver.rs), so save the manifest again after a large merge. Imports (crates/store/src/import.rs) and index
-repairs (crates/store/src/index/pair.rs) need the same check. Their loops must wait for room, not spin.
+**Fix.** The node tells the store what is free above the reserve. A merge begins only if its inputs fit there, beside the merges
+under way. All are abandoned when the disk becomes nearly full, or refuses a write. That holds for imports and repairs of indexes
+too, which go on without merging. If the inputs of finished merges take more than is left, the manifest is saved again, so that
+they can be deleted before the next checkpoint.
 
-**Test.** [`storage/index_merge_overruns_the_disk_reserve`](../cases/storage/index_merge_overruns_the_disk_reserve.py), expected
-to fail.
+**Test.** `a_merge_begins_only_if_it_fits_above_the_reserve_and_ends_if_that_is_reached`, in `store`.
 
-**Cost.** Not known yet.
+**Cost.** With little room there are more runs, and a lookup that misses asks them all.

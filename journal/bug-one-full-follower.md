@@ -1,6 +1,6 @@
 # One nearly full follower stops its controller
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** One follower whose disk is nearly full makes its controller refuse all new work, though the other two have
 room.
@@ -8,14 +8,16 @@ room.
 **Cause.** crates/controller/src/admission/space.rs refuses if *any* replica is nearly full, because a replica cannot decline
 appends.
 
-**Fix.** Not tried yet. This is the plan. Refuse only if the replicas that have room and keep up are no majority. A lone full one
-hands over the lead, takes no appends (like crates/consensus/src/group/receiving.rs) and is not ready; it still answers rejoins,
-and spends its reserve if the group needs it. Dropping the refusal alone would fill its disk.
-crates/hopwire/tests/processes/full_disk.rs and commit/a_lane_goes_on_writing_to_a_nearly_full_disk expect a refusal from one full
-follower, so both must then fill two.
+**Fix.** A leader sends a nearly full follower no entries and no snapshot while the other follower keeps up
+(crates/consensus/src/group/sparing.rs). It still votes and answers rejoins. A nearly full leader hands over. New work is refused
+only if two disks are nearly full, or the leader says that it needs the one. That one then catches up, out of its reserve.
 
-**Test.**
-[`storage/one_nearly_full_follower_stops_all_new_work`](../cases/storage/one_nearly_full_follower_stops_all_new_work.py), expected
-to fail.
+A member's share of the disks is another rule, and is still judged by the replica with least room among those that are not nearly
+full.
 
-**Cost.** Not known yet.
+**Test.** `a_group_goes_on_without_one_full_replica_and_adds_nothing_to_its_log` and
+`a_full_follower_that_is_needed_catches_up_and_its_group_serves_reads_and_resends_only`, in the simulator. Two tests that expected
+a refusal from one full disk now fill two.
+
+**Cost.** Meanwhile new commits are on two disks, as with a dead replica. If the other follower dies, reads wait for half a second
+and for the full one to catch up. One new message, in protocol 13.

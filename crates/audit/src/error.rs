@@ -34,7 +34,9 @@ pub enum Error {
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         Self::Workspace(match error {
-            StoreError::Failed(what) | StoreError::OtherVersion(what) => what,
+            StoreError::Failed(what) | StoreError::Full(what) | StoreError::OtherVersion(what) => {
+                what
+            }
             StoreError::Damaged(damage) => damage.what,
         })
     }

@@ -102,6 +102,8 @@ pub enum Return {
     TooOld,
     /// Its version of the program has been replaced, or a vote refused it and named no object.
     Refused,
+    /// It would store something on this controller, whose disks are nearly full.
+    DiskFull(ControllerId),
 }
 
 /// To a leader: all that has changed in what a lane wants there.

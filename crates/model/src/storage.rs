@@ -19,6 +19,9 @@ use crate::{
 pub enum StoreError {
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
     Failed(String),
+    /// A write was refused. A sync that fails, for whatever reason, is `Failed`.
+    #[error("the disk is full ({0}); free space")]
+    Full(String),
     #[error("stored data is damaged ({0})")]
     Damaged(Damage),
     /// Unlike damage, this befalls every replica at once, so none may try to repair it.

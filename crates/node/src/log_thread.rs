@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use hopwire_directory::Catalog;
 use hopwire_model::{LogWrite, StoreError, StoreResult, WriteNumber};
-use hopwire_store::Log;
+use hopwire_store::{Log, Patience};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::data_dir::CatalogCache;
@@ -36,15 +36,25 @@ pub struct LogThread {
     jobs: mpsc::Sender<Job>,
     synced: UnboundedReceiver<StoreResult<Synced>>,
     thread: Option<JoinHandle<u64>>,
+    patience: Patience,
 }
 
 impl LogThread {
-    pub fn start(log: Log, cache: CatalogCache, metrics: Arc<Metrics>) -> io::Result<Self> {
+    pub fn start(
+        log: Log,
+        cache: CatalogCache,
+        patience: Patience,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
         let (report, synced) = unbounded_channel();
-        let work = move || work(log, &cache, &queue, &report, &metrics);
+        let its_patience = patience.clone();
+        let work = move || {
+            its_patience.give_to_this_thread();
+            work(log, &cache, &queue, &report, &metrics)
+        };
         let thread = thread::Builder::new().name("log".into()).spawn(work)?;
-        Ok(Self { jobs, synced, thread: Some(thread) })
+        Ok(Self { jobs, synced, thread: Some(thread), patience })
     }
 
     pub fn write(&self, writes: Vec<LogWrite>) {
@@ -61,8 +71,9 @@ impl LogThread {
         self.synced.poll_recv(context).map(|report| report.unwrap_or_else(stopped))
     }
 
-    /// Finishes the queued writes, and returns [`Log::batches_written`].
+    /// Finishes the queued writes that there is room for, and returns [`Log::batches_written`].
     pub fn close(&mut self) -> Option<u64> {
+        self.patience.end();
         self.queue(Job::Stop);
         self.thread.take()?.join().ok()
     }

@@ -11,9 +11,9 @@ use std::time::Duration;
 use hopwire_model::{Checkpoint, Damage, SavedLog, StoreError, StoreResult};
 use tracing::error;
 
-use crate::fault::At;
+use crate::fault::{At, synced};
 use crate::manifest::Manifest;
-use crate::{FileStore, Log, Owner};
+use crate::{FileStore, Log, Owner, Room};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -31,6 +31,7 @@ pub struct Options {
     pub is_scratch: bool,
     /// How fast to read everything in the background, looking for damage, if at all.
     pub scrub_bytes_per_second: Option<NonZeroU64>,
+    pub room: Room,
 }
 
 impl Default for Options {
@@ -43,6 +44,7 @@ impl Default for Options {
             block_bytes: 512 << 10,
             is_scratch: false,
             scrub_bytes_per_second: None,
+            room: Room::default(),
         }
     }
 }
@@ -66,6 +68,8 @@ pub enum OpenError {
     Damaged(Damage),
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
     Failed(String),
+    #[error("{}", StoreError::Full(.0.clone()))]
+    Full(String),
     #[error("{}", StoreError::OtherVersion(.0.clone()))]
     OtherVersion(String),
 }
@@ -75,6 +79,7 @@ impl From<StoreError> for OpenError {
         match error {
             StoreError::Damaged(what) => Self::Damaged(what),
             StoreError::Failed(what) => Self::Failed(what),
+            StoreError::Full(what) => Self::Full(what),
             StoreError::OtherVersion(what) => Self::OtherVersion(what),
         }
     }
@@ -149,7 +154,7 @@ pub(crate) fn restore_directory(dir: &Path) -> StoreResult<()> {
 }
 
 pub(crate) fn sync_directory(dir: &Path) -> StoreResult<()> {
-    sync_names_in(dir).at(dir)
+    synced(sync_names_in(dir), dir)
 }
 
 /// Makes the name of `path` durable, and that of each folder above it on its file system. Nothing

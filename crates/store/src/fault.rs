@@ -34,6 +34,15 @@ pub(crate) fn delete(path: &Path) -> StoreResult<()> {
     }
 }
 
+/// Sorts the result of a sync. Room would not help one that has failed: Linux takes the pages that
+/// it could not write for clean.
+pub(crate) fn synced(result: io::Result<()>, path: &Path) -> StoreResult<()> {
+    result.at(path).map_err(|error| match error {
+        StoreError::Full(what) => StoreError::Failed(what),
+        other => other,
+    })
+}
+
 /// Names the file that an error came from, and sorts the error.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> StoreResult<T>;
@@ -49,6 +58,9 @@ impl<T> At<T> for io::Result<T> {
             // Nothing is looked for unless something checksummed says that it is there.
             ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
                 damaged(path, error)
+            }
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+                StoreError::Full(format!("{}: {error}", path.display()))
             }
             _ => StoreError::Failed(format!("{}: {error}", path.display())),
         })

@@ -129,7 +129,8 @@ impl FileStore {
         lock: Arc<File>,
         mut found: Vec<Damage>,
     ) -> StoreResult<Self> {
-        let shelf = Shelf::new(&data, options.cache_bytes / INDEX_CACHE_SHARE);
+        let mut shelf = Shelf::new(&data, options.cache_bytes / INDEX_CACHE_SHARE);
+        shelf.room = options.room.clone();
         let snapshot = Arc::new(Snapshot::open(&shelf, manifest, &mut found)?);
         snapshot.delete_the_rest(&shelf)?;
         let (from, its_options, its_log) = (snapshot.clone(), options.clone(), log.clone());
@@ -142,7 +143,7 @@ impl FileStore {
             received: 0,
             questions: Vec::new(),
             answers: Vec::new(),
-            saver: SaverLink::start(saver, lock)?,
+            saver: SaverLink::start(saver, options.room.clone(), lock)?,
             scanner: None,
             findings: Findings::default(),
             log,

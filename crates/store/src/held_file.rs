@@ -19,6 +19,7 @@ use tracing::{error, warn};
 
 use crate::directory::{restore_directory, sync_directory};
 use crate::fault::At;
+use crate::room::with_room;
 use crate::sectors::{Salvaged, read_patiently};
 
 const PIECE_BYTES: u64 = 4 << 20;
@@ -139,7 +140,7 @@ pub(crate) fn set_aside(path: &Path) -> StoreResult<()> {
 
 fn retry_if<T>(must_succeed: bool, step: impl Fn() -> StoreResult<T>) -> StoreResult<T> {
     loop {
-        match step() {
+        match with_room(&step) {
             Err(error) if must_succeed => {
                 error!(%error, "cannot write a deleted file again; mend that, and do not kill the node");
                 thread::sleep(RETRY_EVERY);

@@ -12,9 +12,10 @@ use tracing::error;
 
 use crate::block::Extent;
 use crate::directory::{restore_directory, sync_directory};
-use crate::fault::{At, Within, damaged};
+use crate::fault::{At, Within, damaged, synced};
 use crate::index::Description;
 use crate::repair::blend;
+use crate::room::with_room;
 use crate::sectors::{read_file_around, read_from_device};
 use crate::{OpenError, Owner, frame, sealed};
 
@@ -103,9 +104,12 @@ impl Manifest {
         sealed::put(&(FORMAT, self), 0, &mut bytes);
         restore_directory(data)?;
         for name in COPIES.iter().rev() {
-            let mut file = File::create(&draft).at(&draft)?;
-            file.write_all(&bytes).and_then(|()| file.sync_data()).at(&draft)?;
-            fs::rename(&draft, data.join(name)).at(&draft)?;
+            with_room(|| {
+                let mut file = File::create(&draft).at(&draft)?;
+                file.write_all(&bytes).at(&draft)?;
+                synced(file.sync_data(), &draft)?;
+                fs::rename(&draft, data.join(name)).at(&draft)
+            })?;
         }
         sync_directory(data)
     }

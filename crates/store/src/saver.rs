@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hopwire_model::{Checkpoint, Damage, Part, StoreError, StoreResult, Time};
 use tracing::error;
@@ -25,6 +25,8 @@ use crate::lost_keys::{LostKeys, Question};
 use crate::manifest::Manifest;
 use crate::repair::{PeerCopy, Scrubber};
 use crate::snapshot::Snapshot;
+
+const LOOK_AT_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) enum Job {
     Write(Block),
@@ -176,12 +178,23 @@ impl Saver {
             if self.repair_a_little()? | self.merge_a_little()? {
                 continue;
             }
-            let Some(scrubber) = &self.scrubber else { return Ok(jobs.recv().ok()) };
-            match jobs.recv_timeout(scrubber.due.saturating_duration_since(Instant::now())) {
+            self.make_room()?;
+            let scrub_in =
+                self.scrubber.as_ref().map(|it| it.due.saturating_duration_since(Instant::now()));
+            match jobs.recv_timeout(scrub_in.unwrap_or(Duration::MAX).min(LOOK_AT_ROOM_EVERY)) {
                 Err(RecvTimeoutError::Timeout) => {}
                 received => return Ok(received.ok()),
             }
         }
+    }
+
+    /// The inputs of a merge wait for the next checkpoint, which a replica without room may never take.
+    fn make_room(&mut self) -> StoreResult<()> {
+        if self.indexes.retired_bytes() > self.options.room.spare() {
+            let snapshot = self.save(self.manifest.clone())?;
+            self.report(Report::SavedAgain(Arc::new(snapshot)));
+        }
+        Ok(())
     }
 
     fn merge_a_little(&mut self) -> StoreResult<bool> {

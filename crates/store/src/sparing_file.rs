@@ -16,8 +16,9 @@ use hopwire_model::StoreResult;
 use hopwire_model::encoding::decode;
 
 use crate::directory::sync_directory;
-use crate::fault::{self, At};
+use crate::fault::{self, At, synced};
 use crate::held_file::{HeldFile, Unread, set_aside};
+use crate::room::with_room;
 use crate::sealed;
 use crate::sectors::{self, PAGE_BYTES, Salvaged, without};
 
@@ -91,7 +92,7 @@ impl SparingFile {
     /// Returns what it has found unreadable beside `data`, and has left as it is.
     pub fn write(&self, data: &[u8], offset: u64) -> StoreResult<Vec<Range<u64>>> {
         let range = offset..offset + data.len() as u64;
-        let left = sectors::write_around(&self.held.get(), data, offset).at(self.path())?;
+        let left = self.write_around(data, offset)?;
         if !left.is_empty() || self.aside().range(range.clone()).next().is_some() {
             let mut aside = self.aside_mut();
             aside.retain(|at, _| !range.contains(at));
@@ -107,7 +108,7 @@ impl SparingFile {
         self.read_again()?;
         let pages: BTreeSet<_> = self.aside().keys().map(|at| at / PAGE_BYTES).collect();
         pages.into_iter().try_for_each(|page| self.move_in(page).map(drop))?;
-        self.held.get().sync_data().at(self.path())?;
+        synced(self.held.get().sync_data(), self.path())?;
         self.save_aside()
     }
 
@@ -133,7 +134,7 @@ impl SparingFile {
             for Range { start, end } in sectors::without_any(there, &unreadable) {
                 let part = (start - range.start) as usize..(end - range.start) as usize;
                 self.write(&bytes[part], start)?;
-                self.held.get().sync_data().at(self.path())?;
+                synced(self.held.get().sync_data(), self.path())?;
             }
         }
         Ok(())
@@ -156,13 +157,16 @@ impl SparingFile {
         Ok(Salvaged { bytes, unreadable })
     }
 
+    fn write_around(&self, data: &[u8], offset: u64) -> StoreResult<Vec<Range<u64>>> {
+        with_room(|| sectors::write_around(&self.held.get(), data, offset).at(self.path()))
+    }
+
     /// Writes the page with what was kept aside for it, or returns what it still lacks.
     fn move_in(&self, page: u64) -> StoreResult<Vec<Range<u64>>> {
         let range = page * PAGE_BYTES..(page + 1) * PAGE_BYTES;
         let Salvaged { bytes, unreadable } = self.read_around(range.clone()).at(self.path())?;
         if unreadable.is_empty() {
-            let left = sectors::write_around(&self.held.get(), &bytes, range.start);
-            if left.at(self.path())?.is_empty() {
+            if self.write_around(&bytes, range.start)?.is_empty() {
                 self.aside_mut().retain(|at, _| !range.contains(at));
             }
         }
@@ -176,14 +180,17 @@ impl SparingFile {
         if aside.is_empty() && !*has_file {
             return Ok(());
         }
-        self.held.get().sync_data().at(self.path())?;
+        synced(self.held.get().sync_data(), self.path())?;
         if aside.is_empty() {
             fault::delete(&path)?;
         } else {
             let (draft, mut bytes) = (path.with_extension("new"), Vec::new());
             sealed::put(&aside, 0, &mut bytes);
-            let mut file = File::create(&draft).at(&draft)?;
-            file.write_all(&bytes).and_then(|()| file.sync_data()).at(&draft)?;
+            with_room(|| {
+                let mut file = File::create(&draft).at(&draft)?;
+                file.write_all(&bytes).at(&draft)?;
+                synced(file.sync_data(), &draft)
+            })?;
             fs::rename(&draft, &path).at(&path)?;
         }
         *has_file = !aside.is_empty();

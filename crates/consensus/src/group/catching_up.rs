@@ -76,7 +76,7 @@ impl Group {
     pub(super) fn advance_snapshots(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
         for peer in self.peers() {
             self.end_export_if_over(peer, store);
-            if self.needs_snapshot(peer) {
+            if self.needs_snapshot(peer) && !self.is_spared(peer) {
                 self.send_pieces(peer, store)?;
             }
         }

@@ -1,7 +1,7 @@
 //! Which disks are nearly full.
 //!
-//! A replica must write whatever its group commits, so one short of space has the whole group take
-//! no new work. The news lapses unless it is repeated: a replica that is stopped holds nobody up.
+//! A group goes on without one of them, as it would without a dead replica. It takes no new work if
+//! it needs one for a majority. The news lapses unless it is repeated.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +13,8 @@ const NEWS_LASTS: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct FullDisks {
     heard_at: BTreeMap<NodeId, Moment>,
+    /// When each group's leader last said that it needs one.
+    needed_at: BTreeMap<Option<ControllerId>, Moment>,
 }
 
 impl FullDisks {
@@ -20,12 +22,18 @@ impl FullDisks {
         self.heard_at.insert(node, now);
     }
 
+    pub fn note_needed(&mut self, group: Option<ControllerId>, now: Moment) {
+        self.needed_at.insert(group, now);
+    }
+
     pub fn has(&self, node: NodeId, now: Moment) -> bool {
         self.heard_at.get(&node).is_some_and(|&heard_at| now < heard_at + NEWS_LASTS)
     }
 
-    /// `None` is the directory.
-    pub fn has_any_of(&self, group: Option<ControllerId>, now: Moment) -> bool {
-        self.heard_at.keys().any(|&node| node.controller() == group && self.has(node, now))
+    /// Whether the group takes no new work. `None` is the directory.
+    pub fn stop(&self, group: Option<ControllerId>, now: Moment) -> bool {
+        let nodes = self.heard_at.keys().filter(|node| node.controller() == group);
+        nodes.filter(|&&node| self.has(node, now)).count() > 1
+            || self.needed_at.get(&group).is_some_and(|&said_at| now < said_at + NEWS_LASTS)
     }
 }

@@ -33,7 +33,7 @@ impl<S: Store> Owner<S> {
             return Ok(());
         };
         // The program may write to what it is given, without ever coming here.
-        if fetch.is_new_work && cx.full_disks.has_any_of(cx.me.controller(), cx.now) {
+        if fetch.is_new_work && cx.full_disks.stop(cx.me.controller(), cx.now) {
             answer(&fetch, Err(Failure::DiskFull(cx.me.controller())), cx);
             return Ok(());
         }

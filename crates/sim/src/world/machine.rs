@@ -58,6 +58,7 @@ pub enum Input {
     Request { ticket: Ticket, request: Box<Request>, latest: Duration },
     Synced(WriteNumber, Duration),
     DiskRoom(u64),
+    DiskNearlyFull,
 }
 
 impl Machine {
@@ -163,6 +164,7 @@ impl Process {
                     }
                     self.replica.handle_request(ticket, *request, now)?;
                 }
+                Input::DiskNearlyFull => self.replica.handle_disk_nearly_full(now),
                 Input::DiskRoom(bytes) => self.replica.handle_disk_room(bytes, now),
                 Input::Synced(number, took) => self.replica.handle_synced(number, took),
             }

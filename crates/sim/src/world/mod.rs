@@ -222,6 +222,10 @@ impl World {
         self.deliver(node, Input::DiskRoom(bytes));
     }
 
+    pub fn tell_disk_nearly_full(&mut self, node: NodeId) {
+        self.deliver(node, Input::DiskNearlyFull);
+    }
+
     pub fn status(&self, node: NodeId) -> Option<Status> {
         let now = self.machine(node).clocks.monotonic(self.now);
         Some(self.process(node)?.replica.status(now))

@@ -1,8 +1,7 @@
 //! Programs that read many objects at once.
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Counter, Failure, Message, Rank, Receipt, Request, Ticket};
-use hopwire_model::encoding::encode;
+use hopwire_controller::{Answer, Counter, Failure, Rank, Receipt, Request, Ticket};
 use hopwire_model::{ControllerId, NodeId, Verdict, value};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained};
@@ -244,14 +243,12 @@ fn what_does_not_fit_in_the_answers_is_gathered_later_until_the_limit_is_met() {
 
 /// The program never goes there, so only the answer to its fetch can turn it away.
 #[test]
-fn a_controller_whose_disk_is_nearly_full_takes_no_new_work_that_has_prefetched() {
+fn a_controller_with_two_disks_nearly_full_takes_no_new_work_that_has_prefetched() {
     let mut world = stage_with(BOURSE, 3);
     let traders = open_traders(&mut world, 30);
-    let [full, siblings @ ..] = ControllerId(2).replicas();
+    let replicas = ControllerId(2).replicas();
     let mut pay = |staff: &[String], key: &str| {
-        for sibling in siblings {
-            world.forge(full, sibling, &encode(&Message::DiskNearlyFull));
-        }
+        replicas[..2].iter().for_each(|&full| world.tell_disk_nearly_full(full));
         let pay = call(&traders[0], "payAll", json!({"staff": staff, "wage": 1}), key);
         let Request::Send { call, timeout, .. } = pay else { unreachable!() };
         world.ask(GATEWAY, Request::Send { call, rank: Rank::bar_at(1), timeout })

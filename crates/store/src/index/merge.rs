@@ -8,6 +8,7 @@ use lsm_tree::table::Scanner;
 
 use super::run::{Label, Run, RunWriter, Shelf};
 use crate::fault::{At, Within, damaged};
+use crate::room::Promise;
 
 const KEYS_PER_STEP: usize = 8192;
 
@@ -15,6 +16,7 @@ pub(super) struct Merge {
     /// Oldest first.
     sources: Vec<Source>,
     output: RunWriter,
+    _room: Promise,
 }
 
 struct Source {
@@ -36,9 +38,14 @@ impl Merge {
         );
         let keys = inputs.iter().map(|run| run.description.keys).sum();
         let sources = inputs.iter().map(Source::new).collect::<StoreResult<_>>()?;
-        let mut output = RunWriter::new(shelf, label, keys)?;
+        let mut output = shelf.tidily(number, || RunWriter::new(shelf, label, keys))?;
         inputs.iter().for_each(|run| output.cover(&run.description.covers));
-        Ok(Self { sources, output })
+        Ok(Self { sources, output, _room: shelf.room.promise(Self::bytes(inputs)) })
+    }
+
+    /// About the most that a merge of `inputs` writes.
+    pub fn bytes(inputs: &[Arc<Run>]) -> u64 {
+        inputs.iter().map(|run| run.bytes()).sum()
     }
 
     /// The highest tier among its inputs, which says how long it will take.
@@ -70,7 +77,7 @@ impl Merge {
     }
 
     pub fn finish(self, shelf: &Shelf) -> StoreResult<Arc<Run>> {
-        self.output.finish(shelf)
+        shelf.tidily(self.output.number(), || self.output.finish(shelf))
     }
 
     pub fn abandon(self) -> StoreResult<()> {

@@ -91,6 +91,11 @@ impl Indexes {
         self.heads.index.0.len() + self.receipts.index.0.len()
     }
 
+    /// What [`Self::delete_retired`] would free.
+    pub fn retired_bytes(&self) -> u64 {
+        self.heads.retired.iter().chain(&self.receipts.retired).map(|run| run.bytes()).sum()
+    }
+
     pub fn delete_retired(&mut self) -> StoreResult<()> {
         self.heads.delete_retired()?;
         self.receipts.delete_retired()

@@ -14,6 +14,7 @@ use lsm_tree::table::{Scanner, Table, Writer};
 use lsm_tree::{Cache, Checksum, InternalValue, SeqNo, UserKey, ValueType};
 use serde::{Deserialize, Serialize};
 
+use crate::Room;
 use crate::fault::{self, At, Within, damaged};
 
 /// Covers a table's list of sections, which the library parses before it has checked it.
@@ -27,13 +28,14 @@ const FILTER_BITS_PER_KEY: f32 = 12.0;
 #[derive(Clone)]
 pub(crate) struct Shelf {
     pub dir: PathBuf,
+    pub room: Room,
     cache: Arc<Cache>,
 }
 
 impl Shelf {
     pub fn new(data: &Path, cache_bytes: usize) -> Self {
         let cache = Arc::new(Cache::with_capacity_bytes(cache_bytes as u64));
-        Self { dir: Self::directory(data), cache }
+        Self { dir: Self::directory(data), room: Room::default(), cache }
     }
 
     pub fn directory(data: &Path) -> PathBuf {
@@ -42,6 +44,19 @@ impl Shelf {
 
     pub fn run_path(&self, number: u64) -> PathBuf {
         self.dir.join(format!("run-{number}"))
+    }
+
+    /// Does some of the writing of a run, and leaves no part of it behind if there is no room.
+    pub(super) fn tidily<T>(
+        &self,
+        number: u64,
+        write: impl FnOnce() -> StoreResult<T>,
+    ) -> StoreResult<T> {
+        let written = write();
+        if matches!(written, Err(StoreError::Full(_))) {
+            fault::delete(&self.run_path(number))?;
+        }
+        written
     }
 }
 
@@ -122,6 +137,10 @@ impl Run {
 
     pub fn label(&self) -> Label {
         self.description.label
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.description.tail.file_bytes
     }
 
     pub fn part(&self) -> Part {
@@ -215,6 +234,10 @@ impl RunWriter {
         Ok(Self { label, path, writer, keys: 0, covers: None, is_resident, value: Vec::new() })
     }
 
+    pub fn number(&self) -> u64 {
+        self.label.number
+    }
+
     pub fn cover(&mut self, offsets: &RangeInclusive<u64>) {
         let (first, last) = self.covers.unwrap_or((u64::MAX, 0));
         self.covers = Some((first.min(*offsets.start()), last.max(*offsets.end())));
@@ -255,7 +278,11 @@ mod tests {
     const KEYS: u64 = 8000;
 
     fn shelf(dir: &Path) -> Shelf {
-        Shelf { dir: dir.into(), cache: Arc::new(Cache::with_capacity_bytes(1 << 20)) }
+        Shelf {
+            dir: dir.into(),
+            room: Room::default(),
+            cache: Arc::new(Cache::with_capacity_bytes(1 << 20)),
+        }
     }
 
     /// Holds the even numbers, and is laid out as a run too large to stay in memory is.

@@ -18,6 +18,7 @@ pub fn tiny() -> Options {
         block_bytes: 2000,
         is_scratch: false,
         scrub_bytes_per_second: None,
+        room: Default::default(),
     }
 }
 
