@@ -1,6 +1,6 @@
 # A merge of indexes takes memory in proportion to history
 
-**Status.** Open.
+**Status.** Fixed.
 
 **How it showed.** A merge of index runs keeps the whole filter and block index of its output in memory until it ends, about 1.7
 bytes a key.
@@ -9,13 +9,13 @@ bytes a key.
 index (crates/store/src/index/run.rs) in memory until `finish`: see `final_filter_buffer` and `final_write_buffer` in its
 `table/writer/`.
 
-**Fix.** Not tried yet. This is the plan. Let a run be several files with disjoint ranges of keys, and end each at a fixed number
-of keys. A lookup picks one by its key. Decide `is_resident` (run.rs) by the whole run, or every piece would stay in memory; and
-keep pieces large, as each is an open file. Merely refusing large merges lets the runs grow without bound, and every miss asks
-them all.
+**Fix.** A merge ends its file at 8 million keys, and begins another (crates/store/src/index/merge.rs). Each piece is listed,
+scrubbed and repaired as a run, and neighbouring pieces of one merge count as one for the next. A lookup passes over a piece whose
+keys are all above or below its own. Whether filters stay in memory is decided by the whole.
 
-**Test.**
-[`scale/an_index_merge_takes_memory_in_proportion_to_history`](../cases/scale/an_index_merge_takes_memory_in_proportion_to_history.py),
-expected to fail.
+**Test.** `a_large_run_is_written_in_pieces_which_are_read_and_merged_as_one`, in `store`.
+[`scale/an_index_merge_takes_memory_in_proportion_to_history`](../cases/scale/an_index_merge_takes_memory_in_proportion_to_history.py)
+measures the memory.
 
-**Cost.** Not known yet.
+**Cost.** An open file for each 8 million keys. A run's label has one more field, in format 10. To repair one piece takes as long
+as the whole did.

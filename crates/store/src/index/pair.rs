@@ -26,7 +26,7 @@ impl Replacement {
             let receipts = changes.sorted_receipts();
             self.runs.add(receipts.iter().map(|(key, at)| (&key[..], *at)), saved, numbers)?;
         }
-        while self.runs.index.0.len() > RUNS_MAX / 2 && self.runs.merge_a_little(numbers)? {}
+        while self.runs.index.runs() > RUNS_MAX / 2 && self.runs.merge_a_little(numbers)? {}
         self.runs.delete_retired()
     }
 }
@@ -88,7 +88,7 @@ impl Indexes {
     }
 
     pub fn runs(&self) -> usize {
-        self.heads.index.0.len() + self.receipts.index.0.len()
+        self.heads.index.runs() + self.receipts.index.runs()
     }
 
     /// What [`Self::delete_retired`] would free.

@@ -22,6 +22,8 @@ const TAIL_BYTES: u64 = 1024;
 /// Up to this size, a run's filter stays in memory. A larger one is read in parts through the
 /// cache, so that neither memory nor the time to start grows with history.
 const RESIDENT_KEYS_MAX: u64 = 4_000_000;
+/// The library holds a file's filter and block index in memory until it ends, 1.7 bytes for a key.
+const KEYS_PER_PIECE: u64 = 8_000_000;
 const FILTER_BITS_PER_KEY: f32 = 12.0;
 
 /// Where the archive's runs are kept.
@@ -29,13 +31,19 @@ const FILTER_BITS_PER_KEY: f32 = 12.0;
 pub(crate) struct Shelf {
     pub dir: PathBuf,
     pub room: Room,
+    pub(super) keys_per_piece: u64,
     cache: Arc<Cache>,
 }
 
 impl Shelf {
     pub fn new(data: &Path, cache_bytes: usize) -> Self {
         let cache = Arc::new(Cache::with_capacity_bytes(cache_bytes as u64));
-        Self { dir: Self::directory(data), room: Room::default(), cache }
+        Self {
+            dir: Self::directory(data),
+            keys_per_piece: KEYS_PER_PIECE,
+            room: Room::default(),
+            cache,
+        }
     }
 
     pub fn directory(data: &Path) -> PathBuf {
@@ -64,6 +72,8 @@ impl Shelf {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Label {
     pub number: u64,
+    /// A large merge writes several pieces, in the order of their keys. This is the first one's number.
+    pub whole: u64,
     /// How many merges its keys have been through.
     pub tier: u8,
     /// The time of the archive's newest record, at the first and last checkpoints in this run.
@@ -161,6 +171,9 @@ impl Run {
 
     pub fn get(&self, probe: &Probe) -> StoreResult<Option<u64>> {
         self.read(|table| {
+            if !table.metadata.key_range.contains_key(probe.key) {
+                return Ok(None);
+            }
             let found = table.get(probe.key, SeqNo::MAX, probe.hash).read_from(&self.path)?;
             let offset = found.map(|item| encoding::decode(&item.value));
             offset.transpose().map_err(|error| damaged(&self.path, error))
@@ -234,6 +247,10 @@ impl RunWriter {
         Ok(Self { label, path, writer, keys: 0, covers: None, is_resident, value: Vec::new() })
     }
 
+    pub fn keys(&self) -> u64 {
+        self.keys
+    }
+
     pub fn number(&self) -> u64 {
         self.label.number
     }
@@ -280,6 +297,7 @@ mod tests {
     fn shelf(dir: &Path) -> Shelf {
         Shelf {
             dir: dir.into(),
+            keys_per_piece: KEYS_PER_PIECE,
             room: Room::default(),
             cache: Arc::new(Cache::with_capacity_bytes(1 << 20)),
         }
@@ -287,7 +305,8 @@ mod tests {
 
     /// Holds the even numbers, and is laid out as a run too large to stay in memory is.
     fn large_run(shelf: &Shelf) -> Arc<Run> {
-        let label = Label { number: 0, tier: 0, first_saved: Time(0), last_saved: Time(0) };
+        let label =
+            Label { number: 0, whole: 0, tier: 0, first_saved: Time(0), last_saved: Time(0) };
         let mut writer = RunWriter::new(shelf, label, RESIDENT_KEYS_MAX + 1).unwrap();
         (0..KEYS).for_each(|n| writer.put(&(n * 2).to_be_bytes(), n * 2).unwrap());
         writer.finish(shelf).unwrap()
