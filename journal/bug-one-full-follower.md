@@ -8,7 +8,7 @@ room.
 **Cause.** crates/controller/src/admission/space.rs refuses if *any* replica is nearly full, because a replica cannot decline
 appends.
 
-**Fix.** A leader sends a nearly full follower no entries and no snapshot while the other follower keeps up
+**Fix.** A leader sends a nearly full follower no entries and no snapshot while the other has room and keeps up
 (crates/consensus/src/group/sparing.rs). It still votes and answers rejoins. A nearly full leader hands over. New work is refused
 only if two disks are nearly full, or the leader says that it needs the one. That one then catches up, out of its reserve.
 

@@ -165,10 +165,8 @@ impl SparingFile {
     fn move_in(&self, page: u64) -> StoreResult<Vec<Range<u64>>> {
         let range = page * PAGE_BYTES..(page + 1) * PAGE_BYTES;
         let Salvaged { bytes, unreadable } = self.read_around(range.clone()).at(self.path())?;
-        if unreadable.is_empty() {
-            if self.write_around(&bytes, range.start)?.is_empty() {
-                self.aside_mut().retain(|at, _| !range.contains(at));
-            }
+        if unreadable.is_empty() && self.write_around(&bytes, range.start)?.is_empty() {
+            self.aside_mut().retain(|at, _| !range.contains(at));
         }
         Ok(unreadable)
     }

@@ -28,14 +28,9 @@ impl Group {
         self.leadership.is_some() && self.full.contains(&true) && with_room.count() <= SEATS / 2
     }
 
-    /// Of two that are full, only one that has fallen behind: to catch up would use its reserve.
     pub(super) fn is_spared(&self, peer: u8) -> bool {
-        self.is_full(peer)
-            && self.peers().into_iter().any(|other| {
-                other != peer
-                    && self.can_do_alone(other)
-                    && (!self.is_full(other) || !self.can_do_alone(peer))
-            })
+        let will_do = |other| !self.is_full(other) && self.can_do_alone(other);
+        self.is_full(peer) && self.peers().into_iter().any(will_do)
     }
 
     /// Called at every heartbeat.
