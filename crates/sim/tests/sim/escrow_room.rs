@@ -1,9 +1,10 @@
 //! What a member's deposit in a rival's escrow shows of the room there.
 
-use hopwire_check::probe;
-use hopwire_controller::{Answer, Failure, NamedCall, Rank, Request};
-use hopwire_model::{Caller, HistoryId, NodeId, Placement, Role, Topology};
-use hopwire_sim::world::{Notice, Sign, World};
+use hopwire_check::{Edition, probe};
+use hopwire_controller::{Answer, Counter, Failure, Found, Message, NamedCall, Rank, Request};
+use hopwire_model::encoding::decode;
+use hopwire_model::{Caller, ControllerId, HistoryId, NodeId, Placement, Role, Topology};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained};
 use serde_json::{Value, json};
 
@@ -44,9 +45,13 @@ impl Market {
     }
 
     fn request(&self, message: &str, arguments: Value) -> Request {
-        let account = format!("account:0@{}", self.member).parse().unwrap();
+        self.request_to(0, message, arguments, "key")
+    }
+
+    fn request_to(&self, account: usize, message: &str, arguments: Value, key: &str) -> Request {
+        let account = format!("account:{account}@{}", self.member).parse().unwrap();
         let caller = Caller { role: Role::Member, name: self.member.as_str().into() };
-        let call = NamedCall::new(account, message, arguments.to_string(), caller, "key".into());
+        let call = NamedCall::new(account, message, arguments.to_string(), caller, key.into());
         Request::Send { call, rank: Rank::FIRST, timeout: ms(5_000) }
     }
 
@@ -110,25 +115,6 @@ fn only_a_controller_that_was_asked_is_blamed_for_its_silence() {
     }
 }
 
-/// With a schema that lets any member send it anything. The old one stays, under another name.
-fn interpreter_for_members() -> Vec<u8> {
-    const NAME: &[u8] = b"\x0ehopwire.schema";
-    let mut module = probe::INTERPRETER.to_vec();
-    let end = module.windows(NAME.len()).position(|it| it == NAME).unwrap() + NAME.len();
-    let mut values = serde_json::Deserializer::from_slice(&module[end..]).into_iter::<Value>();
-    let mut schema = values.next().unwrap().unwrap();
-    for kind in schema["kinds"].as_array_mut().unwrap() {
-        for message in kind["messages"].as_array_mut().unwrap() {
-            message["senders"] = "members".into();
-        }
-    }
-    module[end - 1] = b'_';
-    let section = [NAME, schema.to_string().as_bytes()].concat();
-    let size = section.len();
-    module.extend([0, size as u8 | 0x80, (size >> 7) as u8 | 0x80, (size >> 14) as u8]);
-    [module, section].concat()
-}
-
 /// The last prepare takes 300 ms to arrive, which is about as far ahead as a vote may be dated.
 #[test]
 fn a_bounded_add_that_asks_the_time_settles_on_the_longest_links_beside_readers() {
@@ -138,7 +124,7 @@ fn a_bounded_add_that_asks_the_time_settles_on_the_longest_links_beside_readers(
 fn dated_adds_settle(placement: Placement) {
     let topology = Topology { controllers: 3, placement };
     let mut world = stage_planned(Plan { topology, link_delay: ms(100), ..Plan::ordinary(1, 3) });
-    world.deploy(interpreter_for_members());
+    world.deploy(Edition::Plain.of(probe::INTERPRETER));
     world.run_for(ms(1_000));
     let purses = [0, 1, 2].map(|controller| owned(&world, controller, "gen_purse").next().unwrap());
     for purse in &purses {
@@ -163,5 +149,87 @@ fn dated_adds_settle(placement: Placement) {
             })
         });
         assert!(answer.as_ref().is_some_and(is_committed), "round {round}: {answer:?}");
+    }
+}
+
+fn balance(world: &mut World, object: &str) -> i64 {
+    match world.ask(OTHER_GATEWAY, get(object)) {
+        Answer::Found { found: Found::Object(Some(entry)), .. } => entry.version.tally(0),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Mishap {
+    ClientLeaves,
+    ComesHomeAgain,
+    ComesHomeToTheNextLife,
+    Silence(u16),
+    LeaderDies(u16),
+}
+
+/// With homed placement the program ends at the rival's leader. The member's controller is either
+/// left to the gateway or sent its prepare ahead.
+#[test]
+fn a_deposit_that_is_asked_about_last_is_whole_whenever_a_fault_strikes() {
+    use Mishap::*;
+    let mishaps =
+        [ClientLeaves, ComesHomeAgain, ComesHomeToTheNextLife, Silence(OWN), Silence(RIVALS)];
+    for mishap in mishaps.into_iter().chain([LeaderDies(OWN), LeaderDies(RIVALS)]) {
+        let mut market = Market::new(Placement::Homed);
+        let (account, escrow) = (format!("account:0@{}", market.member), market.escrow.clone());
+        let mut paid = 0;
+        for (gateway, after_ms) in
+            (0..28).map(|it| (NodeId::DIRECTORY[it % 3], 13 * it as u64 + 70))
+        {
+            let arguments = json!({"escrow": escrow, "amount": 1});
+            let mut deposit = market.request_to(0, "deposit", arguments, &after_ms.to_string());
+            if let (ClientLeaves, Request::Send { timeout, .. }) = (mishap, &mut deposit) {
+                *timeout = ms(after_ms);
+            }
+            let world = &mut market.world;
+            world.request(gateway, deposit);
+            let (mut notices, mut home) = (Vec::new(), None);
+            for _ in 0..after_ms {
+                notices.extend(world.run_for(ms(1)));
+                let mut homes =
+                    world.in_flight().filter(|(.., it)| matches!(decode(it), Ok(Message::Home(_))));
+                home = home.or(homes.next().map(|(from, _, bytes)| (from, bytes.to_vec())));
+            }
+            match mishap {
+                ClientLeaves | ComesHomeAgain => {}
+                ComesHomeToTheNextLife => world.crash(gateway, Death::Killed, ms(1)),
+                Silence(controller) => {
+                    let cut = Cut { until: world.now() + ms(700), holds_messages: true };
+                    world.isolate(&ControllerId(controller).replicas(), cut);
+                }
+                LeaderDies(controller) => {
+                    world.crash(leader(world, controller), Death::PowerCut, ms(100))
+                }
+            }
+            for _ in 0..20 {
+                notices.extend(world.run_for(ms(20)));
+                if let (ComesHomeAgain | ComesHomeToTheNextLife, Some((from, home))) =
+                    (mishap, &home)
+                {
+                    world.forge(*from, gateway, home);
+                }
+            }
+            notices.extend(world.run_for(ms(5_000)));
+            await_drained(world);
+            let before = std::mem::replace(&mut paid, balance(world, &escrow));
+            let case = format!("{mishap:?} after {after_ms} ms, by {gateway}: {notices:?}");
+            assert_eq!(balance(world, &account), 1_000 - paid, "{case}");
+            let possible = match &notices[..] {
+                [Notice::Answered(_, it)] if is_committed(it) => 1..=1,
+                [Notice::Unanswered(_) | Notice::Answered(_, Answer::Failed(Failure::Unknown))] => {
+                    0..=1
+                }
+                _ => 0..=0,
+            };
+            assert!(possible.contains(&(paid - before)), "{case}");
+        }
+        let times = |counter| market.world.coverage().times(counter);
+        assert!(times(Counter::AskedLast) > 0 && times(Counter::PreparedAhead) > 0, "{mishap:?}");
     }
 }

@@ -1,7 +1,9 @@
 //! Programs that read many objects at once.
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Counter, Failure, Rank, Receipt, Request, Ticket};
+use hopwire_consensus::Tuning;
+use hopwire_controller::{Answer, Counter, Failure, Message, Rank, Receipt, Request, Ticket};
+use hopwire_model::encoding::encode;
 use hopwire_model::{ControllerId, NodeId, Verdict, value};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained};
@@ -152,6 +154,60 @@ fn an_object_in_doubt_stops_only_a_program_that_reads_it_and_not_one_that_prefet
     assert_eq!(result(read(last)), json!(["1", "7,9,"]));
     let answer = read(held);
     assert!(matches!(answer, Answer::Failed(Failure::Contended(_))), "{answer:?}");
+}
+
+#[test]
+fn damage_to_an_object_that_is_only_prefetched_stops_nobody_and_shifts_no_copy() {
+    let tuning = Tuning { checkpoint_every: ms(200), ..Tuning::default() };
+    let mut world = stage_tuned(tuning);
+    world.deploy(INTERPRETER);
+    world.run_for(ms(1_000));
+    let home = pages(&world, 0).next().unwrap();
+    let there = Vec::from_iter(pages(&world, 1).take(3));
+    let [first, rotten, last] = &there[..] else { unreachable!() };
+    let [before, after, _] = [(&home, 0), (rotten, 8), (first, 7)].map(|(page, value)| {
+        let fill = [format!("do store {page} a {value}")];
+        settled(world.ask(GATEWAY, send(page, probe::OPEN, &fill, "open")));
+        world.run_for(ms(1_000));
+        world.archived(leader(&world, 1))
+    });
+    let fill = [format!("do store {last} a 9")];
+    let cut = settled(world.ask(GATEWAY, send(last, probe::OPEN, &fill, "open")));
+    await_drained(&mut world);
+    for replica in ControllerId(1).replicas() {
+        (before..after).for_each(|place| world.rot_history(replica, place, false));
+    }
+    let hints = Vec::from_iter(there.iter().map(|page| format!("fetch {page} {cut}"))).join("; ");
+    let script = [format!("do {hints}; past {first} a x {cut}; past {last} a x {cut}")];
+    let answer = world.ask(GATEWAY, send(&home, probe::RUN, &script, "read"));
+    assert_eq!(result(answer), json!(["1", "7,9,"]));
+    assert_eq!(world.coverage().times(Counter::ReadMetDamage), 1);
+}
+
+#[test]
+fn a_bar_stops_only_a_program_that_reads_from_its_controller_and_not_one_that_prefetches() {
+    let mut world = stage_with(INTERPRETER, 3);
+    let [home, open, barred] = [0, 1, 2].map(|c| pages(&world, c).next().unwrap());
+    settled(world.ask(GATEWAY, send(&home, probe::OPEN, &[], "open")));
+    let (rank, full) = (Rank::bar_at(1), leader(&world, 2));
+    let mut read = |page: &str| {
+        let script = [format!("do fetch {open}; fetch {barred}; has {page} x")];
+        let mut request = send(&home, probe::RUN, &script, page);
+        let Request::Send { rank: own, .. } = &mut request else { unreachable!() };
+        *own = rank;
+        let (ticket, mut notices) = (world.request(GATEWAY, request), Vec::new());
+        for _ in 0..100 {
+            for host in ControllerId(0).replicas() {
+                world.forge(full, host, &encode(&Message::Bar(rank)));
+            }
+            notices.extend(world.run_for(ms(10)));
+        }
+        answer_to(ticket, &notices)
+    };
+    assert_eq!(result(read(&open)), json!(["1", "0,"]));
+    let answer = read(&barred);
+    let is_shed = matches!(answer, Answer::Failed(Failure::Overloaded(Some(ControllerId(2)))));
+    assert!(is_shed, "{answer:?}");
 }
 
 /// No claim names it. The transaction's identifier must still be above that controller's floor.

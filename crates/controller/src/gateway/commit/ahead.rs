@@ -46,6 +46,7 @@ impl Commit {
 
     /// Ends an attempt that the last stop began, by a No from a participant that was left to us.
     pub fn turn_down(mut plan: Plan, attempt: AttemptId, cx: &mut Context) -> Self {
+        cx.count(Counter::TurnedDown);
         let record = plan.record(attempt, 1);
         let mut coordinator = plan.divide(&record, cx.me, cx);
         coordinator.inquire(is_near_gateway, cx);
