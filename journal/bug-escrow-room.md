@@ -17,13 +17,20 @@ cheaper bound that was planned, which would have begun only after a member's fir
 first run touched, the rival's room included. If the member has meanwhile emptied that account, the deposit is refused there,
 for nothing. To reserve the room last would cost another round trip in the lane, and would not close this: the member's next
 transaction can empty the account while that grant is on its way. The lane would have to keep the member's objects to one
-transaction until then, and so serve a busy account once in a round trip. That was not built. By reading, three more ways
-remain. Of several such controllers, one may refuse while another holds, so two firms can work together. If there are several,
+transaction until then, and so serve a busy account once in a round trip. That was not built. By reading, four more ways
+remain. If the escrow is marked hot, a doomed deposit skips its vote unless it fits four times over, and `attempts` shows that.
+Of several such controllers, one may refuse while another holds, so two firms can work together. If there are several,
 and one has the receipt, that one is asked with the first. And an add to the member's own object, or an unbounded one, is held
 only if the run would commit.
 
-**Test.** `a_deposit_that_is_sure_to_lose_its_key_holds_none_of_the_room`, in `crates/sim/tests/sim/escrow_room.rs`. For what is
-left, [`security/escrow_room_is_read_from_a_reservation`](../cases/security/escrow_room_is_read_from_a_reservation.py), expected
+**What was tried.** The lane reserved the whole escrow, whether or not the amount fitted. The member then saw the same either
+way. But every other deposit lost its vote to that reservation, and renewed it in the lane. At 200 deposits a second, one lost
+race sent all of them through the lane for as long as they kept coming. That breaks the promise that adds with room meet
+nobody, for the busiest objects, and leaves the last three ways open. So it was undone.
+
+**Test.** `a_deposit_that_is_sure_to_lose_its_key_holds_none_of_the_room`, in `crates/sim/tests/sim/escrow_room.rs`. Beside it,
+`a_deposit_that_is_asked_about_last_is_whole_whenever_a_fault_strikes` guards the fix, as do the seeds whose clients are a member.
+For what is left, [`security/escrow_room_is_read_from_a_reservation`](../cases/security/escrow_room_is_read_from_a_reservation.py), expected
 to fail.
 
 **Cost.** One more round trip for such a transaction, unless it is on one controller or in a lane, and its other holds last as

@@ -14,7 +14,7 @@ it. A controller that is only hinted at, and has barred the request's rank, is l
 waited for, since no attempt holds it back.
 
 **Test.** `an_object_in_doubt_stops_only_a_program_that_reads_it_and_not_one_that_prefetches_it`, in
-`crates/sim/tests/sim/gathering.rs`. Damage and bars have no test of their own.
+`crates/sim/tests/sim/gathering.rs`. The two that follow it do the same for damage and for a bar.
 
 **Cost.** A program that does read such an object gathers once more. `PROTOCOL` 13: a fetch says whether it is awaited, and its
 answer may have holes.

@@ -14,5 +14,7 @@ keeps its place on those, [as a speculation does](bug-reader-of-a-hot-pointer.md
 
 **Test.** `one_whose_ticket_names_an_object_in_another_region_keeps_its_turn`, in `crates/sim/tests/sim/starvation.rs`.
 
-**Cost.** The others wait for one scout and one grant, and run once more. A first scout holds up nobody.
+**Cost.** The others wait for its scout and its grant, and run once more. A first scout holds up nobody. One that sends scout after scout
+keeps its place until the lane returns it, and the others then take over a second
+(`those_that_never_finish_scouting_do_not_starve_the_writers_of_their_pointer`). A linked queue is no slower.
 On links of 30 ms five such transactions a second all settled, and of fifty a second about 20: each has the counter for a round trip.

@@ -13,6 +13,10 @@ hops again. The lane shed its transaction meanwhile.
 those (`owner/hop.rs`). With spread placement hops are cheap, so it does that only after 16, or a program that alternates
 between new and known objects would be run once for each.
 
+**What was tried.** A transaction that had made 16 hops kept its place from its first scout on, until the lane returned it.
+Twenty objects then settled, and forty still did not. But the pointer's writers took up to 2.5 s, and not 0.5 s, so it was undone.
+No order serves both: whoever moves the pointer meanwhile must either wait for the reader, or send it after other objects.
+
 **Test.** `one_that_follows_a_hot_pointer_and_then_hops_twenty_times_settles`, in `crates/sim/tests/sim/starvation.rs`.
 For what is left,
 [`commit/a_pointer_that_names_twenty_distant_objects_starves_its_reader`](../cases/commit/a_pointer_that_names_twenty_distant_objects_starves_its_reader.py),

@@ -53,6 +53,8 @@ pub enum Note {
     /// In its turn, a transaction touched what its speculation had not.
     Misspeculated,
     AbandonedSpeculation,
+    /// A transaction stayed in its queues while it waited for a scout.
+    KeptPlace,
     /// A request came after the time of the open batch.
     Deferred,
 }

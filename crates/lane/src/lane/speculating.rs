@@ -55,6 +55,7 @@ impl Lane {
         if !queued.is_empty() {
             member.speculation = Some(Speculation { run: None, made: now, queued });
             member.has_run = true;
+            self.note(Note::KeptPlace);
             self.speculations.push_back((now, ticket));
         }
     }

@@ -290,6 +290,36 @@ fn one_that_follows_a_hot_pointer_and_then_hops_twenty_times_settles() {
     });
 }
 
+/// Each of them sends one scout after another, and keeps its place on the pointer for every one.
+#[test]
+fn those_that_never_finish_scouting_do_not_starve_the_writers_of_their_pointer() {
+    let (mut world, homes) = with_pointer(homed());
+    let new_and_known = (0..20).map(|number| {
+        let (home, other) = (&homes[number % 3], &homes[(number + 1) % 3]);
+        format!("has gen_flag:$x-{number}{home} y; has gen_flag:{number}{other} y")
+    });
+    let walk = Vec::from_iter(new_and_known).join("; ");
+    let scouting = script(&format!("load {POINTER} a x; {walk}; refuse"));
+    let mut writers = HashMap::new();
+    for turn in 0..400 {
+        let (gateway, is_writer) = (NodeId::DIRECTORY[turn % 3], turn % 10 != 9);
+        if turn < 300 {
+            let steps = if is_writer { &script(&take_a_ticket()) } else { &scouting };
+            let ticket =
+                world.request(gateway, send(POINTER, probe::RUN, steps, &turn.to_string()));
+            writers.extend(ticket.filter(|_| is_writer).map(|it| (it, world.now())));
+        }
+        for notice in world.run_for(ms(20)) {
+            let Notice::Answered(ticket, answer) = notice else { panic!("{notice:?}") };
+            let Some(waited) = writers.remove(&ticket).map(|sent| world.now() - sent) else {
+                continue;
+            };
+            assert!(is_committed(&answer) && waited <= DEADLINE, "{answer:?} after {waited:?}");
+        }
+    }
+    assert!(writers.is_empty() && world.coverage().times(Counter::KeptPlace) > 20);
+}
+
 /// No commit raises the floors of the controllers that it finds at its cut.
 #[test]
 fn a_query_that_follows_a_hot_pointer_to_many_quiet_controllers_settles() {
