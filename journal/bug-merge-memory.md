@@ -12,6 +12,8 @@ index (crates/store/src/index/run.rs) in memory until `finish`: see `final_filte
 **Fix.** A merge ends its file at 8 million keys, and begins another (crates/store/src/index/merge.rs). Each piece is listed,
 scrubbed and repaired as a run, and neighbouring pieces of one merge count as one for the next. A lookup passes over a piece whose
 keys are all above or below its own. Whether filters stay in memory is decided by the whole.
+A merge whose step fails is abandoned. At first it went on without the keys that it had not written, and gave an old balance:
+see `a_merge_that_cannot_write_loses_no_key`.
 
 **Test.** `a_large_run_is_written_in_pieces_which_are_read_and_merged_as_one`, in `store`.
 [`scale/an_index_merge_takes_memory_in_proportion_to_history`](../cases/scale/an_index_merge_takes_memory_in_proportion_to_history.py)
