@@ -11,3 +11,4 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | Under load, a follower that is being filled may be sent one snapshot after another | [The rebuild](the-rebuild.md) |
 | Modules are trusted to be instrumented | [How programs move](how-programs-move.md) |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
+| A client that was idle while cluster time fell behind dates a doubt too late. If it then sleeps with its clock for the retention, its resend might pay twice | [A late send](bug-late-send-pays-twice.md) |
