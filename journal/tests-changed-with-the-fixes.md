@@ -51,6 +51,9 @@ Each of these was also read by someone who had not changed it.
 | `store`: `archive`, the stamps' test, the blend's offset | History is no longer cut at a start, and frames have seals | As strict. The two tests of setting data aside went with that feature |
 | `consensus`: `a_follower_that_waits_for_a_snapshot…` | Its scene is shared with a new test | The same seed and bounds |
 | `fuzz`: the handshake's seed, and the rulings | New fields, and a term's first entry is skipped | As strict for strangers. No seed reaches the call back |
+| `crowding`: the mill | It says that it means to wrap, with `\| 0` | The same 18 fuel a round as before. A first try, `& 31`, had doubled that, and a starved machine then fell silent for longer than an election takes |
+| `pin`: a page of large entries | 3 entries of at most 4 read, and not 16 of under 100 | A page ends at 1 MiB. Stricter |
+| `places`: unread answers | The answer is as large as the room | A place now shrinks to its answer. As strict |
 | The SDK's `hash` | It says that it means to wrap | It had asserted a hole, which now traps |
 
 ## Last of all
