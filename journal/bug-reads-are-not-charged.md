@@ -20,6 +20,8 @@ another's large object from none, by `memory_quota` in place of 404.
 JSON is written straight from the encoded values. Work on more than 8 KiB is done on one of two other threads, one piece at a time for each
 caller (`api/renderers.rs`). So are listings and large results. A result that finds no room is `undecided`, since its send has settled.
 
+The console took the first page of a destroyed object's history for all of it, which shorter pages made common. It now reads on to an empty one.
+
 **Test.** `crates/sim/tests/sim/reads.rs`, and in `crates/node/src/api/tests/holdings.rs`: `room_is_held_before_a_large_answer_is_sent_and_for_only_a_few_at_once`,
 `no_room_is_made_for_anothers_object_since_that_would_tell_of_it`, `a_caller_has_one_large_answer_written_at_a_time_even_if_it_cancels` and
 `a_result_that_finds_no_room_is_unknown_and_not_aborted`.

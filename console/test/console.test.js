@@ -117,6 +117,20 @@ test("the slider shows each past state, with 64-bit amounts exact and markup as 
   await sees(page, "#history .chosen", "created");
 });
 
+test("the last entry of a destroyed object is found beyond a short page", async (context) => {
+  await operator("/v1/objects/account:gone/open", '{"balance": 0}');
+  await operator("/v1/objects/account:gone/setCreditLimit", '{"creditLimit": 1}');
+  await operator("/v1/objects/account:gone/setCreditLimit", '{"creditLimit": 2}');
+  const page = await visit(context, address);
+  await page.route(/account%3Agone$/, (route) => route.fulfill({ status: 404, json: { message: "destroyed" } }));
+  await page.route(/account%3Agone\/history/, (route) =>
+    route.continue({ url: route.request().url().replace("limit=1000", "limit=1") }),
+  );
+  await showHistory(page, "account:gone");
+  await sees(page, "#history .chosen", "rewritten");
+  await sees(page, "#history .note", "Entry 3 of 3");
+});
+
 test("a node serves the console too, asks for a token, and has no buttons that do harm", async (context) => {
   const page = await visit(context, nodeUrl());
   await page.fill("[name=token]", "wrong");
