@@ -17,7 +17,8 @@ or a fetch comes, and again at the vote, for a lane's work that never came there
 Such a firm's letters wait until there is room. One that [holds up another firm's](bug-full-share-blocks-a-line.md) goes, until its
 poster has four times what is free.
 
-**Test.** `a_member_that_has_stored_more_than_is_left_is_stopped_alone_and_after_a_restart_too` and
+**Test.** `a_member_that_has_stored_more_than_is_left_is_stopped_alone_and_after_a_restart_too`,
+`the_vote_stops_what_was_not_turned_away_sooner_and_the_next_try_says_why` and
 `its_letters_wait_for_room_too_and_hold_up_nobody_elses`, in crates/sim/tests/sim/shares.rs. `a_member_cannot_fill_a_disk`, in
 crates/hopwire/tests/processes/full_disk.rs, which needs root.
 

@@ -15,7 +15,8 @@ counts with its arguments, memory, objects and copies. There are 128 MiB, and no
 
 With 256 MiB, that alone left 1,029 MB, since the senders' queues to their peers took 64 MiB of programs each, twice over. Programs above 64 KiB now have
 16 MiB of their own in each (`crates/node/src/peer/link.rs`), where they shut out no heartbeat, vote or small program. That room is
-not shared out by payer: one firm's large programs can get another's large ones dropped, and launched again.
+not shared out by payer: one firm's large programs can get another's large ones dropped, and launched again. Other frames above 64 KiB, such as prepares,
+results and pages, have 8 MiB of their own in the same way.
 
 Under the same flood the largest node now has 400 to 700 MB. On a machine with three times as much work as cores, the flooded controller
 and gateway still changed leader, and other firms' payments took up to 5 s or were `unreachable`. A replica must read a program before it can
@@ -23,6 +24,6 @@ turn it away. Whether that happens with a core for each node [is not known](susp
 
 **Test.** `large_programs_that_wait_for_a_held_object_take_half_of_the_room_at_most`, `so_do_those_that_wait_for_their_turn` and
 `errands_that_find_no_leader_take_half_of_the_room_at_most`, in crates/sim/tests/sim/shares.rs.
-`large_programs_take_little_of_a_queue_and_shut_nothing_else_out`, in crates/node/src/peer/tests.rs.
+`large_programs_take_little_of_a_queue_and_shut_nothing_else_out` and `nor_do_other_bulky_frames_shut_small_ones_out`, in crates/node/src/peer/tests.rs.
 
-**Cost.** `PROTOCOL` 13. One caller, an operator too, can have 64 MiB waiting at a replica, and 8,192 programs and reads in its lobby.
+**Cost.** `PROTOCOL` 13. One caller, an operator too, can have 64 MiB waiting at a replica, and 8,192 programs and reads in its lobby. A link that is full holds 8 MiB more.

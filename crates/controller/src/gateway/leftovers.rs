@@ -4,6 +4,7 @@
 //! other clients time out in turn, so the votes are still counted and the outcome announced.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hopwire_model::{AttemptId, ControllerId, Moment};
 
@@ -13,13 +14,21 @@ use crate::message::Standing;
 
 #[derive(Default)]
 pub struct Leftovers {
-    /// Each with the moment from which the participants see to it themselves.
-    commits: BTreeMap<AttemptId, (Box<Commit>, Moment)>,
+    commits: BTreeMap<AttemptId, Leftover>,
+}
+
+struct Leftover {
+    commit: Box<Commit>,
+    /// From then on the participants see to it themselves.
+    until: Moment,
+    /// It still counts against its caller.
+    _place: Arc<()>,
 }
 
 impl Leftovers {
-    pub fn adopt(&mut self, commit: Box<Commit>, cx: &Context) {
-        self.commits.insert(commit.attempt(), (commit, cx.now + cx.timing.inquire_after));
+    pub fn adopt(&mut self, commit: Box<Commit>, place: Arc<()>, cx: &Context) {
+        let until = cx.now + cx.timing.inquire_after;
+        self.commits.insert(commit.attempt(), Leftover { commit, until, _place: place });
     }
 
     pub fn has(&self, attempt: AttemptId) -> bool {
@@ -33,15 +42,15 @@ impl Leftovers {
         standing: Standing,
         cx: &mut Context,
     ) {
-        let Some((commit, _)) = self.commits.get_mut(&attempt) else { return };
+        let Some(Leftover { commit, .. }) = self.commits.get_mut(&attempt) else { return };
         if commit.count(from, standing, cx).is_some() {
             self.commits.remove(&attempt);
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.commits.retain(|_, (_, until)| cx.now < *until);
-        self.commits.values_mut().for_each(|(commit, _)| commit.tick(cx));
+        self.commits.retain(|_, leftover| cx.now < leftover.until);
+        self.commits.values_mut().for_each(|leftover| leftover.commit.tick(cx));
     }
 
     pub fn count(&self) -> usize {

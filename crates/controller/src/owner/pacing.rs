@@ -12,7 +12,7 @@ use hopwire_directory::CatalogVersion;
 use hopwire_model::{Caller, Moment, Role, Time};
 
 use super::fuel::Bucket;
-use super::mailbag::Poster;
+use super::mailbag::{Poster, Shares};
 use crate::context::Context;
 use crate::limits::Footprint;
 
@@ -20,6 +20,8 @@ use crate::limits::Footprint;
 const FUEL_PER_SECOND_WITHOUT_TOKEN: u64 = 1_000_000;
 /// Dating, launching and voting, even if the program did next to nothing.
 const FUEL_PER_TRY: u64 = 10_000;
+/// How often a letter may go out of turn for firms whose tokens have all ended.
+const FAVOUR_WITHOUT_TOKEN_EVERY: Duration = Duration::from_secs(1);
 /// How soon a change of quota or token is heeded.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
@@ -32,6 +34,7 @@ pub struct Pacing {
     /// The catalog whose tokens every member's end is from.
     tokens_of: Option<CatalogVersion>,
     review_tokens_at: Moment,
+    next_favour_without_token: Moment,
 }
 
 struct Member {
@@ -67,6 +70,20 @@ impl Pacing {
 
     pub fn holds(&self, poster: Poster) -> bool {
         self.held.contains_key(&poster)
+    }
+
+    /// Whether a letter that is held back may go now for the sake of those on its line. For firms
+    /// without a token that is seldom, or light letters of one would keep another's at full speed.
+    pub fn lets_go_for(&mut self, posters: &Shares, cx: &Context) -> bool {
+        let free = || posters.iter().filter(|&poster| !self.holds(poster));
+        if free().any(|poster| self.members.get(&poster).is_none_or(|it| it.has_token(cx))) {
+            return true;
+        }
+        let is_due = cx.now >= self.next_favour_without_token && free().next().is_some();
+        if is_due {
+            self.next_favour_without_token = cx.now + FAVOUR_WITHOUT_TOKEN_EVERY;
+        }
+        is_due
     }
 
     pub fn release_due(&mut self, cx: &Context) {
@@ -112,10 +129,11 @@ impl Pacing {
 impl Member {
     fn per_second(&self, cx: &Context) -> u64 {
         let quota = cx.directory.catalog().quotas(&self.name).fuel_per_second.max(1);
-        match self.tokens_end {
-            Some(end) if end <= cx.said_time() => quota.min(FUEL_PER_SECOND_WITHOUT_TOKEN),
-            _ => quota,
-        }
+        if self.has_token(cx) { quota } else { quota.min(FUEL_PER_SECOND_WITHOUT_TOKEN) }
+    }
+
+    fn has_token(&self, cx: &Context) -> bool {
+        self.tokens_end.is_none_or(|end| end > cx.said_time())
     }
 
     /// Its bucket holds a second's worth.

@@ -24,9 +24,11 @@ const QUEUE_BYTES_MAX: usize = 8 << 20;
 /// so that they neither wait for room behind small ones nor shut the heartbeats out.
 const LARGE_FRAME_BYTES: usize = QUEUE_BYTES_MAX / 2;
 const LARGE_QUEUE_BYTES_MAX: usize = frame::PAYLOAD_BYTES_MAX;
-/// Any member can make a program large, and send it to every node. So those are counted apart too,
-/// and get less room. One that finds none is launched again.
-const LARGE_PROGRAM_BYTES: usize = 64 << 10;
+/// Any member can make its prepares, results, copies and pages larger than this. So those are counted
+/// apart too, and shut out no heartbeat or vote.
+const BULKY_FRAME_BYTES: usize = 64 << 10;
+/// So are bulky programs, of any size, which it can send to every node. One that finds no room is
+/// launched again.
 const PROGRAM_QUEUE_BYTES_MAX: usize = 16 << 20;
 const IDLE_BUFFER_BYTES: usize = 64 << 10;
 
@@ -42,8 +44,10 @@ pub struct Link {
     queue: Vec<u8>,
     /// How much of the queue is large frames.
     large_bytes: usize,
-    /// And how much else is large programs.
+    /// How much else is bulky programs,
     program_bytes: usize,
+    /// and other bulky frames.
+    bulky_bytes: usize,
     /// The favoured one last, as of the last flush.
     connections: Vec<Connection>,
     clog: Clog,
@@ -79,12 +83,14 @@ pub struct FarEnd {
 impl Link {
     /// False if the frame was dropped.
     pub fn enqueue(&mut self, frame: &[u8], cargo: Cargo) -> bool {
-        let mut small_bytes = self.queue.len() - self.large_bytes - self.program_bytes;
+        let mut small_bytes =
+            self.queue.len() - self.large_bytes - self.program_bytes - self.bulky_bytes;
         let (waiting, most) = match frame.len() {
-            bytes if cargo == Cargo::Program && bytes > LARGE_PROGRAM_BYTES => {
+            bytes if cargo == Cargo::Program && bytes > BULKY_FRAME_BYTES => {
                 (&mut self.program_bytes, PROGRAM_QUEUE_BYTES_MAX)
             }
             bytes if bytes > LARGE_FRAME_BYTES => (&mut self.large_bytes, LARGE_QUEUE_BYTES_MAX),
+            bytes if bytes > BULKY_FRAME_BYTES => (&mut self.bulky_bytes, QUEUE_BYTES_MAX),
             _ => (&mut small_bytes, QUEUE_BYTES_MAX),
         };
         let has_room = *waiting < most;
@@ -138,7 +144,8 @@ impl Link {
         let is_stuck = self.connections.is_empty() && self.has_waiting();
         if is_stuck {
             self.failed_dials = self.failed_dials.saturating_add(1);
-            (self.queue, self.large_bytes, self.program_bytes) = (Vec::new(), 0, 0);
+            self.queue = Vec::new();
+            (self.large_bytes, self.program_bytes, self.bulky_bytes) = (0, 0, 0);
         }
         is_stuck
     }
@@ -171,7 +178,7 @@ impl Link {
                 return finished;
             }
             std::mem::swap(&mut self.queue, &mut favoured.batch);
-            (self.large_bytes, self.program_bytes) = (0, 0);
+            (self.large_bytes, self.program_bytes, self.bulky_bytes) = (0, 0, 0);
         }
     }
 

@@ -122,6 +122,19 @@ fn large_programs_take_little_of_a_queue_and_shut_nothing_else_out() {
     });
 }
 
+/// A member decides the size of prepares, results, copies and pages too.
+#[test]
+fn nor_do_other_bulky_frames_shut_small_ones_out() {
+    on_one_thread(async {
+        let (mut a, mut b) = pair_with(example(), [None, None]);
+        let (prepare, heartbeat) = ("x".repeat(3 << 20), "heartbeat".to_owned());
+        (0..10).for_each(|_| a.send(B, &prepare));
+        a.send(B, &heartbeat);
+        assert_eq!(a.network.metrics.messages_dropped.get(), 7);
+        assert!(events(&mut a, &mut b, 4).await.last() == Some(&message(A, &heartbeat)));
+    });
+}
+
 #[test]
 fn knowing_the_secret_is_not_enough_without_the_seats_own_certificate() {
     on_one_thread(async {

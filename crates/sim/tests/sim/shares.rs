@@ -1,5 +1,7 @@
 //! What a caller makes a replica hold or do counts against that caller, and ends at a deadline.
 
+use std::time::Duration;
+
 use hopwire_controller::{
     Answer, Counter, Failure, Found, Limits, Message, NamedCall, Rank, Request, Thrift,
 };
@@ -125,6 +127,45 @@ fn errands_that_find_no_leader_take_half_of_the_room_at_most() {
     assert_eq!(world.footprint(survivor).unwrap()["stranded errands"], 4);
 }
 
+/// A gateway with sixteen places, and a controller whose votes do not come.
+fn stage_stalled_votes() -> (World, [String; 3]) {
+    let limits = Limits { transactions: 16, ..Limits::default() };
+    let (mut world, boxes) = stage_post(Plan { limits, ..Plan::ordinary(1, 3) });
+    ControllerId(1).replicas().into_iter().for_each(|node| world.stall_disk(node, ms(900)));
+    (world, boxes)
+}
+
+fn fill_places(world: &mut World, firm: &str, object: &str, round: u32, timeout_ms: u64) {
+    for number in 0..16 {
+        let key = format!("{round}-{number}");
+        let Request::Send { call, rank, .. } = by(firm, object, "hear", json!({}), &key) else {
+            unreachable!()
+        };
+        world.request(GATEWAY, Request::Send { call, rank, timeout: ms(timeout_ms) });
+    }
+}
+
+#[test]
+fn two_firms_do_not_take_all_of_a_gateways_places() {
+    let (mut world, [healthy, stalled, _]) = stage_stalled_votes();
+    fill_places(&mut world, "flood", &stalled, 0, 5_000);
+    fill_places(&mut world, "accomplice", &stalled, 0, 5_000);
+    let answer = world.ask(GATEWAY, by("other", &healthy, "hear", json!({}), "k"));
+    assert!(is_committed(&answer), "{answer:?}");
+}
+
+#[test]
+fn nor_does_one_whose_attempts_outlast_their_short_timeouts() {
+    let (mut world, [healthy, stalled, _]) = stage_stalled_votes();
+    for round in 0..2 {
+        fill_places(&mut world, "flood", &stalled, round, 200);
+        world.run_for(ms(230));
+    }
+    assert_eq!(world.footprint(GATEWAY).unwrap()["leftovers"], 8);
+    let answer = world.ask(GATEWAY, by("other", &healthy, "hear", json!({}), "k"));
+    assert!(is_committed(&answer), "{answer:?}");
+}
+
 /// How often `hear` or `repeat` has committed on a box that nothing else has changed.
 fn heard(world: &mut World, object: &str) -> u64 {
     match world.ask(OTHER_GATEWAY, get(object)) {
@@ -176,6 +217,32 @@ fn a_member_that_has_stored_more_than_is_left_is_stopped_alone_and_after_a_resta
     assert!(is_over_disk_share(&world.ask(GATEWAY, write("flood", 10))));
     run_with_room(&mut world, 100 * MB, 2_500);
     assert!(is_committed(&world.ask(GATEWAY, write("flood", 10))));
+}
+
+/// The news of the disk reaches the leader after the program has run, and before its prepare.
+#[test]
+fn the_vote_stops_what_was_not_turned_away_sooner_and_the_next_try_says_why() {
+    let (mut world, [near, far, _]) = stage_post(Plan::ordinary(1, 3));
+    let write = |firm, bytes: u64| {
+        by(firm, &near, "write", json!({"boxes": [near, far], "bytes": bytes}), &bytes.to_string())
+    };
+    assert!(is_committed(&world.ask(OTHER_GATEWAY, write("flood", 100_000))));
+    world.run_for(ms(1_000));
+    let (hops, noes) =
+        [Counter::Hopped, Counter::VotedNo].map(|it| world.coverage().times(it)).into();
+    let ticket = world.request(OTHER_GATEWAY, write("flood", 100_001));
+    while world.coverage().times(Counter::Hopped) == hops {
+        world.run_for(Duration::from_micros(100));
+    }
+    world.tell_disk_room(leader(&world, 0), 50_000);
+    let answer = world.run_for(ms(1_500)).into_iter().find_map(|notice| match notice {
+        Notice::Answered(of, answer) if Some(of) == ticket => Some(answer),
+        _ => None,
+    });
+    assert!(answer.as_ref().is_some_and(is_over_disk_share), "{answer:?}");
+    assert_eq!(world.coverage().times(Counter::VotedNo), noes + 1);
+    world.tell_disk_room(leader(&world, 0), 50_000);
+    assert!(is_committed(&world.ask(OTHER_GATEWAY, write("other", 1))));
 }
 
 #[test]
@@ -245,6 +312,22 @@ fn they_slow_to_a_trickle_once_the_firms_last_token_has_ended() {
     command(&mut world, Command::Record(vec![token(2, true)]));
     let rounds = rounds_in_ten_seconds(&mut world, &own);
     assert!((1..=10).contains(&rounds), "{rounds} rounds");
+}
+
+/// The accomplice's letters are so light that it is never held back itself.
+#[test]
+fn nor_can_two_firms_without_tokens_keep_each_other_going() {
+    let (mut world, [shared, ..]) = stage_post(Plan::ordinary(1, 3));
+    let token = |firm: &str| {
+        let (hash, caller) = (Digest::of(firm.as_bytes()), member(firm));
+        Credential { hash, caller, issued: Time(0), expires: Time::MAX, revoked: true }
+    };
+    start_chain(&mut world, "flood", &shared);
+    let light = by("accomplice", &shared, "repeat", json!({"work": 0}), "k");
+    assert!(is_committed(&world.ask(GATEWAY, light)));
+    command(&mut world, Command::Record(vec![token("flood"), token("accomplice")]));
+    let rounds = rounds_in_ten_seconds(&mut world, &shared);
+    assert!((2..=20).contains(&rounds), "{rounds} rounds of both");
 }
 
 #[test]
