@@ -16,7 +16,10 @@ under the door's ramp, for longer than a request waits there.
 callers then pause (`Backlog::is_long`). A caller with next to nothing inside may pass the ramp, up to twice its room.
 
 Left: only fuel that a program burns counts as heavy for this, and votes take no fair turns. Requests that `fuel_quota` turns away end so
-soon that their caller keeps a low rank, and still cost a hop each. Neither has been tried.
+soon that their caller keeps a low rank, and still cost a hop each. Neither has been tried. What a lane has been handed it may still run, for
+about two seconds, after its request has timed out. And a run is never interrupted: in a debug build the longest takes about 200 ms of a core, so with
+four times as much work as cores its replica is silent for longer than an election takes. Floods of such runs, and of 7 MB programs, unseated
+leaders then, and not with three times as much.
 
 **Test.** `a_flood_of_heavy_runs_through_many_gateways_does_not_get_light_callers_barred`, a model in which 6,737 light requests were barred
 and none is now, and `a_flood_that_fills_the_ramp_keeps_no_light_caller_waiting`.
