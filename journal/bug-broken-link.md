@@ -10,7 +10,7 @@ second up, 9% of probes failed. An idle link lost its first messages, and `hopwi
 **Cause.** An errand tried only the next replica, which might not reach the leader either, and its answer came straight back or
 not at all. Most other messages had no way round.
 
-**Fix.** One rule for every message (`controller/src/ways.rs`). A node knocks, once a second, at each node that it sends to. After
+**Fix.** One rule for every message (`controller/src/ways/`). A node knocks, once a second, at each node that it sends to. After
 one missed answer it also knocks through others, and the first to bring an answer bears its messages.
 A bearer forwards only what comes straight from its sender, so nothing loops.
 

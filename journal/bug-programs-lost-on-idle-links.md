@@ -9,7 +9,7 @@ reached a third node. The simulator's [demand for progress](progress-during-a-fa
 the third launch in another region. So each launch met a link that nobody had used yet, and was lost as well.
 
 **Fix.** A node keeps the first 8 programs, hand-overs and lane's replies that it sends on a link whose knock is due or unanswered
-(`controller/src/ways.rs`). If a bearer answers in the link's stead, they go again by the bearer. The network may duplicate any message, so
+(`controller/src/ways/`). If a bearer answers in the link's stead, they go again by the bearer. The network may duplicate any message, so
 no rule changes. Other messages are sent again by their own senders.
 
 **Test.** `broken_links::the_first_program_to_meet_idle_broken_links_is_held_up_only_once`, in `crates/sim/tests/sim`.

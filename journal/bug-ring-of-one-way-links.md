@@ -7,7 +7,7 @@ lost the time, and turned all work away for as long as the cuts lasted.
 
 **Cause.** A knock was answered only by the way that it came, so a way had to work in both directions. Between A and the others none did.
 
-**Fix.** The answer names the way that the knock came, and also goes by the answering node's own way (`controller/src/ways.rs`). So
+**Fix.** The answer names the way that the knock came, and also goes by the answering node's own way (`controller/src/ways/`). So
 each direction finds its own bearer. A node that has found none also answers through somebody in each region, or both ends could wait for each other.
 
 **Test.** `broken_links::two_one_way_cuts_that_leave_a_ring_stop_no_work` and

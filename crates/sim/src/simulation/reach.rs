@@ -30,16 +30,17 @@ pub struct Reach {
     broken: BTreeSet<(NodeId, NodeId)>,
     /// It must be outvoted, so it is no part of the directory's majority.
     wrong_clock: Option<NodeId>,
-    pub half_connected: Vec<ControllerId>,
+    /// Pairs of groups: see [`Self::need_two_go_betweens`].
+    pub far_apart: Vec<[Option<ControllerId>; 2]>,
     story: Vec<String>,
 }
 
 impl Reach {
     /// One fault, or two. `busy` has just taken a step of a commit.
     pub fn strike(busy: NodeId, plan: &Plan, world: &mut World, random: &mut ChaCha8Rng) -> Self {
-        let (lost, broken, wrong_clock, half_connected, story) = Default::default();
+        let (lost, broken, wrong_clock, far_apart, story) = Default::default();
         let mut reach =
-            Self { topology: plan.topology, lost, broken, wrong_clock, half_connected, story };
+            Self { topology: plan.topology, lost, broken, wrong_clock, far_apart, story };
         for _ in 0..random.pick(&[1, 1, 2]) {
             let [one, other] = [(); 2].map(|()| {
                 let any = NodeId(random.random_range(0..plan.topology.nodes().len() as u16));
@@ -55,8 +56,10 @@ impl Reach {
         if plan.has_drawn_timing && !reach.broken.is_empty() {
             world.set_link_delay(plan.link_delay / 2);
         }
-        let controllers = plan.topology.controller_ids();
-        reach.half_connected = controllers.filter(|&it| reach.is_half_connected(it)).collect();
+        let nodes = || plan.topology.nodes();
+        let pairs = nodes().flat_map(|one| nodes().map(move |other| [one, other]));
+        let far_apart = pairs.filter(|&[one, other]| reach.need_two_go_betweens(one, other));
+        reach.far_apart = far_apart.map(|pair| pair.map(NodeId::controller)).collect();
         reach
     }
 
@@ -125,16 +128,13 @@ impl Reach {
         self.can_add_majorities(&[gateway], &Vec::from_iter(groups))
     }
 
-    /// Whether a replica of it or of the directory has no way to a node, though both have one to a third.
-    fn is_half_connected(&self, controller: ControllerId) -> bool {
-        let nodes = || self.topology.nodes();
-        let is_apart = |one, other| {
-            !self.reach_each_other(one, other)
-                && nodes()
-                    .any(|it| self.reach_each_other(one, it) && self.reach_each_other(it, other))
-        };
-        let mut replicas = controller.replicas().into_iter().chain(NodeId::DIRECTORY);
-        !self.broken.is_empty() && replicas.any(|one| nodes().any(|other| is_apart(one, other)))
+    /// Whether only a way through a sibling of each joins them, and none through one sibling.
+    fn need_two_go_betweens(&self, one: NodeId, other: NodeId) -> bool {
+        let joins = |way: &[NodeId]| way.windows(2).all(|it| self.reach_each_other(it[0], it[1]));
+        let (ours, theirs) = (group(one), group(other));
+        one < other
+            && !ours.iter().chain(&theirs).any(|&by| joins(&[one, by, other]))
+            && ours.iter().any(|&our| theirs.iter().any(|&their| joins(&[one, our, their, other])))
     }
 
     fn can_add_majorities(&self, chosen: &[NodeId], groups: &[Option<ControllerId>]) -> bool {

@@ -26,7 +26,7 @@ impl World {
 fn is_report_by(node: NodeId, message: &Message) -> bool {
     let said = match message {
         Message::Parcel(parcel) => parcel.peek().filter(|_| parcel.from == node),
-        Message::Envelope(it) => {
+        Message::Envelope(it) | Message::FarEnvelope(it) => {
             return it.from == node && it.open().is_some_and(|said| is_report_by(node, &said));
         }
         _ => Some(message),

@@ -61,6 +61,7 @@ pub struct World {
     pub ambush: Option<(Sign, u32)>,
     /// The share of requests for reservations that get a false answer.
     pub false_hints: f64,
+    pub(crate) last_aide: Option<NodeId>,
     notices: VecDeque<Notice>,
     tickets_issued: u64,
     chronicles: BTreeMap<Option<ControllerId>, Chronicle>,
@@ -107,6 +108,7 @@ impl World {
             last_arrival: Duration::ZERO,
             ambush: None,
             false_hints: 0.0,
+            last_aide: None,
             notices: VecDeque::new(),
             tickets_issued: 0,
             chronicles: BTreeMap::new(),

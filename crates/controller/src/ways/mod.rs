@@ -14,11 +14,15 @@
 //! on a link are kept until it has answered, and go by the bearer if it does not. So do the first few
 //! messages of any sort on a link that was idle.
 //!
+//! Where no bearer answers either, there may still be a [far] way.
+//!
 //! Only knocks search. A dead node answers by no way, so its messages are neither copied nor
 //! diverted. Knocks are counted, and not timed, so that a pause of this node is not blamed on others.
 //!
 //! A change of way loses and reorders messages, as a new connection does. The receiver takes the
 //! bearer's word for who sent one: only a node of the cluster can be a bearer, and nodes do not lie.
+
+mod far;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,6 +33,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use self::far::FarWay;
 use crate::api::Counter;
 use crate::context::Context;
 use crate::limits::Footprint;
@@ -119,6 +124,8 @@ struct Way {
     avoid_until: Moment,
     /// Nothing had been sent since its proof ran out, and it has not answered since.
     was_idle: bool,
+    /// While neither the link nor a bearer answers.
+    far: Option<FarWay>,
 }
 
 impl Ways {
@@ -133,18 +140,31 @@ impl Ways {
     }
 
     pub fn has_detours(&self) -> bool {
-        self.unproven.iter().any(|&node| self.bearer(node).is_some())
+        self.unproven.iter().any(|&node| self.legs(node) > 1)
+    }
+
+    /// The most links that a message to it crosses.
+    pub fn legs(&self, to: NodeId) -> u32 {
+        match self.way(to) {
+            Way { far: Some(_), .. } => 4,
+            Way { bearer: Some(_), .. } => 2,
+            _ => 1,
+        }
     }
 
     /// Whether nothing reaches it, though it may still be heard.
     pub fn is_deaf(&self, node: NodeId) -> bool {
-        self.way(node).in_vain > KNOCKS_UNANSWERED_MAX
+        self.way(node).in_vain > KNOCKS_UNANSWERED_MAX && self.go_between(node).is_none()
     }
 
     pub fn broken_links(&self) -> Vec<BrokenLink> {
-        let is_broken = |&to: &NodeId| self.way(to).is_broken || self.is_deaf(to);
+        let is_broken = |&to: &NodeId| {
+            self.way(to).is_broken || self.is_deaf(to) || self.go_between(to).is_some()
+        };
         let broken = self.unproven.iter().copied().filter(is_broken);
-        broken.map(|to| BrokenLink { to, bearer: self.bearer(to) }).collect()
+        broken
+            .map(|to| BrokenLink { to, bearer: self.bearer(to).or(self.go_between(to)) })
+            .collect()
     }
 
     pub fn next_wakeup(&self) -> Moment {
@@ -279,6 +299,7 @@ impl Ways {
             return;
         }
         (way.standby, way.borne, way.in_vain) = (Some(bearer), Some((sent, now)), 0);
+        way.far = None;
         if way.on_link > 1 {
             (way.bearer, way.on_bearer) = (Some(bearer), 0);
         }
@@ -318,8 +339,8 @@ impl Ways {
         way.on_bearer = way.bearer.map_or(0, |_| way.on_bearer + 1);
         way.wary = way.wary.saturating_sub(1);
         if way.in_vain == KNOCKS_UNANSWERED_MAX + 1 {
-            let Way { offered, knock_at, on_link, in_vain, proved, .. } = *way;
-            *way = Way { offered, knock_at, on_link, in_vain, proved, ..Way::default() };
+            let Way { offered, knock_at, on_link, in_vain, proved, far, .. } = *way;
+            *way = Way { offered, knock_at, on_link, in_vain, proved, far, ..Way::default() };
             self.take_kept(node);
             return Some(Counter::FoundDeaf);
         }
@@ -374,6 +395,13 @@ impl Ways {
 impl Context {
     /// The last step of every message to another node.
     pub fn emit(&mut self, to: NodeId, message: Message) {
+        match self.links.ways.go_between(to).filter(|_| message.may_be_borne()) {
+            Some(go_between) => self.emit_far(go_between, to, &message),
+            None => self.emit_near(to, message),
+        }
+    }
+
+    fn emit_near(&mut self, to: NodeId, message: Message) {
         self.links.ways.note_sent(to, &message, self.now);
         let bearer = self.links.ways.bearer(to).filter(|_| message.may_be_borne());
         self.emit_by(bearer, to, message);
@@ -394,9 +422,13 @@ impl Context {
     }
 
     fn emit_envelope(&mut self, bearer: NodeId, to: NodeId, contents: Bytes) {
-        let address = self.own_address().map(Box::from);
-        let envelope = Box::new(Envelope { from: self.me, to, address, contents });
+        let envelope = self.envelope(to, contents);
         self.outputs.push_back(Output::Send { to: bearer, message: Message::Envelope(envelope) });
+    }
+
+    fn envelope(&self, to: NodeId, contents: Bytes) -> Box<Envelope> {
+        let address = self.own_address().map(Box::from);
+        Box::new(Envelope { from: self.me, to, address, contents })
     }
 
     pub fn knock_where_due(&mut self) {
@@ -409,6 +441,7 @@ impl Context {
             for bearer in self.links.ways.bearers_to_try(node, &mut self.random) {
                 self.emit_by(Some(bearer), node, Message::Knock(self.now.0));
             }
+            self.knock_far(node);
         }
     }
 
@@ -452,6 +485,7 @@ impl Context {
                     self.emit_lost(from);
                 }
             },
+            Message::FarEnvelope(envelope) => return self.receive_far(from, envelope),
             message => {
                 if let Some(bearer) = bearer {
                     self.links.ways.beware(from, bearer, self.now);
