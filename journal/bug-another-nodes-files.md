@@ -1,6 +1,6 @@
 # A node took another node's files for its own
 
-**Status.** Fixed.
+**Status.** Partly fixed. A `history` that is copied over a running node's can give an entry of the same object, if one lies at the same offset.
 
 **How it showed.** A node was given another controller's `replica` folder, or just its `log`. It gave wrong answers, or
 ruined its two sound peers. With another's `history` alone it said `CANNOT REPAIR`, although its peers were sound.
@@ -13,13 +13,17 @@ entry, so consensus took the two logs for one.
 data with no stamp at all is no longer set aside in `damaged-N`: the node keeps its own, and refuses the rest.
 
 `history` names no owner, since it is the same on three seats. A start takes it for another's if it begins with sound frames that
-the first summary contradicts, and fails the last summary too. It is then kept as `history.found-N`, and fetched like a deleted one.
+the first summary contradicts, and fails the last summary too. It goes by the checksum of the frames that it has just read: at first, a refusal that
+passed between two reads made it set its own history aside. The other's is kept as `history.found-N`, and fetched like a deleted one.
 One that is copied over a running node's is damage: a repair asks for the whole block, and writes the peers' over any frames if the
-summary confirms theirs. Until then, a foreign frame is refused only because it is not of the object that was looked for at that offset.
+summary confirms theirs. Until then, a foreign frame is refused only if it is not of the object or the receipt that was looked for at that offset.
+Checking the summary would make each read of an entry read its whole block. The fix is to make every frame's checksum cover its
+cluster and controller, as it covers its offset. That has not been tried.
 
 **Test.** `any_part_of_another_seats_data_is_refused_and_nothing_is_changed` and
 `lost_stamps_cost_nothing_and_let_no_other_seat_take_the_data`.
-In `crates/store/tests/disk/repair.rs`, the three whose names begin with `the_history_of_another_seat`.
+In `crates/store/tests/disk/repair.rs`, those whose names begin with `the_history_of_another_seat`, of which
+`…_gives_no_entry_of_the_same_object` is expected to fail. `a_refusal_that_passes_during_a_start_does_not_make_the_history_anothers`.
 
 **Cost.** Format: segments are named `N-SALT-OWNER`, and the note and the manifest have one more field. A start reads one block
-of history, and a repair fetches its whole block, where it fetched half on average.
+of history, and a repair fetches its whole block, where it fetched half on average. Each receipt that is found has its key computed again.

@@ -1,6 +1,6 @@
 # One lost entry keeps every new disk empty
 
-**Status.** Partly fixed. An empty disk is filled. One that lags, and has entries in its log that it has not applied, still waits.
+**Status.** Partly fixed. An empty disk is filled, and one that lags catches up. One that also has a gap in its own log still waits.
 
 **How it showed.** One old entry of which no replica has a sound copy means that no replica of that controller can ever be
 replaced.
@@ -14,12 +14,13 @@ old balance or a second payment. The receiver lists the block as its own damage.
 copies what an earlier life left there to `history.left-N`. Its receipts expire no sooner than the block's latest identifier.
 
 A stuck repair does not prove the entry lost: the receiver's own log may still hold it, and an import clears that log. So a replica
-with entries that it has not applied takes no such block. To end that wait it would have to learn which of them were committed,
-and [apply those](bug-laggard-leaves-its-log-unapplied.md). A stuck repair also needs both peers' answers, so nothing is sent past a
+with entries that it has not applied takes no such block. It [applies those](bug-laggard-leaves-its-log-unapplied.md) that the leader's
+lineage has, and those that it lacks do not count. With a gap it follows no leader and applies nothing, so the entries before the gap keep it
+waiting. So do any that are older than the lineage reaches. A stuck repair also needs both peers' answers, so nothing is sent past a
 damaged entry while the third replica is down.
 
-**Test.** `an_empty_replica_is_filled_past_lost_entries_and_gives_no_answer_in_their_place` and
-`history_with_a_hole_replaces_no_log_that_may_fill_it`.
-`a_laggard_with_entries_that_it_has_not_applied_catches_up_past_a_lost_entry` is expected to fail.
+**Test.** `an_empty_replica_is_filled_past_lost_entries_and_gives_no_answer_in_their_place`,
+`history_with_a_hole_replaces_no_log_that_may_fill_it` and `a_laggard_with_entries_that_it_has_not_applied_catches_up_past_a_lost_entry`.
+`a_laggard_with_a_gap_in_its_log_catches_up_past_a_lost_entry` is expected to fail.
 
 **Cost.** Protocol 13: a block may come with keys. The filling pauses at each such block, while the peers are asked and the keys found.

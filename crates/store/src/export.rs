@@ -31,7 +31,16 @@ pub(crate) struct Carried {
     /// If it is damaged beyond repair.
     pub lost: Option<LostKeys>,
     /// Of the whole checkpoint.
-    pub history_bytes: u64,
+    pub history: Prefix,
+}
+
+impl Carried {
+    /// False if `prefix` ends in this block, and the block does not show it to be of its history.
+    pub fn agrees_with(&self, prefix: Prefix) -> bool {
+        // Beyond a hole, only the block's end can.
+        prefix == self.block.summary.end()
+            || self.block.prefix_of(prefix.bytes).is_none_or(|it| it == prefix)
+    }
 }
 
 /// The checkpoint, and the history that goes with it.
@@ -53,7 +62,7 @@ pub(crate) struct Export {
     files: Arc<BlockFiles>,
     blocks: Range<u64>,
     ending: Vec<Bytes>,
-    history_bytes: u64,
+    history: Prefix,
     /// By the number of their chunk.
     lost: BTreeMap<u64, LostKeys>,
     /// The last chunk that met damage. It is not read again while that is being repaired.
@@ -75,7 +84,7 @@ impl Export {
             files: of.files.clone(),
             blocks: first..extent.blocks,
             ending,
-            history_bytes: extent.end.bytes,
+            history: extent.end,
             lost: BTreeMap::new(),
             awaits: None,
         })
@@ -84,7 +93,7 @@ impl Export {
     /// For the keys of the block in this chunk.
     pub fn question(&self, number: u64) -> StoreResult<Question> {
         let summary = self.files.summary(self.blocks.start + number)?;
-        Ok(Question { block: summary.start.bytes..summary.end().bytes, known: self.history_bytes })
+        Ok(Question { block: summary.start.bytes..summary.end().bytes, known: self.history.bytes })
     }
 
     pub fn give_up_on(&mut self, number: u64, keys: LostKeys) {
@@ -110,7 +119,7 @@ impl Export {
                 }
                 (block, _) => (block?, None),
             };
-            let carried = Carried { block, lost, history_bytes: self.history_bytes };
+            let carried = Carried { block, lost, history: self.history };
             return Ok(Some((Piece::Block(carried), false)));
         };
         let piece = self.ending.get(rest as usize).cloned().map(Piece::Ending);

@@ -16,9 +16,10 @@ use hopwire_model::{
     Stretch, Time, Version,
 };
 
+use self::transfers::Received;
 use crate::chain::{self, Chain, Linked, Stored};
 use crate::changes::Changes;
-use crate::export::{Carried, Export, Piece};
+use crate::export::{Export, Piece};
 use crate::heads::Heads;
 use crate::history::{History, Kind};
 use crate::index::Shelf;
@@ -42,8 +43,7 @@ pub struct FileStore {
     exports: BTreeMap<u8, Export>,
     /// The number of the chunk that the import under way needs next.
     next_chunk: Option<u64>,
-    /// Where the blocks end that the saver's import has had, from any number of transfers.
-    received: u64,
+    received: Received,
     /// What its indexes need of a peer's.
     questions: Vec<Question>,
     /// The latest that it has been asked, each with its answer once the saver has found that.
@@ -140,7 +140,7 @@ impl FileStore {
             live: Live::new(snapshot, options),
             exports: BTreeMap::new(),
             next_chunk: None,
-            received: 0,
+            received: Received::default(),
             questions: Vec::new(),
             answers: Vec::new(),
             saver: SaverLink::start(saver, options.room.clone(), lock)?,
@@ -259,6 +259,9 @@ impl Archive for FileStore {
         let history = &self.live.history;
         let (id, record): (HistoryId, Record) =
             history.decode(Kind::Record, offset, &history.read(offset)?)?;
+        if record.call.receipt_key() != key {
+            return Err(history.bad_frame(offset));
+        }
         // Judged here, and not by when runs happen to be deleted, so that all replicas agree.
         let is_kept = id.time >= self.live.changes.expired_before;
         Ok(is_kept.then_some((id, record)))
@@ -317,7 +320,7 @@ impl Checkpoints for FileStore {
     }
 
     fn received(&self) -> u64 {
-        self.received.max(self.archived())
+        self.received.end.bytes.max(self.archived())
     }
 
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
@@ -337,17 +340,8 @@ impl Checkpoints for FileStore {
     }
 
     fn may_import(&mut self, number: u64, chunk: &Chunk, has_unapplied_log: bool) -> bool {
-        if number > 0 && !has_unapplied_log {
-            return true;
-        }
-        let Ok(piece) = Piece::from_chunk(number, chunk) else { return true };
-        let Piece::Block(Carried { block, lost, .. }) = &piece else { return true };
-        if number == 0 && block.start() > self.archived() && !self.continues(&piece) {
-            // It was meant to follow blocks that it cannot. The next will be asked to bring them again.
-            self.received = 0;
-            return false;
-        }
-        lost.is_none() || !has_unapplied_log
+        let Ok(Piece::Block(carried)) = Piece::from_chunk(number, chunk) else { return true };
+        self.can_place(number, &carried) && (carried.lost.is_none() || !has_unapplied_log)
     }
 
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
@@ -364,7 +358,7 @@ impl Checkpoints for FileStore {
 
     fn finish_import(&mut self) -> StoreResult<Checkpoint> {
         self.next_chunk.take().expect("an import is finished only after its chunks");
-        self.received = 0;
+        self.received = Received::default();
         self.saver.send(Job::FinishImport)?;
         let mut is_done = false;
         while !is_done {

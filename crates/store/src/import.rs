@@ -144,7 +144,10 @@ mod tests {
         std::fs::create_dir(&shelf.dir).unwrap();
         let indexes = Indexes::new(Default::default(), &shelf, Duration::MAX);
         let mut import = Import::start(files, Prefix::default(), indexes);
-        import.take(Piece::Block(Carried { block, lost: None, history_bytes: 0 }), numbers)?;
+        import.take(
+            Piece::Block(Carried { block, lost: None, history: Prefix::default() }),
+            numbers,
+        )?;
         import.indexes.add(&import.unindexed, numbers)
     }
 

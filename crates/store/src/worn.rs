@@ -1,5 +1,6 @@
 //! For tests: a disk that refuses sectors as Linux does, and what the store must spare on it.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
@@ -18,6 +19,11 @@ use crate::{FileStore, Opened, Options};
 
 /// Each with its file's inode.
 static REFUSED: Mutex<Vec<(u64, u64)>> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// How many more of this thread's accesses are refused, before every refusal passes.
+    static REFUSALS_LEFT: Cell<usize> = const { Cell::new(usize::MAX) };
+}
 
 /// Lasts until it is dropped, or its whole page is written. It holds the inode meanwhile.
 struct Refusal(File);
@@ -44,7 +50,8 @@ pub(crate) fn check(file: &File, range: Range<u64>, is_write: bool) -> io::Resul
         (inode == own && start < range.end && range.start < start + unit).then_some(start)
     };
     let is_mended = |start| is_write && range.start <= start && start + unit <= range.end;
-    if !refused.iter().filter_map(touched).all(is_mended) {
+    if !refused.iter().filter_map(touched).all(is_mended) && REFUSALS_LEFT.get() > 0 {
+        REFUSALS_LEFT.set(REFUSALS_LEFT.get() - 1);
         return Err(Errno::IO.into());
     }
     refused.retain(|it| touched(it).is_none());
@@ -143,6 +150,22 @@ fn a_sector_that_is_refused_while_a_deleted_history_is_put_back_is_fetched_later
     drop(refusal);
     add(&mut store, 10..11);
     assert!(fs::read(&path).unwrap() == archive_of(10, "history"));
+}
+
+#[test]
+fn a_refusal_that_passes_during_a_start_does_not_make_the_history_anothers() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("data/archive/history");
+    add(&mut open(dir.path()).store, 1..3);
+    let history = fs::read(&path).unwrap();
+    for count in 0..40 {
+        let refusals = [0, 1100].map(|offset| Refusal::of(&path, offset));
+        REFUSALS_LEFT.set(count);
+        let mut store = open(dir.path()).store;
+        drop(refusals);
+        assert!(fs::read(&path).unwrap() == history, "it was set aside after {count} refusals");
+        assert_has(&mut store, 1..3);
+    }
 }
 
 #[test]

@@ -24,7 +24,9 @@ struct Recipient {
     /// How much of the archive it has said that it has, in this life of its own and this term.
     archived: Option<u64>,
     export: Option<Export>,
-    /// The export was for another life or term, and ends as soon as the store is at hand.
+    /// How much of the archive the export leaves out.
+    left_out: u64,
+    /// The export was for another life or term, or is of no use, and ends as soon as the store is at hand.
     is_cancelled: bool,
     /// The log that piled up during its transfer, less what it has made up since.
     backlog: u64,
@@ -32,7 +34,10 @@ struct Recipient {
 
 impl Snapshots {
     pub fn note_archived(&mut self, peer: u8, archived: u64) {
-        self.recipients[usize::from(peer)].archived = Some(archived);
+        let recipient = &mut self.recipients[usize::from(peer)];
+        recipient.archived = Some(archived);
+        // It has given up what this export goes on from.
+        recipient.is_cancelled |= recipient.export.is_some() && archived < recipient.left_out;
     }
 
     pub fn handle_taken(&mut self, peer: u8, transfer: u64, count: u64, now: Moment) {
@@ -114,22 +119,28 @@ impl Group {
         store.end_export(peer);
     }
 
+    /// It saves none until it has committed in this term, which may take the very follower that waits.
+    fn expects_checkpoint_of_own_term(&self) -> bool {
+        let can_commit = self.committed().term == self.raft.term
+            || self.commit_wait(self.now) < 2 * self.settings.tuning.election_timeout;
+        self.checkpoints.durable().term < self.raft.term && can_commit && !self.is_suspended
+    }
+
     fn send_pieces(&mut self, peer: u8, store: &mut impl Checkpoints) -> StoreResult<()> {
+        let expects_checkpoint = self.expects_checkpoint_of_own_term();
         let recipient = &mut self.snapshots.recipients[usize::from(peer)];
         let mut export = match (recipient.export.take(), recipient.archived) {
             (Some(export), _) => export,
             (None, None) => return Ok(()),
             // It has had part of an earlier leader's checkpoint, which one of this term will cover.
-            (None, Some(archived))
-                if archived > store.archived()
-                    && self.checkpoints.durable().term < self.raft.term =>
-            {
+            (None, Some(archived)) if archived > store.archived() && expects_checkpoint => {
                 if self.applied.term == self.raft.term {
                     self.checkpoints.hasten(self.now);
                 }
                 return Ok(());
             }
             (None, Some(archived)) => {
+                recipient.left_out = archived;
                 self.counters.snapshots_begun += 1;
                 self.counters.snapshots_shortened += u64::from(archived > 0);
                 self.snapshots.transfers_begun += 1;
@@ -166,6 +177,7 @@ impl Group {
                 self.snapshots.import = Some(import);
                 return Ok(());
             }
+            self.is_rewrite_put_off = false;
             self.install(position, store)?;
         }
         self.send_rpc(leader, Rpc::Accepted { index: position.index });
@@ -174,8 +186,14 @@ impl Group {
 
     /// Whether an import would clear entries from which this replica could make more of the history.
     pub(super) fn has_unapplied_log(&self) -> bool {
-        let last = self.gap.as_ref().map_or(self.last(), |gap| gap.fragments.last_before_gap());
-        last.index > self.applied.index
+        match &self.gap {
+            Some(gap) => gap.fragments.last_before_gap().index > self.applied.index,
+            // An entry that the leader lacks is no part of the history, nor is any that follows it.
+            None => {
+                let next = self.log().position(self.applied.index + 1);
+                next.is_some() && next != self.unshared
+            }
+        }
     }
 
     /// A crash before the log is cleared leaves one that `Log::reconcile` drops.

@@ -117,6 +117,7 @@ impl Group {
             let log = &self.raft.raft_log;
             let mut unsure = (log.committed + 1..=log.last_index())
                 .filter_map(|index| Some(LogPosition { term: log.term(index).ok()?, index }));
+            self.unshared = unsure.clone().find(|&entry| theirs.lacks(entry));
             self.shared = unsure.rfind(|&entry| theirs.has(entry)).unwrap_or_default();
         }
         true

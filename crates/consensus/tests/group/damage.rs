@@ -109,11 +109,41 @@ fn a_log_whose_end_cannot_be_read_is_replaced_only_once_a_leader_has_what_it_lac
     assert_eq!(SEATS.map(|seat| world.applied(seat)), [1; 3]);
 }
 
-/// Whether a replica that the log no longer reaches takes a checkpoint that lacks some history.
-fn takes_a_hole(is_emptied: bool) -> bool {
+#[test]
+fn a_log_whose_end_cannot_be_read_is_not_replaced_because_a_gap_in_it_has_been_filled() {
+    let mut world = World::settled(1, Tuning::default());
+    let ends = [(); 4].map(|()| {
+        world.propose(0);
+        world.run(500);
+        world.status(1).last
+    });
+    SEATS.into_iter().for_each(|seat| world.crash(seat));
+    let is_lost = |write: &LogWrite| {
+        write.entries.last().is_some_and(|it| [ends[1], ends[3]].contains(&it.position))
+    };
+    let term_and_vote = world.machine(1).disk.log.term_and_vote.clone();
+    world.machine(1).disk.log = SavedLog { term_and_vote, ..log_without(&mut world, 1, is_lost) };
+
+    world.start(1);
+    assert!(world.status(1).gap.is_some());
+    world.start(0);
+    world.run(5000);
+    assert!(world.status(1).gap.is_none());
+    assert!(!world.machine(1).disk.log.before_damage.is_empty(), "it was replaced");
+    world.start(2);
+    world.run(5000);
+    assert!(world.machine(1).disk.log.before_damage.is_empty());
+    assert_eq!(SEATS.map(|seat| world.applied(seat)), [4; 3]);
+}
+
+/// Whether a replica that the log no longer reaches takes a checkpoint that lacks some history. Its
+/// log has three entries that were committed, and then one that was not.
+fn takes_a_hole(spoil: impl FnOnce(&mut World), applies: bool) -> bool {
     let mut world = World::settled(1, Tuning { retain_bytes: 0, ..Tuning::default() });
-    world.propose(0);
-    world.run(500);
+    for _ in 0..3 {
+        world.propose(0);
+        world.run(500);
+    }
     world.isolate(0);
     world.propose(0);
     world.run_until(3000, |world| world.leader() == Some(1)).unwrap();
@@ -123,23 +153,41 @@ fn takes_a_hole(is_emptied: bool) -> bool {
         world.propose(1);
         world.run(30_000);
     }
-    if is_emptied {
-        world.machine(0).disk = Disk::default();
-    }
+    spoil(&mut world);
     world.start(0);
-    world.machine(0).process.as_mut().unwrap().store.is_sent_holes = true;
+    let process = world.machine(0).process.as_mut().unwrap();
+    process.store.is_sent_holes = true;
+    if !applies {
+        process.group.pace_applying();
+    }
     world.run(10_000);
-    world.status(0).counters.snapshots_installed > 0
+    let is_taken = world.status(0).counters.snapshots_installed > 0;
+    world.machine(0).process.as_mut().unwrap().store.is_sent_holes = false;
+    let has_one = |world: &World| world.status(0).counters.snapshots_installed > 0;
+    world.run_until(60_000, has_one).expect("it takes no sound checkpoint either");
+    is_taken
 }
 
 #[test]
 fn history_with_a_hole_replaces_no_log_that_may_fill_it() {
-    assert_eq!([true, false].map(takes_a_hole), [true, false]);
+    assert!(takes_a_hole(|world| world.machine(0).disk = Disk::default(), true));
+    assert!(!takes_a_hole(|_| {}, false));
+}
+
+#[test]
+fn a_laggard_with_entries_that_it_has_not_applied_catches_up_past_a_lost_entry() {
+    assert!(takes_a_hole(|_| {}, true), "it waits");
 }
 
 /// Open: see journal/bug-lost-entry-keeps-disks-empty.md.
 #[test]
 #[should_panic(expected = "it waits")]
-fn a_laggard_with_entries_that_it_has_not_applied_catches_up_past_a_lost_entry() {
-    assert!(takes_a_hole(false), "it waits");
+fn a_laggard_with_a_gap_in_its_log_catches_up_past_a_lost_entry() {
+    let spoil = |world: &mut World| {
+        let entries = &world.machine(0).disk.log.entries;
+        let lost = entries[entries.len() - 3].position;
+        let is_lost = |write: &LogWrite| write.entries.last().is_some_and(|it| it.position == lost);
+        world.machine(0).disk.log = log_without(world, 0, is_lost);
+    };
+    assert!(takes_a_hole(spoil, true), "it waits");
 }

@@ -182,6 +182,25 @@ fn a_new_leader_leaves_out_what_the_last_one_sent_and_waits_for_a_checkpoint_tha
     assert_eq!(world.process(2).unwrap().store.left_out, brought);
 }
 
+/// It can commit nothing, and so save no checkpoint of its own term, until that follower has one.
+#[test]
+fn a_new_leader_does_not_wait_for_a_checkpoint_if_its_only_follower_needs_the_snapshot() {
+    let checkpoint_every = std::time::Duration::from_secs(3600);
+    let mut world = busy(1, Tuning { checkpoint_every, ..small_log() });
+    world.isolate(2);
+    world.run(5000);
+    world.weather.load = 0.0;
+    world.run(500);
+    let brought = world.status(0).last.index;
+    assert!(world.status(1).checkpoint < brought);
+    world.crash(0);
+    world.machine(2).process.as_mut().unwrap().store.brought = brought;
+    world.open_links();
+    let has_committed = |world: &World| world.status(1).committed > brought;
+    world.run_until(10_000, has_committed).expect("the group has stopped, with two replicas up");
+    assert_eq!(world.status(2).counters.snapshots_installed, 1);
+}
+
 #[test]
 fn one_snapshot_is_enough_however_long_it_takes_over_a_bad_link() {
     let mut world = World::new(1);

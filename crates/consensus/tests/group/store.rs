@@ -11,6 +11,8 @@ pub struct MemoryStore {
     pub left_out: u64,
     /// How much of it transfers have brought that were cut short.
     pub brought: u64,
+    /// What they had brought, when a shorter checkpoint came.
+    given_up: Option<u64>,
     /// Whatever it is sent lacks an entry that its sender has lost.
     pub is_sent_holes: bool,
     /// Stands in for the bulk of an archive.
@@ -70,8 +72,13 @@ impl Checkpoints for MemoryStore {
         self.exports[usize::from(peer)].clear();
     }
 
-    fn may_import(&mut self, _: u64, _: &Chunk, has_unapplied_log: bool) -> bool {
-        !(self.is_sent_holes && has_unapplied_log)
+    fn may_import(&mut self, _: u64, chunk: &Chunk, has_unapplied_log: bool) -> bool {
+        let (left_out, checkpoint): (u64, Checkpoint) = postcard::from_bytes(&chunk.data).unwrap();
+        if checkpoint.position.index < self.brought {
+            self.given_up = Some(std::mem::take(&mut self.brought));
+        }
+        let follows_nothing = self.given_up == Some(left_out) && left_out > self.received();
+        !(follows_nothing || (self.is_sent_holes && has_unapplied_log))
     }
 
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {

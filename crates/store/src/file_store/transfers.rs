@@ -3,8 +3,27 @@
 use hopwire_model::{Checkpoints, Chunk, Part, StoreError, StoreResult};
 
 use super::FileStore;
+use crate::block::Prefix;
 use crate::export::{Carried, Piece};
 use crate::saver::Job;
+
+/// What the saver's import has had, from any number of transfers.
+#[derive(Default)]
+pub(super) struct Received {
+    /// Of its blocks.
+    pub end: Prefix,
+    /// The histories from which the keys of damaged blocks came. Those leave out any head that was
+    /// replaced there, and so will do only for a checkpoint that has all of that history.
+    keyed: Vec<Prefix>,
+}
+
+impl Received {
+    /// As far as this block of a checkpoint shows, that has all that the import relies on.
+    fn is_covered_by(&self, carried: &Carried) -> bool {
+        let mut needed = self.keyed.iter().chain([&self.end]);
+        needed.all(|&it| it.bytes <= carried.history.bytes && carried.agrees_with(it))
+    }
+}
 
 impl FileStore {
     /// A block that no replica can repair goes as it is, or no empty disk could ever be filled.
@@ -28,23 +47,39 @@ impl FileStore {
         }
     }
 
+    /// If not, its transfer is given up, and the next is asked to bring everything again.
+    pub(super) fn can_place(&mut self, number: u64, carried: &Carried) -> bool {
+        let can = match number {
+            0 => carried.block.start() <= self.archived() || self.continues(carried),
+            _ => self.next_chunk.is_some() && self.received.is_covered_by(carried),
+        };
+        if !can {
+            (self.received, self.next_chunk) = Default::default();
+        }
+        can
+    }
+
     /// Whether a transfer that begins with `first` goes on from the blocks of earlier ones. If its
     /// history is shorter than those, their indexes would be ahead of its checkpoint.
-    pub(super) fn continues(&self, first: &Piece) -> bool {
-        let Piece::Block(Carried { block, history_bytes, .. }) = first else { return false };
-        self.received > self.archived() && (block.start()..=*history_bytes).contains(&self.received)
+    fn continues(&self, first: &Carried) -> bool {
+        let end = self.received.end.bytes;
+        end > self.archived() && first.block.start() <= end && self.received.is_covered_by(first)
     }
 
     pub(super) fn pass_on(&mut self, number: u64, piece: Piece) -> StoreResult<()> {
-        if number == 0 && self.continues(&piece) {
+        if number == 0 && matches!(&piece, Piece::Block(first) if self.continues(first)) {
             self.saver.send(Job::ContinueImport)?;
         } else if number == 0 {
-            self.received = 0;
+            self.received = Received::default();
             self.saver.send(Job::StartImport)?;
         }
-        if let Piece::Block(Carried { block, lost, .. }) = &piece {
-            self.received = self.received.max(block.end());
+        if let Piece::Block(Carried { block, lost, history }) = &piece {
+            if block.end() > self.received.end.bytes {
+                self.received.end = block.summary.end();
+            }
             if lost.is_some() {
+                self.received.keyed.push(*history);
+                self.received.keyed.dedup();
                 // What is still in memory may be the one sound copy.
                 self.write_block()?;
             }

@@ -320,6 +320,16 @@ mod tests {
         Ok(())
     }
 
+    fn count_by_pages(run: &Run) -> StoreResult<u64> {
+        let (mut count, mut after) = (0, None::<Vec<u8>>);
+        loop {
+            let mut page = run.keys(after.as_deref(), 3000)?;
+            count += page.len() as u64;
+            let Some((last, _)) = page.pop() else { return Ok(count) };
+            after = Some(last);
+        }
+    }
+
     #[test]
     fn a_large_run_is_read_in_parts_even_after_its_file_is_deleted() {
         let dir = tempfile::tempdir().unwrap();
@@ -341,6 +351,9 @@ mod tests {
             let run = Run::open(&shelf(dir.path()), sound.description.clone());
             let result = run.and_then(|run| check(&run, 51));
             assert!(matches!(result, Ok(()) | Err(StoreError::Damaged(_))), "byte {offset}");
+            let run = Run::open(&shelf(dir.path()), sound.description.clone());
+            let listed = run.and_then(|run| count_by_pages(&run));
+            assert!(matches!(listed, Ok(KEYS) | Err(StoreError::Damaged(_))), "byte {offset}");
             file.write_all_at(&bytes[offset..=offset], offset as u64).unwrap();
         }
     }

@@ -9,17 +9,17 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use hopwire_model::{
-    Archive, Checkpoints, Damage, Gathering, LogEntry, LogPosition, LogWrite, Part, Repair,
+    Archive, Checkpoints, Chunk, Damage, Gathering, LogEntry, LogPosition, LogWrite, Part, Repair,
     Repairs, SavedLog, Shared,
 };
-use hopwire_store::{Opened, Options};
+use hopwire_store::{FileStore, Opened, Options};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use crate::files::{files_under, scratch, tiny};
-use crate::reference::{Reference, entry_after, id_at, object, save};
+use crate::reference::{Reference, add_record, entry_after, id_at, key, object, save};
 
 struct Replica {
     disk: Opened,
@@ -839,6 +839,90 @@ fn an_empty_replica_is_filled_past_lost_entries_and_gives_no_answer_in_their_pla
         exchange_copies(&mut group, is_repaired_after(1));
         assert_sound(group, &sound, rng);
     }
+}
+
+/// The keys that came with a damaged block leave out the heads that their sender had replaced. The
+/// next sender may be behind that one, or have gone on differently after an accepted loss.
+#[test]
+fn a_transfer_goes_on_only_to_a_checkpoint_that_has_the_history_of_the_keys_that_have_arrived() {
+    for has_parted in [false, true] {
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        let [mut first, mut second, other] = [(); 3].map(|()| Replica::filled(0, rng));
+        let end = first.history().len();
+        for index in 61..131 {
+            first.reference.change(&mut first.disk.store, rng, 30);
+            save(&mut first.disk.store, index).unwrap();
+        }
+        if has_parted {
+            let (id, data) = (object(1000), vec![7; first.history().len()].into());
+            second.disk.store.append(&id, entry_after(None, &id, Some(data), 10_000)).unwrap();
+            save(&mut second.disk.store, 131).unwrap();
+        }
+        let lose = |it| with_history(it, |it| lose_frames(it, end));
+        let (mut group, dir) = ([first, second, other].map(lose), scratch());
+        let mut empty = open(dir.path()).store;
+        for (number, chunk) in (0..).zip(exported(&mut group, 0, 0)) {
+            if empty.received() < end as u64 - 6000 {
+                empty.import(number, &chunk).unwrap();
+            }
+        }
+        let is_taken = (0..2).any(|_| {
+            let chunks = exported(&mut group, 1, empty.received());
+            (0..).zip(chunks).all(|(number, chunk)| {
+                empty.may_import(number, &chunk, false) && empty.import(number, &chunk).is_ok()
+            })
+        });
+        assert!(is_taken);
+        empty.finish_import().unwrap();
+        assert!(group[1].reference.check_latest(&mut empty) > 0);
+    }
+}
+
+/// Every chunk of a replica's checkpoint, for a peer that has `received` so much.
+fn exported(group: &mut [Replica], from: usize, received: u64) -> Vec<Chunk> {
+    group[from].disk.store.begin_export(2, received).unwrap();
+    let (began, mut chunks) = (Instant::now(), Vec::<Chunk>::new());
+    while chunks.last().is_none_or(|chunk| !chunk.is_last) {
+        assert!(began.elapsed() < Duration::from_secs(90), "chunk {} never comes", chunks.len());
+        let is_done = std::cell::Cell::new(false);
+        match group[from].disk.store.export(2, chunks.len() as u64).unwrap() {
+            Some(chunk) => chunks.push(chunk),
+            None => exchange_copies(group, |_| is_done.replace(true)),
+        }
+    }
+    chunks
+}
+
+/// With the same offsets as its own, as a copy of another controller's history may have.
+fn overwritten_while_running(fill: impl Fn(&mut FileStore, u32)) -> (FileStore, TempDir) {
+    let [(own, dir), (_, foreign)] = [1, 2].map(|number| {
+        let dir = scratch();
+        let mut store = crate::files::open(dir.path()).store;
+        fill(&mut store, number);
+        save(&mut store, 1).unwrap();
+        drop(store);
+        (crate::files::open(dir.path()).store, dir)
+    });
+    let history = |dir: &TempDir| dir.path().join("data/archive/history");
+    fs::copy(history(&foreign), history(&dir)).unwrap();
+    (own, dir)
+}
+
+#[test]
+fn the_history_of_another_seat_gives_no_receipt_of_another_call() {
+    let (mut store, _dir) = overwritten_while_running(|store, it| add_record(store, it.into(), 10));
+    assert!(store.receipt(key(1)).is_err());
+}
+
+/// Open: see journal/bug-another-nodes-files.md.
+#[test]
+#[should_panic(expected = "it serves another's balance")]
+fn the_history_of_another_seat_gives_no_entry_of_the_same_object() {
+    let entry = |number| entry_after(None, &object(0), Some(vec![number as u8].into()), 10);
+    let (mut store, _dir) =
+        overwritten_while_running(|store, it| store.append(&object(0), entry(it)).unwrap());
+    let head = store.head(&object(0)).ok();
+    assert!(head.is_none_or(|it| it == Some(entry(1))), "it serves another's balance");
 }
 
 /// Open: see journal/bug-index-across-a-lost-entry.md.
