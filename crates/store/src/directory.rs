@@ -19,6 +19,8 @@ use crate::{FileStore, Log, Owner, Room};
 pub struct Options {
     /// Files that name another are refused.
     pub owner: Owner,
+    /// The same for all replicas of one history. Entries and records of another are damage.
+    pub group: Owner,
     /// About how long receipts are kept, which shapes their index. The replica says when they expire.
     pub receipt_retention: Duration,
     /// Memory for the latest entries of objects, and for pieces of the indexes.
@@ -38,6 +40,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             owner: Owner::default(),
+            group: Owner::default(),
             receipt_retention: Duration::from_secs(24 * 60 * 60),
             cache_bytes: 240 << 20,
             log_segment_bytes: 8 << 20,

@@ -2,6 +2,7 @@
 //!
 //! A repair may try thousands of blends against one CRC, so the seal has a second, independent hash
 //! to confirm them. Its last byte is always the same, and is not one that a disk fills a sector with.
+//! It also covers the group whose history this is, since another's may have the same object there.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +10,7 @@ use crc32fast::Hasher;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Owner;
 use crate::frame::{self, HEADER_BYTES};
 
 const SEAL_BYTES: usize = 8;
@@ -16,11 +18,11 @@ const LAST_BYTE: u8 = 0xC9;
 /// A search remembers the checksum of each beginning that is a multiple of this.
 const STRIDE_BYTES: usize = 256;
 
-pub(crate) fn put(value: &impl Serialize, place: u64, bytes: &mut Vec<u8>) {
+pub(crate) fn put(value: &impl Serialize, place: u64, group: Owner, bytes: &mut Vec<u8>) {
     frame::put_with(place, bytes, |bytes| {
         let start = bytes.len();
         hopwire_model::encoding::encode_into(value, bytes);
-        bytes.extend(seal(&bytes[start..], place));
+        bytes.extend(seal(&bytes[start..], place, group));
     });
 }
 
@@ -28,12 +30,15 @@ pub(crate) fn without_seal(body: &[u8]) -> Option<&[u8]> {
     Some(body.split_last_chunk::<SEAL_BYTES>()?.0)
 }
 
-pub(crate) fn has_its_seal(body: &[u8], place: u64) -> bool {
-    body.split_last_chunk().is_some_and(|(value, found)| *found == seal(value, place))
+/// Anybody takes one that nobody made.
+pub(crate) fn has_its_seal(body: &[u8], place: u64, group: Owner) -> bool {
+    body.split_last_chunk().is_some_and(|(value, found)| {
+        [group, Owner::default()].into_iter().any(|group| *found == seal(value, place, group))
+    })
 }
 
-fn seal(value: &[u8], place: u64) -> [u8; SEAL_BYTES] {
-    let mut seal = xxh3_64_with_seed(value, place).to_le_bytes();
+fn seal(value: &[u8], place: u64, group: Owner) -> [u8; SEAL_BYTES] {
+    let mut seal = xxh3_64_with_seed(value, place ^ group.0.unwrap_or_default()).to_le_bytes();
     seal[SEAL_BYTES - 1] = LAST_BYTE;
     seal
 }
@@ -75,7 +80,7 @@ mod tests {
         let (mut bytes, mut starts) = (Vec::new(), BTreeSet::new());
         for length in 0..600 {
             let offset = 77 + bytes.len() as u64;
-            put(&vec![LAST_BYTE; length], offset, &mut bytes);
+            put(&vec![LAST_BYTE; length], offset, Owner::default(), &mut bytes);
             if length % 3 == 0 {
                 bytes[(offset - 77) as usize + HEADER_BYTES] ^= 1;
             } else {

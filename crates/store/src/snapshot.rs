@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hopwire_model::{Damage, LogPosition, StoreResult};
 
+use crate::Owner;
 use crate::block::BlockFiles;
 use crate::directory::{list, sync_directory};
 use crate::fault::At;
@@ -23,9 +24,15 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     /// Whatever is missing or unreadable is added to `found`, and is an error only when it is read.
-    pub fn open(shelf: &Shelf, manifest: Manifest, found: &mut Vec<Damage>) -> StoreResult<Self> {
+    pub fn open(
+        shelf: &Shelf,
+        manifest: Manifest,
+        group: Owner,
+        found: &mut Vec<Damage>,
+    ) -> StoreResult<Self> {
         fs::create_dir_all(&shelf.dir).at(&shelf.dir)?;
-        let files = Arc::new(BlockFiles::open(&shelf.dir, manifest.history, found)?);
+        let files =
+            Arc::new(BlockFiles::open(&shelf.dir, manifest.history, found)?.of_group(group));
         sync_directory(&shelf.dir)?;
         Ok(Self {
             files,

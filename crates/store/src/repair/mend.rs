@@ -193,7 +193,7 @@ impl<'a> Mending<'a> {
             let size = sizes.filter(|&size| size <= versions[0].len()).max()?;
             bytes_to_blend.set(bytes_to_blend.get().checked_sub(size)?);
         }
-        vote::blend(&versions, offset, |body| item::has_its_seal(body, offset))
+        vote::blend(&versions, offset, |body| item::has_its_seal(body, offset, self.files.group))
     }
 
     fn would_destroy_another(&self, sound: &[u8], offset: u64) -> bool {

@@ -12,6 +12,7 @@ pub const RETENTION: Duration = Duration::from_nanos(4000);
 pub fn tiny() -> Options {
     Options {
         owner: Default::default(),
+        group: hopwire_store::Owner::named(b"group"),
         receipt_retention: RETENTION,
         cache_bytes: 0,
         log_segment_bytes: 1500,

@@ -12,7 +12,7 @@ use hopwire_model::{
     Archive, Checkpoints, Chunk, Damage, Gathering, LogEntry, LogPosition, LogWrite, Part, Repair,
     Repairs, SavedLog, Shared,
 };
-use hopwire_store::{FileStore, Opened, Options};
+use hopwire_store::{FileStore, Opened, Options, Owner};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -894,14 +894,18 @@ fn exported(group: &mut [Replica], from: usize, received: u64) -> Vec<Chunk> {
 }
 
 /// With the same offsets as its own, as a copy of another controller's history may have.
-fn overwritten_while_running(fill: impl Fn(&mut FileStore, u32)) -> (FileStore, TempDir) {
+fn overwritten_while_running(
+    groups: [&str; 2],
+    fill: impl Fn(&mut FileStore, u32),
+) -> (FileStore, TempDir) {
     let [(own, dir), (_, foreign)] = [1, 2].map(|number| {
-        let dir = scratch();
-        let mut store = crate::files::open(dir.path()).store;
+        let (dir, group) = (scratch(), Owner::named(groups[number as usize - 1].as_bytes()));
+        let open = || hopwire_store::open(dir.path(), Options { group, ..tiny() }).unwrap().store;
+        let mut store = open();
         fill(&mut store, number);
         save(&mut store, 1).unwrap();
         drop(store);
-        (crate::files::open(dir.path()).store, dir)
+        (open(), dir)
     });
     let history = |dir: &TempDir| dir.path().join("data/archive/history");
     fs::copy(history(&foreign), history(&dir)).unwrap();
@@ -909,18 +913,18 @@ fn overwritten_while_running(fill: impl Fn(&mut FileStore, u32)) -> (FileStore, 
 }
 
 #[test]
-fn the_history_of_another_seat_gives_no_receipt_of_another_call() {
-    let (mut store, _dir) = overwritten_while_running(|store, it| add_record(store, it.into(), 10));
+fn a_record_of_another_call_does_not_pass_for_a_receipt() {
+    let (mut store, _dir) =
+        overwritten_while_running(["one"; 2], |store, it| add_record(store, it.into(), 10));
     assert!(store.receipt(key(1)).is_err());
 }
 
-/// Open: see journal/bug-another-nodes-files.md.
 #[test]
-#[should_panic(expected = "it serves another's balance")]
 fn the_history_of_another_seat_gives_no_entry_of_the_same_object() {
     let entry = |number| entry_after(None, &object(0), Some(vec![number as u8].into()), 10);
-    let (mut store, _dir) =
-        overwritten_while_running(|store, it| store.append(&object(0), entry(it)).unwrap());
+    let (mut store, _dir) = overwritten_while_running(["one", "other"], |store, it| {
+        store.append(&object(0), entry(it)).unwrap()
+    });
     let head = store.head(&object(0)).ok();
     assert!(head.is_none_or(|it| it == Some(entry(1))), "it serves another's balance");
 }
