@@ -10,7 +10,7 @@ node, for ever. A full disk then stops everybody.
 
 **Fix.** The bytes cannot be taken back: histories are never pruned, and the audit needs a refusal's arguments. So they are bounded as
 memory and letters are. Each part of a prepare names its payer, and the ledger counts the entries and records that each member has
-stored (`owner/stored.rs`). A replica that has less than that free above its reserve tells its group, and that member alone gets
+stored (`owner/stored.rs`). If a disk that the group needs has less than that free above its reserve, that member alone gets
 `overloaded`, with the limit `disk_space`. One firm thus takes half at most, a second half of the rest, and so on. It is asked when a program
 or a fetch comes, and again at the vote, for a lane's work that never came there. Resends and reads are still answered.
 
@@ -19,8 +19,8 @@ poster has four times what is free.
 
 **Test.** `a_member_that_has_stored_more_than_is_left_is_stopped_alone_and_after_a_restart_too`,
 `the_vote_stops_what_was_not_turned_away_sooner_and_the_next_try_says_why` and
-`its_letters_wait_for_room_too_and_hold_up_nobody_elses`, in crates/sim/tests/sim/shares.rs. `a_member_cannot_fill_a_disk`, in
+`its_letters_wait_for_room_too_and_hold_up_nobody_elses`, in crates/sim/tests/sim/shares.rs. `a_member_cannot_fill_a_disk_that_is_needed`, in
 crates/hopwire/tests/processes/full_disk.rs, which needs root.
 
 **Cost.** `FORMAT` 10 and `PROTOCOL` 13: ten bytes in each part of a vote, and a count for each member in the checkpoint. An honest firm
-that has most of a controller's data is stopped when the smallest disk is about half full, so disks must grow sooner.
+that has most of a controller's data is stopped when the second smallest disk is about half full, so disks must grow sooner.

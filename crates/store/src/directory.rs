@@ -98,7 +98,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened, OpenError> {
         create_empty(dir, &data, owner)?;
     }
     // A process that died may have left names that only the page cache knows of.
-    sync_path(&data).at(&data)?;
+    synced(sync_path(&data), &data)?;
     sync_directory(&data)?;
     let mut found = Vec::new();
     // Nothing is written until every file is known not to be another's.

@@ -1,7 +1,6 @@
 //! How much room the disks of this group have, for sharing out among members.
 //!
-//! A replica says so only while some member has stored more than that. The news lapses unless it is
-//! repeated: a replica that is stopped holds nobody up.
+//! The news lapses unless it is repeated. A replica that is stopped, or nearly full, gives none.
 
 use std::time::Duration;
 
@@ -17,8 +16,11 @@ impl DiskRooms {
         self.0[usize::from(replica)] = Some((bytes, now));
     }
 
-    pub fn least(&self, now: Moment) -> Option<u64> {
-        let news = self.0.iter().flatten().filter(|(_, heard_at)| now < *heard_at + NEWS_LASTS);
-        news.map(|&(bytes, _)| bytes).min()
+    /// The least among the disks that the group needs. If it has all three, it can do without one.
+    pub fn least_needed(&self, now: Moment) -> Option<u64> {
+        let is_fresh = |&(_, heard_at): &(u64, Moment)| now < heard_at + NEWS_LASTS;
+        let mut rooms = self.0.map(|news| news.filter(is_fresh).map(|(bytes, _)| bytes));
+        rooms.sort_unstable();
+        rooms[1..].iter().flatten().copied().next()
     }
 }

@@ -42,13 +42,9 @@ impl Stored {
         }
     }
 
-    pub fn most(&self) -> u64 {
-        self.0.values().copied().max().unwrap_or_default()
-    }
-
-    /// By the fullest disk of the group, since each replica must write all that is committed.
+    /// By the fullest disk that the group needs, since that must write all that is committed.
     pub fn is_over_share(&self, payer: Payer, cx: &Context) -> bool {
-        cx.disk_rooms.least(cx.now).is_some_and(|room| {
+        cx.disk_rooms.least_needed(cx.now).is_some_and(|room| {
             let share = room.saturating_mul(payer.leeway() as u64);
             self.0.get(&payer.poster).is_some_and(|&stored| stored > share)
         })

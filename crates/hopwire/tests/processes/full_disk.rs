@@ -158,14 +158,19 @@ async fn disks_that_something_else_has_filled_end_no_node_and_lose_nothing() {
 }
 
 #[tokio::test]
-async fn a_member_cannot_fill_a_disk() {
+async fn a_member_cannot_fill_a_disk_that_is_needed() {
     let cluster = TestCluster::start().await;
     let post = include_bytes!("../../../../programs/post/post.wasm");
     cluster.client.deploy(post.to_vec()).await.unwrap();
     let (own, others) = (cluster.id_on(0, "box:own").await, cluster.id_on(0, "box:other").await);
-    let Some(_disk) = SmallDisk::mount(&cluster.folder().data_dir(NODE)) else { return };
-    restart(&cluster, NODE, &[]).await;
-    // By way of the small disk's own node, which then cannot fall behind the writes.
+    // The group could do without one.
+    let (small, mut disks) = (["c0-a", NODE], Vec::new());
+    for node in small {
+        let Some(disk) = SmallDisk::mount(&cluster.folder().data_dir(node)) else { return };
+        disks.push(disk);
+        restart(&cluster, node, &[]).await;
+    }
+    // By way of a small disk's own node, which then cannot fall behind the writes.
     let issued = cluster.client.issue_tokens("member", &["flood"], None).await.unwrap();
     let flood = cluster.client_of(NODE).with_token(&issued[0].token).unwrap();
     committed(flood.send(&own, "open", &json!({})).await);
@@ -179,7 +184,7 @@ async fn a_member_cannot_fill_a_disk() {
         }
     };
     assert_eq!(problem.limit.as_deref(), Some("disk_space"));
-    assert!(!cluster.log_of(NODE).contains("the disk is nearly full"));
+    assert!(small.iter().all(|node| !cluster.log_of(node).contains("the disk is nearly full")));
     let other = client_for(&cluster, "member", "other").await;
     committed(other.send(&others, "open", &json!({})).await);
 }

@@ -1,8 +1,14 @@
 //! One disk that is nearly full costs what a dead replica does. Two cost new work, and nothing else.
 
+use std::collections::HashMap;
+
 use hopwire_controller::{Answer, Counter, Failure, Request};
+use hopwire_directory::{Command, QuotaSettings};
 use hopwire_model::{ControllerId, NodeId};
-use hopwire_sim::world::{Death, Notice, World};
+use hopwire_sim::world::{Death, FOUNDER, Notice, World};
+use hopwire_sim::{Plan, await_drained};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::stage::*;
 
@@ -94,4 +100,83 @@ fn neither_a_lane_nor_a_retry_stores_anything_on_a_controller_that_has_no_room()
     assert_eq!(answers.iter().filter(|answer| is_refused(answer)).count(), 60);
     assert_eq!(answers.iter().filter(|answer| is_committed(answer)).count(), 60);
     assert_eq!(history(&mut world, &cell), ["open"]);
+}
+
+#[test]
+fn a_full_directory_replica_holds_up_no_command_and_no_node_keeps_an_old_catalog() {
+    for full in NodeId::DIRECTORY {
+        let mut world = stage();
+        let cells = open_cells(&mut world);
+        let nodes: Vec<_> = world.topology().nodes().collect();
+        for (round, &gateway) in nodes.iter().enumerate() {
+            let fuel_per_second = Some(1_000_000 + round as u64);
+            let settings = QuotaSettings { fuel_per_second, ..QuotaSettings::default() };
+            let command = Command::SetQuotas { member: Some("firm".into()), settings };
+            world.request(gateway, Request::Command(command, FOUNDER));
+            let answers = run_full(&mut world, &[full], 3_000);
+            assert!(matches!(answers[..], [Answer::Directory(Ok(()))]), "{gateway}: {answers:?}");
+            let version = |&node: &NodeId| world.catalog(node).unwrap().version();
+            assert!(nodes.iter().all(|node| version(node) == version(&gateway)));
+            let request = append(&cells.each_ref(), &gateway.to_string());
+            settled(ask_full(&mut world, &[full], gateway, request));
+        }
+    }
+}
+
+#[test]
+fn a_spared_follower_is_enough_for_reads_when_the_leader_dies_even_if_it_has_restarted() {
+    for restarts in [false, true] {
+        let mut world = stage();
+        let [cell, ..] = open_cells(&mut world);
+        let [full, _] = followers(&world);
+        run_full(&mut world, &[full], 500);
+        let first = settled(ask_full(&mut world, &[full], GATEWAY, append(&[&cell], "first")));
+        if restarts {
+            world.crash(full, Death::Killed, ms(100));
+            run_full(&mut world, &[full], 5_000);
+        }
+        settled(ask_full(&mut world, &[full], GATEWAY, append(&[&cell], "second")));
+
+        world.crash(leader(&world, 0), Death::Killed, FOR_GOOD);
+        run_full(&mut world, &[full], 5_000);
+        let again = ask_full(&mut world, &[full], GATEWAY, append(&[&cell], "first"));
+        assert_eq!(settled(again), first);
+        assert_eq!(history(&mut world, &cell), ["open", "first", "second"]);
+    }
+}
+
+#[test]
+fn disks_that_fill_and_empty_under_load_while_replicas_die_lose_nothing() {
+    for seed in 0..6 {
+        let mut world = stage_planned(Plan::ordinary(seed, 3));
+        let (cells, replicas) = (open_cells(&mut world), ControllerId(0).replicas());
+        let (mut keys, mut saved) = (HashMap::new(), Vec::new());
+        let mut chance = ChaCha8Rng::seed_from_u64(seed);
+        for round in 0..20 {
+            let full: Vec<_> = replicas.into_iter().filter(|_| chance.random_bool(0.3)).collect();
+            if round % 5 == 4 {
+                world.crash(replicas[chance.random_range(0..3)], Death::Killed, ms(2_000));
+            }
+            for step in 0..30 {
+                full.iter().for_each(|&node| world.tell_disk_nearly_full(node));
+                if step % 8 == 0 {
+                    let key = format!("{round} {step}");
+                    keys.insert(world.request(GATEWAY, append(&cells.each_ref(), &key)), key);
+                }
+                for notice in world.run_for(ms(100)) {
+                    if let Notice::Answered(ticket, answer) = notice
+                        && is_committed(&answer)
+                    {
+                        saved.extend(keys.remove(&Some(ticket)));
+                    }
+                }
+            }
+        }
+        world.run_for(ms(10_000));
+        await_drained(&mut world);
+        world.demand_a_whole_record();
+        let [here, there, _] = cells.map(|cell| history(&mut world, &cell));
+        assert_eq!(here, there);
+        assert!(!saved.is_empty() && saved.iter().all(|key| here.contains(key)));
+    }
 }

@@ -246,6 +246,27 @@ fn the_vote_stops_what_was_not_turned_away_sooner_and_the_next_try_says_why() {
 }
 
 #[test]
+fn one_disk_just_above_its_reserve_stops_no_member_unless_the_group_needs_it() {
+    let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
+    let mut keys = 0..;
+    let mut write = |rooms: &[u64]| {
+        for _ in 0..25 {
+            let told = ControllerId(0).replicas().into_iter().zip(rooms);
+            told.for_each(|(replica, &bytes)| world.tell_disk_room(replica, bytes));
+            world.run_for(ms(100));
+        }
+        let key = keys.next().unwrap();
+        let arguments = json!({"boxes": [own], "bytes": 10_000 + key});
+        world.ask(GATEWAY, by("firm", &own, "write", arguments, &key.to_string()))
+    };
+    for rooms in [[MB, MB, MB], [1, MB, MB], [MB, 1, MB], [MB, MB, 1]] {
+        assert!(is_committed(&write(&rooms)), "{rooms:?}");
+    }
+    assert!(is_over_disk_share(&write(&[MB, 1, 1])));
+    assert!(is_over_disk_share(&write(&[MB, 1])), "the third is dead, or nearly full");
+}
+
+#[test]
 fn its_letters_wait_for_room_too_and_hold_up_nobody_elses() {
     let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
     let repeat = by("flood", &own, "repeat", json!({"work": 0, "bytes": 100_000}), "k");
