@@ -21,6 +21,7 @@ writing](bug-write-whose-sync-failed.md). Storage that takes a write for which i
 that fails.
 
 **Test.** `disks_that_something_else_has_filled_end_no_node_and_lose_nothing`, on real processes, which needs root for a tmpfs.
-`a_refused_write_is_made_again_and_a_failed_sync_never`, in `store`.
+So does `a_disk_that_is_empty_and_full_is_waited_for_and_then_catches_up`.
+`a_refused_write_is_made_again_and_a_failed_sync_never`, in `store`. Full ext4 disks were tried by hand, and a full queue never.
 
 **Cost.** 4 MiB of disk, and one `fallocate` for each 256 KiB of a new segment.

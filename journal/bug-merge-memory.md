@@ -16,8 +16,8 @@ A merge whose step fails is abandoned. At first it went on without the keys that
 see `a_merge_that_cannot_write_loses_no_key`.
 
 **Test.** `a_large_run_is_written_in_pieces_which_are_read_and_merged_as_one`, in `store`.
-[`scale/an_index_merge_takes_memory_in_proportion_to_history`](../cases/scale/an_index_merge_takes_memory_in_proportion_to_history.py)
-measures the memory.
+`the_memory_that_a_merge_takes_does_not_grow_with_its_runs` measures the memory, and
+`no_old_value_comes_back_as_pieces_are_repaired_merged_and_opened_again` tries repairs.
 
 **Cost.** An open file for each 8 million keys. A run's label has one more field, in format 10. To repair one piece takes as long
 as the whole did.

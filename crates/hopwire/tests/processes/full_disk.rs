@@ -158,6 +158,27 @@ async fn disks_that_something_else_has_filled_end_no_node_and_lose_nothing() {
 }
 
 #[tokio::test]
+async fn a_disk_that_is_empty_and_full_is_waited_for_and_then_catches_up() {
+    let cluster = TestCluster::start().await;
+    let account = cluster.open_account(0, "saved", 7).await;
+    cluster.kill(NODE).unwrap();
+    let Some(disk) = SmallDisk::mount(&cluster.folder().data_dir(NODE)) else { return };
+    fill(&disk.0);
+    restart(&cluster, NODE, &["--trust-disk-and-risk-losing-commits"]).await;
+    eventually("a third start", async || {
+        cluster.assert_no_node_stopped();
+        (cluster.log_of(NODE).matches("cannot go on without room").count() > 2).then_some(())
+    })
+    .await;
+
+    fs::remove_file(disk.0.join("ballast")).unwrap();
+    cluster.wait_ready().await.unwrap();
+    assert!(cluster.log_of(NODE).contains("an empty disk cannot be trusted"));
+    cluster.kill("c0-a").unwrap();
+    assert_eq!(cluster.field(&account, "balance").await, 7);
+}
+
+#[tokio::test]
 async fn a_member_cannot_fill_a_disk_that_is_needed() {
     let cluster = TestCluster::start().await;
     let post = include_bytes!("../../../../programs/post/post.wasm");
