@@ -18,8 +18,10 @@ pub struct Reminders(Vec<Recipient>);
 struct Recipient {
     /// The time of the latest attempt that it has reported on.
     reported: Time,
-    /// When its present run of reports on new attempts began, and when the last of them came.
-    voting: Option<(Moment, Moment)>,
+    /// When it last reported on a new attempt.
+    voted_at: Option<Moment>,
+    /// When it last did so too late.
+    late_at: Option<Moment>,
     probe_at: Moment,
 }
 
@@ -28,22 +30,26 @@ impl Reminders {
         Self(vec![Recipient::default(); controllers.into()])
     }
 
-    pub fn note_report(&mut self, from: ControllerId, attempt: AttemptId, now: Moment) {
+    pub fn note_report(
+        &mut self,
+        from: ControllerId,
+        attempt: AttemptId,
+        is_late: bool,
+        now: Moment,
+    ) {
         let recipient = &mut self.0[usize::from(from.0)];
         if attempt.time > recipient.reported {
-            // One pause may be longer, as when a queue first forms.
-            let unbroken = recipient.voting.filter(|&(_, last)| now < last + 2 * SILENCE);
-            recipient.voting = Some((unbroken.map_or(now, |(since, _)| since), now));
-            recipient.reported = attempt.time;
+            (recipient.reported, recipient.voted_at) = (attempt.time, Some(now));
+            recipient.late_at = is_late.then_some(now).or(recipient.late_at);
         }
     }
 
-    /// Whether it is at work, and has not just come back. One that says it is full need only have
-    /// voted lately.
-    pub fn is_voting(&self, controller: ControllerId, is_full: bool, now: Moment) -> bool {
-        self.0[usize::from(controller.0)].voting.is_some_and(|(since, last)| {
-            now < last + SILENCE && (is_full || now >= since + SILENCE)
-        })
+    pub fn is_voting(&self, controller: ControllerId, now: Moment) -> bool {
+        self.0[usize::from(controller.0)].voted_at.is_some_and(|at| now < at + SILENCE)
+    }
+
+    pub fn is_voting_late(&self, controller: ControllerId, now: Moment) -> bool {
+        self.0[usize::from(controller.0)].late_at.is_some_and(|at| now < at + SILENCE)
     }
 
     pub fn allow(&mut self, to: ControllerId, attempt: AttemptId, now: Moment) -> bool {
@@ -71,7 +77,7 @@ mod tests {
             (1..=9).filter(|&time| reminders.allow(to, attempt(time), now)).count()
         };
         assert_eq!(allowed(&mut reminders), 1);
-        reminders.note_report(to, attempt(6), now);
+        reminders.note_report(to, attempt(6), false, now);
         assert_eq!(allowed(&mut reminders), 6);
     }
 }
