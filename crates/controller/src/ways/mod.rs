@@ -266,6 +266,15 @@ impl Ways {
         self.next_knock = self.next_knock.min(at);
     }
 
+    /// On long links the next knock is out before a bearer brings the answer to one that the link has
+    /// lost. Its own answer, to the knock of `sent`, must not hide that.
+    fn note_lost_knock(&mut self, from: NodeId, sent: Moment, now: Moment) -> Option<Counter> {
+        let way = &mut self.ways[usize::from(from.0)];
+        way.borne.filter(|&(borne, _)| borne < sent && !way.is_failing)?;
+        (way.bearer, way.avoid_until) = (way.bearer.or(way.standby), now + self.timing.avoid_for);
+        (!std::mem::replace(&mut way.is_broken, true)).then_some(Counter::WentRound)
+    }
+
     fn handle_answer_on_link(&mut self, from: NodeId, sent: Moment, now: Moment) {
         let (way, Timing { suspect_after, prove_after, .. }) = (self.way(from), self.timing);
         let is_outrun = |(borne, at)| sent < borne || sent == borne && now >= at + self.margin();
@@ -289,13 +298,16 @@ impl Ways {
     }
 
     fn handle_answer_borne(&mut self, from: NodeId, bearer: NodeId, sent: Moment, now: Moment) {
+        let [here, there, between] = [self.me, from, bearer].map(|node| self.topology.region(node));
+        let is_in_third_region = here != there && ![here, there].contains(&between);
         let (margin, way) = (self.margin(), &mut self.ways[usize::from(from.0)]);
         if way.bearer == Some(bearer) && sent >= way.proved {
             way.on_bearer = 0;
         }
         // The link or a quicker bearer has answered first.
         if sent <= way.proved || way.borne.is_some_and(|(borne, _)| sent <= borne) {
-            way.standby.get_or_insert(bearer);
+            // One in the region of either end may fail whenever the link does.
+            way.standby = way.standby.filter(|_| !is_in_third_region).or(Some(bearer));
             return;
         }
         (way.standby, way.borne, way.in_vain) = (Some(bearer), Some((sent, now)), 0);
@@ -479,7 +491,14 @@ impl Context {
             // It answers an earlier life of this node.
             Message::KnockHeard(sent, _) if sent > self.now.0 => {}
             Message::KnockHeard(sent, by) => match by {
-                None => self.links.ways.handle_answer_on_link(from, Moment(sent), self.now),
+                None => {
+                    if let Some(counter) =
+                        self.links.ways.note_lost_knock(from, Moment(sent), self.now)
+                    {
+                        self.count(counter);
+                    }
+                    self.links.ways.handle_answer_on_link(from, Moment(sent), self.now);
+                }
                 Some(bearer) => {
                     self.links.ways.handle_answer_borne(from, bearer, Moment(sent), self.now);
                     self.emit_lost(from);
