@@ -15,11 +15,15 @@ followed at once by `hash |= 0`. The counter of `for (...; i < n; i++)` is not c
 shown that there is room, unless the body itself moves the counter to the largest `i32`.
 At first the bare form `hash = hash * 31 + next` wrapped too. But `total = total * 31 + fee` is a month's money, so it now traps.
 At first only `i32` was checked. Now every integer type is, as in the Rust SDK, and so is `abs`.
+An unsigned balance of 3 could still become huge by `balance += change`, since a `change` of -5 was first made unsigned. An operand
+that would change its value in that way now traps.
 
 **Test.** "what would go wrong without a word does not build", in `sdk/assemblyscript/test/build.test.js`, and "an i32 that
 overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meaning`. "wraps mean what they do in Node.js", in
-`sdk/assemblyscript/test/agreement.test.js`. "arithmetic on TYPE is exact, or traps", there too, compares each type with BigInts.
+`sdk/assemblyscript/test/agreement.test.js`. "arithmetic on TYPE is exact, or traps", there too, compares each type with BigInts,
+and "an operand of the other sign keeps its value, or traps" mixes them.
 
 **Cost.** A few instructions of fuel for each operation on integers, a division for each product of 64 bits, and modules up to 5% larger. A hash without `| 0` traps once it
 is built again, with advice to write that. Some sound code, such as `items.length - 1` given to an `i64`, needs a cast to build.
+Other sound code traps: `while (n--)` on an unsigned `n`, and a negative offset that is added to a `usize`.
 A module that is already deployed keeps its old behaviour until it is built and deployed again.

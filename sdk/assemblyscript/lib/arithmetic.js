@@ -67,6 +67,7 @@ export function checkArithmetic() {
   findOtherWraps();
   checkNegation();
   checkAbs();
+  checkMixedSigns();
   checkSmallQuotients();
   checkSteps();
   checkUnsignedShifts();
@@ -138,6 +139,20 @@ function checkAbs() {
     const isChecked = builtin.internalName === "~lib/builtins/abs" && isProgram(node) && !meantToWrap.has(node);
     if (!isChecked || !type.isSignedIntegerValue || constantValue(this, compiled, type) >= 0n) return compiled;
     return anyBut(this, node, compiled, type, rangeOf(type).least);
+  };
+}
+
+/** `balance += change` made a negative `change` huge, if `balance` was unsigned, and the sum of those could fit. */
+function checkMixedSigns() {
+  const operators = ["Plus", "Minus", "Asterisk", "Slash", "Percent"].flatMap((name) => [Token[name], Token[`${name}_Equals`]]);
+  const { convertExpression } = Compiler.prototype;
+  Compiler.prototype.convertExpression = function (value, from, to, isExplicit, node) {
+    const isOperand = operators.includes(current?.operator) && [current.left, current.right].includes(node);
+    const mayChange = isNumber(from) && isNumber(to) && (from.isSignedIntegerValue ? !to.isSignedIntegerValue : to.isSignedIntegerValue && to.size === from.size);
+    const isChecked = isOperand && mayChange && !isExplicit && isProgram(node) && !meantToWrap.has(current);
+    const isSafe = () => BigInt.asIntN(from.size, constantValue(this, value, from) ?? -1n) >= 0n;
+    const checked = isChecked && !isSafe() ? callLibrary(this, node, "__eitherSign", [value], from) : value;
+    return convertExpression.call(this, checked, from, to, isExplicit, node);
   };
 }
 

@@ -188,6 +188,10 @@ function correctNumbers() {
       return power;
     }
     export function __anyBut<T>(value: T, wrapped: T): T { __fits(value != wrapped); return value; }
+    export function __eitherSign<T>(value: T): T {
+      assert(<i64>value << (64 - 8 * sizeof<T>()) >= 0, "signed and unsigned integers were mixed; cast both to i64");
+      return value;
+    }
     export function __onlyZero<T>(value: T): T { __fits(value == 0); return value; }`;
 }
 

@@ -205,6 +205,20 @@ test("a fraction is printed as Node.js prints it", async () => {
   for (const value of values) assert.equal(runProgram(program, "print", value), String(value));
 });
 
+test("an operand of the other sign keeps its value, or traps", async () => {
+  const { exports } = await compile(`
+    export function change(balance: u64, by: i64): u64 { balance += by; return balance; }
+    export function less(count: u32): u32 { count += -1; return count; }
+    export function add(total: i32, x: i64): i32 { const more = <u32>x; total += more; return total; }
+    export function mix(hash: u32, next: i32): u32 { return (hash * 31 + next) | 0; }`);
+  assert.equal(exports.change(3n, 5n), 8n);
+  assert.throws(() => exports.change(3n, -5n));
+  assert.throws(() => exports.less(0));
+  assert.equal(exports.add(6, 4n), 10);
+  assert.throws(() => exports.add(6, 4_000_000_000n));
+  assert.equal(exports.mix(1, -1), 30);
+});
+
 process.env.TZ = "UTC";
 
 for (const [subject, text] of Object.entries(EXPRESSIONS)) {
