@@ -1,8 +1,9 @@
 # One firm's heavy transactions get another's shed
 
-**Status.** Partly fixed. The cause below is gone, but the case has not been seen to pass. On a debug build and an overloaded machine
-18% and 58% of the other firm's sweeps still failed, though now no more than of a third firm's light ones. The likely rest is that
-the large sweeps make whole batches too slow for their votes. A release build has not been tried.
+**Status.** Partly fixed. On a release build and an overloaded machine, 37% of the other firm's sweeps failed before the fix, and 0 to 5%
+after it. The case allows 3%, and passed eight times of ten. What is left is that only a transaction's run is rationed, and not the
+reserving of its 10,000 objects or their vote. Where the processor is short, those make votes too slow and turns so long that the
+lane's node loses its lead. That hits light and heavy firms alike: on a debug build, half of both failed.
 
 **How it showed.** One firm sweeps its own 10,000 accounts again and again, and another firm's sweeps of its own 300 end
 `contended`.

@@ -99,9 +99,7 @@ The No voids the grant, so the batch is tried again without any of those adds.
 
 ## What is left
 
-- A firm with no room for letters can still make every batch fall once, which costs the lane a round trip each time.
-  That is measured: beside such a flood, 34 batches fell for 18 that committed. Every other firm's transaction still settled, within
-  0.5 s on links of 30 ms and 2.1 s on links of 100 ms (`lane_neighbours`).
+- A firm with no room for letters [fells about one batch a second](bug-firm-without-room-fells-batches.md).
 - An add to a tally that a lane has reserved exclusively loses its first vote. Beside 20 sweeps a second, nine adds
   in ten did. Before the lane none did.
 - The fuzzer's cluster commits nothing, so it does not reach what a lane does after a vote.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopwire_directory::CatalogVersion;
 use hopwire_lane::{
     Grant, Grants, HandOver, HandOverId, Intake, Lane, LaneId, Limits, Output, ProgramId, Reply,
-    Reservation, Return, Runner, Timing,
+    Reservation, Return, Runner, Setback, Timing,
 };
 use hopwire_model::{
     Call, Caller, Claim, ControllerId, Moment, NodeId, ObjectId, Placement, Revision, Role, State,
@@ -262,6 +262,16 @@ fn a_deployment_returns_all_from_before_it_that_are_not_in_the_vote() {
     lane.run(&mut Adder, at(4), NOW);
     let (batch, _) = lane.next_batch(at(4), NOW).unwrap();
     assert!(matches!(&batch.transactions[..], [only] if only.invocation.call.key == "4"));
+}
+
+#[test]
+fn a_batch_that_was_only_late_keeps_no_newcomer_out_of_the_next() {
+    let mut lane = lane();
+    run(&mut lane, request(1, "firm", "cell:hot", at(1)), 0, at(1));
+    lane.next_batch(at(2), NOW).unwrap();
+    lane.handle_abort(Setback { was_late: true, ..Setback::default() });
+    run(&mut lane, request(2, "firm", "cell:other", at(1)), 0, at(3));
+    assert_eq!(lane.next_batch(at(4), NOW).unwrap().0.transactions.len(), 2);
 }
 
 /// It has time for one run in each pause.

@@ -8,7 +8,7 @@ use hopwire_vm::Invocation;
 use crate::context::Context;
 use crate::leads::LEAD_MAX;
 use crate::message::Journey;
-use crate::timing::FUTURE_SLACK;
+use crate::timing::{FUTURE_SLACK, USUAL_ROUND_TRIP};
 
 /// Each miss tells what the next run needs. So these are run again at once, however long they took.
 const MISSES_EXCUSED: u16 = 3;
@@ -62,7 +62,10 @@ impl Dating {
         // More than the transaction has lasted is a jump of time, and says nothing of the next run.
         let most = cx.now.since(self.since) + FUTURE_SLACK;
         let needed = self.called_at.map(|called| reached.since(called)).filter(|&it| it <= most);
-        self.lead = needed.map(|needed| cx.leads.note_miss(call, needed)).or(self.lead);
+        // On long links another miss would cost much more than a wait.
+        let spare =
+            if cx.round_trip() > USUAL_ROUND_TRIP { cx.round_trip() } else { Duration::ZERO };
+        self.lead = needed.map(|needed| cx.leads.note_miss(call, needed) + spare).or(self.lead);
         self.misses += 1;
         self.misses <= MISSES_EXCUSED
     }

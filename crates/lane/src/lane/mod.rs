@@ -2,6 +2,7 @@
 
 mod postponed;
 mod queues;
+mod roomless;
 mod running;
 mod scouting;
 mod silence;
@@ -21,6 +22,7 @@ use hopwire_vm::Need;
 
 use self::postponed::Postponed;
 use self::queues::Queues;
+use self::roomless::Roomless;
 pub use self::running::Runner;
 pub use self::scouting::Scout;
 use self::silence::Silence;
@@ -81,6 +83,7 @@ pub struct Lane {
     speculations: VecDeque<(Moment, Ticket)>,
     votes: Votes,
     silence: Silence,
+    roomless: Roomless,
     /// The latest that it has heard of. A transaction from before it would fell its batch.
     deployment: CatalogVersion,
     next_ticket: Ticket,
@@ -142,6 +145,7 @@ impl Lane {
             speculations: VecDeque::new(),
             votes: Votes::default(),
             silence: Silence::default(),
+            roomless: Roomless::default(),
             deployment: CatalogVersion::default(),
             next_ticket: time.0,
             outputs: VecDeque::new(),

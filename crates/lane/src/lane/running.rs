@@ -95,7 +95,7 @@ impl Lane {
         if meets_a_queue || self.waiting[&ticket].lacking(&self.cache).is_some() {
             self.speculate(ticket, finished, now);
         } else {
-            self.join_batch(ticket, finished);
+            self.join_batch(ticket, finished, now);
         }
     }
 
@@ -103,7 +103,7 @@ impl Lane {
     fn run_in_turn(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
         let speculated = self.take_speculation_if_true(ticket);
         if let Some(finished) = speculated.filter(|run| self.silent_participant(run).is_none()) {
-            return self.join_batch(ticket, finished);
+            return self.join_batch(ticket, finished, now);
         }
         let member = &self.waiting[&ticket];
         let view = &mut View::new(&self.cache, None, &member.past);
@@ -112,7 +112,7 @@ impl Lane {
         {
             self.reserve_for_run(ticket, &finished, &[], now);
             if self.waiting[&ticket].lacking(&self.cache).is_none() {
-                return self.join_batch(ticket, finished);
+                return self.join_batch(ticket, finished, now);
             }
         }
         self.note(Note::Misspeculated);

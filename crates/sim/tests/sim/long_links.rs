@@ -30,9 +30,14 @@ fn open(world: &mut World, skipped: usize, each: usize) -> Vec<String> {
 
 /// A hundred requests a second, through any node, and a deployment every four seconds. Returns each
 /// that did not settle, of those that were sent after `grace`.
-fn mix(world: &mut World, grace: Duration, fault: impl FnOnce(&mut World)) -> Vec<String> {
+fn mix(
+    world: &mut World,
+    seed: u64,
+    grace: Duration,
+    fault: impl FnOnce(&mut World),
+) -> Vec<String> {
     let (hot, tight, cold) = (open(world, 0, 2), open(world, 2, 2), open(world, 4, 40));
-    let (nodes, random) = (world.others(&[]), &mut ChaCha8Rng::seed_from_u64(1));
+    let (nodes, random) = (world.others(&[]), &mut ChaCha8Rng::seed_from_u64(seed));
     let (mut open, mut failed) = (BTreeMap::new(), Vec::new());
     let judged_from = world.now() + grace;
     fault(world);
@@ -91,22 +96,41 @@ fn cut_two_regions_apart(world: &mut World, spared: u8) {
 fn hot_objects_are_not_contended_for_a_deployment_or_the_length_of_the_links() {
     for placement in [Placement::Homed, Placement::Spread] {
         for link_ms in [0, 30, 100] {
-            let failed = mix(&mut stage_far(placement, link_ms), ms(0), |_| {});
+            let failed = mix(&mut stage_far(placement, link_ms), 1, ms(0), |_| {});
             assert!(failed.is_empty(), "{placement:?}, {link_ms} ms: {failed:#?}");
         }
     }
 }
 
 /// A round trip then takes 400 ms. One that runs twice, for a deployment, needs most of its 5 s.
+fn all_settle_on_a_detour(placement: Placement, spared: u8, seed: u64) {
+    let world = &mut stage_far(placement, 100);
+    let failed = mix(world, seed, ms(5_000), |world| cut_two_regions_apart(world, spared));
+    assert!(failed.is_empty(), "{placement:?}, by way of region {spared}: {failed:#?}");
+}
+
 #[test]
-fn hardly_any_of_a_thousand_fails_while_two_far_regions_are_cut_apart() {
+fn none_fails_while_two_far_regions_are_cut_apart() {
     for placement in [Placement::Homed, Placement::Spread] {
-        for spared in 0..3 {
-            let world = &mut stage_far(placement, 100);
-            let failed = mix(world, ms(5_000), |world| cut_two_regions_apart(world, spared));
-            assert!(failed.len() <= 5, "{placement:?}, by way of region {spared}: {failed:#?}");
-        }
+        (0..3).for_each(|spared| all_settle_on_a_detour(placement, spared, 1));
     }
+}
+
+#[test]
+fn a_query_outwaits_a_vote_that_goes_by_a_detour() {
+    all_settle_on_a_detour(Placement::Homed, 1, 3);
+}
+
+#[test]
+fn a_program_that_has_missed_its_time_on_a_detour_is_dated_with_time_to_spare() {
+    all_settle_on_a_detour(Placement::Homed, 2, 6);
+}
+
+/// Open: see journal/bug-hot-objects-on-long-links.md.
+#[test]
+#[should_panic(expected = "Failed(Unknown)")]
+fn a_program_that_calls_now_and_crosses_every_region_settles_in_time() {
+    all_settle_on_a_detour(Placement::Homed, 2, 2);
 }
 
 /// Nothing else comes from the lane's node meanwhile, so only a ping shows that it lives.

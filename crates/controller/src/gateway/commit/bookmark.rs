@@ -42,7 +42,9 @@ impl Commit {
     /// this long.
     pub fn bookmark(plan: Plan, record: Record, took: Duration, cx: &mut Context) -> Self {
         cx.count(Counter::Bookmarked);
-        let patience = 2 * took;
+        // At the cut it may wait for a whole vote of a lane, which on long links outlasts the usual.
+        let usual = cx.timing.withdraw_after;
+        let patience = 2 * took + (cx.stretched(usual) - usual).min(cx.timing.run_patience);
         let mut attempt =
             Attempt::new(record.attempt, Origin::Bookmark(patience), None, cx.topology);
         let Journey { sent_after, deployment, .. } = plan.journey;
