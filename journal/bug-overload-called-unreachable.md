@@ -2,7 +2,7 @@
 
 **Status.** Partly fixed. It is still said until the controller's first late vote has reached the node that answers, while one of its
 replicas is suspect and it has no bar up, and by a node that has had no vote from it for a second. On a starved machine, 36 of 106,000
-refusals of a flood were `unreachable`. Both words mean that nothing was applied.
+refusals of a flood were `unreachable` after the first fix. On a less busy one, none of 344,000 is now. Both words mean that nothing was applied.
 
 **How it showed.** Under plain overload, with every node up and no change of leader, clients are told that a controller is
 `unreachable`.
