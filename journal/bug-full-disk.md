@@ -16,7 +16,7 @@ too, the replica is one with a stalled disk until there is room: its group goes 
 The replica's own thread never waits for room. If it would have to, at a start, at the end of an import or behind a full queue,
 the replica is started again each second within the process. If it had begun to run, it then trusts its disk no more than a new process would.
 
-A failed *sync* still ends the node, whatever its error, since [a second would succeed without
+A failed *sync* in the store still ends the node, whatever its error, since [a second would succeed without
 writing](bug-write-whose-sync-failed.md). Storage that takes a write for which it has no room, such as a thin volume, is a disk
 that fails.
 

@@ -24,3 +24,4 @@ damaged entry while the third replica is down.
 `a_laggard_with_a_gap_in_its_log_catches_up_past_a_lost_entry` is expected to fail.
 
 **Cost.** Protocol 13: a block may come with keys. The filling pauses at each such block, while the peers are asked and the keys found.
+The promise that damage is never copied to a peer is lost: see D6 and D6a in [the list](../docs/promise-list.md#successors).
