@@ -16,12 +16,13 @@ shown that there is room, unless the body itself moves the counter to the larges
 At first the bare form `hash = hash * 31 + next` wrapped too. But `total = total * 31 + fee` is a month's money, so it now traps.
 At first only `i32` was checked. Now every integer type is, as in the Rust SDK, and so is `abs`.
 An unsigned balance of 3 could still become huge by `balance += change`, since a `change` of -5 was first made unsigned. An operand
-that would change its value in that way now traps.
+that would change its value in that way now traps. At first that missed `balance += (credit - debit)`, for its parentheses, and
+`balance = credit - debit`. Now every such change traps, but for a cast, and the operands and result of a bitwise operator.
 
 **Test.** "what would go wrong without a word does not build", in `sdk/assemblyscript/test/build.test.js`, and "an i32 that
 overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meaning`. "wraps mean what they do in Node.js", in
 `sdk/assemblyscript/test/agreement.test.js`. "arithmetic on TYPE is exact, or traps", there too, compares each type with BigInts,
-and "an operand of the other sign keeps its value, or traps" mixes them.
+and "an operand of the other sign keeps its value, or traps" mixes them, as does the test after it.
 
 **Cost.** A few instructions of fuel for each operation on integers, a division for each product of 64 bits, and modules up to 5% larger. A hash without `| 0` traps once it
 is built again, with advice to write that. Some sound code, such as `items.length - 1` given to an `i64`, needs a cast to build.

@@ -142,18 +142,27 @@ function checkAbs() {
   };
 }
 
-/** `balance += change` made a negative `change` huge, if `balance` was unsigned, and the sum of those could fit. */
+/** `balance += change` and `balance = change` made a negative `change` huge, if `balance` was unsigned. */
 function checkMixedSigns() {
-  const operators = ["Plus", "Minus", "Asterisk", "Slash", "Percent"].flatMap((name) => [Token[name], Token[`${name}_Equals`]]);
+  const isOfBits = (node) => BITWISE.includes(node.operator) || node.operator === Token.Tilde || meantToWrap.has(node);
   const { convertExpression } = Compiler.prototype;
-  Compiler.prototype.convertExpression = function (value, from, to, isExplicit, node) {
-    const isOperand = operators.includes(current?.operator) && [current.left, current.right].includes(node);
+  Compiler.prototype.convertExpression = function (value, from, to, isExplicit, given) {
     const mayChange = isNumber(from) && isNumber(to) && (from.isSignedIntegerValue ? !to.isSignedIntegerValue : to.isSignedIntegerValue && to.size === from.size);
-    const isChecked = isOperand && mayChange && !isExplicit && isProgram(node) && !meantToWrap.has(current);
+    if (!mayChange || isExplicit || !isProgram(given)) return convertExpression.call(this, value, from, to, isExplicit, given);
+    const node = lastOf(given);
+    const isOperand = current && current.operator !== Token.Equals && [current.left, current.right].map(lastOf).includes(node);
+    const isPattern = node.isNumericLiteral && !isDecimal(node);
+    const mayWrap = isOperand ? isOfBits(current) : isOfBits(node) || isPattern;
     const isSafe = () => BigInt.asIntN(from.size, constantValue(this, value, from) ?? -1n) >= 0n;
-    const checked = isChecked && !isSafe() ? callLibrary(this, node, "__eitherSign", [value], from) : value;
-    return convertExpression.call(this, checked, from, to, isExplicit, node);
+    const checked = mayWrap || isSafe() ? value : callLibrary(this, node, "__eitherSign", [value], from);
+    return convertExpression.call(this, checked, from, to, isExplicit, given);
   };
+}
+
+/** The part that gives an expression its value, which is what the compiler converts. */
+function lastOf(given) {
+  const node = withoutParentheses(given);
+  return node.kind === NodeKind.Comma ? lastOf(node.expressions.at(-1)) : node;
 }
 
 /** WebAssembly traps when the least integer is divided by -1, but it has no i8 or i16. */

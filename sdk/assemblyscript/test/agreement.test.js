@@ -219,6 +219,28 @@ test("an operand of the other sign keeps its value, or traps", async () => {
   assert.equal(exports.mix(1, -1), 30);
 });
 
+test("so does one in parentheses, and any integer that takes the other sign without a cast", async () => {
+  const statements = [
+    ...["balance += (credit - debit)", "balance += (credit, credit - debit)"],
+    ...["balance = credit - debit", "balance = (credit - debit)", "balance = -(debit - credit)"],
+    ...["const change = credit - debit; balance = change", "const change = credit - debit; balance = max<u64>(change, 0)"],
+  ];
+  for (const statement of statements) {
+    const { exports } = await compile(`
+      export function net(credit: i64, debit: i64): u64 { let balance: u64 = 0; ${statement}; return balance; }`);
+    assert.equal(exports.net(5n, 3n), 2n, statement);
+    assert.throws(() => exports.net(3n, 5n), statement);
+  }
+  const { exports } = await compile(`
+    export function power(base: i32, exponent: i32): i32 { base **= <u32>exponent; return base; }
+    export function same(a: i32, b: i32): bool { return <u32>a == b; }
+    export function mix(a: i32, b: i32): u32 { let hash: u32 = 0; hash = (a - b) | 0; hash ^= b; hash ^= b; return hash; }`);
+  assert.equal(exports.power(3, 2), 9);
+  assert.throws(() => exports.power(3, -1));
+  assert.throws(() => exports.same(-1, -1));
+  assert.equal(exports.mix(-3, -2), -1);
+});
+
 process.env.TZ = "UTC";
 
 for (const [subject, text] of Object.entries(EXPRESSIONS)) {
