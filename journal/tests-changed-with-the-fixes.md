@@ -66,3 +66,19 @@ A second reader found each old test wrong, and accepted its successor. The secon
 | `client`: `a_client_that_was_never_told_the_time…` | No longer expected to fail. The doubt must cover the first try that bore a date | A try with the date 0 [no longer runs](bug-first-send-has-no-date.md), which a test of the node demands |
 | The same check, of `admitted ranks` | One more entry for each letter that is being tried | Seed 502625. The table is emptied every 50 ms. Thirteen letters for a lost controller were tried together, twice a second, and gave up at once, so the allowance for deliveries under way missed them |
 | The storms' calls after healing | Each also waits for timers that are being delivered, and not only for letters in lines | Seed 500168. The check is of a call with nothing in its way, but three timers of earlier calls wanted its object. Every call must still settle |
+
+## Just before the freeze
+
+These too were read by someone who had not changed them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's judge of a node that spins | A turn is not in vain if fewer of a lane's transactions have yet to join a batch | Accepted. Seed 771225 was making progress. Such a turn is only not counted: it does not reset the count. The queue is finite, so a true spin still fails |
+| `full_disk::a_member_cannot_fill_a_disk_that_is_needed` | Two small disks, and not one | As strict for disks that the group needs, but **easier** in all: one small disk can now be filled. The old demand is [a test that is expected to fail](bug-member-fills-the-disks.md) |
+| `crowding`: the mill, in 657001e | `(value * 31 + round) \| 0` | As strict. It is the first arithmetic again, which wraps as it did. No limit or assertion changed |
+| `starvation::frequent_sweeps…`, in 2234d72 | An add may take two attempts, and not one | **Easier.** The old demand still fails, and is back as [a test that is expected to fail](bug-sweeps-cost-adds-an-attempt.md). Its counters went with the old design. The test of sweeps on two controllers became stricter |
+| The storms' calls after healing, in c0fe593 | They wait for deliveries also where the drawn patience is under twice the most that a delivery is dated ahead | Accepted. Seed 1212092119681. The check is of a call with nothing in its way, and every call must still settle |
+| `full_disk::two_nearly_full_disks_refuse…`, `gathering::a_controller_with_two_disks_nearly_full…` | Two disks are nearly full, and not one | Accepted. They had asserted [the bug](bug-one-full-follower.md), and demand the same refusal of two |
+| `store`: `a_checkpoint_waits_for_room…` | A checkpoint waits for room, and no longer fails | Accepted. It had asserted [the bug](bug-full-disk.md). The last checkpoint must still survive, and the new one must now follow once there is room |
+| The probes, the interpreter and the VM's fixture | `\| 0` where they mean to wrap | Accepted. They compute what they did before overflow trapped |
+| Scripts for `hopwire test` | `as operator` before they look at what the member may not see | Accepted. They expect the same values |

@@ -266,6 +266,25 @@ fn one_disk_just_above_its_reserve_stops_no_member_unless_the_group_needs_it() {
     assert!(is_over_disk_share(&write(&[MB, 1])), "the third is dead, or nearly full");
 }
 
+/// Open: see journal/bug-member-fills-the-disks.md.
+#[test]
+#[should_panic(expected = "it filled the smallest disk")]
+fn a_member_cannot_fill_the_smallest_disk_either() {
+    let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
+    for writes in 0..20 {
+        let rooms = [100 * MB, 100 * MB, 2 * MB].map(|room| room - 100_000 * writes);
+        let told = ControllerId(0).replicas().into_iter().zip(rooms);
+        told.for_each(|(replica, bytes)| world.tell_disk_room(replica, bytes));
+        world.run_for(ms(200));
+        let arguments = json!({"boxes": [own], "bytes": 100_000 + writes});
+        match world.ask(GATEWAY, by("flood", &own, "write", arguments, &writes.to_string())) {
+            answer if is_over_disk_share(&answer) => return,
+            answer => assert!(is_committed(&answer), "{answer:?}"),
+        }
+    }
+    panic!("it filled the smallest disk");
+}
+
 #[test]
 fn its_letters_wait_for_room_too_and_hold_up_nobody_elses() {
     let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));

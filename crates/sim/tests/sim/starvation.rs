@@ -148,6 +148,15 @@ fn frequent_sweeps_of_a_busy_cell_and_its_adds_all_settle() {
     assert_eq!(busy.world.coverage().times(Counter::BatchFell), 0);
 }
 
+/// Open: see journal/bug-sweeps-cost-adds-an-attempt.md.
+#[test]
+#[should_panic(expected = "attempts: 2")]
+fn frequent_sweeps_of_a_busy_cell_cost_no_add_a_vote() {
+    settles_amid_adds_at_the_second_attempt(|[busy, _, heir]| {
+        vec![format!("balance {busy}"), format!("force {busy} {heir} 1")]
+    });
+}
+
 /// Each needs two controllers' cells quiet at once.
 #[test]
 fn sweeps_of_busy_cells_on_two_controllers_all_settle_and_so_do_the_adds() {
