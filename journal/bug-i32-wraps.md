@@ -24,7 +24,8 @@ overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meanin
 `sdk/assemblyscript/test/agreement.test.js`. "arithmetic on TYPE is exact, or traps", there too, compares each type with BigInts,
 and "an operand of the other sign keeps its value, or traps" mixes them, as does the test after it.
 
-**Cost.** A few instructions of fuel for each operation on integers, a division for each product of 64 bits, and modules up to 5% larger. A hash without `| 0` traps once it
+**Cost.** A tight loop of `i64` sums can take twice the fuel.
+A few instructions of fuel for each operation on integers, a division for each product of 64 bits, and modules up to 5% larger. A hash without `| 0` traps once it
 is built again, with advice to write that. Some sound code, such as `items.length - 1` given to an `i64`, needs a cast to build.
 Other sound code traps: `while (n--)` on an unsigned `n`, and a negative offset that is added to a `usize`.
 A module that is already deployed keeps its old behaviour until it is built and deployed again.

@@ -6,18 +6,19 @@ One is [the directory's date](bug-stale-reads-by-clocks.md), and one [the seal](
 `hopwire bench --scale 0.2 --seconds 20 --link-delay 30ms --workload W --rate R`, on a 32-core EPYC that ran nothing else.
 Each figure is the worst of three runs, and the two commits took turns. Every run's own check found nothing wrong.
 
-| | `9ad5f53` | `b6814b1` |
+| | `9ad5f53` | `e99759f` |
 |---|---|---|
-| `skewed` at 8,000 a second: cold wait, p50 / p99, in ms | 72 / 99 | 216 / 239 |
-| Its CPU in µs, and messages, for each transaction | 2,334; 20 | 2,350; 40 |
-| `rewrite` at 8,000: hot wait, p50 / p99, in ms | 191 / 272 | 367 / 469 |
-| `skewed` at 28,000: cold wait, p50 / p99, in ms | 115 / 198 | 315 / 602 |
-| Its CPU in µs, and messages, for each transaction | 746; 20 | 742; 30 |
-| Its share that settled within 2 s | 100% | 99.97% |
-| A whole run of all three, with loading and checking, in s | 107 | 138 |
+| `skewed` at 8,000 a second: cold wait, p50 / p99, in ms | 73 / 106 | 218 / 235 |
+| Its CPU in µs, and messages, for each transaction | 2,319; 20 | 2,411; 40 |
+| `rewrite` at 8,000: hot wait, p50 / p99, in ms | 191 / 274 | 373 / 475 |
+| `skewed` at 28,000: cold wait, p50 / p99, in ms | 117 / 196 | 338 / 590 |
+| Its CPU in µs, and messages, for each transaction | 748; 20 | 771; 30 |
+| Its share that settled within 2 s | 100% | 100% |
+| A whole run of all three, with loading and checking, in s | 108 | 140 |
 
 The sustained rate has not been searched for again, nor has anything run on separate machines. So **40,000 a second is not shown for this code.**
-A few later fixes, to letters, floors and rejoining, are not in `b6814b1`.
+These runs are an operator's. A member's add to another firm's bounded tally takes [one more round trip](bug-escrow-room.md), which they do not show.
+Nearly all of the cost was there at `b6814b1`, before the fixes of quotas, stalls and full disks: 216 / 239 ms and 2,350 µs in the first rows.
 
 ## Availability
 
@@ -27,10 +28,12 @@ A few later fixes, to letters, floors and rejoining, are not in `b6814b1`.
 - A lane whose batch is being sealed waits for the directory, if a controller is lost just then.
 - After a long pause of every machine, timers are late until the operator runs `hopwire leap`.
 - A line delivers one letter in about four round trips, so 1.2 a second on links of 100 ms. A busier line falls behind.
+- While the directory cannot log, new requests wait [after 1 s](bug-work-ahead-of-the-directorys-log.md), and not after 5 s.
+- A firm that has stored more on a controller than is still free there [is refused](bug-member-fills-the-disks.md), and its letters [wait for its quota](bug-letters-outlive-quotas.md).
 - Every node must be able to dial every other.
 
 ## Formats
 
-`FORMAT` went from 7 to 9, and `PROTOCOL` from 8 to 12. The log, its new note, the history's frames, manifests, checkpoints and the
+`FORMAT` went from 7 to 10, and `PROTOCOL` from 8 to 13. The log, its new note, the history's frames, manifests, checkpoints and the
 directory's log all changed, and nothing converts an older disk. Exports keep their format. The API gains the code `too_old`, the route
-`/v1/catalog`, and [headers that date a request](../docs/operating.md#late-requests). Each bug's entry has its own costs.
+`/v1/catalog`, and [headers that date a request](../docs/operating.md#late-requests). AssemblyScript programs that are built again [trap on overflow](bug-i32-wraps.md). Each bug's entry has its own costs.
