@@ -21,6 +21,15 @@ impl Group {
         (self.is_remembered, self.awaits_landmark) = (true, true);
     }
 
+    pub fn awaits_landmark(&self) -> bool {
+        self.awaits_landmark
+    }
+
+    /// Whether the operator has accepted a loss, and no term has been opened since.
+    pub fn accepts_loss(&self) -> bool {
+        self.accepts_loss
+    }
+
     /// Whenever this has changed, what others remember is to be asked for again, as at a start.
     pub fn renewals(&self) -> u64 {
         self.renewals

@@ -481,3 +481,44 @@ fn a_cluster_with_right_clocks_comes_back_from_an_outage_on_time() {
     world.run_for(outage + ms(15_000));
     assert!(time(&mut world) > before + outage, "it is behind");
 }
+
+#[test]
+fn two_old_directory_disks_wait_to_be_told_by_the_controllers_however_long_those_are_paused() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    stop(&mut world, [c]);
+    let old = [a, b].map(|node| (node, world.copy_disk(node)));
+    for number in 1..=5 {
+        world.record_token(a, number, false);
+        world.run_for(ms(500));
+    }
+    world.others(&[a, b, c]).into_iter().for_each(|node| world.pause(node, ms(15_000)));
+    stop(&mut world, [a, b]);
+    // No poll is still on its way.
+    world.run_for(ms(1_000));
+    let real = [a, b].map(|node| (node, world.copy_disk(node)));
+    old.into_iter().for_each(|(node, disk)| world.put_disk(node, disk));
+    [a, b, c].into_iter().for_each(|node| world.start_now(node));
+    world.run_for(ms(10_000));
+    let status = world.status(a).unwrap();
+    assert_eq!((status.leader, status.awaited_controllers.len()), (None, 3));
+    assert_stops_and_says_so(&mut world, [a, b, c]);
+
+    stop(&mut world, [a, b]);
+    real.into_iter().for_each(|(node, disk)| world.put_disk(node, disk));
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    await_drained(&mut world);
+    assert_eq!(token(&world, 5), [Some(false); 12]);
+}
+
+#[test]
+fn the_directory_restarts_without_a_controller_that_is_gone() {
+    let mut world = stage();
+    let [_, other, _] = open_cells(&mut world);
+    let nodes = world.topology().nodes();
+    stop(&mut world, nodes);
+    world.run_for(ms(1_000));
+    world.others(&GROUP.replicas()).into_iter().for_each(|node| world.start_now(node));
+    world.run_for(ms(12_000));
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&other], "after"))));
+}
