@@ -1,16 +1,24 @@
-# `hopwire chaos` passes a wrong feed
+# `hopwire chaos` passed a wrong feed
 
-**Status.** Open.
+**Status.** Fixed.
 
-**How it showed.** `hopwire chaos` passes a change feed that repeats, is out of order, shows half a transaction, or invents one.
+**How it showed.** `hopwire chaos` passed a change feed that repeated, was out of order, showed half a transaction, or invented one.
 
-**Cause.** `crates/check/src/checker/audit.rs` puts the pages in a map, which loses order and repeats. `checker/feed.rs` only
-looks for what clients were told, and `Settled` (`answer.rs`) does not keep the object, key, caller or arguments.
+**Cause.** The checker put the pages in a map, which lost order and repeats. It looked only for what clients had been told, and
+did not keep a transaction's object, key, caller or arguments.
 
-**Fix.** Not tried yet. This is the plan. Demand that identifiers rise strictly from each page's `after`. Each transaction on this
-run's objects must be a send that was made, with its key, caller and arguments, once, or else a delivery. Its entries must be
-exactly those that the histories have at that identifier. The cluster may carry other traffic, and a courier's late try is legal.
+**Fix.** `crates/check/src/checker/feed.rs` now demands three more things.
 
-**Test.** [`edges/checker_passes_a_wrong_feed`](../cases/edges/checker_passes_a_wrong_feed.py), expected to fail.
+- Identifiers rise strictly, from each page's `after` to its `next`, and from page to page.
+- Each transaction is the one that settled a key, with the message and arguments of a send that could have, or is the delivery
+  that ended a letter, or a courier's late try. All sends show one caller. The record does not hold the token's name, so which
+  caller that is, only [the check from outside](../outside/README.md) judges.
+- The entries under each identifier are the same in the feed as in the histories, those of letters too.
 
-**Cost.** Not known yet.
+On a cluster of the run's own that covers every transaction. With `--url` there may be other traffic, so it covers those that are
+addressed to one of the run's objects, or change one. The simulator's stand-in for the feed now gives the calls too, so every seed
+is held to the same. It leaves out the empty requests by which the simulator itself uses a lapsed key again.
+
+**Test.** `feed::*` in `crates/check/tests/checker`. They alter a sound record's feed in one way at a time.
+
+**Cost.** None.
