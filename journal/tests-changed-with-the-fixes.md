@@ -29,7 +29,7 @@ kept to that. Six scenes or judges had become easier, and are **mended**. Tests 
 | The storms' partitions | They break links, and messages may go round | The same fault. `BrokenLinks` adds cuts that nothing gets round |
 | The storms' draws and judges | New faults, a limit in bytes for adds, envelopes opened, `Doubting` names no outcome | No check was lost. But seeds that once failed now play other storms, so only scenarios pin those bugs |
 | `hopwire`: `doubt` | Payers 5 ms apart, not 2, and referrals dropped | The 2 ms are back. A scene that left no doubt is set again, but no failed assertion is. Each key that had committed must now be answered from its receipt |
-| `hopwire`: `unreachable::holds_that_must_stay…`, the harness's `cut`, two faults in `outside/drive` | Referrals dropped, and cuts by every way | That keeps the scenes as they were |
+| `hopwire`: `unreachable::holds_that_must_stay…`, the harness's `cut`, two faults in `outside/witness/drive` | Referrals dropped, and cuts by every way | That keeps the scenes as they were |
 | `store`: `log::a_torn_batch…` | Puts `log.end` back | A batch that is torn was never noted. The assertions are the same |
 | `store`: `log::a_shortened_or_missing…` | Only the last state may pass unreported | Stricter |
 | `clock`: `proof_that_the_bounds_are_wrong…` | Wrong bounds are replaced, not dropped | It still counts the proof, and demands that the bound is true at once |
@@ -44,7 +44,7 @@ Each of these was also read by someone who had not changed it.
 | Test | Change | Verdict |
 |---|---|---|
 | `directory`: `walls`; the leaps in `clock`, `now` and `retention`; `leap_two_days` in `outside/` | The operator now allows each long leap | They had asserted the bug, and demand the same after that word. Storms now leap far only half of the time |
-| `check`, and `outside/judge` | `too_old` counts as an abort | It must have changed nothing. Whether it was justified is not judged |
+| `check`, and `outside/witness/judge` | `too_old` counts as an abort | It must have changed nothing. Whether it was justified is not judged |
 | `deployments::once_a_resend_is_rejected…` | A rejection, and not `contended` | It had asserted a false answer. Still nothing commits, and it now demands the No |
 | `unreachable::a_gateway_whose_clock…` | Exactly one attempt, and not 2 to 100 | Stricter |
 | `hopwire`: `exports`, `forgeries` | An export with a later cut than the digest's is refused | They had relied on the bug. Stricter |

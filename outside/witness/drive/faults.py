@@ -15,29 +15,22 @@ from .disks import Disks
 DAY = 86_400
 BETWEEN_FREEZES = 16  # The assumptions ask for 15 s.
 
+QUICK = """
+    kill_leader pause_leader isolate_leader mute_leader deafen_leader cut_at_random part_controllers isolate_region
+    isolate_node_for_long kill_region kill_majority kill_gateways_and_controller kill_everything pause_directory
+    empty_disks old_disks damaged_disks lose_the_only_other_copy kill_lane pause_lane mute_lane kill_lane_and_controller
+    chase_lane rot_running rot_stopped rot_beside_empty_disk rot_every_copy delete_under_running_node fill_disk
+    step_wall_clocks leap_two_days
+""".split()
+USUAL = [*QUICK, "freeze_leader", "freeze_directory_replica"]
+DECK = [*USUAL, "fall_far_behind"]  # That is slow, so it is dealt only if named.
+
 
 class Faults:
     def __init__(self, cluster, recorder, random):
         self.cluster, self.recorder, self.random = cluster, recorder, random
         self.disks = Disks(cluster.folder, random)
         self._notes, self._repairs, self._thawed, self._leapt = [], [], 0, 0
-        self.deck = {
-            fault.__name__: fault
-            for fault in [
-                self.kill_leader, self.pause_leader, self.isolate_leader, self.mute_leader, self.deafen_leader,
-                self.cut_at_random, self.part_controllers, self.isolate_region, self.isolate_node_for_long,
-                self.kill_region, self.kill_majority, self.kill_gateways_and_controller, self.kill_everything,
-                self.pause_directory, self.empty_disks, self.old_disks, self.damaged_disks,
-                self.lose_the_only_other_copy,
-                self.kill_lane, self.pause_lane, self.mute_lane, self.kill_lane_and_controller, self.chase_lane,
-                self.rot_running, self.rot_stopped, self.rot_beside_empty_disk, self.rot_every_copy,
-                self.delete_under_running_node, self.fill_disk, self.step_wall_clocks, self.leap_two_days,
-            ]
-        }  # fmt: skip
-        self.quick = list(self.deck)
-        self.deck |= {fault.__name__: fault for fault in [self.freeze_leader, self.freeze_directory_replica]}
-        self.usual = list(self.deck)
-        self.deck["fall_far_behind"] = self.fall_far_behind  # It is slow, so it is dealt only if named.
 
     def run(self, seconds, names):
         deadline, hand = time.monotonic() + seconds, []
@@ -52,7 +45,7 @@ class Faults:
     def inflict(self, name):
         self._notes, self._repairs, began = [], [], time.monotonic()
         handed_over = sum(node.count("handed_over") for node in self.cluster.nodes)
-        self.deck[name]()
+        getattr(self, name)()
         mended = time.monotonic()
         event = {"op": "fault", "fault": name, "notes": self._notes, "began": began, "mended": mended}
         exits, unready = self.wait_until_ready()

@@ -5,7 +5,7 @@ import itertools
 import time
 from pathlib import Path
 
-MODULE = Path(__file__).parent.parent / "witness" / "witness.wasm"
+MODULE = Path(__file__).parent.parent / "program" / "witness.wasm"
 PLACEHOLDERS = (4_000_000_001, 4_000_000_002)
 NORTH, SOUTH = b'{"name":"north","type":"i64"}', b'{"name":"south","type":"i64"}'
 REST = SOUTH + b',{"name":"cells","type":{"array":{"ref":"cell"}}}],"result":{"array":"i64"}'

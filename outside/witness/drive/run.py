@@ -11,7 +11,7 @@ from .audits import Auditor
 from .client import Client, Nodes, Unanswered, ask_once, insist
 from .crowd import LARGEST_FIRM, crowd
 from .dev_cluster import DevCluster
-from .faults import Faults
+from .faults import QUICK, USUAL, Faults
 from .hoard import hoard
 from .load import Load
 from .record import Recorder
@@ -38,10 +38,7 @@ def drive_own_cluster(options, recorder):
     shape = options.controllers, options.link_delay, options.placement
     with DevCluster(options.hopwire, options.record / "cluster", *shape) as cluster:
         faults = Faults(cluster, recorder, Random(options.seed))
-        usual = faults.usual if options.seconds >= 60 else faults.quick
-        names = options.faults.split(",") if options.faults else usual
-        if unknown := set(names) - set(faults.deck):
-            raise SystemExit(f"no such fault: {', '.join(unknown)}. Choose from {', '.join(faults.deck)}")
+        names = options.faults or (USUAL if options.seconds >= 60 else QUICK)
 
         def do_harm(seconds):
             with starved(cluster, options.seed) if options.starve else nullcontext():

@@ -35,9 +35,11 @@ class Node:
             os.kill(self._pid, number)
 
     def kill(self):
+        was_alive = self.alive()
         self.signal(signal.SIGKILL)
-        # Its files and ports are free only when the last of its threads has gone.
-        while self.alive() or self._threads() > 1:
+        # Its files and ports are free only when the last of its threads has gone. The first thread gives up its
+        # memory, and so its command line, before its files. It is always listed, and has gone once it is a zombie.
+        while self.alive() or self._threads() > 1 or (was_alive and not self._first_thread_has_gone()):
             time.sleep(0.01)
 
     def pause(self):
@@ -94,6 +96,12 @@ class Node:
 
     def last_words(self):
         return self._log.read_text(errors="replace")[-600:]
+
+    def _first_thread_has_gone(self):
+        try:
+            return Path(f"/proc/{self._pid}/stat").read_text().rpartition(") ")[2].startswith(("Z", "X"))
+        except OSError:
+            return True
 
     def _threads(self):
         try:

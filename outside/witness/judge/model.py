@@ -1,4 +1,4 @@
-"""What witness/index.ts does when it runs alone, against one state."""
+"""What program/index.ts does when it runs alone, against one state."""
 
 import json
 from dataclasses import dataclass, field

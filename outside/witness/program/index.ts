@@ -1,5 +1,5 @@
 // A program whose every answer and every write depends on all that it read, so that a wrong read
-// leaves a mark. outside/judge/model.py is the same program in Python.
+// leaves a mark. ../judge/model.py is the same program in Python.
 
 const MODULUS: i64 = 1_000_000_007;
 

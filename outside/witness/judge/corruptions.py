@@ -5,7 +5,7 @@ import pickle
 
 from . import access, contention, deployments, letters, model, reads, service, transactions
 from .evidence import Evidence
-from .promises import PROMISES, judge
+from .promises import PROMISES, facts
 
 CORRUPTIONS = []
 
@@ -33,7 +33,7 @@ def escapes(events):
             except IndexError:
                 yield f"{corrupt.__name__} found nothing to corrupt; record a longer run"
                 continue
-            if not judge(promise, Evidence(copy)).violations:
+            if all([held for held, *_ in facts(promise, Evidence(copy))]):
                 yield f"\"{promise.name}\" did not catch {corrupt.__name__}"
 
 
