@@ -12,12 +12,12 @@ an `f64`, as in `Math.ceil(a / b)`. That alone would miss `const total = price *
 `i32` that overflows also traps. `>>> 0`, which left an `i32` negative, fails to build.
 Hashes mean to wrap. Arithmetic under a bitwise operator does, as in TypeScript, `~` included, and so does an assignment that is
 followed at once by `hash |= 0`. The counter of `for (...; i < n; i++)` is not checked if `n` is an `i32`, since the condition has
-shown that there is room, unless the body itself moves the counter to the largest `i32`.
+shown that there is room, provided that the loop declares the counter and nothing else moves it.
 At first the bare form `hash = hash * 31 + next` wrapped too. But `total = total * 31 + fee` is a month's money, so it now traps.
 At first only `i32` was checked. Now every integer type is, as in the Rust SDK, and so is `abs`.
 An unsigned balance of 3 could still become huge by `balance += change`, since a `change` of -5 was first made unsigned. An operand
 that would change its value in that way now traps. At first that missed `balance += (credit - debit)`, for its parentheses, and
-`balance = credit - debit`. Now every such change traps, but for a cast, and the operands and result of a bitwise operator.
+`balance = credit - debit`. It leaked again, and [one rule](bug-unsigned-becomes-huge.md) has now replaced those patches.
 
 **Test.** "what would go wrong without a word does not build", in `sdk/assemblyscript/test/build.test.js`, and "an i32 that
 overflows traps, unless it is meant to wrap", in `sdk/assemblyscript/test/meaning`. "wraps mean what they do in Node.js", in

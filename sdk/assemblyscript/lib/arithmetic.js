@@ -2,28 +2,39 @@
 
 import binaryen from "binaryen";
 import {
-  BinaryOp, Compiler, ExpressionRunnerFlags, LiteralKind, Node, NodeKind, Token, Type, TypeRef, UnaryOp,
+  BinaryOp, Compiler, ExpressionRunnerFlags, Node, NodeKind, Token, Type, TypeRef, UnaryOp,
 } from "assemblyscript";
-import { complain, isDecimal, withoutParentheses } from "./expressions.js";
+import { complain, withoutParentheses } from "./expressions.js";
 import { OVERFLOW } from "./library.js";
 import { isProgram } from "./sources.js";
 
 const SUMS_AND_PRODUCTS = [Token.Plus, Token.Minus, Token.Asterisk];
 const GROWING = [...SUMS_AND_PRODUCTS, Token.Asterisk_Asterisk, Token.LessThan_LessThan];
 const UNSIGNED_SHIFTS = [Token.GreaterThan_GreaterThan_GreaterThan, Token.GreaterThan_GreaterThan_GreaterThan_Equals];
+const HALVING = [Token.GreaterThan_GreaterThan, Token.GreaterThan_GreaterThan_Equals];
 const BITWISE = ["Ampersand", "Bar", "Caret", "LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"]
   .flatMap((operator) => [Token[operator], Token[`${operator}_Equals`]]);
+
+const BOOL_ADVICE = "a bool is no number; cast it with i32()";
 
 /** The compiler's method for each operation, its exact value, the library's checked one, and its instruction in 64 bits. */
 const OPERATIONS = [
   ["makeAdd", (a, b) => a + b, "__sum", BinaryOp.AddI64],
   ["makeSub", (a, b) => a - b, "__difference", BinaryOp.SubI64],
   ["makeMul", (a, b) => a * b, "__product", BinaryOp.MulI64],
-  ["makePow", (a, b) => (b < 0n ? 0n : a ** (b < 64n ? b : 64n + (b & 1n))), "__power"],
+  ["makePow", (a, b) => (b < 0n ? 1n / a ** (2n - (b & 1n)) : a ** (b < 64n ? b : 64n + (b & 1n))), "__power"],
 ];
 
-/** The operands of a bitwise operator. TypeScript wraps those too, and that is how a hash is written. */
-const meantToWrap = new WeakSet();
+/**
+ * The operands of a bitwise operator, each with the types in which it may wrap. TypeScript wraps those too, and that
+ * is how a hash is written. But `>>` is a division, of which `(balance - fee) >> 1` must not be huge.
+ */
+const meantToWrap = new WeakMap();
+/** What goes straight into a bitwise operator, or into arithmetic that is meant to wrap. Only these may change their sign. */
+const takenAsBits = new WeakSet();
+const [IN_ANY, IN_I32, IN_NONE] = [() => true, (type) => type.equals(Type.i32), () => false];
+const mayWrap = (node, type) => meantToWrap.get(node)?.(type);
+export const isTakenAsBits = (node) => takenAsBits.has(withoutParentheses(node));
 /** Arithmetic on constants, which has been seen to fit. */
 const constants = new WeakSet();
 /** The binary expression that is being compiled. */
@@ -36,7 +47,10 @@ let current;
 export function checkArithmetic() {
   const { compileBinaryExpression } = Compiler.prototype;
   Compiler.prototype.compileBinaryExpression = function (node, ...rest) {
-    if (BITWISE.includes(node.operator)) [node.left, node.right].forEach(letWrap);
+    if (BITWISE.includes(node.operator)) {
+      const types = HALVING.includes(node.operator) ? IN_I32 : IN_ANY;
+      for (const operand of [node.left, node.right]) takeAsBits(operand, types);
+    }
     const outer = current;
     current = node;
     const compiled = compileBinaryExpression.call(this, node, ...rest);
@@ -49,14 +63,15 @@ export function checkArithmetic() {
     const make = Compiler.prototype[method];
     Compiler.prototype[method] = function (left, right, type, ...rest) {
       const node = current;
-      if (!node || !isProgram(node) || meantToWrap.has(node) || !isNumber(type)) {
+      if (!node || !isProgram(node) || mayWrap(node, type) || !isNumber(type)) {
         return make.call(this, left, right, type, ...rest);
       }
       const [a, b] = [left, right].map((operand) => constantValue(this, operand, type));
-      if (a !== undefined && b !== undefined) {
+      const dividesByZero = method === "makePow" && a === 0n && b < 0n;
+      if (a !== undefined && b !== undefined && !dividesByZero) {
         requireFit(this, node, exactly(a, b), type);
-        // Folded, or a power would not be a constant for whatever uses it.
-        return make.call(this, folded(this, left), folded(this, right), type, ...rest);
+        this.currentType = type;
+        return constantOf(this, exactly(a, b), type);
       }
       if (type !== Type.i32) return callLibrary(this, node, checked, [left, right], type);
       const wide = [left, right].map((operand) => this.module.unary(UnaryOp.ExtendI32ToI64, operand));
@@ -67,7 +82,8 @@ export function checkArithmetic() {
   findOtherWraps();
   checkNegation();
   checkAbs();
-  checkMixedSigns();
+  refuseArithmeticOnBools();
+  checkShiftCounts();
   checkSmallQuotients();
   checkSteps();
   checkUnsignedShifts();
@@ -75,16 +91,21 @@ export function checkArithmetic() {
 
 /** `~` is bitwise too, and a hash is often written as `hash = hash * 31 + next; hash |= 0;`. */
 function findOtherWraps() {
-  const { compileUnaryPrefixExpression, compileStatements } = Compiler.prototype;
+  const { compileUnaryPrefixExpression, compileStatements, compileBinaryOverload } = Compiler.prototype;
+  // An operator of a class is a call, whatever its sign.
+  Compiler.prototype.compileBinaryOverload = function (operator, left, leftValue, leftType, right, ...rest) {
+    takeAsBits(right, IN_NONE);
+    return compileBinaryOverload.call(this, operator, left, leftValue, leftType, right, ...rest);
+  };
   Compiler.prototype.compileUnaryPrefixExpression = function (node, ...rest) {
-    if (node.operator === Token.Tilde) letWrap(node.operand);
+    if (node.operator === Token.Tilde) letWrap(node.operand, IN_ANY);
     return compileUnaryPrefixExpression.call(this, node, ...rest);
   };
   Compiler.prototype.compileStatements = function (statements, ...rest) {
     const steps = statements.map((statement) => (statement.kind === NodeKind.Expression ? statement.expression : {}));
     steps.forEach(({ operator, left, right }, index) => {
       const isAssignment = operator === Token.Equals && left.kind === NodeKind.Identifier;
-      if (isAssignment && onlyWraps(steps[index + 1], left.text)) letWrap(right);
+      if (isAssignment && onlyWraps(steps[index + 1], left.text)) letWrap(right, IN_ANY);
     });
     return compileStatements.call(this, statements, ...rest);
   };
@@ -95,38 +116,49 @@ function onlyWraps(step, name) {
   return [`${name}|=0`, `${name}=${name}|0`, `${name}&=${name}`, `${name}=${name}&${name}`].includes(text);
 }
 
-function letWrap(given) {
+function takeAsBits(operand, types) {
+  takenAsBits[types === IN_ANY ? "add" : "delete"](withoutParentheses(operand));
+  letWrap(operand, types);
+}
+
+function letWrap(given, types) {
   const node = withoutParentheses(given);
   if (node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus) {
-    meantToWrap.add(node);
-    letWrap(node.operand);
+    meantToWrap.set(node, types);
+    letWrap(node.operand, types);
   } else if (node.kind === NodeKind.Call) {
-    meantToWrap.add(node);
+    meantToWrap.set(node, types);
   } else if (node.kind === NodeKind.Ternary) {
-    [node.ifThen, node.ifElse].forEach(letWrap);
+    for (const arm of [node.ifThen, node.ifElse]) letWrap(arm, types);
   } else if (node.kind === NodeKind.Binary && [...SUMS_AND_PRODUCTS, UNSIGNED_SHIFTS[0]].includes(node.operator)) {
-    meantToWrap.add(node);
-    [node.left, node.right].forEach(letWrap);
+    meantToWrap.set(node, types);
+    for (const operand of [node.left, node.right]) takeAsBits(operand, types);
   }
 }
 
 /** The least integer is its own negation, and an unsigned one has none. */
 function checkNegation() {
-  const { compileUnaryPrefixExpression } = Compiler.prototype;
+  const { compileUnaryPrefixExpression, compileUnaryOverload } = Compiler.prototype;
+  // What a class gives for `-` is no negation.
+  const overloaded = new WeakSet();
+  Compiler.prototype.compileUnaryOverload = function (operator, operand, value, node) {
+    const compiled = compileUnaryOverload.call(this, operator, operand, value, node);
+    overloaded.add(node);
+    return compiled;
+  };
   Compiler.prototype.compileUnaryPrefixExpression = function (node, ...rest) {
     const compiled = compileUnaryPrefixExpression.call(this, node, ...rest);
     const type = this.currentType;
-    const isChecked = node.operator === Token.Minus && isProgram(node) && !meantToWrap.has(node);
-    if (!isChecked || !type.isIntegerValue) return compiled;
-    if (node.operand.kind === NodeKind.Literal && isDecimal(node.operand)) return compiled;
+    const isChecked = node.operator === Token.Minus && isProgram(node) && !overloaded.delete(node) && !node.operand.isNumericLiteral;
+    if (isChecked && type === Type.bool) complain(this, node, BOOL_ADVICE);
+    if (!isChecked || !isNumber(type) || mayWrap(node, type)) return compiled;
     const value = constantValue(this, compiled, type);
     if (value !== undefined) {
-      const operand = wrapped(-value, type);
-      if (node.operand.kind !== NodeKind.Literal || !type.isSignedIntegerValue) requireFit(this, node, -operand, type);
+      requireFit(this, node, -wrapped(-value, type), type);
       return compiled;
     }
     if (type.isSignedIntegerValue) return anyBut(this, node, compiled, type, rangeOf(type).least);
-    return isNumber(type) ? callLibrary(this, node, "__onlyZero", [compiled], type) : compiled;
+    return callLibrary(this, node, "__onlyZero", [compiled], type);
   };
 }
 
@@ -136,33 +168,35 @@ function checkAbs() {
   Compiler.prototype.compileCallExpressionBuiltin = function (builtin, node, ...rest) {
     const compiled = compileCallExpressionBuiltin.call(this, builtin, node, ...rest);
     const type = this.currentType;
-    const isChecked = builtin.internalName === "~lib/builtins/abs" && isProgram(node) && !meantToWrap.has(node);
+    const isChecked = builtin.internalName === "~lib/builtins/abs" && isProgram(node) && !mayWrap(node, type);
     if (!isChecked || !type.isSignedIntegerValue || constantValue(this, compiled, type) >= 0n) return compiled;
     return anyBut(this, node, compiled, type, rangeOf(type).least);
   };
 }
 
-/** `balance += change` and `balance = change` made a negative `change` huge, if `balance` was unsigned. */
-function checkMixedSigns() {
-  const isOfBits = (node) => BITWISE.includes(node.operator) || node.operator === Token.Tilde || meantToWrap.has(node);
-  const { convertExpression } = Compiler.prototype;
-  Compiler.prototype.convertExpression = function (value, from, to, isExplicit, given) {
-    const mayChange = isNumber(from) && isNumber(to) && (from.isSignedIntegerValue ? !to.isSignedIntegerValue : to.isSignedIntegerValue && to.size === from.size);
-    if (!mayChange || isExplicit || !isProgram(given)) return convertExpression.call(this, value, from, to, isExplicit, given);
-    const node = lastOf(given);
-    const isOperand = current && current.operator !== Token.Equals && [current.left, current.right].map(lastOf).includes(node);
-    const isPattern = node.isNumericLiteral && !isDecimal(node);
-    const mayWrap = isOperand ? isOfBits(current) : isOfBits(node) || isPattern;
-    const isSafe = () => BigInt.asIntN(from.size, constantValue(this, value, from) ?? -1n) >= 0n;
-    const checked = mayWrap || isSafe() ? value : callLibrary(this, node, "__eitherSign", [value], from);
-    return convertExpression.call(this, checked, from, to, isExplicit, given);
-  };
+/** `(a > 0) + (b > 0)` was a bool, so it counted to 1. */
+function refuseArithmeticOnBools() {
+  for (const method of ["makeAdd", "makeSub", "makeMul", "makePow", "makeShl", "makeShr", "makeShru"]) {
+    const make = Compiler.prototype[method];
+    Compiler.prototype[method] = function (left, right, type, ...rest) {
+      if (type === Type.bool && current && isProgram(current)) complain(this, current, BOOL_ADVICE);
+      return make.call(this, left, right, type, ...rest);
+    };
+  }
 }
 
-/** The part that gives an expression its value, which is what the compiler converts. */
-function lastOf(given) {
-  const node = withoutParentheses(given);
-  return node.kind === NodeKind.Comma ? lastOf(node.expressions.at(-1)) : node;
+/** `byte >> 8` was `byte`. Only in 32 bits does TypeScript take the count's remainder too. */
+function checkShiftCounts() {
+  for (const method of ["makeShl", "makeShr", "makeShru"]) {
+    const make = Compiler.prototype[method];
+    Compiler.prototype[method] = function (left, right, type) {
+      const node = current;
+      if (!node || !isProgram(node) || !isNumber(type) || type.size === 32) return make.call(this, left, right, type);
+      const count = constantValue(this, right, type);
+      if (count < 0n || count >= type.size) complain(this, node, `an ${type} cannot be shifted by ${count} places; cast it to a wider type`);
+      return make.call(this, left, count === undefined ? callLibrary(this, node, "__places", [right], type) : right, type);
+    };
+  }
 }
 
 /** WebAssembly traps when the least integer is divided by -1, but it has no i8 or i16. */
@@ -182,15 +216,20 @@ function checkSteps() {
   // In `for (...; i < length; i++)` the condition has just shown that there is room, so such a loop pays nothing.
   const counters = new WeakSet();
   const stepOf = new WeakMap();
+  const running = [];
   const { compileForStatement, convertExpression } = Compiler.prototype;
   Compiler.prototype.compileForStatement = function (node, ...rest) {
     const { condition, incrementor: step } = node;
     const isBounded = condition?.operator === Token.LessThan && step?.operator === Token.Plus_Plus;
-    if (isBounded && step.operand.kind === NodeKind.Identifier && step.operand.text === condition.left.text) {
-      counters.add(step);
-      stepOf.set(condition.left, step);
-    }
-    return compileForStatement.call(this, node, ...rest);
+    const name = isBounded && step.operand.kind === NodeKind.Identifier && step.operand.text;
+    const isOwn = node.initializer?.declarations?.some((declared) => declared.name.text === name);
+    if (!isOwn || name !== condition.left.text) return compileForStatement.call(this, node, ...rest);
+    counters.add(step);
+    stepOf.set(condition.left, step);
+    running.push({ step, within: this.currentFlow.sourceFunction });
+    const compiled = compileForStatement.call(this, node, ...rest);
+    running.pop();
+    return compiled;
   };
   // Unless the bound is of a wider type.
   Compiler.prototype.convertExpression = function (value, from, to, isExplicit, node) {
@@ -207,6 +246,11 @@ function checkSteps() {
   }
   const { makeAssignment } = Compiler.prototype;
   Compiler.prototype.makeAssignment = function (target, value, type, node, ...rest) {
+    // Or something else moves the counter. The step is compiled last.
+    for (const { step, within } of running) {
+      if (within === this.currentFlow.sourceFunction && step.operand.text === target.name && step.operand !== node) counters.delete(step);
+    }
+    if (type === Type.bool && wrapsTo.has(node)) complain(this, node, BOOL_ADVICE);
     const end = isNumber(type) && wrapsTo.get(node);
     return makeAssignment.call(this, target, end ? anyBut(this, node, value, type, rangeOf(type)[end]) : value, type, node, ...rest);
   };
@@ -218,7 +262,9 @@ function checkUnsignedShifts() {
   Compiler.prototype.makeShru = function (left, right, type) {
     const node = current;
     const shifted = makeShru.call(this, left, right, type);
-    if (type !== Type.i32 || !UNSIGNED_SHIFTS.includes(node?.operator) || !isProgram(node) || meantToWrap.has(node)) return shifted;
+    if (!UNSIGNED_SHIFTS.includes(node?.operator) || !isProgram(node)) return shifted;
+    if (type.isSignedIntegerValue && type.size < 32) complain(this, node, `\`>>>\` leaves an ${type} signed; cast it with u32()`);
+    if (type !== Type.i32 || mayWrap(node, type)) return shifted;
     const places = constantValue(this, right, type);
     if (places === undefined) return trappingIf(this, node, shifted, BinaryOp.LtI32, 0);
     if (places % 32n === 0n) complain(this, node, "`>>> 0` leaves an i32 signed; cast it with u32()");
@@ -253,21 +299,7 @@ function narrowPart(given, wider) {
   return within(node.left) ?? (isLossy ? node : within(node.right));
 }
 
-/** `10_000_000_000_000_000_000` was negative. */
-export function refuseLiteralsThatWrap() {
-  const { compileLiteralExpression } = Compiler.prototype;
-  Compiler.prototype.compileLiteralExpression = function (node, wanted, constraints, isNegated) {
-    const compiled = compileLiteralExpression.call(this, node, wanted, constraints, isNegated);
-    if (node.literalKind === LiteralKind.Integer && isProgram(node) && isDecimal(node)) {
-      const value = BigInt(node.range.toString().replaceAll("_", ""));
-      const type = wanted.equals(Type.u64) && !isNegated ? Type.u64 : Type.i64;
-      requireFit(this, node, isNegated ? -value : value, type);
-    }
-    return compiled;
-  };
-}
-
-function requireFit(compiler, node, value, type) {
+export function requireFit(compiler, node, value, type) {
   constants.add(node);
   if (wrapped(value, type) === value) return;
   const advice = type.size < 64 ? "; give the constant the type i64, or cast an operand with <i64>" : "";
@@ -275,7 +307,7 @@ function requireFit(compiler, node, value, type) {
 }
 
 /** A `bool` is an integer to the compiler, but nothing that a sum could be meant to fit in. */
-function isNumber(type) {
+export function isNumber(type) {
   return type.isIntegerValue && type !== Type.bool;
 }
 
@@ -284,7 +316,7 @@ function rangeOf(type) {
   return { least, most: wrapped(least - 1n, type) };
 }
 
-function wrapped(value, type) {
+export function wrapped(value, type) {
   return type.isSignedIntegerValue ? BigInt.asIntN(type.size, value) : BigInt.asUintN(type.size, value);
 }
 
@@ -293,12 +325,12 @@ function folded(compiler, value) {
   return compiler.module.runExpression(value, ExpressionRunnerFlags.PreserveSideeffects);
 }
 
-function constantValue(compiler, value, type) {
+export function constantValue(compiler, value, type) {
   const constant = folded(compiler, value);
   return constant ? wrapped(BigInt(binaryen.getExpressionInfo(constant).value), type) : undefined;
 }
 
-function callLibrary(compiler, node, name, operands, type) {
+export function callLibrary(compiler, node, name, operands, type) {
   const instance = compiler.resolver.resolveFunction(compiler.program.lookup(name), type ? [type] : null);
   return compiler.makeCallDirect(instance, operands, node);
 }
@@ -306,9 +338,12 @@ function callLibrary(compiler, node, name, operands, type) {
 /** An integer, or a trap if it is `unwanted`. */
 function anyBut(compiler, node, value, type, unwanted) {
   if (type === Type.i32) return trappingIf(compiler, node, value, BinaryOp.EqI32, Number(unwanted));
-  const [low, high] = [unwanted, unwanted >> 32n].map((half) => Number(BigInt.asIntN(32, half)));
-  const constant = type.size > 32 ? compiler.module.i64(low, high) : compiler.module.i32(low);
-  return callLibrary(compiler, node, "__anyBut", [value, constant], type);
+  return callLibrary(compiler, node, "__anyBut", [value, constantOf(compiler, unwanted, type)], type);
+}
+
+function constantOf({ module }, value, type) {
+  const [low, high] = [value, value >> 32n].map((half) => Number(BigInt.asIntN(32, half)));
+  return type.size > 32 ? module.i64(low, high) : module.i32(low);
 }
 
 /** A lazy enum takes its locals from one file's start function and may run in another's, so it must have none. */

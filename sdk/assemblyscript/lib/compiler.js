@@ -1,12 +1,13 @@
 // Where the compiler would give a program a wrong answer without a word, this corrects it.
 //
 // The corrections reach into one version of the compiler, which package.json pins.
-// The tests need each of them: test/meaning, test/agreement.test.js and test/build.test.js.
+// The tests need each of them: test/meaning, test/agreement.test.js, test/integers.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
-import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, Resolver, Type, TypeRef, UnaryOp } from "assemblyscript";
-import { checkArithmetic, refuseLiteralsThatWrap, refuseWideningTooLate } from "./arithmetic.js";
-import { complain, findTargetsOnce, isDecimal, keepOperandsWhole } from "./expressions.js";
+import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, Type, TypeRef, UnaryOp } from "assemblyscript";
+import { checkArithmetic, refuseWideningTooLate } from "./arithmetic.js";
+import { keepValues } from "./conversions.js";
+import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
 import { correctLibrary } from "./library.js";
 import { isProgram } from "./sources.js";
 
@@ -16,17 +17,16 @@ const SIZE_OFFSET = 4;
 export function correctCompiler() {
   correctLibrary();
   allowNullIds();
-  keepLargeLiteralsSigned();
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();
   makeAssertTestAsIfDoes();
   giveLazyGlobalsTheirOwnLocals();
+  keepValues();
   // Before `findTargetsOnce`, so that it sees the targets as that has rewritten them.
   checkArithmetic();
   findTargetsOnce();
   keepOperandsWhole();
   refuseWideningTooLate();
-  refuseLiteralsThatWrap();
 }
 
 /** The null reference and the null timer are at address zero, which is no mistake. */
@@ -36,19 +36,6 @@ function allowNullIds() {
     if (!type.classReference?.getMember("__hash")) return makeRuntimeNonNullCheck.call(this, value, type, node);
     this.currentType = type.nonNullableType;
     return value;
-  };
-}
-
-/**
- * A literal from 2^31 to 2^32 was a u32 unless told otherwise, and so was its negation. One that
- * is not in decimal is a pattern of bits, and stays so.
- */
-function keepLargeLiteralsSigned() {
-  const { determineIntegerLiteralType } = Resolver.prototype;
-  Resolver.prototype.determineIntegerLiteralType = function (literal, isNegated, wanted) {
-    const type = determineIntegerLiteralType.call(this, literal, isNegated, wanted);
-    const isAmount = isProgram(literal) && isDecimal(literal);
-    return isAmount && type === Type.u32 && !wanted.equals(Type.u32) ? Type.i64 : type;
   };
 }
 

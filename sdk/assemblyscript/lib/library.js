@@ -7,6 +7,7 @@ const PAGES_MAX = 128;
 
 export const OVERFLOW = "an i32 overflowed; use i64, or write `| 0` if it is meant to wrap";
 const OTHER_OVERFLOW = "an integer overflowed; bound it, or write `| 0` if it is meant to wrap";
+const NO_POWER = "a negative power of zero is a division by zero";
 
 export function correctLibrary() {
   correctMemory();
@@ -152,6 +153,7 @@ function correctNumbers() {
     export function __otherThan(value: i32, bound: i32): i32 { assert(value != bound, "${OVERFLOW}"); return value; }
     export function __atLeast(value: i32, bound: i32): i32 { assert(value >= bound, "${OVERFLOW}"); return value; }
     export function __boundedPower(base: i64, exponent: i64): i64 {
+      assert(base != 0 || exponent >= 0, "${NO_POWER}");
       if (exponent < 0 || abs(base) < 2) return ipow32(<i32>base, <i32>exponent);
       let power: i64 = 1;
       for (; exponent > 0 && abs(power) <= 0x8000_0000; exponent--) power *= base;
@@ -182,6 +184,7 @@ function correctNumbers() {
     }
     export function __quotient<T>(a: T, b: T): T { return __fitted<T>(<i64>a / <i64>b); }
     export function __power<T>(base: T, exponent: T): T {
+      assert(base != 0 || exponent >= 0, "${NO_POWER}");
       if (exponent < 0 || (base < 2 && !(isSigned<T>() && base < <T>-1))) return <T>(base ** exponent);
       let power: T = 1;
       for (; exponent > 0; exponent--) power = __product<T>(power, base);
@@ -191,6 +194,10 @@ function correctNumbers() {
     export function __eitherSign<T>(value: T): T {
       assert(<i64>value << (64 - 8 * sizeof<T>()) >= 0, "signed and unsigned integers were mixed; cast both to i64");
       return value;
+    }
+    export function __places<T>(count: T): T {
+      assert(<u64>count < 8 * sizeof<T>(), "an integer was shifted by as many places as it has, or by fewer than none");
+      return count;
     }
     export function __onlyZero<T>(value: T): T { __fits(value == 0); return value; }`;
 }

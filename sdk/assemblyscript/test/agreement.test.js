@@ -208,12 +208,13 @@ test("a fraction is printed as Node.js prints it", async () => {
 test("an operand of the other sign keeps its value, or traps", async () => {
   const { exports } = await compile(`
     export function change(balance: u64, by: i64): u64 { balance += by; return balance; }
-    export function less(count: u32): u32 { count += -1; return count; }
+    export function less(count: u32, by: i32): u32 { count += by; return count; }
     export function add(total: i32, x: i64): i32 { const more = <u32>x; total += more; return total; }
     export function mix(hash: u32, next: i32): u32 { return (hash * 31 + next) | 0; }`);
   assert.equal(exports.change(3n, 5n), 8n);
   assert.throws(() => exports.change(3n, -5n));
-  assert.throws(() => exports.less(0));
+  assert.throws(() => exports.less(0, -1));
+  await assert.rejects(compile("export function less(count: u32): u32 { count += -1; return count; }"), /does not fit in an u32/);
   assert.equal(exports.add(6, 4n), 10);
   assert.throws(() => exports.add(6, 4_000_000_000n));
   assert.equal(exports.mix(1, -1), 30);
@@ -222,7 +223,7 @@ test("an operand of the other sign keeps its value, or traps", async () => {
 test("so does one in parentheses, and any integer that takes the other sign without a cast", async () => {
   const statements = [
     ...["balance += (credit - debit)", "balance += (credit, credit - debit)"],
-    ...["balance = credit - debit", "balance = (credit - debit)", "balance = -(debit - credit)"],
+    ...["balance = credit - debit", "balance = (credit - debit)", "balance = -(debit - credit)", "balance = (credit - debit) | 0"],
     ...["const change = credit - debit; balance = change", "const change = credit - debit; balance = max<u64>(change, 0)"],
   ];
   for (const statement of statements) {
@@ -234,7 +235,7 @@ test("so does one in parentheses, and any integer that takes the other sign with
   const { exports } = await compile(`
     export function power(base: i32, exponent: i32): i32 { base **= <u32>exponent; return base; }
     export function same(a: i32, b: i32): bool { return <u32>a == b; }
-    export function mix(a: i32, b: i32): u32 { let hash: u32 = 0; hash = (a - b) | 0; hash ^= b; hash ^= b; return hash; }`);
+    export function mix(a: i32, b: i32): u32 { let hash: u32 = 0; hash = u32((a - b) | 0); hash ^= b; hash ^= b; return hash; }`);
   assert.equal(exports.power(3, 2), 9);
   assert.throws(() => exports.power(3, -1));
   assert.throws(() => exports.same(-1, -1));
