@@ -15,8 +15,7 @@ And that No gave no reason, so the gateway blamed the object and tried again in 
   A date that the node does not know to have come is passed over, since a false one would hide a pause.
 - A new date would make a resend look new. So after a doubt the clients also give `Hopwire-Doubt-After`, the date of the first try that may
   have been applied, and a node dates the resend no later than the retention after that. Without it, a client that was patient or
-  asleep for longer than the retention paid twice. The client fixes that date before the try, as the time last told plus its own clock's
-  count since, and a clock that stands still only makes it earlier.
+  asleep for longer than the retention paid twice. That date is [the one that the try itself bore](bug-idle-client-dates-doubt-late.md).
 - For plain HTTP, the thread that reads the sockets notes that time ten times a second (`api/lookout.rs`). A request bears a
   note from before its socket, or the listener's queue, was last found empty. Notes age by ticks, and not by a clock.
 - The No has a reason, and is answered at once as `aborted`, with the new code `too_old`, unless it grew old by real contention. A send that has used half the

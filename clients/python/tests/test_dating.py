@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -10,7 +11,7 @@ from typing import Any
 import pytest
 
 from hopwire import Client, Unknown
-from hopwire._dates import Dates
+from hopwire._dates import Dates, Tries
 
 Answer = tuple[int, dict[str, Any]]
 SAVED = {"outcome": "committed", "history_id": "0" * 32, "result": None, "hops": 1, "attempts": 1}
@@ -68,10 +69,32 @@ def test_no_time_that_is_told_later_makes_a_doubt_younger(script: tuple[Answer, 
     assert days == [None, 1 if script[0] == UNKNOWN else None, 1, 1]
 
 
-def test_a_try_that_began_without_the_time_is_dated_no_later_than_the_first_told() -> None:
-    """Another send hears the time, so this one leaves with a date after all."""
+def test_the_time_that_a_client_was_idle_is_no_part_of_the_date_of_a_doubt() -> None:
+    """Cluster time stands still while the client is idle. Then a day passes with each answer."""
+    day = 86_400_000
+    node = serve(COMMITTED, UNKNOWN, COMMITTED, header="Hopwire-Doubt-After", step=day)
+    with node as (url, dates), Client(url, "t") as client:
+        client.send("a:b", "m")
+        time.sleep(0.02)
+        client.send("a:b", "m")
+    assert dates == ["", "", str(day)]
+
+
+def test_a_doubt_that_began_without_the_time_is_dated_by_the_first_try_that_has_it() -> None:
+    """Another send hears the time, so this one's resend is the first that can run."""
+    dates, tries = Dates(), Tries(doubt=0)
+    assert dates.headers(tries) == {"Hopwire-Sent-After": "0"}
+    for told in "1000000", "9000000":
+        dates.hear(told)
+        expected = {"Hopwire-Sent-After": told, "Hopwire-Doubt-After": "1000000"}
+        assert dates.headers(tries) == expected
+
+
+def test_a_client_that_was_idle_asks_for_the_time_unless_it_has_a_doubt(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     dates = Dates()
-    departure = dates.depart()
-    dates.hear("1000000")
-    dates.hear("9000000")
-    assert int(dates.headers(departure)["Hopwire-Doubt-After"]) <= 1_000_000
+    dates.hear("7")
+    monkeypatch.setattr("hopwire._dates.monotonic", lambda: time.monotonic() + 31)
+    sent = [dates.headers(Tries(doubt=doubt))["Hopwire-Sent-After"] for doubt in (None, 5)]
+    assert sent == ["0", "7"]

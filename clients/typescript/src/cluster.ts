@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ResendBudget } from "./budget.js";
-import { Dates, type Departure } from "./dates.js";
+import { Dates, type Tries } from "./dates.js";
 import { Aborted, HopwireError, Refused, Rejected, Unknown } from "./errors.js";
 import { headerText, type Request, success } from "./http.js";
 import { Node } from "./node.js";
@@ -51,21 +51,17 @@ export class Cluster {
   async ask(request: Request): Promise<object> {
     const deadline = performance.now() + this.#patienceMs;
     let doubt: Unknown | undefined;
-    let doubted: Departure | undefined;
+    const tries: Tries = { latest: 0 };
     for (let longest = PAUSE_FIRST_MS; ; longest = Math.min(longest * 2, PAUSE_MAX_MS)) {
-      let departure = this.#dates.depart();
-      let attempt = await this.#askOnce(request, doubted);
+      let attempt = await this.#askOnce(request, tries);
       // A client that has been idle is told the time this way. After a doubt, patience comes first.
-      if ("failure" in attempt && attempt.failure.code === "too_old" && !doubt) {
-        departure = this.#dates.depart();
-        attempt = await this.#askOnce(request, doubted);
-      }
+      if (isTooOld(attempt) && !doubt) attempt = await this.#askOnce(request, tries);
       if ("body" in attempt) return attempt.body;
       const { failure, waitMs } = attempt;
       if (failure instanceof Refused) throw failure;
       if (failure instanceof Unknown && request.method === "POST") {
         doubt = failure;
-        doubted ??= departure;
+        tries.doubt ??= tries.latest;
       }
       if (failure instanceof Rejected || this.#isClosed || performance.now() + waitMs >= deadline) {
         // A later abort or rejection says nothing of an earlier send that may yet commit.
@@ -85,12 +81,12 @@ export class Cluster {
     for (const node of this.#nodes) node.close();
   }
 
-  async #askOnce(request: Request, doubted: Departure | undefined): Promise<Attempt> {
+  async #askOnce(request: Request, tries: Tries): Promise<Attempt> {
     let waitMs = 0;
     try {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
       if (this.#nodes.length > 1) for (const node of this.#nodes) node.probeIfDue(this.#headers);
-      const dates = request.method === "POST" && this.#dates.headers(doubted);
+      const dates = request.method === "POST" && this.#dates.headers(tries);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
       const node = this.#bestNode();
       const response = await node.exchange(signed, this.#timeoutMs + GRACE_MS);
@@ -118,6 +114,12 @@ export class Cluster {
     const fit = least(up, (node) => node.standingFailure);
     return least(fit, (node) => node.roundTripMs, NEAR_MS)[0]!;
   }
+}
+
+/** A program may refuse with the same code. */
+function isTooOld(attempt: Attempt): boolean {
+  const failure = "failure" in attempt && attempt.failure;
+  return failure instanceof Aborted && failure.code === "too_old";
 }
 
 /** Those within `margin` of the lowest score, in their order. There is always one. */

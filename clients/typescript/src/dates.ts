@@ -1,40 +1,33 @@
 // The cluster times that date a send.
 
-/** When one try of a send left. */
-export interface Departure {
-  at: number;
-  /** Fixed as early as it is known, since this process may stand still with its clock. */
-  date: number | undefined;
+/** A doubt is good for the retention from its date, so an old date would leave it little of that. */
+const FRESH_FOR_MS = 30_000;
+
+/** The tries of one send. */
+export interface Tries {
+  /** The date that the latest one bore. */
+  latest: number;
+  /** The date of the first that may have been applied. */
+  doubt?: number;
 }
 
+/** Nothing is ever added to a time that was told: cluster time may have stood still since. */
 export class Dates {
   /** Cluster time in milliseconds, as the latest answer told it. */
   #told = 0;
   #toldAt = 0;
-  /** No send can have run before, since it bore the date 0. */
-  #first = 0;
 
   /** A node that has just started tells 0. */
   hear(time: string | undefined): void {
     if (Number(time) > 0) [this.#told, this.#toldAt] = [Number(time), performance.now()];
-    this.#first ||= this.#told;
   }
 
-  depart(): Departure {
-    const at = performance.now();
-    return { at, date: this.#reckon(at) };
-  }
-
-  /** `doubted` is the first try that may have been applied. */
-  headers(doubted: Departure | undefined): Record<string, string> {
-    const headers = { "hopwire-sent-after": String(this.#told) };
-    const reckoned = doubted && this.#reckon(doubted.at);
-    if (!doubted || reckoned === undefined) return headers;
-    doubted.date ??= Math.min(reckoned, this.#first);
-    return { ...headers, "hopwire-doubt-after": String(Math.min(doubted.date, reckoned)) };
-  }
-
-  #reckon(at: number): number | undefined {
-    return this.#told ? Math.max(Math.floor(this.#told + at - this.#toldAt), 0) : undefined;
+  /** Dates the next try. One with the date 0 only asks for the time, and never runs. */
+  headers(tries: Tries): Record<string, string> {
+    const isFresh = performance.now() - this.#toldAt < FRESH_FOR_MS;
+    tries.latest = isFresh || tries.doubt ? this.#told : 0;
+    if (tries.doubt === 0) tries.doubt = tries.latest;
+    const headers = { "hopwire-sent-after": String(tries.latest) };
+    return tries.doubt ? { ...headers, "hopwire-doubt-after": String(tries.doubt) } : headers;
   }
 }

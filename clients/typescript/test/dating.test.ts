@@ -42,6 +42,13 @@ test("a send bears the time last told, and is dated again if that is too old", a
   assert.deepEqual(dates, ["0", "1", "2"]);
 });
 
+test("a program's refusal is final, though its code is too_old", async () => {
+  const refused: Answer = [422, { outcome: "refused", code: "too_old", history_id: ID }];
+  const { urls } = await serve([refused, TOO_OLD]);
+  const sending = new Client({ urls, token: "t", patienceMs: 0 }).send("a:b", "m");
+  await assert.rejects(sending, { name: "Refused" });
+});
+
 test("too old does not outweigh an unknown", async () => {
   const { urls } = await serve([UNKNOWN, TOO_OLD]);
   const sending = new Client({ urls, token: "t", patienceMs: 500 }).send("a:b", "m");
@@ -60,4 +67,25 @@ test("no time that is told later makes a doubt younger", async () => {
     const days = dates.map((date) => date && Math.round(Number(date) / options.step));
     assert.deepEqual(days, [undefined, script[0] === UNKNOWN ? 1 : undefined, 1, 1]);
   }
+});
+
+// Cluster time stands still while the client is idle, and then a day passes with each answer.
+test("the time that a client was idle is no part of the date of a doubt", async () => {
+  const options = { header: "hopwire-doubt-after", step: 86_400_000 };
+  const { urls, dates } = await serve([COMMITTED, UNKNOWN, COMMITTED], options);
+  const client = new Client({ urls, token: "t" });
+  await client.send("a:b", "m");
+  await new Promise((resolve) => setTimeout(resolve, 20));
+  await client.send("a:b", "m");
+  assert.deepEqual(dates, [undefined, undefined, String(options.step)]);
+});
+
+test("a client that was idle asks for the time", async (context) => {
+  const { urls, dates } = await serve([COMMITTED, TOO_OLD, COMMITTED]);
+  const client = new Client({ urls, token: "t" });
+  await client.send("a:b", "m");
+  const now = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => now() + 30_000);
+  await client.send("a:b", "m");
+  assert.deepEqual(dates, ["0", "0", "2"]);
 });

@@ -10,7 +10,7 @@ use http::{HeaderName, HeaderValue, Method, Request};
 use http_body_util::Full;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 
 use crate::backoff::Backoff;
 use crate::dates::Dates;
@@ -301,15 +301,22 @@ impl Response {
     }
 
     pub(crate) fn problem(&self) -> Result<Problem, Error> {
-        /// A proxy's error may well have a `code`, but it has no `outcome`.
+        /// A proxy's error may well have a `code`, but it has no `outcome` that suits its status.
         #[derive(Deserialize)]
         struct Body {
-            #[serde(rename = "outcome")]
-            _outcome: IgnoredAny,
+            outcome: String,
             #[serde(flatten)]
             problem: Problem,
         }
-        let Body { problem, .. } = self.json()?;
+        let Body { outcome, problem } = self.json()?;
+        let suits = match self.status {
+            429 | 503 => outcome == "aborted",
+            400..=499 => outcome == "rejected" || outcome == "refused",
+            _ => true,
+        };
+        if !suits {
+            return Err(Error::Malformed(format!("HTTP {}: the outcome {outcome:?}", self.status)));
+        }
         Ok(Problem { status: Some(self.status), retry_after: self.retry_after, ..problem })
     }
 

@@ -1,31 +1,22 @@
 //! The cluster times that date a send.
 
-use std::sync::{Mutex, OnceLock, PoisonError};
-use std::time::Instant;
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
-/// Cluster time in milliseconds, as answers have told it.
+/// A doubt is good for the retention from its date, so an old date would leave it little of that.
+const FRESH_FOR: Duration = Duration::from_secs(30);
+
+/// Cluster time in milliseconds, as the latest answer told it, and when that was.
+///
+/// Nothing is ever added to it: cluster time may have stood still while this machine's clock ran.
 #[derive(Default)]
-pub(crate) struct Dates {
-    /// No send can have run before, since it bore the date 0.
-    first: OnceLock<u64>,
-    /// With when that was.
-    latest: Mutex<Option<(u64, Instant)>>,
-}
-
-/// When one try of a send left.
-pub(crate) struct Departure {
-    at: Instant,
-    /// Fixed as early as it is known, since this process may stand still with its clock.
-    date: Option<u64>,
-}
+pub(crate) struct Dates(Mutex<Option<(u64, Instant)>>);
 
 impl Dates {
     /// A node that has just started tells 0.
     pub fn hear(&self, time: u64) {
         if time > 0 {
-            self.first.get_or_init(|| time);
-            *self.latest.lock().unwrap_or_else(PoisonError::into_inner) =
-                Some((time, Instant::now()));
+            *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some((time, Instant::now()));
         }
     }
 
@@ -34,28 +25,20 @@ impl Dates {
         self.latest().map_or(0, |(time, _)| time)
     }
 
-    pub fn depart(&self) -> Departure {
-        let at = Instant::now();
-        Departure { at, date: self.reckon(at) }
-    }
-
-    /// A time that is told later can only make it earlier.
-    pub fn of(&self, departure: &mut Departure) -> Option<u64> {
-        let reckoned = self.reckon(departure.at)?;
-        let first = *self.first.get()?;
-        Some(reckoned.min(*departure.date.get_or_insert(reckoned.min(first))))
-    }
-
-    fn reckon(&self, at: Instant) -> Option<u64> {
-        let (time, told_at) = self.latest()?;
-        let [after, before] =
-            [at.saturating_duration_since(told_at), told_at.saturating_duration_since(at)]
-                .map(|span| span.as_millis() as u64);
-        Some(time.saturating_add(after).saturating_sub(before))
+    /// The date of a try, of which 0 only asks for the time. `doubt` is the date of the first try
+    /// that may have been applied. If that bore 0 it cannot have run, and this try takes its place.
+    pub fn date(&self, doubt: &mut Option<u64>, now: Instant) -> u64 {
+        if doubt.is_some_and(|date| date > 0) {
+            return self.told();
+        }
+        let fresh = self.latest().filter(|&(_, at)| now.saturating_duration_since(at) < FRESH_FOR);
+        let date = fresh.map_or(0, |(time, _)| time);
+        *doubt = doubt.map(|_| date);
+        date
     }
 
     fn latest(&self) -> Option<(u64, Instant)> {
-        *self.latest.lock().unwrap_or_else(PoisonError::into_inner)
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -63,13 +46,23 @@ impl Dates {
 mod tests {
     use super::*;
 
-    /// Another send hears the time, so this one leaves with a date after all.
+    /// Another send hears the time, so this one's resend is the first that can run.
     #[test]
-    fn a_try_that_began_without_the_time_is_dated_no_later_than_the_first_that_was_told() {
+    fn a_doubt_that_began_without_the_time_is_dated_by_the_first_try_that_has_it() {
+        let (dates, now) = (Dates::default(), Instant::now());
+        let mut doubt = Some(dates.date(&mut None, now));
+        assert_eq!((dates.date(&mut doubt, now), doubt), (0, Some(0)));
+        for time in [1_000_000, 9_000_000] {
+            dates.hear(time);
+            assert_eq!((dates.date(&mut doubt, now), doubt), (time, Some(1_000_000)));
+        }
+    }
+
+    #[test]
+    fn a_client_that_was_idle_asks_for_the_time_unless_it_has_a_doubt() {
         let dates = Dates::default();
-        let mut departure = dates.depart();
-        dates.hear(1_000_000);
-        dates.hear(9_000_000);
-        assert!(dates.of(&mut departure).unwrap() <= 1_000_000);
+        dates.hear(7);
+        let later = Instant::now() + FRESH_FOR;
+        assert_eq!([None, Some(5)].map(|mut doubt| dates.date(&mut doubt, later)), [0, 7]);
     }
 }

@@ -1,11 +1,12 @@
 //! Sending a message to an object.
 
+use std::time::Instant;
+
 use http::Method;
 use serde::Serialize;
 
 use crate::backoff::Backoff;
 use crate::client::escaped;
-use crate::dates::Departure;
 use crate::{Client, Error, Outcome};
 
 /// A random idempotency key.
@@ -65,28 +66,28 @@ impl Client {
         self.try_send(object, message, arguments, key, &mut None).await
     }
 
-    /// `doubted` keeps the first try that may have been applied. Every later one names its date, so
-    /// that none runs once its key may have been forgotten, however long this process has slept.
+    /// `doubted` keeps the date of the first try that may have been applied. Every later one names
+    /// it, so that none runs once its key may have been forgotten, however long this process slept.
     async fn try_send(
         &self,
         object: &str,
         message: &str,
         arguments: &impl Serialize,
         key: &str,
-        doubted: &mut Option<Departure>,
+        doubted: &mut Option<u64>,
     ) -> Outcome {
-        if let Some(doubted) = doubted {
+        let mut date = self.dates.date(doubted, Instant::now());
+        if let Some(doubted) = *doubted {
             let mut client = self.clone();
-            client.doubt_after = self.dates.of(doubted);
-            return Box::pin(client.send_dated(object, message, arguments, key)).await;
+            client.doubt_after = (doubted > 0).then_some(doubted);
+            return Box::pin(client.send_dated(object, message, arguments, key, date)).await;
         }
-        let mut departure = self.dates.depart();
-        let mut outcome = self.send_dated(object, message, arguments, key).await;
+        let mut outcome = self.send_dated(object, message, arguments, key, date).await;
         if matches!(&outcome, Outcome::Aborted(problem) if problem.code == "too_old") {
-            departure = self.dates.depart();
-            outcome = Box::pin(self.send_dated(object, message, arguments, key)).await;
+            date = self.dates.date(doubted, Instant::now());
+            outcome = Box::pin(self.send_dated(object, message, arguments, key, date)).await;
         }
-        *doubted = matches!(outcome, Outcome::Unknown(_)).then_some(departure);
+        *doubted = matches!(outcome, Outcome::Unknown(_)).then_some(date);
         outcome
     }
 
@@ -96,13 +97,13 @@ impl Client {
         message: &str,
         arguments: &impl Serialize,
         key: &str,
+        date: u64,
     ) -> Outcome {
         let Ok(body) = serde_json::to_vec(arguments) else {
             return Outcome::from_error(Error::InvalidText("JSON"));
         };
         let path = format!("/v1/objects/{}/{}", escaped(object), escaped(message));
-        let key = Some((key, self.dates.told()));
-        match self.request_dated(Method::POST, &path, key, body.into()).await {
+        match self.request_dated(Method::POST, &path, Some((key, date)), body.into()).await {
             Ok(response) => Outcome::from_response(&response),
             Err(error) => Outcome::from_error(error),
         }

@@ -99,3 +99,15 @@ async fn a_client_that_was_never_told_the_time_dates_its_doubt_though_its_clock_
     assert_eq!(dates("hopwire-sent-after").await, [0, 0, 2 * DAY_MS, 3 * DAY_MS].map(Some));
     assert!(dates("hopwire-doubt-after").await[3].unwrap() <= 2 * DAY_MS);
 }
+
+/// Cluster time stands still while the client is idle, and then a day passes with each answer.
+#[tokio::test]
+async fn the_time_that_a_client_was_idle_is_no_part_of_the_date_of_a_doubt() {
+    let script = &[COMMITTED, UNKNOWN, COMMITTED];
+    let (client, dates) = serve_telling(|day| day * DAY_MS, "hopwire-doubt-after", script).await;
+    for _ in 0..2 {
+        assert!(client.send("a:b", "m", &json!({})).await.is_settled());
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(*dates.lock().unwrap(), ["", "", &DAY_MS.to_string()]);
+}

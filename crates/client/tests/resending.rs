@@ -72,6 +72,17 @@ async fn a_proxys_503_does_not_pass_for_an_abort() {
 }
 
 #[tokio::test]
+async fn only_the_word_aborted_or_rejected_says_that_nothing_was_applied() {
+    for script in [
+        &[(503, r#"{"outcome":"unknown","code":"upstream_reset"}"#)],
+        &[(408, r#"{"outcome":"error","code":"timeout"}"#)],
+    ] {
+        let client = Client::new([serve(script).await.0], "token").unwrap();
+        assert!(matches!(client.send_once("a:b", "m", &json!({}), "k").await, Outcome::Unknown(_)));
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_fell_silent_is_left_and_gets_no_request_until_it_answers_a_probe() {
     // The kernel accepts connections to it, and nothing ever reads them: a paused process.
     let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();

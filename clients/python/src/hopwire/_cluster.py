@@ -14,7 +14,7 @@ from typing import Any, TypedDict
 import aiohttp
 
 from ._budget import ResendBudget
-from ._dates import Dates, Departure
+from ._dates import Dates, Tries
 from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._http import Request, header_text
 from ._node import Node
@@ -73,20 +73,18 @@ class Cluster:
         """Repeats a request until it has a lasting answer, or patience runs out."""
         deadline, longest = monotonic() + self._patience, _PAUSE_FIRST_SECONDS
         doubt: Unknown | None = None
-        doubted: Departure | None = None
+        tries = Tries()
         while True:
-            departure = self._dates.depart()
-            answer, wait = await self._ask_once(request, doubted, deadline)
+            answer, wait = await self._ask_once(request, tries, deadline)
             # A client that was idle is told the time this way. After a doubt, patience comes first.
             if isinstance(answer, Aborted) and answer.code == "too_old" and not doubt:
-                departure = self._dates.depart()
-                answer, wait = await self._ask_once(request, doubted, deadline)
+                answer, wait = await self._ask_once(request, tries, deadline)
             if isinstance(answer, dict):
                 return answer
             if isinstance(answer, Refused):
                 raise answer
             if isinstance(answer, Unknown) and request.method == "POST":
-                doubt, doubted = answer, doubted or departure
+                doubt, tries.doubt = answer, tries.doubt or tries.latest
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
             if may_pass and answer.code == "overloaded":
                 if await self._budget.wait_for_turn(wait, deadline):
@@ -107,7 +105,7 @@ class Cluster:
             await self._session.close()
 
     async def _ask_once(
-        self, request: Request, doubted: Departure | None, deadline: float
+        self, request: Request, tries: Tries, deadline: float
     ) -> tuple[dict[str, Any] | HopwireError, float]:
         """With how long to wait before another try."""
         wait = 0.0
@@ -118,7 +116,7 @@ class Cluster:
                     node.probe_if_due(session)
                 node = self._best_node()
                 if request.method == "POST":
-                    dates = self._dates.headers(doubted)
+                    dates = self._dates.headers(tries)
                     request = replace(request, headers={**request.headers, **dates})
                 response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
             self._dates.hear(response.time)

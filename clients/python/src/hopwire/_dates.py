@@ -3,40 +3,39 @@
 from dataclasses import dataclass
 from time import monotonic
 
+#: A doubt is good for the retention from its date, so an old date would leave it little of that.
+_FRESH_SECONDS = 30.0
+
 
 @dataclass(slots=True)
-class Departure:
-    """When one try of a send left."""
+class Tries:
+    """The tries of one send."""
 
-    at: float
-    #: Fixed as early as it is known, since this process may stand still with its clock.
-    date: int | None
+    #: The date that the latest one bore.
+    latest: int = 0
+    #: The date of the first that may have been applied.
+    doubt: int | None = None
 
 
 class Dates:
+    """Nothing is ever added to a time that was told: cluster time may have stood still since."""
+
     def __init__(self) -> None:
         #: Cluster time in milliseconds, as the latest answer told it, and when that was.
         self._told, self._told_at = 0, 0.0
-        #: No send can have run before, since it bore the date 0.
-        self._first = 0
 
     def hear(self, time: str | None) -> None:
         """A node that has just started tells 0."""
         if told := int(time or 0):
             self._told, self._told_at = told, monotonic()
-            self._first = self._first or told
 
-    def depart(self) -> Departure:
-        at = monotonic()
-        return Departure(at, self._reckon(at))
-
-    def headers(self, doubted: Departure | None) -> dict[str, str]:
-        """`doubted` is the first try that may have been applied."""
-        headers = {"Hopwire-Sent-After": str(self._told)}
-        if doubted and (reckoned := self._reckon(doubted.at)) is not None:
-            doubted.date = min(reckoned, self._first) if doubted.date is None else doubted.date
-            headers["Hopwire-Doubt-After"] = str(min(doubted.date, reckoned))
+    def headers(self, tries: Tries) -> dict[str, str]:
+        """Dates the next try. One with the date 0 only asks for the time, and never runs."""
+        is_fresh = monotonic() - self._told_at < _FRESH_SECONDS
+        tries.latest = self._told if is_fresh or tries.doubt else 0
+        if tries.doubt == 0:
+            tries.doubt = tries.latest
+        headers = {"Hopwire-Sent-After": str(tries.latest)}
+        if tries.doubt:
+            headers["Hopwire-Doubt-After"] = str(tries.doubt)
         return headers
-
-    def _reckon(self, at: float) -> int | None:
-        return max(self._told + int((at - self._told_at) * 1000), 0) if self._told else None
