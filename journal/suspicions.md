@@ -14,6 +14,4 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | `replace` reads the catalog's version after it has found the seat empty, unless it stands in. One that is held up in between might take the seat from a later one | [`replace` and the directory](bug-replace-needs-the-directory.md) |
 | A `replace` that stood still before its claim, and wakes while the directory is down again, may claim the seat of a later one. That machine would be shut out until `replace` is run again | [`replace` and the directory](bug-replace-needs-the-directory.md) |
 | A sync of the stamps, or of a data directory that was made again, is tried once more if it failed for lack of room, and may then succeed without writing | [A full disk](bug-full-disk.md) |
-| A lane cannot tell a No for a firm's age of request, used key or share of the disks from one for its room for letters. Two in one batch may get its other sends of letters `contended` for a second or two | [A firm without room](bug-firm-without-room-fells-batches.md) |
-| If the leader's report of a No is lost as well as the nearest replica's, the lane still blames that controller | [The reasons of a No](bug-lane-misses-the-reasons-of-a-no.md) |
 | A deployment may move `@owner` to another field. The firm that it names then reads the object's earlier history, and the old owner no longer can. That was seen, and it is not settled whether it should be refused | [The threat model](../docs/threat-model.md#what-a-firm-can-learn-of-another) |

@@ -9,7 +9,7 @@ use hopwire_lane::{
 };
 use hopwire_model::{
     Call, Caller, Claim, ControllerId, Moment, NodeId, ObjectId, Placement, Revision, Role, State,
-    Subject, TallyClaim, Time, Topology, Verdict, Version,
+    Subject, TallyClaim, Time, Topology, Verdict, Version, Write,
 };
 use hopwire_vm::{Finished, Invocation, Need, Step, World};
 
@@ -272,6 +272,56 @@ fn a_batch_that_was_only_late_keeps_no_newcomer_out_of_the_next() {
     lane.handle_abort(Setback { was_late: true, ..Setback::default() });
     run(&mut lane, request(2, "firm", "cell:other", at(1)), 0, at(3));
     assert_eq!(lane.next_batch(at(4), NOW).unwrap().0.transactions.len(), 2);
+}
+
+/// Its program also sends a letter.
+struct Poster;
+
+impl Runner for Poster {
+    fn has_time(&self) -> bool {
+        true
+    }
+
+    fn has_time_for(&self, _: &HandOver) -> bool {
+        true
+    }
+
+    fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step {
+        let Step::Finished(mut run) = Adder.run(request, world) else { unreachable!() };
+        let (object, write) =
+            (letter_of(request), Write::Put(Revision::new(Time(2), 2), "".into()));
+        run.reads.push((Need { object: object.clone(), at: None }, Version::default()));
+        let (revision, tallies) = (Revision::UNBORN, Default::default());
+        run.claims.push(Claim { object, revision, tallies, write: Some(write) });
+        Step::Finished(run)
+    }
+}
+
+fn letter_of(request: &HandOver) -> ObjectId {
+    format!("letter:{}", request.id.transaction).parse().unwrap()
+}
+
+fn post(lane: &mut Lane, number: u64) {
+    let mut request = request(number, "firm", &format!("cell:{number}"), at(1));
+    request.needs.push((Subject::Object(letter_of(&request)), Reservation::Exclusive));
+    let grants = grants_for(&request, 0);
+    lane.handle_hand_over(request, NOW);
+    lane.handle_grants(ControllerId(0), grants, NOW);
+    lane.run(&mut Poster, at(1), NOW);
+}
+
+#[test]
+fn a_firm_is_taken_to_lack_room_for_letters_only_by_noes_that_may_mean_that() {
+    for (too_old, is_barred) in [(vec![], true), (vec![0, 1], false)] {
+        let mut lane = lane();
+        (0..2).for_each(|number| post(&mut lane, number));
+        lane.next_batch(at(2), NOW).unwrap();
+        let losers = vec![(0, None), (1, None)];
+        lane.handle_abort(Setback { losers, too_old, ..Setback::default() });
+        assert_eq!(returned(&mut lane).len(), 2);
+        post(&mut lane, 2);
+        assert_eq!(returned(&mut lane) == [(2, Return::Refused)], is_barred);
+    }
 }
 
 /// It has time for one run in each pause.

@@ -23,7 +23,7 @@ struct Refusal {
 }
 
 impl Roomless {
-    /// A lone refusal may have had another reason, such as a key that has just been used.
+    /// A lone refusal may have had another reason, such as a deployment that the lane has yet to hear of.
     pub fn note(&mut self, poster: CompactString, has_none: bool, span: Duration, now: Moment) {
         self.0.retain(|_, refusal| now < refusal.forgotten_at);
         let is_repeated = self.0.contains_key(&poster);
