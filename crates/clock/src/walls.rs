@@ -20,17 +20,37 @@ const RESTART_TAKES: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 pub(crate) struct Walls {
     heard: Vec<Option<(Time, Moment)>>,
+    /// What each witness's wall clock last said while we showed a time, and that time.
+    beside: [(Time, Time); WITNESSES],
 }
 
 impl Walls {
     pub fn new(nodes: usize) -> Self {
-        Self { heard: vec![None; nodes.max(WITNESSES)] }
+        Self { heard: vec![None; nodes.max(WITNESSES)], beside: Default::default() }
     }
 
     pub fn record(&mut self, node: usize, wall: Time, now: Moment) {
         if let Some(heard) = self.heard.get_mut(node) {
             *heard = Some((wall, now));
         }
+    }
+
+    pub fn note_shown(&mut self, shown: Time, now: Moment) {
+        for witness in 0..WITNESSES {
+            if let Some(wall) = self.of(witness, now) {
+                self.beside[witness] = (wall, shown);
+            }
+        }
+    }
+
+    /// How far the time that we last showed may have got, by what another witness's wall clock has
+    /// seen pass since. Our own may have jumped with our monotonic clock.
+    pub fn bear_out(&self, own: usize, now: Moment) -> Option<Time> {
+        let by = |witness: usize| {
+            let (wall, shown) = self.beside[witness];
+            Some(shown + self.of(witness, now)?.since(wall) + AGREEMENT)
+        };
+        (0..WITNESSES).filter(|&witness| witness != own).filter_map(by).max()
     }
 
     /// Where to start when no witness has a time, and the highest ceiling is `last`, which is zero
