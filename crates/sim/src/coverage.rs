@@ -6,12 +6,20 @@ use std::fmt;
 use hopwire_controller::{Counter, Status};
 use hopwire_model::encoding::decode;
 
-/// The simulator sends no malformed message, and seldom has cause to trust a disk. Only a plan made by hand
+/// The simulator sends no malformed message. Only a plan made by hand
 /// has so little room for letters that a storm fills it.
-const OUT_OF_REACH: [&str; 3] = ["LettersTurnedAway", "messages_malformed", "disks_trusted"];
+const OUT_OF_REACH: [&str; 2] = ["LettersTurnedAway", "messages_malformed"];
 
 /// A key ran a second time, after its retention.
 pub const KEY_USED_AGAIN: &str = "keys_used_again";
+/// Several disks of a group forgot, and it went on by itself.
+pub const LOSS_MADE_GOOD: &str = "losses_made_good";
+/// It stopped until a real disk was back.
+pub const STOPPED_FOR_A_LOSS: &str = "stops_for_a_loss";
+pub const SYNC_FAILED: &str = "syncs_failed";
+pub const REFUSED_FOR_ROOM: &str = "refusals_for_a_full_disk";
+const NOTED: [&str; 5] =
+    [KEY_USED_AGAIN, LOSS_MADE_GOOD, STOPPED_FOR_A_LOSS, SYNC_FAILED, REFUSED_FOR_ROOM];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Coverage(BTreeMap<String, u64>);
@@ -23,7 +31,7 @@ impl Default for Coverage {
         let consensus = hopwire_consensus::Counters::default().named();
         let names = (counters.map(|counter| format!("{counter:?}")))
             .chain(consensus.map(|(name, _)| name.to_owned()))
-            .chain([KEY_USED_AGAIN.to_owned()]);
+            .chain(NOTED.map(str::to_owned));
         Self(names.map(|name| (name, 0)).collect())
     }
 }

@@ -1,12 +1,45 @@
 //! Nothing is told before it is durable. Clients would notice a lapse only if several machines
 //! failed within the same few milliseconds, so the world looks for it directly.
 
+use std::collections::BTreeMap;
+
+use hopwire_consensus::Role;
 use hopwire_controller::{Message, Output};
-use hopwire_model::{NodeId, REPLICAS};
+use hopwire_model::{ControllerId, NodeId, REPLICAS};
 
 use super::World;
 
+/// The highest index that any replica of one group has known to be committed, in each term.
+pub struct Commits {
+    group: Option<ControllerId>,
+    by_term: BTreeMap<u64, u64>,
+}
+
 impl World {
+    /// From now on, each of its leaders must have every commit. Many entries show in no history.
+    pub fn watch_commits_of(&mut self, group: Option<ControllerId>) {
+        self.watched = Some(Commits { group, by_term: BTreeMap::new() });
+    }
+
+    pub(super) fn demand_commits_of_a_leader(&mut self, node: NodeId) {
+        if self.watched.as_ref().is_none_or(|it| it.group != node.controller()) {
+            return;
+        }
+        let log = self.status(node).expect("it has just had a turn").consensus;
+        let Commits { by_term, .. } = self.watched.as_mut().expect("it is watched");
+        // A new leader's log ends with the entry that opens its term.
+        let lacks = |&(&term, &index): &(&u64, &u64)| {
+            log.role == Role::Leader && log.last.index < index + u64::from(term < log.term)
+        };
+        let lost = by_term.range(..=log.term).find(lacks);
+        assert_eq!(lost, None, "{node} leads without the commit of this term and index: {log:?}");
+        // A replica that rejoins may have a checkpoint from beyond the term that it knows.
+        if log.role != Role::Rejoining {
+            let known = by_term.entry(log.term.max(log.last.term)).or_default();
+            *known = log.committed.max(*known);
+        }
+    }
+
     pub(super) fn demand_durability(&self, node: NodeId, output: &Output) {
         if matches!(output, Output::Send { message, .. } if is_report_by(node, message)) {
             self.demand_majority(node);

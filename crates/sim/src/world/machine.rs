@@ -10,6 +10,7 @@ use hopwire_model::encoding::decode;
 use hopwire_model::{Damage, LogWrite, Moment, NodeId, SavedLog, StoreResult, Time, WriteNumber};
 use rand::Rng;
 
+use super::Death;
 use super::clocks::Clocks;
 use crate::disk::{Disk, MemoryStore};
 
@@ -37,6 +38,9 @@ pub struct Machine {
     pub(super) disk_stalled_until: Duration,
     /// Until when each sync takes longer, and by how much.
     pub(super) disk_slowed: (Duration, Duration),
+    pub(super) full_until: Duration,
+    /// What follows when its next sync fails, and for how long it is then down.
+    pub(super) failing_sync: Option<(Death, Duration)>,
 }
 
 pub struct Process {
@@ -84,6 +88,12 @@ impl Machine {
         }
         (self.disk.snapshot, self.disk.rot) = (process.store.durable(), process.store.rotted());
         Some(process)
+    }
+
+    /// What a failed sync leaves in the page cache, the next start reads and writes again.
+    pub(super) fn keep_page_cache(&mut self) {
+        let cached = self.process.as_mut().map(|process| std::mem::take(&mut process.unsynced));
+        cached.iter().flatten().for_each(|write| self.persist(write));
     }
 
     /// Completes whatever the disk has finished by `now`. Returns whether there is news.

@@ -29,6 +29,7 @@ use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3;
 
 use self::assumptions::Assumptions;
+use self::durability::Commits;
 pub use self::harm::Death;
 use self::machine::{Input, Machine, Process};
 use self::network::Network;
@@ -66,6 +67,7 @@ pub struct World {
     tickets_issued: u64,
     chronicles: BTreeMap<Option<ControllerId>, Chronicle>,
     assumptions: Assumptions,
+    watched: Option<Commits>,
     settlements: Settlements,
     revocations: Revocations,
     /// Of the lives that have ended.
@@ -77,7 +79,12 @@ enum Event {
     Start,
     Turn,
     DiskDone,
-    Arrival { from: NodeId, bytes: Rc<[u8]> },
+    /// A look at a disk that was to be nearly full until then.
+    DiskWatch(Duration),
+    Arrival {
+        from: NodeId,
+        bytes: Rc<[u8]>,
+    },
     LinkDown(NodeId),
 }
 
@@ -113,6 +120,7 @@ impl World {
             tickets_issued: 0,
             chronicles: BTreeMap::new(),
             assumptions: Assumptions::default(),
+            watched: None,
             settlements: Settlements::default(),
             revocations: Revocations::default(),
             coverage: Coverage::default(),
@@ -298,6 +306,10 @@ impl World {
         let statuses = self.topology().nodes().filter_map(|node| self.status(node));
         statuses.for_each(|status| coverage.count(&status));
         coverage
+    }
+
+    pub(crate) fn note(&mut self, path: &str) {
+        self.coverage.note(path);
     }
 
     /// A hash of every message and its time. Two runs that agree on it did the same.

@@ -1,0 +1,139 @@
+//! Two or three disks of one group forget, in the midst of a second storm.
+//!
+//! The group must go on with every commit, or stop and say so. If it has stopped, the real disks come
+//! back one at a time, and it must go on by the time that only one is still missing. Meanwhile the world
+//! watches that no leader lacks a commit. The audit then finds what was overwritten, or left half done.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hopwire_consensus::Status;
+use hopwire_model::{LogPosition, NodeId, REPLICAS};
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::Simulation;
+use crate::chance::{Chance, ms};
+use crate::coverage::{LOSS_MADE_GOOD, STOPPED_FOR_A_LOSS};
+use crate::disk::Disk;
+use crate::world::Death;
+
+/// The directory has logged by then how far a replica had come. See [`Simulation::age_backups`].
+const LAST_MOMENT: Duration = ms(2_000);
+/// As long as a cluster is given to heal.
+const VERDICT_WITHIN: Duration = ms(25_000);
+/// A replica may tell of a loss for a moment, until it has heard its peers again.
+const STOP_LASTS: Duration = ms(3_000);
+
+type Group = [NodeId; REPLICAS as usize];
+
+impl Simulation {
+    /// Takes a cluster that has healed.
+    pub(super) fn suffer_amnesia(&mut self) {
+        let nodes = self.plan.topology.nodes().len() as u16;
+        let member = NodeId(self.random.random_range(0..nodes));
+        let mut group: Group = [0, 1, 2].map(|seat| member.sibling(seat));
+        let may_be_old = self.age_backups(group);
+        self.storm.set_apart(member.controller(), may_be_old);
+        self.world.watch_commits_of(member.controller());
+        self.storm.begin(&mut self.world);
+
+        group.shuffle(&mut self.random);
+        let has_laggard = self.random.random_bool(0.7);
+        if has_laggard {
+            self.storm.remove(&group[2..], self.random.span(&[1_000, 4_000]), &mut self.world);
+        }
+        self.rage(4);
+        // One disk may still be making good its loss when the others forget. Its replica may have
+        // acknowledged something since, so what it had before is now an old disk, and stays away.
+        let mut forgetful = BTreeSet::new();
+        if self.random.random_bool(0.4) {
+            let first = self.random.pick(&group);
+            self.storm.make_forget(first, &mut self.world);
+            forgetful.insert(first);
+            let lull = self.random.span(&[5, 100, 400, 1_500]);
+            self.run_for(lull);
+        }
+        self.begin_burst(self.plan.burst);
+        if self.random.random_bool(0.3) {
+            group.shuffle(&mut self.random);
+        }
+        let count = self.random.pick(&[2 - forgetful.len(), 2, 2, 3]);
+        let forget = |&node: &NodeId| (node, self.storm.make_forget(node, &mut self.world));
+        let mut real: Vec<(NodeId, Disk)> = group[..count].iter().map(forget).collect();
+        real.shuffle(&mut self.random);
+
+        let mut outcome = LOSS_MADE_GOOD;
+        while !self.goes_on(group) {
+            outcome = STOPPED_FOR_A_LOSS;
+            let missing = forgetful.iter().chain(real.iter().map(|(node, _)| node));
+            let missing = BTreeSet::from_iter(missing.copied());
+            assert!(missing.len() > 1, "it stopped for {missing:?} alone: {:?}", self.logs(group));
+            let (node, disk) = real.pop().expect("only one forgot earlier");
+            self.world.crash(node, Death::Killed, ms(1));
+            self.world.put_disk(node, disk);
+        }
+        self.world.note(outcome);
+    }
+
+    /// Lets the group get beyond every backup so far, and the directory hear of that. Returns whether
+    /// those may then come back beside another loss.
+    ///
+    /// Open: a disk that has lost only its last moment passes for current, as
+    /// journal/bug-old-disk-beside-an-empty-one.md explains. So no later backup is used.
+    /// Open: the directory does not wait to be told that its disks are old. See
+    /// journal/bug-directory-goes-on-before-it-is-told.md.
+    fn age_backups(&mut self, group: Group) -> bool {
+        group.into_iter().for_each(|node| self.storm.back_up(node, &self.world));
+        let newest = self.logs(group).iter().map(|log| log.last).max();
+        let LogPosition { index, .. } = newest.expect("a healed group runs");
+        self.begin_burst(self.plan.burst);
+        self.run_for(ms(400));
+        self.arrivals.clear();
+        let is_beyond = self.logs(group).iter().all(|log| log.applied > index);
+        self.listen_until(self.world.now() + LAST_MOMENT);
+        is_beyond && group[0].controller().is_some()
+    }
+
+    /// The storm strikes up to so many times.
+    fn rage(&mut self, strikes_max: u32) {
+        for _ in 0..self.random.random_range(0..=strikes_max) {
+            self.begin_burst(self.plan.burst.min(10));
+            self.storm.strike(&mut self.world);
+            let lull = self.random.span(self.plan.lulls_ms);
+            self.run_for(lull);
+        }
+    }
+
+    /// After some more of the storm, whether the group serves. If not, it has stopped and says so.
+    fn goes_on(&mut self, group: Group) -> bool {
+        self.rage(3);
+        self.begin_burst(4);
+        self.arrivals.clear();
+        self.storm.end(&mut self.world);
+        let calm_at = self.world.heal();
+        self.listen_until(calm_at);
+        let (deadline, mut silent_at) = (self.world.now() + VERDICT_WITHIN, self.world.now());
+        while self.world.now() < silent_at + STOP_LASTS {
+            self.listen_until(self.world.now() + ms(250));
+            let logs = self.logs(group);
+            if logs.len() == group.len() && logs.iter().all(|it| it.ready && it.leader.is_some()) {
+                return true;
+            }
+            if !logs.iter().any(tells_of_a_loss) || logs.iter().any(|it| it.leader.is_some()) {
+                silent_at = self.world.now();
+                assert!(silent_at < deadline, "it neither goes on nor says why not: {logs:?}");
+            }
+        }
+        false
+    }
+
+    fn logs(&self, group: Group) -> Vec<Status> {
+        let log = |node| Some(self.world.status(node)?.consensus);
+        group.into_iter().filter_map(log).collect()
+    }
+}
+
+fn tells_of_a_loss(log: &Status) -> bool {
+    log.loss.is_some() || log.gap.is_some_and(|gap| gap.is_stuck)
+}
