@@ -16,7 +16,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::chance::Chance;
-use crate::faults::leader_of;
+use crate::faults::{Fault, leader_of};
 use crate::plan::Plan;
 use crate::world::{Cut, Death, World};
 
@@ -41,6 +41,13 @@ impl Reach {
         let (lost, broken, wrong_clock, far_apart, story) = Default::default();
         let mut reach =
             Self { topology: plan.topology, lost, broken, wrong_clock, far_apart, story };
+        if plan.faults.contains(&Fault::FullDisks) && random.random_bool(0.5) {
+            // One full disk costs nobody anything, not even the clients of its own node.
+            let node = random.pick(&[busy, leader_of(busy, world), lanes_host(world)]);
+            world.fill_disk(node, HOUR);
+            reach.story.push(format!("a disk that is nearly full on {node}"));
+            return reach;
+        }
         for _ in 0..random.pick(&[1, 1, 2]) {
             let [one, other] = [(); 2].map(|()| {
                 let any = NodeId(random.random_range(0..plan.topology.nodes().len() as u16));
