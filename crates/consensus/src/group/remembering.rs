@@ -41,7 +41,9 @@ impl Group {
         let position = self.applied;
         let is_led = self.raft.leader_id != raft::INVALID_ID;
         let mark = self.lineage.mark_of(position.term)?;
-        (self.is_ready() && is_led && position.term == self.raft.term)
+        // Or the next start would hold this against an earlier reach, and take a current disk for old.
+        let is_checked = !self.awaits_landmark && !self.disk.may_be_unchecked();
+        (self.is_ready() && is_checked && is_led && position.term == self.raft.term)
             .then_some(Landmark { position, mark })
     }
 
