@@ -16,7 +16,7 @@ use super::Simulation;
 use crate::chance::{Chance, ms};
 use crate::coverage::{LOSS_MADE_GOOD, STOPPED_FOR_A_LOSS};
 use crate::disk::Disk;
-use crate::world::Death;
+use crate::world::{Cut, Death};
 
 /// The directory has logged by then how far a replica had come. See [`Simulation::age_backups`].
 const LAST_MOMENT: Duration = ms(2_000);
@@ -54,6 +54,11 @@ impl Simulation {
             let lull = self.random.span(&[5, 100, 400, 1_500]);
             self.run_for(lull);
         }
+        if self.random.random_bool(0.4) {
+            // The third then lacks only commits of which the directory has yet to hear.
+            let cut = Cut { until: self.world.now() + ms(1_000), holds_messages: false };
+            self.world.cut(&group[..2], &group[2..], cut);
+        }
         self.begin_burst(self.plan.burst);
         if self.random.random_bool(0.3) {
             group.shuffle(&mut self.random);
@@ -62,6 +67,9 @@ impl Simulation {
         let forget = |&node: &NodeId| (node, self.storm.make_forget(node, &mut self.world));
         let mut real: Vec<(NodeId, Disk)> = group[..count].iter().map(forget).collect();
         real.shuffle(&mut self.random);
+        if self.random.random_bool(0.4) {
+            self.restart_unadvised(group);
+        }
 
         let mut outcome = LOSS_MADE_GOOD;
         while !self.goes_on(group) {
@@ -93,6 +101,18 @@ impl Simulation {
         let is_beyond = self.logs(group).iter().all(|log| log.applied > index);
         self.listen_until(self.world.now() + LAST_MOMENT);
         is_beyond && group[0].controller().is_some()
+    }
+
+    /// Replicas hear each other, save what they have heard, and restart, before anybody else can tell them more.
+    fn restart_unadvised(&mut self, group: Group) {
+        let cut = Cut { until: self.world.now() + ms(3_000), holds_messages: false };
+        self.world.isolate(&group, cut);
+        while self.world.now() < cut.until {
+            let lull = self.random.span(&[50, 400, 1_000]);
+            self.run_for(lull);
+            let death = self.random.pick(&[Death::Killed, Death::PowerCut]);
+            self.world.crash(self.random.pick(&group), death, self.random.span(&[1, 400]));
+        }
     }
 
     /// The storm strikes up to so many times.
