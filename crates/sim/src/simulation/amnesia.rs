@@ -69,6 +69,8 @@ impl Simulation {
         real.shuffle(&mut self.random);
         if self.random.random_bool(0.4) {
             self.restart_unadvised(group);
+        } else if self.random.random_bool(0.4) {
+            self.override_without_one(group);
         }
 
         let mut outcome = LOSS_MADE_GOOD;
@@ -113,6 +115,14 @@ impl Simulation {
             let death = self.random.pick(&[Death::Killed, Death::PowerCut]);
             self.world.crash(self.random.pick(&group), death, self.random.span(&[1, 400]));
         }
+    }
+
+    /// The operator vouches for two disks, rightly or not.
+    fn override_without_one(&mut self, mut group: Group) {
+        group.shuffle(&mut self.random);
+        group.into_iter().for_each(|node| self.world.crash(node, Death::Killed, ms(3_000)));
+        group[1..].iter().for_each(|&node| self.world.start_with_override(node));
+        self.run_for(ms(2_000));
     }
 
     /// The storm strikes up to so many times.
