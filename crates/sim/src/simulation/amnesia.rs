@@ -33,9 +33,13 @@ impl Simulation {
         let nodes = self.plan.topology.nodes().len() as u16;
         let member = NodeId(self.random.random_range(0..nodes));
         let mut group: Group = [0, 1, 2].map(|seat| member.sibling(seat));
-        let may_be_old = self.age_backups(group);
-        self.storm.set_apart(member.controller(), may_be_old);
         self.world.watch_commits_of(member.controller());
+        let are_old = self.age_backups(group);
+        let is_directory = member.controller().is_none();
+        if is_directory && are_old && self.random.random_bool(0.5) {
+            return self.restore_the_directory(group);
+        }
+        self.storm.set_apart(member.controller(), are_old && !is_directory);
         self.storm.begin(&mut self.world);
 
         group.shuffle(&mut self.random);
@@ -72,9 +76,45 @@ impl Simulation {
         } else if self.random.random_bool(0.4) {
             self.override_without_one(group);
         }
+        self.put_back(group, real, &forgetful, 3);
+    }
 
+    /// The directory's disks may be old, but only beside a laggard, and in calm.
+    ///
+    /// Open: see journal/bug-old-disk-beside-an-empty-one.md. Nobody remembers how far each of its seats
+    /// had come, so its last moment is lost unnoticed if the third lacks only that. And the other nodes
+    /// remember the group's landmark only while they run.
+    fn restore_the_directory(&mut self, mut group: Group) {
+        self.storm.set_apart(None, true);
+        group.shuffle(&mut self.random);
+        let (laggard, back_at) = (group[2], self.world.now() + 2 * LAST_MOMENT);
+        self.storm.remove(&[laggard], 2 * LAST_MOMENT, &mut self.world);
+        self.begin_burst(self.plan.burst);
+        self.run_for(LAST_MOMENT);
+        let last = |node| self.world.log(node).entries.last().map(|entry| entry.position);
+        let reach = self.world.status(laggard).map(|it| it.consensus.last).max(last(laggard));
+        let beyond = reach.map_or(u64::MAX, |it| it.index + 1);
+        let is_ahead =
+            |node| self.world.status(node).is_some_and(|it| it.consensus.applied > beyond);
+        if !group[..2].iter().copied().all(is_ahead) {
+            return;
+        }
+        self.run_for(back_at.saturating_sub(self.world.now() + ms(500)));
+        let forget = |&node: &NodeId| (node, self.storm.make_forget(node, &mut self.world));
+        let real = group[..2].iter().map(forget).collect();
+        self.put_back(group, real, &BTreeSet::new(), 0);
+    }
+
+    /// Brings `real` disks back until the group goes on, with up to so many strikes before each.
+    fn put_back(
+        &mut self,
+        group: Group,
+        mut real: Vec<(NodeId, Disk)>,
+        forgetful: &BTreeSet<NodeId>,
+        strikes_max: u32,
+    ) {
         let mut outcome = LOSS_MADE_GOOD;
-        while !self.goes_on(group) {
+        while !self.goes_on(group, strikes_max) {
             outcome = STOPPED_FOR_A_LOSS;
             let missing = forgetful.iter().chain(real.iter().map(|(node, _)| node));
             let missing = BTreeSet::from_iter(missing.copied());
@@ -91,8 +131,6 @@ impl Simulation {
     ///
     /// Open: a disk that has lost only its last moment passes for current, as
     /// journal/bug-old-disk-beside-an-empty-one.md explains. So no later backup is used.
-    /// Open: the directory does not wait to be told that its disks are old. See
-    /// journal/bug-directory-goes-on-before-it-is-told.md.
     fn age_backups(&mut self, group: Group) -> bool {
         group.into_iter().for_each(|node| self.storm.back_up(node, &self.world));
         let newest = self.logs(group).iter().map(|log| log.last).max();
@@ -102,7 +140,7 @@ impl Simulation {
         self.arrivals.clear();
         let is_beyond = self.logs(group).iter().all(|log| log.applied > index);
         self.listen_until(self.world.now() + LAST_MOMENT);
-        is_beyond && group[0].controller().is_some()
+        is_beyond
     }
 
     /// Replicas hear each other, save what they have heard, and restart, before anybody else can tell them more.
@@ -136,8 +174,8 @@ impl Simulation {
     }
 
     /// After some more of the storm, whether the group serves. If not, it has stopped and says so.
-    fn goes_on(&mut self, group: Group) -> bool {
-        self.rage(3);
+    fn goes_on(&mut self, group: Group, strikes_max: u32) -> bool {
+        self.rage(strikes_max);
         self.begin_burst(4);
         self.arrivals.clear();
         self.storm.end(&mut self.world);
