@@ -12,11 +12,12 @@ as a controller waits for the directory. Once a later term has been opened on th
 
 **Fix.** A directory replica that starts helps to elect nobody until it has caught up with a leader, or two replicas of every controller have polled it
 (`crates/directory/src/told.rs`). While no controller's node has, it waits for as long as it takes, and `hopwire status` says so. Once one has, the
-rest get 3 s, since a controller that is gone must not stop the others. A founding disk does not wait. During a `replace` of one of its seats, under the
+rest get 3 s, since a controller that is gone must not stop the others. A founding disk waits too, unless both peers are as new: at first it did not, and two
+of them elected a laggard that had never restarted. During a `replace` of one of its seats, under the
 override, and when a loss is accepted, it waits 3 s at most, since the operator may have no controller running.
 
 **Test.** `forgetting::two_old_directory_disks_wait_to_be_told_by_the_controllers_however_long_those_are_paused` and
-`the_directory_restarts_without_a_controller_that_is_gone`, in the simulator.
+`the_directory_restarts_without_a_controller_that_is_gone`, with `so_do_two_directory_disks_that_are_as_they_were_before_the_first_start`, in the simulator.
 
 **Cost.** Availability. A directory that has restarted and has no leader elects none while no controller's node runs, and 3 s later while one
 controller lacks a majority.

@@ -25,6 +25,12 @@ impl Group {
         self.awaits_landmark
     }
 
+    /// Whether all three have been heard, and none has more than the founding entry.
+    pub fn is_being_founded(&self) -> bool {
+        self.rejoin.unheard().next().is_none()
+            && self.rejoin.reach(self.last()).max(self.rejoin.newest_log()).index <= 1
+    }
+
     /// Whether the operator has accepted a loss, and no term has been opened since.
     pub fn accepts_loss(&self) -> bool {
         self.accepts_loss

@@ -3,7 +3,7 @@
 use hopwire_consensus::Loss;
 use hopwire_controller::{Answer, Request};
 use hopwire_model::{ControllerId, Digest, NodeId, Time};
-use hopwire_sim::world::{Death, Notice, World};
+use hopwire_sim::world::{Cut, Death, Notice, World};
 use hopwire_sim::{Disk, await_drained, await_service};
 
 use crate::stage::*;
@@ -501,6 +501,35 @@ fn two_old_directory_disks_wait_to_be_told_by_the_controllers_however_long_those
     world.run_for(ms(10_000));
     let status = world.status(a).unwrap();
     assert_eq!((status.leader, status.awaited_controllers.len()), (None, 3));
+    assert_stops_and_says_so(&mut world, [a, b, c]);
+
+    stop(&mut world, [a, b]);
+    real.into_iter().for_each(|(node, disk)| world.put_disk(node, disk));
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    await_drained(&mut world);
+    assert_eq!(token(&world, 5), [Some(false); 12]);
+}
+
+/// The laggard has not restarted, so it waits for nobody itself.
+#[test]
+fn so_do_two_directory_disks_that_are_as_they_were_before_the_first_start() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    world.isolate(&[c], Cut { until: world.now() + ms(4_000), holds_messages: false });
+    for number in 1..=5 {
+        world.record_token(a, number, false);
+        world.run_for(ms(500));
+    }
+    world.others(&[a, b, c]).into_iter().for_each(|node| world.pause(node, ms(15_000)));
+    stop(&mut world, [a, b]);
+    world.run_for(ms(1_000));
+    let real = [a, b].map(|node| (node, world.copy_disk(node)));
+    for node in [a, b] {
+        world.put_disk(node, Disk::founding());
+        world.start_now(node);
+    }
+    world.run_for(ms(10_000));
+    assert_eq!(world.status(c).unwrap().leader, None, "it went on");
     assert_stops_and_says_so(&mut world, [a, b, c]);
 
     stop(&mut world, [a, b]);
