@@ -34,7 +34,7 @@ vote in doubt holds back the expiry of all later keys on its controller. That co
 
 Four scenarios in `crates/sim/tests/sim/retention.rs` play an ordinary expiry, a leap with an outage, a
 long doubt, and a resend that is held up. The last at first passed without its rule: its prepare
-arrived before the receipt had expired. A test on processes plays the long doubt too, and is run with `--ignored`, since it takes 100 s.
+arrived before the receipt had expired. A test on processes plays the long doubt too, which takes 100 s.
 
 ## What failed
 

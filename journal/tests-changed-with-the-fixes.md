@@ -82,3 +82,4 @@ These too were read by someone who had not changed them.
 | `store`: `a_checkpoint_waits_for_room…` | A checkpoint waits for room, and no longer fails | Accepted. It had asserted [the bug](bug-full-disk.md). The last checkpoint must still survive, and the new one must now follow once there is room |
 | The probes, the interpreter and the VM's fixture | `\| 0` where they mean to wrap | Accepted. They compute what they did before overflow trapped |
 | Scripts for `hopwire test` | `as operator` before they look at what the member may not see | Accepted. They expect the same values |
+| The storms that draw timings too short for a vote by a detour | `avoid_for`, which came with the fix of flapping links, is zero in them | Accepted. They use a link again as soon as it answers, as all storms did before. So that fix is not tried with such timings |

@@ -52,7 +52,7 @@ It also showed these limits.
 
 ## The states
 
-`cargo test -p hopwire-spec -- --nocapture` prints these. `--ignored` runs the larger bounds.
+`cargo test -p hopwire-spec -- --nocapture` prints these. `scripts/test-models` runs the larger bounds, as CI does.
 Of those, `commit` takes some minutes of one core, `batches` 2.3, and `adds`, `dating` and `hand_over`
 under a minute together.
 

@@ -99,6 +99,8 @@ test("the demo's address signs in, and shows a living cluster", async (context) 
   await sees(page, "#holdups .item", /waits? for/);
   await page.selectOption("#transactions select", "retried");
   await sees(page, "#timeline [data-step=attempt]", "in the lane on c");
+  const runs = page.locator("#timeline [data-step]", { hasText: /^(run \d|in the lane on)/ });
+  await runs.nth(1).waitFor();
   await page.selectOption("#transactions select", "newest");
   await sees(page, "#timeline [data-step=hop]", "hop to c");
   await sees(page, "#timeline [data-step=vote]", "votes Yes");
