@@ -16,7 +16,7 @@ A machine claims once, so one that has been replaced in its turn stays out. The 
 
 At first it read the catalog's version only once the directory was back. So a `replace` that had stood still took the seat from a later one when it woke.
 When it stands in, it now names the version that a node had when it found the seat empty, which `GET /v1/cluster` gives, and is overtaken.
-Two narrower ways are [suspected](suspicions.md).
+Two narrower ways were [found later](bug-late-replace-takes-a-filled-seat.md).
 
 **Test.** `a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it`, its twin for a paused one, and `a_replace_that_wakes_late_does_not_take_the_seat_from_a_later_one`, on processes.
 `messages_go_to_the_claimant_of_a_seat_though_the_old_machine_is_still_connected` in `node`. In `consensus`,

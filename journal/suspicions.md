@@ -11,7 +11,5 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | Under load, a follower that is being filled may be sent one snapshot after another | [The rebuild](the-rebuild.md) |
 | Modules are trusted to be instrumented | [How programs move](how-programs-move.md) |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
-| `replace` reads the catalog's version after it has found the seat empty, unless it stands in. One that is held up in between might take the seat from a later one | [`replace` and the directory](bug-replace-needs-the-directory.md) |
-| A `replace` that stood still before its claim, and wakes while the directory is down again, may claim the seat of a later one. That machine would be shut out until `replace` is run again | [`replace` and the directory](bug-replace-needs-the-directory.md) |
 | A sync of the stamps, or of a data directory that was made again, is tried once more if it failed for lack of room, and may then succeed without writing | [A full disk](bug-full-disk.md) |
 | A deployment may move `@owner` to another field. The firm that it names then reads the object's earlier history, and the old owner no longer can. That was seen, and it is not settled whether it should be refused | [The threat model](../docs/threat-model.md#what-a-firm-can-learn-of-another) |

@@ -14,10 +14,26 @@ impl Group {
         self.reseat(self.seating.with_owners_word(self.settings.replica, Seating(occupants)));
     }
 
-    /// For a successor whose move cannot be logged until its group goes on. It claims the seat, and
+    /// For a successor whose move cannot be logged until its group goes on. It may claim the seat, and
     /// answers its peers' questions. It takes no other part until [`Self::take_seat`].
     pub fn stand_in(&mut self) {
         (self.claim, self.is_standing_in) = (Some([false; SEATS]), true);
+    }
+
+    /// The latest move of its seat, once it has heard from both peers and until it has claimed.
+    pub fn move_to_claim_after(&self) -> Option<Occupant> {
+        let has_said = self.claim?;
+        self.peers().iter().all(|&it| has_said[usize::from(it)]).then_some(self.own_move)
+    }
+
+    /// Does nothing if it has heard of another move since.
+    pub fn claim_seat_after(&mut self, latest: Occupant) {
+        if self.move_to_claim_after() == Some(latest) {
+            (self.claim, self.needs_advance) = (None, true);
+            let own = &mut self.seating.0[usize::from(self.settings.replica)];
+            (own.as_of, own.claims) = (latest.as_of, latest.claims.saturating_add(1));
+            self.note_own_move(self.seating);
+        }
     }
 
     /// The move has been logged.
@@ -35,7 +51,7 @@ impl Group {
     pub(super) fn agree_on_seating(&mut self, peer: u8, hello: Hello, theirs: Seating) -> bool {
         self.note_own_move(theirs);
         self.reseat(self.seating.with_peers_word(self.settings.replica, theirs));
-        self.claim_if_due(peer);
+        self.claim.iter_mut().for_each(|has_said| has_said[usize::from(peer)] = true);
         let is_agreed = self.seating.agrees_with(&theirs);
         if !is_agreed && hello.wants_reply() {
             self.send(peer, Body::Hello(Hello::default(), self.seating));
@@ -53,21 +69,6 @@ impl Group {
                 self.rejoin.void_report(first);
                 self.ask(first);
             }
-        }
-    }
-
-    fn claim_if_due(&mut self, heard: u8) {
-        let peers = self.peers();
-        self.claim.iter_mut().for_each(|has_said| has_said[usize::from(heard)] = true);
-        if self
-            .claim
-            .take_if(|has_said| peers.iter().all(|&it| has_said[usize::from(it)]))
-            .is_some()
-        {
-            let Occupant { as_of, claims, .. } = self.own_move;
-            let own = &mut self.seating.0[usize::from(self.settings.replica)];
-            (own.as_of, own.claims) = (as_of, claims.saturating_add(1));
-            self.note_own_move(self.seating);
         }
     }
 

@@ -330,6 +330,11 @@ impl World {
     /// Only when the group asks, so that a wakeup it forgets shows as a stall.
     fn advance(&mut self, seat: u8) {
         let now = self.now();
+        if let Some(Process { group, .. }) = &mut self.machine(seat).process
+            && let Some(latest) = group.move_to_claim_after()
+        {
+            group.claim_seat_after(latest);
+        }
         if let Some(Process { group, store, .. }) = &mut self.machine(seat).process
             && group.next_wakeup() <= now
         {

@@ -86,34 +86,73 @@ async fn a_paused_directory_replica_is_replaced_while_a_restarted_one_waits_for_
     ledger.audit(&cluster.client).await;
 }
 
-/// The operator has given up on the first machine, which stood still before the directory had answered it.
+/// A `replace` of `dir-c` that stood still before the directory had answered it, and the later one that has the seat.
+struct Rivals {
+    late: Background,
+    late_ports: PortPair,
+    seated: Background,
+    seated_client: Client,
+    _seated_ports: PortPair,
+}
+
+impl Rivals {
+    async fn start(cluster: &TestCluster) -> Self {
+        ["dir-b", "dir-c"].into_iter().for_each(|name| cluster.kill(name).unwrap());
+        let [first, second] = [(); 2].map(|()| PortPair::reserve_any().unwrap());
+        let late = Background::start(&mut replace(cluster, "dir-c", &first));
+        let [early_client, client] =
+            [&first, &second].map(|it| Client::new([it.address().url], cluster.manifest().token));
+        let (early_client, client) = (early_client.unwrap(), client.unwrap());
+        let greet = async || early_client.request(Method::GET, "/healthz", None, "").await.ok();
+        eventually("the first to stand in", greet).await;
+        kill_process(Pid::from_child(&late.0), Signal::STOP).unwrap();
+
+        cluster.restart("dir-b").unwrap();
+        let machine = cluster.folder().path().join("new-dir-c");
+        fs::rename(&machine, machine.with_file_name("given-up")).unwrap();
+        let seated = Background::start(&mut replace(cluster, "dir-c", &second));
+        eventually("the second to catch up", async || client.is_ready().await.then_some(())).await;
+        Self { late, late_ports: first, seated, seated_client: client, _seated_ports: second }
+    }
+
+    async fn wake_the_late_one(&mut self, cluster: &TestCluster) {
+        kill_process(Pid::from_child(&self.late.0), Signal::CONT).unwrap();
+        let exit = eventually("the first to give up", async || {
+            let listed = cluster.survey().await.into_iter().find(|it| it.name == "dir-c").unwrap();
+            assert_ne!(listed.url, self.late_ports.address().url, "it undid a later move");
+            self.late.0.try_wait().unwrap()
+        })
+        .await;
+        assert_eq!(exit.code(), Some(1));
+    }
+}
+
 #[tokio::test]
 async fn a_replace_that_wakes_late_does_not_take_the_seat_from_a_later_one() {
     let cluster = TestCluster::start_small().await;
-    ["dir-b", "dir-c"].into_iter().for_each(|name| cluster.kill(name).unwrap());
-    let [first, second] = [(); 2].map(|()| PortPair::reserve_any().unwrap());
-    let mut late = Background::start(&mut replace(&cluster, "dir-c", &first));
-    let [early_client, client] =
-        [&first, &second].map(|it| Client::new([it.address().url], cluster.manifest().token));
-    let (early_client, client) = (early_client.unwrap(), client.unwrap());
-    let greet = async || early_client.request(Method::GET, "/healthz", None, "").await.ok();
-    eventually("the first to stand in", greet).await;
-    kill_process(Pid::from_child(&late.0), Signal::STOP).unwrap();
+    Rivals::start(&cluster).await.wake_the_late_one(&cluster).await;
+}
 
-    cluster.restart("dir-b").unwrap();
-    let machine = cluster.folder().path().join("new-dir-c");
-    fs::rename(&machine, machine.with_file_name("given-up")).unwrap();
-    let _process = Background::start(&mut replace(&cluster, "dir-c", &second));
-    eventually("the second to catch up", async || client.is_ready().await.then_some(())).await;
+#[tokio::test]
+async fn nor_does_it_claim_the_seat_if_the_directory_is_down_again() {
+    let cluster = TestCluster::start_small().await;
+    let mut rivals = Rivals::start(&cluster).await;
+    let moved = rivals.seated_client.cluster().await.unwrap().catalog_version;
+    for name in cluster.names().into_iter().filter(|name| name != "dir-c") {
+        let client = cluster.client_of(&name);
+        let knows = async || (client.cluster().await.ok()?.catalog_version >= moved).then_some(());
+        eventually("every node to hear of the move", knows).await;
+    }
+    let seated = Pid::from_child(&rivals.seated.0);
+    kill_process(seated, Signal::STOP).unwrap();
+    cluster.restart("dir-a").unwrap();
+    rivals.wake_the_late_one(&cluster).await;
 
-    kill_process(Pid::from_child(&late.0), Signal::CONT).unwrap();
-    let exit = eventually("the first to give up", async || {
-        let listed = cluster.survey().await.into_iter().find(|node| node.name == "dir-c").unwrap();
-        assert_ne!(listed.url, first.address().url, "it undid a later move");
-        late.0.try_wait().unwrap()
-    })
-    .await;
-    assert_eq!(exit.code(), Some(1));
+    kill_process(seated, Signal::CONT).unwrap();
+    let first = cluster.client_of("dir-a");
+    eventually("dir-a to rejoin", async || first.is_ready().await.then_some(())).await;
+    cluster.kill("dir-b").unwrap();
+    cluster.open_account(0, "needs-the-second", 0).await;
 }
 
 /// Each begins a new life without stopping, whether or not it leads.
