@@ -150,10 +150,9 @@ pub(crate) fn restore_directory(dir: &Path) -> StoreResult<()> {
     if dir.try_exists().at(dir)? {
         return Ok(());
     }
-    dir.parent().filter(|parent| *parent != Path::new("")).map_or(Ok(()), restore_directory)?;
-    // Recursive only because another thread may be making it too.
     DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)?;
-    sync_directory(&dir.join(".."))
+    // Another thread may have just made those above it.
+    synced(sync_path(dir), dir)
 }
 
 pub(crate) fn sync_directory(dir: &Path) -> StoreResult<()> {
@@ -204,6 +203,16 @@ mod tests {
 
     thread_local! {
         pub static SYNCED: RefCell<Vec<PathBuf>> = const { RefCell::new(Vec::new()) };
+    }
+
+    /// The node may have made the upper ones again a moment ago, and not yet have synced them.
+    #[test]
+    fn a_folder_that_is_made_again_relies_on_no_other_thread_to_sync_those_above() {
+        let top = tempfile::tempdir().unwrap();
+        let top = top.path().canonicalize().unwrap();
+        fs::create_dir(top.join("node")).unwrap();
+        restore_directory(&top.join("node/replica/data")).unwrap();
+        assert!(SYNCED.take().contains(&top));
     }
 
     #[test]
