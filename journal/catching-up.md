@@ -76,7 +76,8 @@ that controller settled, for the 33 s to the end**, and its leader grew to 1.5 G
 **The leader kept all the log that piled up during a transfer.** That was deliberate, for otherwise a follower
 would have needed another whole snapshot as soon as it had one, for ever. But a day's history would take
 hours to send, and the leader would have died of it. A second snapshot is now only the difference, and each
-is shorter than the last if the link is faster than the history grows. So the leader keeps at most 96 MB more.
+is shorter than the last if the link is faster than the history grows. So the leader keeps at most 96 MB more, and
+[twice the checkpoint](bug-one-snapshot-after-another.md).
 
 **Admission could not see slow commits.** The counters said that the leader had gone on voting Yes, about
 30,000 times a second, and that the votes had been withdrawn. We tried to make it happen again:

@@ -6,7 +6,7 @@
 //! checkpoint lists where each term began. A replica follows no leader before it has seen that list.
 
 use bytes::Bytes;
-use hopwire_model::{LogPosition, Shared};
+use hopwire_model::{LogEntry, LogPosition, Shared};
 use serde::{Deserialize, Serialize};
 
 use crate::fence::Life;
@@ -124,6 +124,13 @@ impl Lineage {
     /// Whether this history is known to have it, if it goes that far.
     pub fn has(&self, entry: LogPosition) -> bool {
         self.place_of(entry.term).is_some() && !self.lacks(entry)
+    }
+
+    /// Whether `entry`, which would follow `previous` of this history, is this history's own.
+    pub fn continues_with(&self, previous: LogPosition, entry: &LogEntry) -> bool {
+        let mark = || Some(Opening::decode(&entry.data).mark);
+        let term = entry.position.term;
+        self.has(entry.position) && (term == previous.term || mark() == self.mark_of(term))
     }
 
     pub fn has_accepted_loss_of(&self, entry: LogPosition) -> bool {

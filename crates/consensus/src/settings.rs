@@ -43,8 +43,8 @@ pub struct Tuning {
     pub checkpoint_every_bytes: u64,
     /// The most log that is kept for a replica that lags. Beyond it, it needs a snapshot.
     pub retain_bytes: u64,
-    /// The most that is kept besides, for one that is taking a snapshot. If the transfer outlasts
-    /// that, it needs another, but only of what has been added since.
+    /// What is kept besides, with twice the checkpoint's size, for one that is taking a snapshot. If the
+    /// transfer outlasts that, it needs another, but only of what has been added since.
     pub retain_more_bytes: u64,
     /// The most that one append carries, unless a single entry is larger.
     pub append_bytes: u64,

@@ -129,6 +129,11 @@ pub trait Checkpoints {
         self.archived()
     }
 
+    /// What every export of the newest durable checkpoint holds, besides history.
+    fn checkpoint_bytes(&self) -> u64 {
+        0
+    }
+
     /// Keeps the newest durable checkpoint readable for `peer`, in place of any kept for it
     /// before, and says which it is. The peer has `archived`, or received, that much.
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition>;

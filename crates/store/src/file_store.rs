@@ -323,6 +323,10 @@ impl Checkpoints for FileStore {
         self.received.end.bytes.max(self.archived())
     }
 
+    fn checkpoint_bytes(&self) -> u64 {
+        self.live.durable.manifest.checkpoint.as_ref().map_or(0, |it| it.memory.len() as u64)
+    }
+
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
         let position = self.checkpointed()?;
         self.end_export(peer);

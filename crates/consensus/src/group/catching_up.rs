@@ -15,6 +15,8 @@ pub(super) struct Snapshots {
     /// How much of the archive this replica has, durably or from transfers that were cut short.
     pub archived: u64,
     transfers_begun: u64,
+    /// Of the last that it has begun to send, without the history.
+    checkpoint_bytes: u64,
     recipients: [Recipient; SEATS],
     import: Option<Import>,
 }
@@ -62,10 +64,14 @@ impl Snapshots {
 
     /// How much log `peer` may need beyond the usual limit. Were the log trimmed under a
     /// transfer, the follower would need another as soon as it was done.
-    pub fn allowance(&self, peer: u8, log: &Log) -> u64 {
+    ///
+    /// That other has less history, but the whole checkpoint again. With room for twice that, the
+    /// transfers come to an end on any link that is half as fast again as the log and the history grow.
+    pub fn allowance(&self, peer: u8, log: &Log, retain_more_bytes: u64) -> u64 {
         let recipient = &self.recipients[usize::from(peer)];
         let piled_up = |export: &Export| log.bytes_after(export.progress().position.index);
-        recipient.export.as_ref().map_or(recipient.backlog, piled_up)
+        let most = retain_more_bytes.saturating_add(2 * self.checkpoint_bytes);
+        recipient.export.as_ref().map_or(recipient.backlog, piled_up).min(most)
     }
 
     pub fn sending(&self) -> Vec<SnapshotProgress> {
@@ -144,6 +150,7 @@ impl Group {
                 self.counters.snapshots_begun += 1;
                 self.counters.snapshots_shortened += u64::from(archived > 0);
                 self.snapshots.transfers_begun += 1;
+                self.snapshots.checkpoint_bytes = store.checkpoint_bytes();
                 Export::begin(peer, archived, self.snapshots.transfers_begun, self.now, store)?
             }
         };
@@ -187,7 +194,7 @@ impl Group {
     /// Whether an import would clear entries from which this replica could make more of the history.
     pub(super) fn has_unapplied_log(&self) -> bool {
         match &self.gap {
-            Some(gap) => gap.fragments.last_before_gap().index > self.applied.index,
+            Some(gap) => gap.may_continue(self.applied),
             // An entry that the leader lacks is no part of the history, nor is any that follows it.
             None => {
                 let next = self.log().position(self.applied.index + 1);

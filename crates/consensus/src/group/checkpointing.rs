@@ -80,7 +80,7 @@ impl Group {
             self.checkpoints.durable = store.checkpointed()?;
             let is_saved = self.checkpoints.durable.index >= position.index;
             self.checkpoints.saving = (!is_saved).then_some((position, look_at));
-            if is_saved {
+            if is_saved && self.gap.is_none() {
                 self.trim();
             }
         }
@@ -98,7 +98,7 @@ impl Group {
     pub(super) fn unneeded_by_followers(&self) -> u64 {
         let unneeded_by = |peer| {
             let Tuning { retain_bytes, retain_more_bytes, .. } = self.settings.tuning;
-            let more = self.snapshots.allowance(peer, self.log()).min(retain_more_bytes);
+            let more = self.snapshots.allowance(peer, self.log(), retain_more_bytes);
             let allowed = retain_bytes.saturating_add(more);
             self.progress(peer).matched.max(self.log().index_leaving(allowed))
         };

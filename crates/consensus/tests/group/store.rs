@@ -15,6 +15,8 @@ pub struct MemoryStore {
     given_up: Option<u64>,
     /// Whatever it is sent lacks an entry that its sender has lost.
     pub is_sent_holes: bool,
+    /// Unless it is zero, a snapshot has one more chunk for so many entries that it does not leave out.
+    pub entries_per_chunk: u64,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
     exports: [Vec<Chunk>; 3],
@@ -30,6 +32,11 @@ impl MemoryStore {
         if let Some(checkpoint) = self.saving.take() {
             self.durable = checkpoint;
         }
+    }
+
+    fn last_chunk(&self, left_out: u64, of: &Checkpoint) -> usize {
+        let entries = of.position.index.saturating_sub(left_out);
+        self.padding_chunks + entries.checked_div(self.entries_per_chunk).unwrap_or(0) as usize
     }
 
     pub fn is_exporting(&self) -> bool {
@@ -56,9 +63,14 @@ impl Checkpoints for MemoryStore {
         self.archived().max(self.brought)
     }
 
+    /// An entry weighs 72 bytes.
+    fn checkpoint_bytes(&self) -> u64 {
+        self.padding_chunks as u64 * self.entries_per_chunk * 72
+    }
+
     fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
         let data = Bytes::from(postcard::to_stdvec(&(archived, &self.durable)).unwrap());
-        let last = self.padding_chunks;
+        let last = self.last_chunk(archived, &self.durable);
         let chunk = |number| Chunk { data: data.clone(), is_last: number == last };
         self.exports[usize::from(peer)] = (0..=last).map(chunk).collect();
         Ok(self.durable.position)
@@ -92,10 +104,10 @@ impl Checkpoints for MemoryStore {
 
     fn finish_import(&mut self) -> StoreResult<Checkpoint> {
         let chunks = std::mem::take(&mut self.imported);
-        assert_eq!(chunks.len(), self.padding_chunks + 1);
         assert!(chunks.iter().all(|chunk| chunk.data == chunks[0].data), "two transfers mixed");
         self.saving = None;
         let (left_out, checkpoint): (u64, _) = postcard::from_bytes(&chunks[0].data).unwrap();
+        assert_eq!(chunks.len(), self.last_chunk(left_out, &checkpoint) + 1);
         assert!(left_out <= self.received(), "a snapshot left out what this replica lacks");
         (self.left_out, self.durable) = (left_out, checkpoint);
         assert!(self.brought <= self.archived(), "its indexes are ahead of its checkpoint");
