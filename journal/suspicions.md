@@ -7,9 +7,6 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | A flood of programs of several MB, from many nodes to one, makes its turns so late that it loses the lead. This was seen only on an overloaded machine | [Waiting programs](bug-waiting-programs.md) |
 | Strangers' first kilobytes are not rationed. [A ration of their own was tried](bug-strangers-delay-connections.md), and made newcomers wait | [The second](a-second-hostile-review.md) |
 | A forged export that is within its bounds can still take several hundred MB to audit | [An export can attack its auditor](bug-export-attacks-its-auditor.md) |
-| An empty follower beside a slow one stalls their controller. Under a light load it did not | [Catching up](catching-up.md) |
-| Under load, a follower that is being filled may be sent one snapshot after another | [The rebuild](the-rebuild.md) |
 | Modules are trusted to be instrumented | [How programs move](how-programs-move.md) |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
-| A sync of the stamps, or of a data directory that was made again, is tried once more if it failed for lack of room, and may then succeed without writing | [A full disk](bug-full-disk.md) |
 | A deployment may move `@owner` to another field. The firm that it names then reads the object's earlier history, and the old owner no longer can. That was seen, and it is not settled whether it should be refused | [The threat model](../docs/threat-model.md#what-a-firm-can-learn-of-another) |

@@ -1,9 +1,11 @@
 //! A controller whose threads and links are idle, but whose commits are slow.
 
 use hopwire_check::probe;
-use hopwire_controller::{Rank, Request};
+use hopwire_consensus::Tuning;
+use hopwire_controller::{Counter, Rank, Request};
 use hopwire_model::{ControllerId, NodeId};
-use hopwire_sim::world::World;
+use hopwire_sim::Plan;
+use hopwire_sim::world::{Death, Notice, World};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -45,4 +47,47 @@ fn work_is_held_back_in_every_region_while_commits_are_overdue_and_no_longer() {
 #[test]
 fn disks_that_are_only_sluggish_hold_nothing_back() {
     assert!(!is_barred(&mut stage_with_slow_disks(40), GATEWAY, 0));
+}
+
+/// Whether anything settles in every two seconds, of a thousand sends a second, while one follower is
+/// being filled and the other's syncs take about so long.
+fn goes_on_beside_syncs_of(extra_ms: u64) -> bool {
+    let tuning = Tuning { retain_bytes: 0, checkpoint_every: ms(200), ..Tuning::default() };
+    let mut world = stage_planned(Plan { tuning, chunk_bytes: 100, ..Plan::ordinary(1, 3) });
+    is_barred(&mut world, GATEWAY, 0);
+    let leader = leader(&world, 0);
+    let [empty, slow] = [1, 2].map(|step| leader.sibling((leader.replica() + step) % 3));
+    world.crash(empty, Death::Killed, ms(1_000));
+    world.empty_disk(empty);
+    world.run_for(ms(2_000));
+    world.slow_disk(slow, ms(extra_ms), FOR_GOOD);
+    let (mut cells, random) = (cells(&world, 0).skip(2000), &mut ChaCha8Rng::seed_from_u64(0));
+    let is_commit = |it: &Notice| matches!(it, Notice::Answered(_, it) if is_committed(it));
+    let goes_on = (0..5).all(|_| {
+        let mut has_settled = false;
+        for cell in cells.by_ref().take(2000) {
+            let mut request = send(&cell, probe::OPEN, &[], "open");
+            let Request::Send { rank, .. } = &mut request else { unreachable!() };
+            *rank = Rank::behind(world.unanswered(GATEWAY), random);
+            world.request(GATEWAY, request);
+            has_settled |= world.run_for(ms(1)).iter().any(is_commit);
+        }
+        has_settled
+    });
+    assert_eq!(world.coverage().times(Counter::Restored), 0, "it was filled too soon to tell");
+    goes_on
+}
+
+#[test]
+fn a_controller_goes_on_under_load_with_an_empty_follower_beside_a_slow_one() {
+    for extra_ms in [40, 150, 300] {
+        assert!(goes_on_beside_syncs_of(extra_ms), "it stalls beside syncs of {extra_ms} ms");
+    }
+}
+
+/// Open: see journal/bug-only-follower-is-very-slow.md.
+#[test]
+#[should_panic(expected = "nothing settles")]
+fn a_controller_goes_on_with_an_empty_follower_beside_one_whose_syncs_outlast_a_vote() {
+    assert!(goes_on_beside_syncs_of(700), "nothing settles");
 }
