@@ -1,6 +1,6 @@
 # History that nobody had kept other history from being repaired
 
-**Status.** Partly fixed. Summaries are not made again if an entry, and the summary of its block, are lost on all three replicas.
+**Status.** Fixed.
 
 **How it showed.** After reads of 16 lost entries, a replica dropped every further finding: it was not repaired, listed, logged
 or counted. And damage behind a lost entry, in the same block, stayed though both peers had sound copies. A replica that needed
@@ -18,15 +18,17 @@ Lost summaries could not be made again beyond a lost entry, since each holds the
 the peer's summaries, and the one over the hole gives both the checksum and the identifiers (`HistoryRepair::bridge`). None is
 written until all are made.
 
-If no replica has that summary, nothing tells the lost entry's identifier, for the file is only nearly in their order. A summary that
-left it out would let the feed skip it in silence. One that spanned all identifiers would fail every scan, which is what happens now.
-So the replica repairs the frames beyond it, and says `CANNOT REPAIR`.
-`summaries_are_made_again_beyond_an_entry_that_all_have_lost_with_its_summary` shows that, and is expected to fail.
+If no replica has that summary, the history does not tell the lost entry's identifier, for the file is only nearly in their order. A summary
+that left it out would let the feed skip it in silence. So the manifest keeps an *outline*: the checksum and the span of identifiers of each
+8 MiB of history (`outline.rs`). Once the peers have been asked, the hole and the rest of its part become one block. Pages that reach into that
+part's span fail, and all others are served.
 
 **Test.** In the store's `tests/disk/repair.rs`: `any_amount_of_lost_history_is_counted_and_keeps_no_other_from_being_repaired`,
 `damage_behind_a_lost_frame_is_repaired_and_waited_for_no_longer_even_with_a_peer_down`,
-`summaries_beyond_a_lost_entry_are_made_again`, `whatever_else_is_lost_each_frame_that_one_replica_has_comes_back_to_all` and
+`summaries_beyond_a_lost_entry_are_made_again`, `summaries_are_made_again_beyond_an_entry_that_all_have_lost_with_its_summary`,
+`whatever_else_is_lost_each_frame_that_one_replica_has_comes_back_to_all` and
 `a_lost_frame_among_lost_summaries_keeps_no_later_frame_from_being_repaired`.
 
 **Cost.** About 300 bytes of memory for each lost entry that a read has met. `/v1/node` lists the oldest 256 findings.
-Protocol 13: a copy carries summaries.
+Protocol 13: a copy carries summaries. Format 11: the outline, which adds about 6 KB to the manifest for each GB of history. That is written twice at
+each checkpoint, and held in memory a few times over.

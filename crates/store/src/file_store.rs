@@ -131,7 +131,7 @@ impl FileStore {
     ) -> StoreResult<Self> {
         let mut shelf = Shelf::new(&data, options.cache_bytes / INDEX_CACHE_SHARE);
         shelf.room = options.room.clone();
-        let snapshot = Arc::new(Snapshot::open(&shelf, manifest, options.group, &mut found)?);
+        let snapshot = Arc::new(Snapshot::open(&shelf, manifest, options, &mut found)?);
         snapshot.delete_the_rest(&shelf)?;
         let (from, its_options, its_log) = (snapshot.clone(), options.clone(), log.clone());
         let saver = move |reports| Saver::new(data, shelf, &from, its_options, its_log, reports);

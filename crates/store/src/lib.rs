@@ -38,6 +38,7 @@ mod item;
 mod log;
 mod lost_keys;
 mod manifest;
+mod outline;
 mod owner;
 mod repair;
 mod room;

@@ -14,6 +14,7 @@ use crate::block::Extent;
 use crate::directory::{restore_directory, sync_directory};
 use crate::fault::{At, Within, damaged, synced};
 use crate::index::Description;
+use crate::outline::Outline;
 use crate::repair::blend;
 use crate::room::with_room;
 use crate::sectors::{read_file_around, read_from_device};
@@ -27,6 +28,7 @@ pub(crate) struct Manifest {
     /// `None` only on a new disk.
     pub checkpoint: Option<Checkpoint>,
     pub history: Extent,
+    pub outline: Outline,
     pub newest_record: Time,
     pub heads: Vec<Description>,
     pub receipts: Vec<Description>,

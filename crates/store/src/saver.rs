@@ -214,9 +214,11 @@ impl Saver {
             self.files.sync()?;
         }
         self.synced = self.written;
+        let outline = self.files.outline().clone();
         self.save(Manifest {
             checkpoint: Some(checkpoint),
             history: self.synced,
+            outline,
             newest_record: self.newest_record,
             ..Manifest::default()
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hopwire_model::{Damage, LogPosition, StoreResult};
 
-use crate::Owner;
+use crate::Options;
 use crate::block::BlockFiles;
 use crate::directory::{list, sync_directory};
 use crate::fault::At;
@@ -27,12 +27,12 @@ impl Snapshot {
     pub fn open(
         shelf: &Shelf,
         manifest: Manifest,
-        group: Owner,
+        options: &Options,
         found: &mut Vec<Damage>,
     ) -> StoreResult<Self> {
         fs::create_dir_all(&shelf.dir).at(&shelf.dir)?;
-        let files =
-            Arc::new(BlockFiles::open(&shelf.dir, manifest.history, found)?.of_group(group));
+        let files = BlockFiles::open(&shelf.dir, manifest.history, found)?;
+        let files = Arc::new(files.with(options, manifest.outline.clone()));
         sync_directory(&shelf.dir)?;
         Ok(Self {
             files,

@@ -76,7 +76,7 @@ pub(crate) struct HistoryRepair {
     are_summaries_lost: bool,
     /// None is written until all are made, for the old ones may yet be readable again.
     made: Vec<Summary>,
-    /// What it has passed on the word of a peer's summary, and so is still to be repaired.
+    /// What it has passed on the word of a peer's summary or of the outline, and so is still to be repaired.
     pub bridged: Vec<Range<u64>>,
     /// All before this is sound or bridged, and has these identifiers since the last of `made`.
     reached: Prefix,
@@ -258,7 +258,7 @@ impl HistoryRepair {
             self.window = size;
             return Ok(Progress::Busy);
         }
-        if self.bridge() {
+        if self.bridge(files) {
             return Ok(Progress::Busy);
         }
         self.wait_for(range, files)
@@ -280,9 +280,13 @@ impl HistoryRepair {
             self.rewind();
             return Ok(Progress::Busy);
         }
-        self.is_stuck = self.copies.len() + 1 == usize::from(REPLICAS);
+        self.is_stuck = self.has_both_copies();
         self.is_waiting = true;
         Ok(Progress::Waiting)
+    }
+
+    fn has_both_copies(&self) -> bool {
+        self.copies.len() + 1 == usize::from(REPLICAS)
     }
 
     /// Writes the block as the peers have it, whatever is here, if the summary confirms theirs.
@@ -306,11 +310,15 @@ impl HistoryRepair {
     }
 
     /// Passes a hole among lost summaries. Nothing here tells its checksum or its identifiers, and
-    /// without those a scan would pass over it in silence. A peer's summary tells both.
-    fn bridge(&mut self) -> bool {
+    /// without those a scan would pass over it in silence. A peer's summary tells both. So
+    /// does the outline, but of so much more that the peers are asked first.
+    fn bridge(&mut self, files: &BlockFiles) -> bool {
         let hole = self.next;
         let mut theirs = self.copies.values().flat_map(|copy| &copy.summaries);
         let over = theirs.find(|it| (it.start.bytes..it.end().bytes).contains(&hole)).copied();
+        let is_wanted = self.wanted.start <= hole && self.range().end <= self.wanted.end;
+        let has_asked = is_wanted && (self.has_both_copies() || self.has_had_its_turn());
+        let over = over.or_else(|| files.outline().part_holding(hole).filter(|_| has_asked));
         let Some(over) = over.filter(|_| self.are_summaries_lost && self.reached.bytes == hole)
         else {
             return false;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use hopwire_model::StoreResult;
 
 use super::Extents;
-use crate::block::BlockFiles;
+use super::successors::SuccessorSearch;
+use crate::block::{BlockFiles, Extent, Summary};
 use crate::changes::Changes;
 use crate::import::BLOCKS_PER_RUN;
 use crate::index::{Indexes, Replacement, Run, RunNumbers};
@@ -24,6 +25,8 @@ pub(crate) struct IndexRepair {
     pub is_waiting: bool,
     pub question: Option<Question>,
     answer: Option<LostKeys>,
+    /// For the same keys, in case no peer has them.
+    search: Option<SuccessorSearch>,
 }
 
 impl IndexRepair {
@@ -37,6 +40,7 @@ impl IndexRepair {
             is_waiting: false,
             question: None,
             answer: None,
+            search: None,
         }))
     }
 
@@ -50,6 +54,10 @@ impl IndexRepair {
         }
     }
 
+    pub fn is_searching(&self, extent: Extent) -> bool {
+        self.search.as_ref().is_some_and(|search| search.has_more_to_read(extent))
+    }
+
     /// Reads one block. Returns whether that was the last.
     pub fn step(
         &mut self,
@@ -57,6 +65,7 @@ impl IndexRepair {
         Extents { saved, written }: Extents,
         numbers: &mut RunNumbers,
     ) -> StoreResult<bool> {
+        let search = self.search.take();
         let summary = files.summary_holding(self.next, written)?;
         let (block, asked) = (summary.start.bytes..summary.end().bytes, self.question.take());
         let asked = asked.filter(|asked| asked.block == block);
@@ -68,7 +77,9 @@ impl IndexRepair {
             (Err(error), None) => {
                 // A crash would take it back to its checkpoint, which needs the heads as they were then.
                 self.question = asked.or(Some(Question { block, known: saved.end.bytes }));
-                return Err(error);
+                let keys = self.search_a_little(search, summary, files, written)?.ok_or(error)?;
+                self.unindexed.note_lost(&keys, summary.highest);
+                (self.question, self.search) = (None, None);
             }
         }
         (self.next, self.blocks_read) = (summary.end().bytes, self.blocks_read + 1);
@@ -77,6 +88,23 @@ impl IndexRepair {
             self.replacement.add(&self.unindexed.take(), numbers)?;
         }
         Ok(is_last)
+    }
+
+    fn search_a_little(
+        &mut self,
+        begun: Option<SuccessorSearch>,
+        summary: Summary,
+        files: &BlockFiles,
+        written: Extent,
+    ) -> StoreResult<Option<LostKeys>> {
+        let block = files.unchecked_block(summary)?;
+        let Some(mut search) = begun.filter(|search| search.is_of(&block)) else {
+            // The damage is reported first, whatever this may come upon.
+            self.search = Some(SuccessorSearch::of(block, files));
+            return Ok(self.search.as_ref().and_then(SuccessorSearch::keys));
+        };
+        search.step(files, written)?;
+        Ok(self.search.insert(search).keys())
     }
 
     pub fn finish(self, indexes: &mut Indexes) -> StoreResult<()> {

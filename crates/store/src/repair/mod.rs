@@ -15,6 +15,7 @@ mod index;
 mod mend;
 mod scrub;
 mod sites;
+mod successors;
 mod vote;
 
 pub(crate) use self::findings::Findings;

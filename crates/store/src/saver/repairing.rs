@@ -128,7 +128,10 @@ impl Saver {
             return stepped;
         }
         match self.unless_damaged(stepped)? {
-            None => self.repairs.index[place].is_waiting = true,
+            None => {
+                let repair = &mut self.repairs.index[place];
+                repair.is_waiting = !repair.is_searching(extents.written);
+            }
             Some(false) => {}
             Some(true) => {
                 let repair = self.repairs.index.remove(place);

@@ -594,11 +594,6 @@ fn summaries_beyond_a_lost_entry_are_made_again() {
         let rng = &mut ChaCha8Rng::seed_from_u64(0);
         let group = [(); 3].map(|()| Replica::filled(0, rng));
         let sound = group[0].history();
-        let feed = |replica: &Replica| -> Vec<_> {
-            let at = |time| Gathering::new(id_at(time), id_at(time + 10), usize::MAX);
-            let read = |time| replica.disk.store.stretch(at(time)).ok();
-            (0..6200).step_by(10).map(|it| Some(read(it)?.rows().unwrap().len())).collect()
-        };
         let before = feed(&group[0]);
         let lose = |it| with_history(it, |it| lost.iter().for_each(|&at| it[at] ^= 1));
         let [own, one, other] = group.map(lose);
@@ -620,21 +615,40 @@ fn summaries_beyond_a_lost_entry_are_made_again() {
     }
 }
 
-/// Open: see journal/bug-lost-history-blocks-other-repairs.md.
 #[test]
-#[should_panic(expected = "the feed is lost beyond the entry")]
 fn summaries_are_made_again_beyond_an_entry_that_all_have_lost_with_its_summary() {
-    let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    let blocks = |dir: &Path| dir.join("data/archive/blocks");
-    let mut group = [(); 3].map(|()| {
-        let replica = with_history(Replica::filled(0, rng), |it| it[20] ^= 1);
-        replica.restarted_after(|dir| fs::write(blocks(dir), "").unwrap())
-    });
-    exchange_copies(&mut group, |it| {
-        it[0].disk.store.health().repairs.iter().any(|it| it.is_stuck)
-    });
-    let rows = fs::read(blocks(group[0].dir.path())).unwrap();
-    assert!(rows.iter().any(|&byte| byte != 0), "the feed is lost beyond the entry");
+    for (replicas, lost) in [(3, &[20][..]), (2, &[20]), (3, &[5000, 8000, 20_000, 40_000])] {
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        let group: Vec<_> = (0..replicas).map(|_| Replica::filled(0, rng)).collect();
+        let (sound, before) = (group[0].history(), feed(&group[0]));
+        let lose = |replica| {
+            let replica = with_history(replica, |it| lost.iter().for_each(|&at| it[at] ^= 1));
+            replica.restarted_after(|dir| fs::write(dir.join("data/archive/blocks"), "").unwrap())
+        };
+        let mut group: Vec<_> = group.into_iter().map(lose).collect();
+        exchange_copies(&mut group, |group| {
+            let mut repairs = group.iter().flat_map(|it| it.disk.store.health().repairs);
+            repairs.all(|repair| matches!(repair.damage.part, Part::History(_)))
+        });
+        let mut group: Vec<_> = group.into_iter().map(|it| it.restarted_after(|_| {})).collect();
+        for after in group.iter().map(feed) {
+            assert!(before.iter().zip(&after).all(|(was, is)| is.is_none() || is == was));
+            assert!(after[560..].iter().all(Option::is_some), "the feed is lost beyond the entry");
+        }
+
+        let history = group[1].dir.path().join("data/archive/history");
+        File::options().write(true).open(history).unwrap().write_all_at(&sound, 0).unwrap();
+        exchange_copies(&mut group, |group| group.iter().all(|it| it.history() == sound));
+        exchange_copies(&mut group, is_repaired_after(1));
+        assert_sound(group, &sound, rng);
+    }
+}
+
+/// How many items each short page has, if it can be read.
+fn feed(replica: &Replica) -> Vec<Option<usize>> {
+    let at = |time| Gathering::new(id_at(time), id_at(time + 10), usize::MAX);
+    let read = |time| replica.disk.store.stretch(at(time)).ok();
+    (0..6200).step_by(10).map(|it| Some(read(it)?.rows().unwrap().len())).collect()
 }
 
 #[test]
@@ -927,6 +941,71 @@ fn the_history_of_another_seat_gives_no_entry_of_the_same_object() {
     });
     let head = store.head(&object(0)).ok();
     assert!(head.is_none_or(|it| it == Some(entry(1))), "it serves another's balance");
+}
+
+/// Whether the indexes are made again, if all three lose them and spoil their history alike. No
+/// answer is wrong in either case.
+fn makes_indexes_after(spoil: impl Fn(&mut Vec<u8>)) -> bool {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let group = [(); 3].map(|()| Replica::filled(0, rng));
+    let sound = group[0].history();
+    let mut group = group.map(|it| with_history(it, &spoil).restarted_after(delete_indexes));
+    let has_them = |group: &[Replica]| {
+        let repairs = group[0].disk.store.health().repairs;
+        repairs.iter().all(|it| !matches!(it.damage.part, Part::Index(_)))
+    };
+    // The saver does a step of repair for each step of scrubbing.
+    exchange_copies(&mut group, |it| has_them(it) || it[0].disk.store.health().scrubs > 5);
+    let (is_made, [mut own, ..]) = (has_them(&group), group);
+    let errors = own.reference.check_latest(&mut own.disk.store);
+    if is_made {
+        assert_eq!(errors, 0);
+        let mut own = with_history(own, |it| *it = sound);
+        own.reference.check(&mut own.disk.store, rng).unwrap();
+    }
+    is_made
+}
+
+/// Each frame of that history, with its object's id if it is an entry.
+fn frames_and_objects() -> Vec<(Range<usize>, Option<Vec<u8>>)> {
+    let history = Replica::filled(0, &mut ChaCha8Rng::seed_from_u64(0)).history();
+    let id = |body: &[u8]| (body[0] == 0).then(|| body[2..][..usize::from(body[1])].to_vec());
+    frames_in(&history).into_iter().map(|it| (it.clone(), id(&history[it.start + 8..]))).collect()
+}
+
+#[test]
+fn an_index_that_all_have_lost_is_made_again_across_a_lost_entry_that_has_a_successor() {
+    let frames = frames_and_objects();
+    let distance = |place: usize| {
+        let later = frames[place + 1..].iter().position(|it| it.1 == frames[place].1);
+        later.filter(|_| frames[place].1.is_some())
+    };
+    // The next of its object is the very next frame, or many blocks on.
+    for distances in [0..1, 200..600] {
+        let place = (0..).find(|&it| distance(it).is_some_and(|it| distances.contains(&it)));
+        let lost = &frames[place.unwrap()].0;
+        let spoil = |it: &mut Vec<u8>| it[lost.start + 4..lost.end - 40].fill(0);
+        assert!(makes_indexes_after(spoil), "no index is made");
+    }
+}
+
+/// Its header claims the next frame too, which is an object's last entry.
+#[test]
+fn an_index_takes_no_frame_for_part_of_a_lost_entry() {
+    let frames = frames_and_objects();
+    let has_successor = |place: usize| {
+        let object = frames[place].1.as_ref()?;
+        Some(frames[place + 1..].iter().any(|it| it.1.as_ref() == Some(object)))
+    };
+    let fits =
+        |&it: &usize| (has_successor(it), has_successor(it + 1)) == (Some(true), Some(false));
+    let place = (0..).find(fits).unwrap();
+    let (start, end) = (frames[place].0.start, frames[place + 1].0.end);
+    let length = ((end - start - 8) as u32).to_le_bytes();
+    makes_indexes_after(|it| {
+        it[start..][..4].copy_from_slice(&length);
+        it[start + 12] ^= 1;
+    });
 }
 
 /// Open: see journal/bug-index-across-a-lost-entry.md.
