@@ -1,38 +1,40 @@
 # A firm learns the room in a rival's escrow
 
-**Status.** Partly fixed. A vote no longer shows the room. A lane's reservation still does, and the case shows that.
+**Status.** Partly fixed. A lost key or an emptied account no longer shows the room, at a vote or in a lane. Two firms together can
+still learn it, and so may one that watches the holds on its own objects.
 
 **How it showed.** A member finds the exact room in a rival's escrow, and pays nothing.
 
-**Cause.** All participants voted at once. So the rival's leader held room for an attempt that the receipt's owner was sure to
-refuse, and a second attempt conflicted with that hold only for some amounts. Hiding `attempts` is no cure, since a conflict
-takes time too.
+**Cause.** Room was held or reserved for a transaction that its sender could still spoil, by using its key or emptying its account.
+A second transaction conflicted with that hold only for some amounts. Hiding `attempts` is no cure, since a conflict takes time too.
 
-**Fix.** A controller on which a member makes a bounded add to an object that is not its own is asked last, when every other
-participant has voted Yes (`owner/hop.rs`, `gateway/commit/plan.rs`, `Coordinator::hold_back`). By then the member's key and its
-own objects are held, so it can no longer spoil the attempt by those. This holds always, for every member, and so covers the
-cheaper bound that was planned, which would have begun only after a member's first lost key.
+**Fix.** Room in another's tally is taken last, always and for every member. That covers the cheaper bound that was planned, which
+would have begun only after a member's first lost key.
 
-**What is left.** A deposit that loses its vote over the member's own account goes to the lane, which reserves all that its
-first run touched, the rival's room included. If the member has meanwhile emptied that account, the deposit is refused there,
-for nothing. To reserve the room last would cost another round trip in the lane, and would not close this: the member's next
-transaction can empty the account while that grant is on its way. The lane would have to keep the member's objects to one
-transaction until then, and so serve a busy account once in a round trip. That was not built. By reading, four more ways
-remain. If the escrow is marked hot, a doomed deposit skips its vote unless it fits four times over, and `attempts` shows that.
-Of several such controllers, one may refuse while another holds, so two firms can work together. If there are several,
-and one has the receipt, that one is asked with the first. And an add to the member's own object, or an unbounded one, is held
-only if the run would commit.
+- At a vote, its controller is asked when every other participant has voted Yes (`gateway/commit/plan.rs`, `Coordinator::hold_back`).
+- In a lane, the object is first reserved as for a read, whether or not the amount fits. The room is asked for when the
+  transaction has its key and its firm's objects, and is first in line on them. It stays first until the room is granted, so the
+  firm's next transaction cannot get in between (`lane/src/lane/discretion.rs`).
+- How well the amount fits no longer decides whether a transaction skips its vote for a hot object (`owner/hop.rs`).
+
+**What is left.** Of two such escrows, one may refuse while the other holds. Whichever is asked first is exposed, so no order
+closes that, and a firm with an accomplice who fills its own escrow at the right moment still asks for nothing. By reading, there
+are three more ways. If one of several such controllers has the receipt, it is asked with the first. An add to the member's own
+object, or an unbounded one, is held and reserved only if the run would commit. And a lane gives up a place in line if a grant is
+very late, or a batch before it falls. Only holds that are the same whatever the answer would close all of these, which means whole objects.
 
 **What was tried.** The lane reserved the whole escrow, whether or not the amount fitted. The member then saw the same either
 way. But every other deposit lost its vote to that reservation, and renewed it in the lane. At 200 deposits a second, one lost
 race sent all of them through the lane for as long as they kept coming. That breaks the promise that adds with room meet
-nobody, for the busiest objects, and leaves the last three ways open. So it was undone.
+nobody, for the busiest objects. So it was undone. Doing that only for an hour after a member's transaction was spoiled was
+weighed and not built: honest firms lose such races too, and since "too much" is told for nothing, one "fits" is enough to find the room.
 
-**Test.** `a_deposit_that_is_sure_to_lose_its_key_holds_none_of_the_room`, in `crates/sim/tests/sim/escrow_room.rs`. Beside it,
-`a_deposit_that_is_asked_about_last_is_whole_whenever_a_fault_strikes` guards the fix, as do the seeds whose clients are a member.
-For what is left, [`security/escrow_room_is_read_from_a_reservation`](../cases/security/escrow_room_is_read_from_a_reservation.py), expected
-to fail.
+**Test.** In `crates/sim/tests/sim/escrow_room.rs`: `a_deposit_that_is_sure_to_lose_its_key_holds_none_of_the_room`,
+`a_lane_reserves_room_only_for_a_deposit_that_its_firm_can_no_longer_spoil` and
+`how_well_a_deposit_fits_a_hot_escrow_does_not_decide_whether_it_gets_a_vote`. For what is left,
+`nor_is_room_held_for_an_offer_that_another_guarantor_is_about_to_refuse` is expected to fail.
 
-**Cost.** One more round trip for such a transaction, unless it is on one controller or in a lane, and its other holds last as
-much longer. In Tallyhall that is a member's deposit in, or trade guaranteed by, an escrow of another's. `PROTOCOL` 13: a
-journey names those controllers.
+**Cost.** One more round trip for such a transaction, unless it is on one controller, or its lane has the room already. Its other
+holds last as much longer, and in a lane its firm's later transactions on the same objects wait behind it. For a hot escrow that is
+nearly full, a member's deposit may lose a vote that it used to skip. In Tallyhall this is a member's deposit in, or trade
+guaranteed by, an escrow of another's. `PROTOCOL` 14: a journey names those objects.

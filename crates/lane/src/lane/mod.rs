@@ -1,5 +1,6 @@
 //! A lane's transactions, from their hand-over to their reply.
 
+mod discretion;
 mod postponed;
 mod queues;
 mod roomless;
@@ -20,6 +21,7 @@ use hopwire_model::{
 };
 use hopwire_vm::Need;
 
+pub use self::discretion::asked_of_others;
 use self::postponed::Postponed;
 use self::queues::Queues;
 use self::roomless::Roomless;
@@ -97,12 +99,14 @@ struct Member {
     joined: Moment,
     /// What it waits for: what its latest run touched.
     needs: Vec<(Subject, Reservation)>,
+    /// The room in others' tallies that this run needs too, until it is asked for.
+    withheld: Vec<(Subject, Reservation)>,
     /// What any of its runs touched. All of it stays reserved until one counts.
     pins: Vec<Subject>,
     /// Its reads at a cut, which never change.
     past: BTreeMap<Need, Version>,
     speculation: Option<Speculation>,
-    /// Objects that changed under one of its runs. From then on it keeps its place on them.
+    /// Objects that changed under one of its runs, or by which its payer could spoil it. From then on it keeps its place on them.
     moving: HashSet<ObjectId>,
     /// What led its last run to the object that it lacked.
     relied_on: Vec<Claim>,
@@ -183,6 +187,7 @@ impl Lane {
             key,
             joined: now,
             needs: Vec::new(),
+            withheld: Vec::new(),
             pins,
             past,
             speculation,

@@ -233,3 +233,128 @@ fn a_deposit_that_is_asked_about_last_is_whole_whenever_a_fault_strikes() {
         assert!(times(Counter::AskedLast) > 0 && times(Counter::PreparedAhead) > 0, "{mishap:?}");
     }
 }
+
+impl Market {
+    /// Sends each request when its millisecond comes. Returns the first one's answer, and whether
+    /// a prepare or a reservation has asked for 60 of some room.
+    fn race(&mut self, requests: Vec<(u64, NodeId, Request)>) -> (Answer, bool) {
+        let mut requests = Vec::from_iter(requests.into_iter().enumerate());
+        let (mut first, mut answer, mut has_asked) = (None, None, false);
+        for now in 0..1_500 {
+            for (place, (_, gateway, request)) in requests.extract_if(.., |(_, it)| it.0 == now) {
+                let ticket = self.world.request(gateway, request);
+                first = if place == 0 { ticket } else { first };
+            }
+            for notice in self.world.run_for(ms(1)) {
+                match notice {
+                    Notice::Answered(ticket, it) if Some(ticket) == first => answer = Some(it),
+                    _ => {}
+                }
+            }
+            has_asked = has_asked
+                || self
+                    .world
+                    .in_flight()
+                    .any(|(.., bytes)| decode(bytes).is_ok_and(|message| asks_for_room(&message)));
+        }
+        (answer.expect("it is answered"), has_asked)
+    }
+
+    fn open_accounts(&mut self, first: usize, count: usize) {
+        let firm = format!("firm:{0}@{0}", self.member);
+        let arguments = json!({"first": first, "count": count, "balance": 1_000, "position": 1});
+        settled(self.world.ask(GATEWAY, call(&firm, "openAccounts", arguments, "more")));
+        await_drained(&mut self.world);
+    }
+
+    fn payment(&self, amount: i64) -> Request {
+        let arguments = json!({"to": format!("account:1@{}", self.member), "amount": amount});
+        self.request_to(0, "pay", arguments, &amount.to_string())
+    }
+}
+
+/// Only an escrow has a bound as low as its cap.
+fn asks_for_room(message: &Message) -> bool {
+    let text = format!("{message:?}");
+    text.contains("max: 40, delta: 60") || text.contains("max: 40, debit: 0, credit: 60")
+}
+
+/// The deposit loses its vote to a payment from the same account. That leaves too little for it, or
+/// else a second payment does, at any moment while the deposit is in the lane.
+#[test]
+fn a_lane_reserves_room_only_for_a_deposit_that_its_firm_can_no_longer_spoil() {
+    let (mut refused, mut committed) = (0, 0);
+    for second_ms in [None].into_iter().chain((0..16).map(|step| Some(25 * step))) {
+        let mut market = Market::new(Placement::Spread);
+        market.open_accounts(1, 1);
+        let near = leader(&market.world, OWN);
+        let topology = market.world.topology();
+        let is_far = |node: &NodeId| topology.region(*node) != topology.region(near);
+        let far = NodeId::DIRECTORY.into_iter().find(is_far).unwrap();
+        let mut requests = vec![(8, far, market.deposit())];
+        match second_ms {
+            None => requests.push((0, near, market.payment(1_000))),
+            Some(second_ms) => {
+                let sweep =
+                    json!({"accounts": [format!("account:0@{}", market.member)], "keep": 999});
+                requests.push((0, near, market.request_to(1, "sweep", sweep, "sweep")));
+                requests.push((second_ms, near, market.payment(990)));
+            }
+        }
+        let (answer, has_asked) = market.race(requests);
+        assert_eq!(has_asked, is_committed(&answer), "{second_ms:?}: {answer:?}");
+        let Answer::Settled { receipt, .. } = &answer else { panic!("{answer:?}") };
+        if receipt.record.attempts > 1 {
+            *(if has_asked { &mut committed } else { &mut refused }) += 1;
+        }
+    }
+    assert!(refused > 1 && committed > 1, "in the lane: {refused} refused, {committed} committed");
+}
+
+/// One that skipped its vote would have an attempt fewer than one that lost it.
+#[test]
+fn how_well_a_deposit_fits_a_hot_escrow_does_not_decide_whether_it_gets_a_vote() {
+    let mut market = Market::new(Placement::Spread);
+    market.open_accounts(1, 8);
+    let account = |number: usize| format!("account:{number}@{}", market.member);
+    let rush = |number, key: &str| {
+        call(&account(number), "deposit", json!({"escrow": market.escrow, "amount": 30}), key)
+    };
+    let (first, last) = (Vec::from_iter((1..9).map(|it| rush(it, "rush"))), rush(1, "last"));
+    first.into_iter().for_each(|request| _ = market.world.request(GATEWAY, request));
+    market.world.run_for(ms(3_000));
+    let deposit = market.request("deposit", json!({"escrow": market.escrow, "amount": 9}));
+    let skips = [deposit, last].map(|request| {
+        let before = market.world.coverage().times(Counter::SkippedVote);
+        market.world.ask(GATEWAY, request);
+        market.world.coverage().times(Counter::SkippedVote) - before
+    });
+    assert_eq!(skips, [0, 1], "by the member, and by an operator");
+}
+
+/// An accomplice fills its own escrow, which is asked together with the rival's.
+#[test]
+#[should_panic = "room was held for nothing"]
+fn nor_is_room_held_for_an_offer_that_another_guarantor_is_about_to_refuse() {
+    let mut market = Market::new(Placement::Spread);
+    market.open_accounts(1, 2);
+    let (member, world) = (market.member.clone(), &mut market.world);
+    let rival = market.escrow.rsplit('@').next().unwrap();
+    let standing = json!({"name": rival, "rulebook": "rulebook:r"});
+    settled(world.ask(GATEWAY, call(&format!("firm:{rival}@{rival}"), "open", standing, "open")));
+    let accomplices = owned(world, 0, "escrow").next().unwrap();
+    let levy = json!({"commissionBasisPoints": 0, "levyBasisPoints": 1_000});
+    settled(world.ask(GATEWAY, call("rulebook:r", "amend", levy, "amend")));
+    settled(world.ask(GATEWAY, call(&accomplices, "open", json!({"cap": 99, "firm": ""}), "open")));
+    await_drained(world);
+    let offer = json!({
+        "order": format!("order:o@{member}"), "quantity": 1, "price": 600,
+        "broker": format!("account:0@{member}"), "escrows": [market.escrow, accomplices],
+    });
+    let filling = json!({"escrow": accomplices, "amount": 99});
+    let filling = call(&format!("account:2@{member}"), "deposit", filling, "fill");
+    let offer = market.request_to(1, "offer", offer, "offer");
+    let (answer, has_asked) = market.race(vec![(20, GATEWAY, offer), (0, GATEWAY, filling)]);
+    assert!(matches!(answer, Answer::Settled { .. }) && !is_committed(&answer), "{answer:?}");
+    assert!(!has_asked, "room was held for nothing");
+}

@@ -1,6 +1,9 @@
 //! What a finished program asks for.
 
-use hopwire_model::{AttemptId, Claim, ControllerId, NodeId, Record, Time, Verdict};
+use std::collections::BTreeSet;
+
+use hopwire_lane::Reservation;
+use hopwire_model::{AttemptId, Claim, ControllerId, NodeId, Record, Subject, Time, Verdict};
 use hopwire_vm::{Finished, Invocation};
 
 use crate::context::Context;
@@ -19,6 +22,21 @@ impl Plan {
     pub fn is_query(&self) -> bool {
         matches!(self.finished.verdict, Verdict::Returned(_))
             && !self.finished.claims.iter().any(Claim::appends)
+    }
+
+    fn is_discreet(&self, claim: &Claim) -> bool {
+        self.journey.discreet_on.contains(&claim.object)
+    }
+
+    /// What to reserve as it is handed over. Another's room is left to the lane, which asks for it last.
+    pub fn needs(&self) -> Vec<(Subject, Reservation)> {
+        let need = |claim: &Claim| {
+            let need =
+                if self.is_discreet(claim) { Reservation::READ } else { Reservation::of(claim) };
+            (Subject::Object(claim.object.clone()), need)
+        };
+        let key = (Subject::Receipt(self.invocation.call.receipt_key()), Reservation::Exclusive);
+        self.finished.claims.iter().map(need).chain([key]).collect()
     }
 
     /// Above the request's time, and so above any cut it read at, and above all that was
@@ -65,6 +83,9 @@ impl Plan {
         cx: &mut Context,
     ) -> Coordinator {
         let now_ms = self.finished.called_now.then(|| self.invocation.now.millisecond());
+        let adds =
+            self.finished.claims.iter().filter(|claim| self.is_discreet(claim) && claim.appends());
+        let discreet_at = BTreeSet::from_iter(adds.map(|claim| cx.topology.owner(&claim.object)));
         let mut attempt = Attempt::new(record.attempt, Origin::Gateway, now_ms, cx.topology);
         attempt.push(
             record,
@@ -77,8 +98,7 @@ impl Plan {
         let mut coordinator = self.coordinate(attempt, gateway, cx);
         // A member can see another's hold, and can have its own attempt refused where its key and its
         // objects are. So it must not get a hold on another's room before it is past those.
-        let (home, discreet_at) =
-            (cx.topology.owner(&record.call.object), &self.journey.discreet_at);
+        let home = cx.topology.owner(&record.call.object);
         coordinator
             .hold_back(|it| discreet_at.contains(&it) && (it != home || discreet_at.len() == 1));
         coordinator
