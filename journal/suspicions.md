@@ -7,6 +7,4 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | A flood of programs of several MB, from many nodes to one, makes its turns so late that it loses the lead. This was seen only on an overloaded machine | [Waiting programs](bug-waiting-programs.md) |
 | Strangers' first kilobytes are not rationed. [A ration of their own was tried](bug-strangers-delay-connections.md), and made newcomers wait | [The second](a-second-hostile-review.md) |
 | A forged export that is within its bounds can still take several hundred MB to audit | [An export can attack its auditor](bug-export-attacks-its-auditor.md) |
-| Modules are trusted to be instrumented | [How programs move](how-programs-move.md) |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
-| A deployment may move `@owner` to another field. The firm that it names then reads the object's earlier history, and the old owner no longer can. That was seen, and it is not settled whether it should be refused | [The threat model](../docs/threat-model.md#what-a-firm-can-learn-of-another) |

@@ -27,6 +27,11 @@ pub enum IncompatibleSchema {
     )]
     OwnerByDefault { kind: CompactString, field: CompactString },
     #[error(
+        "{kind}.{field} no longer names the owner, which would change who may read every history of \
+         that kind; keep it, and give objects away by changing its value"
+    )]
+    OwnerMoved { kind: CompactString, field: CompactString },
+    #[error(
         "letters for {kind}.{message} may still be waiting; keep the message and its parameters, \
          and give any new parameter a default"
     )]
@@ -47,6 +52,7 @@ impl Schema {
             let always_stored = fewest_fields.unwrap_or(old.fields.len());
             check_fields(new, old, always_stored)?;
             check_owner(new, always_stored)?;
+            check_owner_is_kept(new, old)?;
             past().try_for_each(|earlier| check_letters(new, earlier))?;
         }
         Ok(())
@@ -78,6 +84,14 @@ fn check_owner(new: &Kind, always_stored: usize) -> Checked {
         }),
         None => Ok(()),
     }
+}
+
+/// The version in force says whose each past state is.
+fn check_owner_is_kept(new: &Kind, old: &Kind) -> Checked {
+    let moved = old.owner.clone().filter(|_| new.owner != old.owner);
+    moved.map_or(Ok(()), |field| {
+        Err(IncompatibleSchema::OwnerMoved { kind: old.name.clone(), field })
+    })
 }
 
 fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
@@ -162,6 +176,21 @@ mod tests {
         assert_eq!(after(&["a o"], r#"a o="acme""#), Ok(()));
         for earlier in [&["a"][..], &["a", r#"a o="acme""#]] {
             assert!(matches!(after(earlier, r#"a o="acme""#), Err(OwnerByDefault { .. })));
+        }
+    }
+
+    #[test]
+    fn the_field_that_names_the_owner_does_so_for_good() {
+        let after = |was: Option<&str>, now: Option<&str>| {
+            last_after_the_rest(&[was, now].map(|owner| {
+                let mut schema = version("a b", None);
+                schema.kinds[0].owner = owner.map(Into::into);
+                schema
+            }))
+        };
+        assert_eq!((after(None, Some("a")), after(Some("a"), Some("a"))), (Ok(()), Ok(())));
+        for moved in [Some("b"), None] {
+            assert!(matches!(after(Some("a"), moved), Err(OwnerMoved { .. })), "{moved:?}");
         }
     }
 
