@@ -61,6 +61,8 @@ pub struct HandOver {
     pub id: HandOverId,
     /// A time that had passed when it was sent.
     pub sent: Time,
+    /// Its request times out then, so it is not begun later.
+    pub wanted_until: Time,
     pub program: ProgramId,
     pub invocation: Invocation,
     /// Whose work it is: its caller, or the sender of the letter that it delivers.

@@ -41,6 +41,7 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
     HandOver {
         id: HandOverId { deadline, gateway: NodeId(0), transaction: number, launch: 1 },
         sent: time,
+        wanted_until: Time::MAX,
         program: ProgramId::named("test"),
         invocation: Invocation { call, program: Default::default(), time, now: time },
         payer: caller,
@@ -358,4 +359,15 @@ fn firms_take_turns_at_the_time_that_is_left_for_heavy_work() {
     let (batch, _) = lane.next_batch(at(2), NOW).unwrap();
     let keys = Vec::from_iter(batch.transactions.iter().map(|run| &*run.invocation.call.key));
     assert_eq!(keys, ["0", "4", "5", "1"]);
+}
+
+#[test]
+fn a_transaction_whose_request_has_timed_out_is_not_begun() {
+    let mut lane = lane();
+    for (number, wanted_until) in [(1, at(99)), (2, at(100))] {
+        let request = HandOver { wanted_until, ..request(number, "firm", "cell:hot", at(1)) };
+        run(&mut lane, request, 0, at(100));
+    }
+    assert_eq!(returned(&mut lane), [(1, Return::Blocked("cell:hot".parse().unwrap()))]);
+    assert_eq!(lane.next_batch(at(100), NOW).unwrap().0.transactions.len(), 1);
 }

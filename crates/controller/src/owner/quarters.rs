@@ -1,5 +1,5 @@
 //! Sharing out the memory for what waits at a replica: programs in the lobby, in the backlog or in a
-//! gathering, with their copies, and reads, and errands that have no leader to go to.
+//! gathering, with their copies, and reads, and errands that wait for a leader or for their turn.
 //!
 //! As with the room for letters, nobody may hold more than is then left free. So one payer takes half
 //! at most, and whoever has much is stopped while there is still room for whoever has little.
@@ -80,6 +80,12 @@ impl Quarters {
 
     fn shares(&self) -> MutexGuard<'_, Shares> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Berth {
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 }
 

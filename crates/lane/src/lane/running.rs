@@ -10,7 +10,7 @@ use super::postponed::Candidate;
 use super::queues::Queues;
 use super::{Lane, Member, Note, Ticket};
 use crate::cache::Cache;
-use crate::{HandOver, Reservation};
+use crate::{HandOver, Reservation, Return};
 
 /// Whatever runs programs for a lane.
 pub trait Runner {
@@ -53,6 +53,12 @@ impl Lane {
         while self.backlog() > 0 && runner.has_time() {
             let ticket = self.ready.pop_front().expect("there is work");
             let Some(member) = self.waiting.get_mut(&ticket) else { continue };
+            // One that has run is let finish. Others have built on it, and it may hold another's room.
+            if !member.has_run && member.request.wanted_until < time {
+                let cause = member.request.cause.clone();
+                self.send_back(ticket, Return::Blocked(cause));
+                continue;
+            }
             if !self.votes.takes_newcomers() && !member.has_fallen {
                 self.ready.push_front(ticket);
                 return self.votes.close_early();
