@@ -14,8 +14,12 @@ is stored, refuses any encoding or compression that the writer does not use, and
 bytes, and counts rows and bytes against the column's bounds before it takes memory. A footer is bounded too, and a long one's
 schema is passed over, since it could nest deep enough to overflow the stack.
 
-**Test.** `only_plain_files_of_bounded_size_are_read`, and the tests in `crates/audit/src/export/table.rs`.
+A part that was within those bounds could still grow as it was decoded, and again as its rows were written for comparison. Each row shows
+its fields' defaults, so a forged module could make that a megabyte for every row. So a part now has at most 524,288 rows in a table,
+its records list no more entries than that, no value has over 1 MiB, and writing stops at 256 MiB of cells.
+
+**Test.** `only_plain_files_of_bounded_size_are_read`, `a_part_cannot_grow_without_bound_as_it_is_decoded_and_written_again`, and the tests in `crates/audit/src/export/table.rs`.
 
 **Cost.** A manifest may have 64 MiB, a part's file 512 MiB, and a column 256 MiB where it had 1 GiB. A part is full at 64 MiB. A
-forged part within those bounds can still take more memory than a true one. A file that another tool has written in another
+forged part within those bounds can still take more memory than a true one. A true transaction whose rows alone have over 192 MiB, which takes very long defaults, may be refused. A file that another tool has written in another
 encoding is refused as malformed, with exit code 1, and its columns are not compared.

@@ -13,8 +13,8 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 
 /// Of one column, and beyond what any part holds. A few bytes of Parquet can stand for billions of
-/// rows, or for one long value over and over.
-const ROWS_MAX: usize = 2 << 20;
+/// rows, or for one long value over and over. A true row has over 150 bytes, so 450,000 fill a part.
+pub const ROWS_MAX: usize = 512 << 10;
 pub const BYTES_MAX: usize = 256 << 20;
 /// Snappy says at most 64 bytes in 3.
 const PACKING_MAX: usize = 22;

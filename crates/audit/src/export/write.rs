@@ -57,7 +57,9 @@ impl Exporter {
 
     /// `transactions` are in order, and follow those added before.
     pub fn add(&mut self, transactions: &[Transaction]) -> Result<()> {
-        for later in Rows::of_each(transactions, &self.programs, &mut self.manifest.versions) {
+        let each =
+            Rows::of_each(transactions, &self.programs, &mut self.manifest.versions, usize::MAX);
+        for later in each.at(&self.dir)? {
             self.rows.append(later);
             if let Some(last) = self.rows.filled_by() {
                 self.end_part(last)?;
