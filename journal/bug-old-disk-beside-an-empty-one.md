@@ -1,7 +1,8 @@
 # An old disk beside an empty one lost commits in silence
 
-**Status.** Partly fixed. What is left is a disk that has lost only what it wrote since the directory last heard from it: a quarter of a
-second, or about half a second if the whole directory died too, and [up to two seconds' work](bug-work-ahead-of-the-directorys-log.md) if its log was stalled as well. Likewise if the directory's own disks forget while every other node restarts.
+**Status.** Partly fixed. What is left is a controller whose *third* replica fails too, within about a second before a commit that the other two
+both forget, one of them only its last moment. A power cut of all three can do that, on disks that lie about syncs. Likewise the directory's own last moment, and all that its disks forget
+while no node that remembers it is heard.
 
 **How it showed.** One replica was down for 20 payments. Of the other two, one came back empty and one from a backup. They went on without
 the payments, and nothing said so.
@@ -21,16 +22,28 @@ either, unless both peers are sound: the model found an old disk following a lea
 This stops no healthy group, since a landmark is committed, and was on that seat's disk. Settled marks would not do: they are times, and a
 group that has gone on soon passes them. `--accept-loss-of-commits` opens a term above every lost one, so its landmarks replace the old.
 
-**Why the rest cannot be noticed.** Take two histories. In one, a payment commits on seats a and b, both die before their next poll, and b
-loses that last write. In the other, both die just before the payment reaches b. In both, a comes back empty. The three disks and the
+**The last moment.** A poll comes too late for the commits since the one before. So while a group is short of a replica, a commit is applied only once
+a landmark that covers it is in the directory's log (`consensus/src/group/backing.rs`). Answers, votes, letters and pages all come from what is applied.
+A group is short once a follower's link is down, or it has been silent for 1 s, or has lacked a commit for half of that. A replica that rejoins also waits until
+neither peer awaits the directory, and elects no log below what they were told, since one may have had a landmark logged after it asked.
+
+**Why the rest is left.** Take two histories. In one, a payment commits on seats a and b, all three die before it reaches c, and b
+loses that last write. In the other, they die just before it reaches b. In both, a comes back empty. The three disks and the
 directory are then the same, so any rule does the same in both, and the second must heal. The model shows it, in
-`an_old_disk_beside_a_known_loss_costs_either_a_commit_or_a_promised_recovery`. Only more evidence could help: holding every answer until a
-majority of the directory has saved its position, which makes the directory a fourth replica of every group. That has not been built.
+`an_old_disk_beside_a_known_loss_costs_either_a_commit_or_a_promised_recovery`. So every answer would have to wait for a third disk, in a whole group too.
+
+That was built: the followers told each other what they had synced, and a commit was applied once all three had it, or the directory had its landmark. It closes
+the gap, and adds a one-way delay to the vote and to the seal: 247 ms for a payment on links of 30 ms, against under 195. Six of the simulator's tests have times
+that this does not meet, so it is not in. It is the fix that is left. No rule helps if every disk that had a commit or its landmark forgets, and every node restarts:
+the cluster is then, byte for byte, one that died a moment earlier.
 
 **Test.** `sim/tests/sim/forgetting.rs`. In `consensus`: `landmarks_stop_no_group_that_has_lost_nothing` and
 `a_landmark_that_comes_late_still_stops_a_group_that_went_on_without_it`. In the model, `ElectNothingBelowTheLandmark`.
-`cases/storage/disk_that_lost_its_last_moment_passes_for_current.py` shows what is left.
+For the last moment, `forgetting::a_group_that_is_short_of_a_replica_does_not_forget_even_its_last_moment`. What is left is
+`nor_does_a_group_whose_third_replica_fails_in_that_very_moment`, which is expected to fail.
 
 **Cost.** Availability: an old disk beside an empty or old one now stops its group even if the third has everything. Two restarted
 replicas of a controller, or one with the override, do not rejoin while the directory has no majority, in which time it could not serve anyway. Polls and
 bulletins grow by about 35 bytes, and the directory logs about four more entries a second. Its checkpoint's format changed.
+While a group is short of a replica, each vote and each seal waits for the directory's log too: up to two round trips and two syncs, and for as long as the
+directory cannot log. After 3 s of that its leader takes no more work. A whole group pays nothing. `PROTOCOL` 14: heartbeats grow by a few bytes, and there are three new messages.

@@ -1,6 +1,6 @@
 # The operator's two flags could leave transactions half done
 
-**Status.** Partly fixed. The override is now safe but for [a disk that has lost only its last moment](bug-old-disk-beside-an-empty-one.md).
+**Status.** Partly fixed. The override is now safe but for [a disk that has lost only its last moment, in which the third replica failed too](bug-old-disk-beside-an-empty-one.md).
 `--accept-loss-of-commits` still leaves the other controllers' halves.
 
 **How it showed.** With one replica down, a second was restored from a backup and started with `--trust-disk-and-risk-losing-commits`. It

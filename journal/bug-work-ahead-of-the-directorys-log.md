@@ -1,7 +1,7 @@
 # Work ran five seconds ahead of what the directory would remember
 
-**Status.** Partly fixed. It can still run about one second ahead, and two at most. That is now a part of
-[the last moment that no rule can see](bug-old-disk-beside-an-empty-one.md).
+**Status.** Partly fixed. A group that is short of a replica, as this one was, no longer runs ahead at all. A whole one can, by two seconds at most,
+which matters only if [its third replica forgets or fails too](bug-old-disk-beside-an-empty-one.md).
 
 **How it showed.** A controller's third replica was dead, and the directory's syncs hung. Payments were acknowledged for 5.5 s more.
 Then everything restarted, with the controller's two disks as they had been 4 s before. They elected a leader and served, with no
@@ -14,7 +14,7 @@ alarm, and 75 payments were gone. With two controllers, money was destroyed.
 (`crates/directory/src/landmarks.rs`). It awaits one set of landmarks at a time, so a log that is always slow lets work through in
 spells, and does not stop it for good. The leader logs landmarks four times a second, and a follower passes on those that are late.
 
-To leave no moment at all, every vote and answer would have to wait for a sync of the directory. That has not been built.
+While a group is short of a replica, every vote and answer [waits for the directory's log](bug-old-disk-beside-an-empty-one.md).
 
 **Test.** `forgetting::work_does_not_run_far_ahead_of_a_directory_whose_disks_hang`, and
 `a_directory_with_very_slow_disks_still_lets_work_through`, in the simulator.

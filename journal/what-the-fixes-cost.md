@@ -25,6 +25,8 @@ Nearly all of the cost was there at `b6814b1`, before the fixes of quotas, stall
 - Without the directory's majority, service stops at once, and not after 5 s.
 - Two disks of one group that come back empty or old stop it, even if the third has everything.
 - A replica that restarts waits for the directory too, unless both its peers are sound and have a leader.
+- A controller that is short of a replica [waits for the directory's log](bug-old-disk-beside-an-empty-one.md) at every vote and seal.
+- A directory that has restarted [waits for the controllers' nodes](bug-directory-goes-on-before-it-is-told.md).
 - A lane whose batch is being sealed waits for the directory, if a controller is lost just then.
 - After a long pause of every machine, timers are late until the operator runs `hopwire leap`.
 - A line delivers one letter in about four round trips, so 1.2 a second on links of 100 ms. A busier line falls behind.

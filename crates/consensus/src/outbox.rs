@@ -34,6 +34,7 @@ fn rests_on(body: &Body) -> RestsOn {
         | Rpc::Vote { .. } => RestsOn::Log,
         Rpc::Heartbeat { .. }
         | Rpc::HeartbeatReply(_)
+        | Rpc::Backed { .. }
         | Rpc::TakeOver
         | Rpc::Piece(_)
         | Rpc::PiecesTaken { .. } => RestsOn::TermAndVote,

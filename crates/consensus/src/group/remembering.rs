@@ -72,8 +72,13 @@ impl Group {
     }
 
     pub(super) fn may_elect(&self, last: LogPosition) -> bool {
-        let is_enough = self.accepts_loss || last >= self.remembered.position;
+        let is_enough = self.accepts_loss || last >= self.highest_remembered();
         is_enough && !self.awaits_landmark && self.rejoin.may_elect(last)
+    }
+
+    /// A peer may have started, and asked outside the group, later than this replica did.
+    pub(super) fn highest_remembered(&self) -> LogPosition {
+        self.remembered.position.max(self.rejoin.remembered())
     }
 
     /// Whether the peers are to be asked if they have what is remembered.
@@ -130,6 +135,7 @@ impl Group {
                 return false;
             }
             self.followed = Some(leader);
+            self.backing.keep_only(self.raft.raft_log.committed);
             self.accepted_in = self.accepted_in.max(theirs.accepted_in());
             let log = &self.raft.raft_log;
             let mut unsure = (log.committed + 1..=log.last_index())
@@ -169,6 +175,7 @@ impl Group {
     pub(super) fn open_term(&mut self) -> Lineage {
         let opening = Opening { mark: self.fences.life(), accepts_loss: self.accepts_loss };
         library::fill_opening_entry(&mut self.raft, opening.encode());
+        self.backing.keep_only(self.raft.raft_log.committed);
         let lineage = self.lineage_of_log();
         self.accepted_in = self.accepted_in.max(lineage.accepted_in());
         lineage

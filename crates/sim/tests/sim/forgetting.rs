@@ -1,5 +1,7 @@
 //! Several disks of one group forget at once. Every commit is kept, or the group stops and says so.
 
+use std::time::Duration;
+
 use hopwire_consensus::Loss;
 use hopwire_controller::{Answer, Request};
 use hopwire_model::{ControllerId, Digest, NodeId, Time};
@@ -206,6 +208,46 @@ fn work_does_not_run_far_ahead_of_a_directory_whose_disks_hang() {
     }
     await_service(&mut world, |_, _| {});
     assert_eq!(history(&mut world, &own).len(), history(&mut world, &other).len());
+}
+
+/// One payment is acknowledged, and every node dies at that instant. Of the two disks that have it,
+/// one comes back empty, and one has lost only that moment.
+fn assert_last_moment_is_noticed(third_away_for: Duration, gateway: NodeId) {
+    let (mut world, [a, b, c]) = (stage(), GROUP.replicas());
+    let [own, other, _] = open_cells(&mut world);
+    stop(&mut world, [c]);
+    world.run_for(third_away_for);
+    let old = world.copy_disk(b);
+    assert!(is_committed(&world.ask(gateway, append(&[&other, &own], "last"))));
+    let nodes = world.topology().nodes();
+    stop(&mut world, nodes);
+    world.run_for(ms(1_000));
+    let real = world.copy_disk(a);
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    world.heal();
+    world.run_for(ms(5_000));
+    assert_stops_and_says_so(&mut world, GROUP.replicas());
+    stop(&mut world, [a]);
+    world.put_disk(a, real);
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    assert_eq!([own, other].map(|cell| history(&mut world, &cell)), [["open", "last"]; 2]);
+}
+
+#[test]
+fn a_group_that_is_short_of_a_replica_does_not_forget_even_its_last_moment() {
+    // At every phase of the polls, one of which may tell the directory by chance.
+    for (turn, gateway) in (0..6).zip(NodeId::DIRECTORY.into_iter().cycle()) {
+        assert_last_moment_is_noticed(ms(1_200 + 45 * turn), gateway);
+    }
+}
+
+/// See journal/bug-old-disk-beside-an-empty-one.md.
+#[test]
+#[should_panic(expected = "an attempt has one outcome")]
+fn nor_does_a_group_whose_third_replica_fails_in_that_very_moment() {
+    (0..6).for_each(|turn| assert_last_moment_is_noticed(ms(45 * turn), GATEWAY));
 }
 
 #[test]

@@ -130,7 +130,8 @@ fn a_program_that_has_missed_its_time_on_a_detour_is_dated_with_time_to_spare() 
 #[test]
 #[should_panic(expected = "Failed(Unknown)")]
 fn a_program_that_calls_now_and_crosses_every_region_settles_in_time() {
-    all_settle_on_a_detour(Placement::Homed, 2, 2);
+    // Which seeds show it changes with every message that is added.
+    (2..30).for_each(|seed| all_settle_on_a_detour(Placement::Homed, 2, seed));
 }
 
 /// Nothing else comes from the lane's node meanwhile, so only a ping shows that it lives.

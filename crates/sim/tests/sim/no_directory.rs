@@ -2,7 +2,8 @@
 
 use hopwire_controller::{Answer, Failure, Found, Query, Rank, Reader, Request};
 use hopwire_model::{ControllerId, NodeId};
-use hopwire_sim::world::{Cut, Notice, World};
+use hopwire_sim::await_service;
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 
 use crate::stage::*;
 
@@ -70,4 +71,26 @@ fn a_loss_of_a_second_only_delays() {
         };
         assert_eq!(world.run_for(ms(500)).iter().filter(is_served).count(), 2);
     }
+}
+
+/// They commit, but may apply nothing.
+#[test]
+fn two_replicas_that_reach_only_each_other_pile_up_no_entries_and_serve_again_afterwards() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let first = leader(&world, 0);
+    let pair = [first, first.sibling((first.replica() + 1) % 3)];
+    world.crash(first.sibling((first.replica() + 2) % 3), Death::Killed, FOR_GOOD);
+    world.run_for(ms(1_500));
+    world.request(GATEWAY, append(&[&cell], "meanwhile"));
+    run_until_shown(&mut world, Sign::Prepare, 1);
+    world.run_for(ms(35));
+    world.isolate(&pair, Cut { until: world.now() + FOR_GOOD, holds_messages: false });
+    world.run_for(ms(10_000));
+    let log = world.status(first).unwrap().consensus;
+    assert!(log.applied < log.committed);
+    assert_eq!(world.footprint(first).unwrap().get("proposed entries"), None);
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    settled(world.ask(GATEWAY, append(&[&cell], "afterwards")));
 }
