@@ -62,6 +62,9 @@ pub struct Args {
     /// Each is three processes
     #[arg(long, default_value_t = 4, help_heading = "A cluster of its own")]
     controllers: u16,
+    // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
+    // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
+    // 30 ms. See journal/the-main-job.md.
     /// Added one way between regions, such as 30ms
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     #[arg(help_heading = "A cluster of its own")]
@@ -70,6 +73,9 @@ pub struct Args {
     #[arg(long, default_value = "spread", value_parser = parse_placement)]
     #[arg(help_heading = "A cluster of its own")]
     placement: Placement,
+    // Gains faults on connections that must shake hands again; whether that finds more was not
+    // measured. Off because the cluster is on loopback. Turn it on after a change to connections.
+    // See journal/what-tls-costs.md and journal/the-checker.md.
     /// Use TLS between its nodes, and to them
     #[arg(long, help_heading = "A cluster of its own")]
     tls: bool,

@@ -29,6 +29,9 @@ pub struct Args {
     /// Hold the record against a digest that you kept: its file, or its one line
     #[arg(long, value_name = "DIGEST")]
     against: Option<String>,
+    // Gains a check that a newer export left an old digest's past alone; there is no figure to
+    // measure. Off because a forged later row then passes: --sum once said 200 for 100. Turn it on
+    // only for that check. See journal/forged-exports.md.
     /// Accept an export that goes on after that digest's cut. Nothing then vouches for its later
     /// rows, nor for --sum
     #[arg(long, requires = "against")]

@@ -41,19 +41,31 @@ pub struct Args {
     /// A machine's first port. Each node takes two: one for clients, and the next for its peers
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
+    // Gains secrecy and authentic peers, for 3% more CPU, and with tokens 12.8% of the sustained
+    // rate; the gain was not measured. Off on loopback alone, where nothing leaves the machine.
+    // Turn it on if others use the machine, or to try certificates. See journal/what-tls-costs.md.
     /// Use TLS on loopback too. To sign with your own authority, first put its ca.pem and ca.key in
     /// DIR/tls
     #[arg(long)]
     tls: bool,
+    // Gains 3% of the CPU, and at most the 12.8% of the sustained rate that TLS and tokens cost
+    // together. Off because tokens then cross the network in the clear. Turn it on only for a test
+    // cluster on a private network. See journal/what-tls-costs.md.
     /// Go without TLS off loopback. Whoever is on the network can then read tokens and move money
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
     /// How long an idempotency key is remembered [default: 1day]
     #[arg(long, value_parser = humantime::parse_duration)]
     receipt_retention: Option<Duration>,
+    // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
+    // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
+    // 30 ms. See journal/the-main-job.md.
     /// For rehearsals: a delay added one way between regions
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     link_delay: Duration,
+    // Gains partitions on demand, with no firewall; there is no figure to measure. Off because an
+    // operator's token could then cut the cluster apart. Turn it on for drills, and never with real
+    // money. See journal/the-console.md.
     /// For rehearsals: lets the operator cut links between nodes
     #[arg(long)]
     rehearsal: bool,

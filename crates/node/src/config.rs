@@ -29,13 +29,22 @@ pub struct ClusterConfig {
     pub secret: Secret,
     #[serde(with = "as_text")]
     pub operator_token_hash: Digest,
+    // Gains secrecy and authentic peers, for 3% more CPU; the gain was not measured. Off by default
+    // only on loopback, where nothing leaves the machine. Turn it on wherever others can reach the
+    // nodes. See journal/what-tls-costs.md.
     /// Between nodes and for clients. It may be left out only while every node is on loopback.
     pub tls: Option<bool>,
     pub controllers: u16,
     pub placement: Placement,
+    // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
+    // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
+    // 30 ms. See journal/the-main-job.md.
     /// Added one way between nodes of different regions, to stand in for distance.
     #[serde(default, with = "as_span")]
     pub link_delay: Duration,
+    // Gains partitions on demand, with no firewall; there is no figure to measure. Off because an
+    // operator's token could then cut the cluster apart. Turn it on for drills, and never with real
+    // money. See journal/the-console.md.
     /// Lets the operator cut links between nodes over HTTP, to rehearse partitions.
     #[serde(default)]
     pub rehearsal: bool,
