@@ -73,7 +73,10 @@ impl Group {
 
     pub(super) fn may_elect(&self, last: LogPosition) -> bool {
         let is_enough = self.accepts_loss || last >= self.highest_remembered();
-        is_enough && !self.awaits_landmark && self.rejoin.may_elect(last)
+        is_enough
+            && !self.awaits_landmark
+            && self.rejoin.may_elect(last)
+            && !self.would_discard_a_peers_log()
     }
 
     /// A peer may have started, and asked outside the group, later than this replica did.
@@ -128,6 +131,8 @@ impl Group {
     pub(super) fn may_follow(&mut self, leader: (u64, Life), theirs: Option<Lineage>) -> bool {
         if self.followed != Some(leader) {
             let Some(theirs) = theirs else { return false };
+            let kept = self.ends_to_keep().find(|&end| theirs.lacks(end));
+            self.known_committed = self.known_committed.max(kept.unwrap_or_default());
             let known = self.extent().committed;
             if theirs.lacks(known) || theirs.reuses_a_term_of(&self.lineage_of_log()) {
                 self.is_contradicted = true;
@@ -159,7 +164,7 @@ impl Group {
         let after_gap =
             self.gap.as_ref().map(|gap| &gap.fragments).filter(|it| it.end_holds(known));
         let beside = after_gap.and_then(|it| it.position_in_end(applied.index.min(known.index)));
-        [self.applied, known].into_iter().chain(beside).any(is_lacked)
+        [self.applied, known].into_iter().chain(beside).chain(self.ends_to_keep()).any(is_lacked)
             || theirs.reuses_a_term_of(&self.lineage)
     }
 
@@ -181,7 +186,7 @@ impl Group {
         lineage
     }
 
-    fn lineage_of_log(&self) -> Lineage {
+    pub(super) fn lineage_of_log(&self) -> Lineage {
         let (mut lineage, mut term) = (self.lineage.clone(), self.applied.term);
         for entry in library::entries_after(&self.raft, self.applied.index) {
             if std::mem::replace(&mut term, entry.term) != entry.term {
