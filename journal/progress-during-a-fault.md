@@ -30,9 +30,6 @@ with one or two places gets a delivery's timeout more, each time that the letter
 timeouts were drawn, links are halved while some are broken, since those timeouts leave no room for a detour. Where they leave a
 gateway no second try after one has met a silent node, a request may be sent again within its 5 s. So may one that a leap of time overtakes.
 
-What is left of the [half-connected leader](bug-half-connected-leader.md) is excused. If two replicas are joined only through a sibling
-of each, then nothing is owed that needs both their groups, or may need a lane.
-
 Links that flap or are throttled are not drawn, and neither are generated programs.
 
 ## What it found

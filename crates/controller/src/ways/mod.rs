@@ -34,6 +34,7 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use self::far::FarWay;
+pub use self::far::Path;
 use crate::api::Counter;
 use crate::context::Context;
 use crate::limits::Footprint;
@@ -146,7 +147,7 @@ impl Ways {
     /// The most links that a message to it crosses.
     pub fn legs(&self, to: NodeId) -> u32 {
         match self.way(to) {
-            Way { far: Some(_), .. } => 4,
+            Way { far: Some(far), .. } => far.path.legs(),
             Way { bearer: Some(_), .. } => 2,
             _ => 1,
         }
@@ -407,8 +408,8 @@ impl Ways {
 impl Context {
     /// The last step of every message to another node.
     pub fn emit(&mut self, to: NodeId, message: Message) {
-        match self.links.ways.go_between(to).filter(|_| message.may_be_borne()) {
-            Some(go_between) => self.emit_far(go_between, to, &message),
+        match self.links.ways.way(to).far.filter(|_| message.may_be_borne()) {
+            Some(far) => self.emit_far(far.path, to, &message),
             None => self.emit_near(to, message),
         }
     }
@@ -504,7 +505,7 @@ impl Context {
                     self.emit_lost(from);
                 }
             },
-            Message::FarEnvelope(envelope) => return self.receive_far(from, envelope),
+            Message::FarEnvelope(envelope, path) => return self.receive_far(from, envelope, path),
             message => {
                 if let Some(bearer) = bearer {
                     self.links.ways.beware(from, bearer, self.now);

@@ -297,13 +297,7 @@ impl Load<'_> {
 
     fn is_owed(&self, errand: &Errand) -> bool {
         let Some((reach, _)) = &self.fault else { return true };
-        // Open: see journal/bug-half-connected-leader.md. A lane may be on any controller.
-        let may_use_lane = matches!(errand.sort, Sort::Contended | Sort::Arrival);
-        let is_needed = |group: &Option<ControllerId>| {
-            may_use_lane || group.is_none_or(|it| errand.needs.contains(&it))
-        };
-        let meets_open_bug = reach.far_apart.iter().any(|pair| pair.iter().all(is_needed));
-        reach.serves(errand.gateway, &errand.needs) && !meets_open_bug
+        reach.serves(errand.gateway, &errand.needs)
     }
 
     fn note_leap(&mut self) {

@@ -30,17 +30,14 @@ pub struct Reach {
     broken: BTreeSet<(NodeId, NodeId)>,
     /// It must be outvoted, so it is no part of the directory's majority.
     wrong_clock: Option<NodeId>,
-    /// Pairs of groups: see [`Self::need_two_go_betweens`].
-    pub far_apart: Vec<[Option<ControllerId>; 2]>,
     story: Vec<String>,
 }
 
 impl Reach {
     /// One fault, or two. `busy` has just taken a step of a commit.
     pub fn strike(busy: NodeId, plan: &Plan, world: &mut World, random: &mut ChaCha8Rng) -> Self {
-        let (lost, broken, wrong_clock, far_apart, story) = Default::default();
-        let mut reach =
-            Self { topology: plan.topology, lost, broken, wrong_clock, far_apart, story };
+        let (lost, broken, wrong_clock, story) = Default::default();
+        let mut reach = Self { topology: plan.topology, lost, broken, wrong_clock, story };
         if plan.faults.contains(&Fault::FullDisks) && random.random_bool(0.5) {
             // One full disk costs nobody anything, not even the clients of its own node.
             let node = random.pick(&[busy, leader_of(busy, world), lanes_host(world)]);
@@ -63,10 +60,6 @@ impl Reach {
         if plan.has_drawn_timing && !reach.broken.is_empty() {
             world.set_link_delay(plan.link_delay / 2);
         }
-        let nodes = || plan.topology.nodes();
-        let pairs = nodes().flat_map(|one| nodes().map(move |other| [one, other]));
-        let far_apart = pairs.filter(|&[one, other]| reach.need_two_go_betweens(one, other));
-        reach.far_apart = far_apart.map(|pair| pair.map(NodeId::controller)).collect();
         reach
     }
 
@@ -133,15 +126,6 @@ impl Reach {
     pub fn serves(&self, gateway: NodeId, needs: &[ControllerId]) -> bool {
         let groups = BTreeSet::from_iter(needs.iter().copied().map(Some).chain([None]));
         self.can_add_majorities(&[gateway], &Vec::from_iter(groups))
-    }
-
-    /// Whether only a way through a sibling of each joins them, and none through one sibling.
-    fn need_two_go_betweens(&self, one: NodeId, other: NodeId) -> bool {
-        let joins = |way: &[NodeId]| way.windows(2).all(|it| self.reach_each_other(it[0], it[1]));
-        let (ours, theirs) = (group(one), group(other));
-        one < other
-            && !ours.iter().chain(&theirs).any(|&by| joins(&[one, by, other]))
-            && ours.iter().any(|&our| theirs.iter().any(|&their| joins(&[one, our, their, other])))
     }
 
     fn can_add_majorities(&self, chosen: &[NodeId], groups: &[Option<ControllerId>]) -> bool {

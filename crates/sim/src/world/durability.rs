@@ -59,7 +59,7 @@ impl World {
 fn is_report_by(node: NodeId, message: &Message) -> bool {
     let said = match message {
         Message::Parcel(parcel) => parcel.peek().filter(|_| parcel.from == node),
-        Message::Envelope(it) | Message::FarEnvelope(it) => {
+        Message::Envelope(it) | Message::FarEnvelope(it, _) => {
             return it.from == node && it.open().is_some_and(|said| is_report_by(node, &said));
         }
         _ => Some(message),
