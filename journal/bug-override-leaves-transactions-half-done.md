@@ -16,6 +16,18 @@ disk that has it comes back, [that disk is kept and the group stops](bug-returni
 lost objects held, nor the transactions that touched only those, so the lost halves cannot be run again. To undo the surviving halves would
 undo more acknowledged commits, and all that have read them since. So the group stops, and goes on only at the operator's word.
 
+No cleverer repair exists. Say that a payment of 10 reaches an account whose half is lost. In one past that account held 50, and in another it had just
+paid those 50 to a neighbour on the same controller. Every disk that is left is the same in both, so whatever a repair writes is wrong in one. The ways that were weighed:
+
+| Way | Why not |
+|---|---|
+| Run the lost half again | It would run on a state that the transaction never saw, and might refuse. Where the record is lost, so is the call |
+| Keep each half's claims on the other controllers too | The same for all but additions to a tally, and it would be a fourth copy of some commits, not a repair of none |
+| Undo the half that is left | Histories are only added to, and later commits have spent it. Undoing those loses more than the loss did |
+
+What can be done is to hide nothing. [The feed stops at each half, and lists them all on request](bug-feed-ends-at-an-accepted-loss.md), with what is left and what is
+missing, so that people can settle them.
+
 **Test.** `the_override_loses_nothing_whatever_the_trusted_disk_has_forgotten`, in the simulator.
 `cases/storage/accepted_loss_leaves_payments_half_done.py` shows what is left.
 

@@ -3,6 +3,8 @@
 //! A page is put together from a stretch of every controller, and ends where the shortest of them
 //! does. What it holds depends on nothing but its two ends, so no node remembers a reader, and no
 //! failure can cause a gap or a repeat.
+//!
+//! An accepted loss leaves halves of transactions. A reader gets past one only by asking to.
 
 use hopwire_controller::{Found, Scan};
 use hopwire_directory::Catalog;
@@ -38,11 +40,17 @@ pub struct Wanted {
     at: Option<String>,
     /// 1000 unless given. A page may hold fewer, and never more than 10,000.
     limit: Option<u32>,
+    /// Whether to list what is left of transactions that are not whole, instead of stopping at them.
+    #[serde(default)]
+    broken: bool,
 }
 
 #[derive(Serialize, ToSchema)]
 struct FeedPage<'a> {
     transactions: Vec<TransactionView<'a>>,
+    /// Only if it was asked for: those of this page that are not whole, in identifier order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    broken: Option<Vec<BrokenView<'a>>>,
     /// Give this as `after` for the next page.
     next: String,
     /// Whether the page reaches the cut.
@@ -74,6 +82,17 @@ struct TransactionView<'a> {
 }
 
 #[derive(Serialize, ToSchema)]
+struct BrokenView<'a> {
+    history_id: String,
+    /// Its idempotency key.
+    request: &'a str,
+    /// The objects whose entries are lost. Null if its record is, which lists them.
+    missing: Option<Vec<&'a str>>,
+    /// What it appended that is left, and still counts.
+    entries: Vec<AppendView<'a>>,
+}
+
+#[derive(Serialize, ToSchema)]
 struct AppendView<'a> {
     object: &'a str,
     seq: u64,
@@ -98,12 +117,20 @@ pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Rep
     let at = scan::begin(&mut reading, after, wanted.at.as_deref()).await?;
     let pages = scan::everywhere(&reading, wanted_of_each, at).await?;
     let merged = move || merge(pages, limit as usize);
-    let (transactions, next) = reading.render(scan::PAGE_BYTES, merged).await?;
+    let (mut transactions, mut next) = reading.render(scan::PAGE_BYTES, merged).await?;
+    if !wanted.broken {
+        next = stop_before_broken(&mut transactions)?.unwrap_or(next);
+    }
     let (catalog, place) = (catalog_for(&reading, &transactions).await?, reading.place());
     let work = move || {
-        let views = transactions.iter().map(|transaction| view(transaction, &catalog));
-        let (transactions, caught_up) = (views.collect::<Result<_, _>>()?, next == at);
-        ok_in(place, &FeedPage { transactions, next: next.max(after).to_string(), caught_up })
+        let broken = transactions.iter().filter(|it| record_if_whole(it).is_none());
+        let page = FeedPage {
+            transactions: transactions.iter().filter_map(|it| view(it, &catalog)).collect(),
+            broken: wanted.broken.then(|| broken.map(|it| broken_view(it, &catalog)).collect()),
+            next: next.max(after).to_string(),
+            caught_up: next == at,
+        };
+        ok_in(place, &page)
     };
     reading.render(scan::PAGE_BYTES, work).await
 }
@@ -128,6 +155,22 @@ fn merge(pages: Vec<Found>, limit: usize) -> Result<(Vec<Transaction>, HistoryId
     Ok((transactions, through))
 }
 
+/// Where the page now ends, if it had one that is not whole. It is an error if that is the first.
+fn stop_before_broken(page: &mut Vec<Transaction>) -> Result<Option<HistoryId>, Problem> {
+    let Some(place) = page.iter().position(|it| record_if_whole(it).is_none()) else {
+        return Ok(None);
+    };
+    let id = page[place].id;
+    page.truncate(place);
+    page.last().map(|last| Some(last.id)).ok_or_else(|| {
+        Code::UnsoundRecord.because(format_args!(
+            "transaction {id} is not whole; unless a loss was accepted, run `hopwire audit`. Add \
+             broken=true to be told what is left of such transactions, or give after={id} to pass \
+             over this one"
+        ))
+    })
+}
+
 /// A catalog with every program version that `transactions` ran.
 async fn catalog_for(
     reading: &Reading,
@@ -141,25 +184,17 @@ async fn catalog_for(
     reading.refreshed().await
 }
 
-fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Result<TransactionView<'a>, Problem> {
-    let (record, call) = match &found.records[..] {
-        [record] if is_whole(record, &found.entries) => (record, &record.call),
-        _ => return Err(unsound(format_args!("transaction {} is not whole", found.id))),
-    };
+/// `None` unless it is whole.
+fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Option<TransactionView<'a>> {
+    let record = record_if_whole(found)?;
+    let call = &record.call;
     let kind = catalog.program(record.program).and_then(|p| p.schema.kind(call.object.kind()));
     let message = kind.and_then(|kind| kind.message(&call.message));
     let (outcome, result, code) = match &record.verdict {
         Verdict::Returned(result) => ("committed", Reader::new(result).value(), None),
         Verdict::Refused { code, .. } => ("refused", None, Some(code.as_str())),
     };
-    let entries = found.entries.iter().map(|(object, entry)| AppendView {
-        object: object.as_str(),
-        seq: entry.seq.0,
-        change: entry.change,
-        fields: read::fields(catalog, object, entry),
-        hash: entry.hash.to_string(),
-    });
-    Ok(TransactionView {
+    Some(TransactionView {
         history_id: found.id.to_string(),
         object: call.object.as_str(),
         message: &call.message,
@@ -170,16 +205,46 @@ fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Result<TransactionV
         outcome,
         result,
         code,
-        entries: entries.collect(),
+        entries: appends(found, catalog),
     })
 }
 
-fn is_whole(record: &Record, entries: &[(ObjectId, Entry)]) -> bool {
-    let has_entry = |object| entries.binary_search_by_key(&object, |(found, _)| found).is_ok();
-    record.appended.len() == entries.len() && record.appended.iter().all(has_entry)
+fn broken_view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> BrokenView<'a> {
+    let record = found.records.first();
+    let of_entry = || found.entries.first().map(|(_, entry)| entry.request.as_str());
+    BrokenView {
+        history_id: found.id.to_string(),
+        request: record.map(|it| it.call.key.as_str()).or_else(of_entry).unwrap_or_default(),
+        missing: record.map(|it| missing(it, &found.entries).map(ObjectId::as_str).collect()),
+        entries: appends(found, catalog),
+    }
 }
 
-/// The feed stops rather than show half of a transaction.
+fn appends<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Vec<AppendView<'a>> {
+    let entries = found.entries.iter().map(|(object, entry)| AppendView {
+        object: object.as_str(),
+        seq: entry.seq.0,
+        change: entry.change,
+        fields: read::fields(catalog, object, entry),
+        hash: entry.hash.to_string(),
+    });
+    entries.collect()
+}
+
+fn record_if_whole(found: &Transaction) -> Option<&Record> {
+    let [record] = &found.records[..] else { return None };
+    let has_all = missing(record, &found.entries).next().is_none();
+    (has_all && record.appended.len() == found.entries.len()).then_some(record)
+}
+
+fn missing<'a>(
+    record: &'a Record,
+    entries: &'a [(ObjectId, Entry)],
+) -> impl Iterator<Item = &'a ObjectId> {
+    let lacks = |object: &&ObjectId| entries.binary_search_by_key(object, |(it, _)| it).is_err();
+    record.appended.iter().filter(lacks)
+}
+
 pub fn unsound(what: impl std::fmt::Display) -> Problem {
     Code::UnsoundRecord.because(format_args!("{what}; run `hopwire audit`"))
 }
