@@ -17,6 +17,9 @@
 //! can then *claim* the seat: it names a move just after the latest that either peer knows of. Nothing
 //! above asks who made a move, only that all put the moves in one order. It claims once, so one that
 //! has been replaced in its turn stays out. The next move that is logged comes after every claim.
+//!
+//! With two machines gone, none of that can be done. A successor then claims its seat from the one
+//! peer that is left, and the two go on without the third, if the operator has accepted the loss on both.
 
 use serde::{Deserialize, Serialize};
 

@@ -27,7 +27,8 @@ impl Group {
 
     /// Whether all three have been heard, and none has more than the founding entry.
     pub fn is_being_founded(&self) -> bool {
-        self.rejoin.unheard().next().is_none()
+        !self.accepts_loss
+            && self.rejoin.unheard().next().is_none()
             && self.rejoin.reach(self.last()).max(self.rejoin.newest_log()).index <= 1
     }
 
@@ -71,8 +72,9 @@ impl Group {
         }
     }
 
+    /// Empty disks found a group anew only at the operator's word.
     pub(super) fn may_elect(&self, last: LogPosition) -> bool {
-        let is_enough = self.accepts_loss || last >= self.highest_remembered();
+        let is_enough = self.accepts_loss || (last.index > 0 && last >= self.highest_remembered());
         is_enough
             && !self.awaits_landmark
             && self.rejoin.may_elect(last)

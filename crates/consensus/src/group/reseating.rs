@@ -6,6 +6,17 @@ use crate::fence::{Fences, Hello};
 use crate::message::Body;
 use crate::seating::{Occupant, Seating};
 
+/// The part of a successor whose move has not been logged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Succession {
+    None,
+    StandingIn,
+    /// The third machine is gone too. It is silent until the one that is left accepts the loss.
+    AwaitingAcceptance,
+    /// It goes on with that one, so that the two can log the move.
+    Seated,
+}
+
 impl Group {
     /// What the owner knows of the seats. Its own must name this very machine. An owner whose
     /// machines can be replaced calls this before anything else, and again when it learns more.
@@ -17,13 +28,41 @@ impl Group {
     /// For a successor whose move cannot be logged until its group goes on. It may claim the seat, and
     /// answers its peers' questions. It takes no other part until [`Self::take_seat`].
     pub fn stand_in(&mut self) {
-        (self.claim, self.is_standing_in) = (Some([false; SEATS]), true);
+        (self.claim, self.succession) = (Some([false; SEATS]), Succession::StandingIn);
     }
 
-    /// The latest move of its seat, once it has heard from both peers and until it has claimed.
+    /// The same where only one peer is left, for a disk on which [`crate::accept_loss`] was called.
+    /// It takes its seat ahead of the log, once that peer has accepted the loss too.
+    pub fn stand_in_after_loss(&mut self) {
+        (self.claim, self.succession) = (Some([false; SEATS]), Succession::AwaitingAcceptance);
+    }
+
+    /// Whether, for all that its own succession says, it may end its wait for its peers.
+    pub(super) fn may_take_part(&self) -> bool {
+        let accepts = |peer| !self.rejoin.has_heard(peer) || self.rejoin.accepts_loss(peer);
+        match self.succession {
+            Succession::None | Succession::Seated => true,
+            Succession::StandingIn => false,
+            Succession::AwaitingAcceptance => {
+                self.claim.is_none() && self.peers().into_iter().all(accepts)
+            }
+        }
+    }
+
+    /// Whether the operator has said so, on both a successor and the replica that is left.
+    pub(super) fn is_third_gone(&self) -> bool {
+        let is_successor = |peer| self.claimant(peer).is_some() && self.rejoin.accepts_loss(peer);
+        let is_said =
+            matches!(self.succession, Succession::AwaitingAcceptance | Succession::Seated)
+                || (self.accepts_loss && self.peers().into_iter().any(is_successor));
+        is_said && self.rejoin.unheard().count() == 1
+    }
+
+    /// The latest move of its seat, once it has heard from the peers that it needs and until it has claimed.
     pub fn move_to_claim_after(&self) -> Option<Occupant> {
         let has_said = self.claim?;
-        self.peers().iter().all(|&it| has_said[usize::from(it)]).then_some(self.own_move)
+        let needed = if self.succession == Succession::AwaitingAcceptance { 1 } else { 2 };
+        (has_said.iter().filter(|&&it| it).count() >= needed).then_some(self.own_move)
     }
 
     /// Does nothing if it has heard of another move since.
@@ -38,7 +77,15 @@ impl Group {
 
     /// The move has been logged.
     pub fn take_seat(&mut self) {
-        (self.claim, self.is_standing_in, self.needs_advance) = (None, false, true);
+        // The group has gone on without the operator's word, so this is an empty disk like any other.
+        if self.succession == Succession::AwaitingAcceptance {
+            self.accepts_loss = false;
+            self.rejoin.forget_reach();
+        }
+        if self.succession != Succession::Seated {
+            self.succession = Succession::None;
+        }
+        (self.claim, self.needs_advance) = (None, true);
     }
 
     /// The machine that has claimed `seat`, if no move has been logged since.
@@ -84,6 +131,11 @@ impl Group {
         if is_latest || (occupant.machine == own.machine && occupant.is_later_than(&own)) {
             // The operator vouched for the disk as it was at the start.
             self.settings.trust_disk &= !self.rejoin.is_finished();
+            // The third is still gone when the move is logged. That word covers no later move.
+            if self.succession == Succession::Seated {
+                self.succession = Succession::None;
+                self.settings.trust_disk = occupant.machine == own.machine && occupant.claims == 0;
+            }
             self.step_down(self.raft.term);
             self.fences = Fences::new(&mut self.random);
             self.rejoin.start_over();

@@ -40,6 +40,11 @@ impl Ledger {
         self.states.len() as u64
     }
 
+    /// For a loss that has been accepted.
+    pub fn forget_after(&mut self, count: u64) {
+        self.states.truncate(count as usize);
+    }
+
     pub fn check_state(&mut self, state: State) {
         if state.count == self.count() + 1 {
             self.states.push(state);
