@@ -11,7 +11,7 @@ use crate::harness::{Background, PATIENCE, TestCluster, committed, eventually, r
 use crate::ledger::Ledger;
 
 /// `replace` as typed on a new machine, which has only a copy of the configuration.
-fn replace(cluster: &TestCluster, name: &str, ports: &PortPair) -> Command {
+pub fn replace(cluster: &TestCluster, name: &str, ports: &PortPair) -> Command {
     let machine = cluster.folder().path().join(format!("new-{name}"));
     fs::create_dir_all(&machine).unwrap();
     fs::copy(cluster.folder().config_path(), machine.join("cluster.toml")).unwrap();

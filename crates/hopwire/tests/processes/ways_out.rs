@@ -1,0 +1,232 @@
+//! No state is a dead end: each test does what `docs/operating.md` advises, after the worst.
+
+use std::fs;
+
+use hopwire_client::{Client, Method};
+use hopwire_local::{PortPair, Shape};
+use serde_json::{Value, json};
+
+use crate::damage::{erase, files_named};
+use crate::harness::{Background, PATIENCE, TestCluster, copy_dir, eventually, replicas, run};
+use crate::seats::replace;
+
+const ACCEPT: &str = "--accept-loss-of-commits";
+const DIRECTORY: [&str; 3] = ["dir-a", "dir-b", "dir-c"];
+
+async fn two_controllers() -> TestCluster {
+    TestCluster::start_shaped(Shape { controllers: 2, ..Shape::default() }).await
+}
+
+fn stop(cluster: &TestCluster, names: &[impl AsRef<str>]) {
+    names.iter().for_each(|name| cluster.kill(name.as_ref()).unwrap());
+}
+
+fn accept_loss(cluster: &TestCluster, names: &[impl AsRef<str>]) {
+    stop(cluster, names);
+    for name in names {
+        cluster.restart_with(name.as_ref(), |command| command.push(ACCEPT.into())).unwrap();
+    }
+}
+
+async fn get(client: &Client, path: &str) -> (u16, Value) {
+    eventually("an answer", async || {
+        let reply = client.request(Method::GET, path, None, "").await.ok()?;
+        (reply.status != 503).then(|| (reply.status, reply.json().unwrap()))
+    })
+    .await
+}
+
+async fn until_status_says(cluster: &TestCluster, text: &str) {
+    let says = async || run(&mut cluster.hopwire(["status"])).stdout.contains(text).then_some(());
+    eventually(text, says).await;
+}
+
+async fn until_ready(ports: &PortPair) {
+    let client = Client::new([ports.address().url], "none").unwrap();
+    eventually("the newcomer to catch up", async || client.is_ready().await.then_some(())).await;
+}
+
+/// Controller 0 loses its half of a payment each way.
+#[tokio::test]
+async fn the_feed_stops_just_before_half_a_transaction_and_can_be_followed_past_it() {
+    let (cluster, group) = (two_controllers().await, replicas(0));
+    let lost = cluster.open_account(0, "lost", 100).await;
+    let kept = cluster.open_account(1, "kept", 100).await;
+    let backup = |name: &str| cluster.folder().path().join(format!("backup-{name}"));
+    stop(&cluster, &group);
+    for name in &group {
+        copy_dir(&cluster.folder().data_dir(name), &backup(name));
+        cluster.restart(name).unwrap();
+    }
+    let mut halves = Vec::new();
+    for (from, to) in [(&lost, &kept), (&kept, &lost)] {
+        halves.push(cluster.commit(from, "pay", json!({"to": to, "amount": 1})).await.history_id);
+    }
+    // It has applied both, and so will not ask controller 0 what became of them.
+    eventually("both to be applied", async || {
+        (cluster.client.history(&kept, None).await.ok()?.len() == 3).then_some(())
+    })
+    .await;
+    stop(&cluster, &group);
+    for name in &group {
+        erase(&cluster.folder().data_dir(name));
+        copy_dir(&backup(name), &cluster.folder().data_dir(name));
+    }
+    accept_loss(&cluster, &group);
+    let later = cluster.open_account(0, "later", 0).await;
+
+    let objects = |list: &Value| -> Vec<String> {
+        let list = list.as_array().unwrap().iter();
+        list.map(|it| it["object"].as_str().unwrap().into()).collect()
+    };
+    let (status, page) = get(&cluster.client, "/v1/feed").await;
+    assert_eq!(status, 200, "what comes before the loss is not given: {page}");
+    assert_eq!(objects(&page["transactions"]), [&*lost, &*kept]);
+    assert_eq!((&page["caught_up"], page.get("broken")), (&json!(false), None));
+    let rest = format!("/v1/feed?after={}", page["next"].as_str().unwrap());
+    let (status, problem) = get(&cluster.client, &rest).await;
+    assert_eq!((status, &problem["code"]), (500, &json!("unsound_record")));
+    assert!(problem["message"].as_str().unwrap().contains(&format!("after={}", halves[0])));
+
+    let (_, page) = get(&cluster.client, &format!("{rest}&broken=true")).await;
+    assert_eq!(objects(&page["transactions"]), [&*later]);
+    assert_eq!(page["caught_up"], true);
+    assert_eq!(page["broken"].as_array().unwrap().len(), 2);
+    for (place, missing) in [Value::Null, json!([lost])].into_iter().enumerate() {
+        let half = &page["broken"][place];
+        assert_eq!((&half["history_id"], &half["missing"]), (&json!(halves[place]), &missing));
+        assert_eq!(objects(&half["entries"]), [&*kept]);
+    }
+    let (_, page) = get(&cluster.client, &format!("/v1/feed?after={}", halves[1])).await;
+    assert_eq!(objects(&page["transactions"]), [&*later]);
+}
+
+/// `dir-a` has moved before, which no change to `cluster.toml` would undo.
+#[tokio::test]
+async fn the_directory_goes_on_after_two_of_its_machines_are_gone_for_good() {
+    let cluster = TestCluster::start_small().await;
+    let payer = cluster.open_account(0, "payer", 100).await;
+    let [moved, first, second] = [(); 3].map(|()| PortPair::reserve_any().unwrap());
+    cluster.kill("dir-a").unwrap();
+    let machine = Background::start(&mut replace(&cluster, "dir-a", &moved));
+    until_ready(&moved).await;
+    cluster.wait_ready().await.unwrap();
+    drop(machine);
+    cluster.kill("dir-b").unwrap();
+    fs::remove_dir_all(cluster.folder().path().join("new-dir-a")).unwrap();
+
+    until_status_says(&cluster, "hopwire replace --accept-loss-of-commits").await;
+    accept_loss(&cluster, &["dir-c"]);
+    let _first = Background::start(replace(&cluster, "dir-a", &first).arg(ACCEPT));
+    until_ready(&first).await;
+    let payee = cluster.open_account(0, "payee", 0).await;
+    let _second = Background::start(&mut replace(&cluster, "dir-b", &second));
+    until_ready(&second).await;
+    cluster.kill("dir-c").unwrap();
+    cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
+}
+
+#[tokio::test]
+async fn a_controller_goes_on_after_all_its_manifests_are_lost() {
+    let (cluster, group) = (two_controllers().await, replicas(0));
+    let kept = cluster.open_account(1, "kept", 100).await;
+    let data = |name: &str| cluster.folder().data_dir(name).join("replica/data");
+    let segments = |name: &str| files_named("", &data(name).join("log"));
+    let firsts = group.each_ref().map(|name| segments(name).remove(0));
+    let filler = cluster.id_on(0, "account:filler@home").await;
+    let (_, home) = filler.split_once('@').unwrap();
+    for number in 0.. {
+        if group.iter().zip(&firsts).all(|(name, first)| segments(name) != [first.clone()]) {
+            break;
+        }
+        let fields = json!({"balance": 0, "instrument": "x".repeat(60_000)});
+        cluster.commit(&format!("account:{number}@{home}"), "open", fields).await;
+    }
+    cluster.open_account(0, "in-the-second-file", 0).await;
+    stop(&cluster, &group);
+    for (name, first) in group.iter().zip(firsts) {
+        files_named("manifest", &data(name)).iter().for_each(|it| fs::remove_file(it).unwrap());
+        // As a checkpoint does, if none has yet.
+        let _ = fs::remove_file(first);
+        cluster.restart(name).unwrap();
+    }
+    until_status_says(&cluster, "CANNOT REPAIR the log lacks entries").await;
+    accept_loss(&cluster, &group);
+    let payee = cluster.open_account(0, "payee", 0).await;
+    cluster.commit(&kept, "pay", json!({"to": payee, "amount": 1})).await;
+    group.iter().for_each(|name| cluster.restart(name).unwrap());
+    assert_eq!(cluster.field(&payee, "balance").await, 1);
+    until_status_says(&cluster, "9 of 9 nodes are ready").await;
+}
+
+#[tokio::test]
+async fn the_directory_goes_on_after_all_its_disks_are_lost() {
+    let cluster = TestCluster::start_small().await;
+    let payer = cluster.open_account(0, "payer", 100).await;
+    let (_, modules) = get(&cluster.client, "/v1/modules").await;
+    let path = format!("/v1/modules/{}", modules["modules"][0].as_str().unwrap());
+    let module = cluster.client.request(Method::GET, &path, None, "").await.unwrap().body;
+    // The second loss must open a later term than the first, of which no disk knows.
+    for name in ["once", "twice"] {
+        stop(&cluster, &DIRECTORY);
+        DIRECTORY.iter().for_each(|name| erase(&cluster.folder().data_dir(name)));
+        accept_loss(&cluster, &DIRECTORY);
+        let directory = cluster.client_of("dir-a");
+        eventually("the directory", async || directory.is_ready().await.then_some(())).await;
+        directory.deploy(module.clone()).await.unwrap();
+        let payee = cluster.open_account(0, name, 0).await;
+        cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
+    }
+    assert_eq!(cluster.field(&payer, "balance").await, 98);
+}
+
+/// No cached catalog has the last revocation, nor has `dir-c`'s log. Only `dir-b`'s has, unapplied.
+#[tokio::test]
+async fn after_a_power_cut_an_issued_token_replaces_a_dead_directory_replica_unless_revoked() {
+    let cluster = TestCluster::start_small().await;
+    let issued = cluster.client.issue_tokens("operator", &["good", "bad"], None).await.unwrap();
+    let [good, bad] = [0, 1].map(|place| &issued[place]);
+    let as_good = cluster.client.clone().with_token(&good.token).unwrap();
+    let founding = as_good.tokens().await.unwrap().into_iter().find(|it| it.name == "operator");
+    as_good.revoke_token(&founding.unwrap().id).await.unwrap();
+
+    let survivors = Vec::from_iter(cluster.names().into_iter().filter(|name| name != "dir-a"));
+    let cache = |name: &str| cluster.folder().data_dir(name).join("catalog");
+    let mut stale = Vec::new();
+    for name in &survivors {
+        // The cache is written behind, and holds each token's name.
+        let has_both = |it: &Vec<u8>| it.windows(8).any(|word| word == b"operator");
+        stale.push(
+            eventually("a cache", async || fs::read(cache(name)).ok().filter(has_both)).await,
+        );
+    }
+    cluster.kill("dir-c").unwrap();
+    as_good.revoke_token(&bad.about.id).await.unwrap();
+    cluster.kill_all();
+    for (name, stale) in survivors.iter().zip(stale) {
+        fs::write(cache(name), stale).unwrap();
+        cluster.restart(name).unwrap();
+    }
+
+    for name in &survivors {
+        let with = |token: &str| cluster.client_of(name).with_token(token).unwrap();
+        let is_refused = async || {
+            let reply = with(&bad.token).request(Method::GET, "/v1/node", None, "").await;
+            !reply.is_ok_and(|it| it.status == 200)
+        };
+        eventually("an issued token to be let in", async || {
+            assert!(is_refused().await, "{name} heeds a revoked token");
+            let reply = with(&good.token).request(Method::GET, "/v1/node", None, "").await.ok()?;
+            (reply.status == 200).then_some(())
+        })
+        .await;
+        assert!(is_refused().await, "{name} heeds a revoked token");
+    }
+    let status = run(cluster.hopwire(["status"]).env("HOPWIRE_TOKEN", &good.token));
+    status.expect_code(0).expect_text("dir-a DOWN");
+    let ports = PortPair::reserve_any().unwrap();
+    let _process =
+        Background::start(replace(&cluster, "dir-a", &ports).env("HOPWIRE_TOKEN", &good.token));
+    until_ready(&ports).await;
+    as_good.with_patience(PATIENCE).tokens().await.unwrap();
+}
