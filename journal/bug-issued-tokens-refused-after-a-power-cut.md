@@ -16,3 +16,4 @@ Commands are checked by the directory, as before.
 **Test.** `after_a_power_cut_an_issued_token_replaces_a_dead_directory_replica_unless_revoked`, with real processes. There the revocation is only in the unapplied log of one replica.
 
 **Cost.** The answer to a poll has one more field. Nobody can tell cluster time then, so for the status alone a token expires by the node's wall clock, or by the last time in the directory's log.
+A replica that waits cannot tell whether its disk is old. Beside one that lags, it may not know of a revocation, and the node is then like any that is cut off: it shows that token its status, and nothing else.

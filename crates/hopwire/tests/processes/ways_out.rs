@@ -4,6 +4,7 @@ use std::fs;
 
 use hopwire_client::{Client, Method};
 use hopwire_local::{PortPair, Shape};
+use hopwire_model::Digest;
 use serde_json::{Value, json};
 
 use crate::damage::{erase, files_named};
@@ -192,13 +193,16 @@ async fn after_a_power_cut_an_issued_token_replaces_a_dead_directory_replica_unl
 
     let survivors = Vec::from_iter(cluster.names().into_iter().filter(|name| name != "dir-a"));
     let cache = |name: &str| cluster.folder().data_dir(name).join("catalog");
-    let mut stale = Vec::new();
+    let (mut stale, Digest(hash)) = (Vec::new(), Digest::of(cluster.manifest().token.as_bytes()));
     for name in &survivors {
-        // The cache is written behind, and holds each token's name.
-        let has_both = |it: &Vec<u8>| it.windows(8).any(|word| word == b"operator");
-        stale.push(
-            eventually("a cache", async || fs::read(cache(name)).ok().filter(has_both)).await,
-        );
+        // It is written behind, and in place. The founding token's hash comes with its revocation.
+        let mut before = Vec::new();
+        let read_whole = async || {
+            let read = fs::read(cache(name)).ok()?;
+            let is_latest = read.windows(hash.len()).any(|bytes| bytes == hash);
+            (std::mem::replace(&mut before, read.clone()) == read && is_latest).then_some(read)
+        };
+        stale.push(eventually("a cache", read_whole).await);
     }
     cluster.kill("dir-c").unwrap();
     as_good.revoke_token(&bad.about.id).await.unwrap();
