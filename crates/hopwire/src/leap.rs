@@ -7,12 +7,14 @@ use anyhow::Result;
 
 use crate::connection::Connection;
 
-/// The wall clocks move on while the cluster makes up its mind.
-const MARGIN: Duration = Duration::from_secs(60 * 60);
+/// The wall clocks move on while the cluster makes up its mind, which takes up to 21 s. Wrong
+/// ones can use all of this, so it is no more than they may move time by unasked.
+const MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The true time in UTC, such as 2031-05-17T12:00:00Z [default: this machine's]
+    /// The true time in UTC, such as 2031-05-17T12:00:00Z [default: this machine's]. Time may
+    /// leap up to a minute past it, since the clocks move on meanwhile
     #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
     to: Option<SystemTime>,
     #[command(flatten)]

@@ -116,3 +116,10 @@ async fn a_cluster_that_is_over_thirty_days_behind_asks_its_operator_and_then_ca
     assert_eq!(cluster.field(&account, "balance").await, 7);
     cluster.open_account(0, "after", 7).await;
 }
+
+#[tokio::test]
+async fn the_command_allows_no_leap_of_more_than_a_minute_past_the_time_that_it_is_given() {
+    let cluster = TestCluster::start_shaped(Shape { controllers: 1, ..Shape::default() }).await;
+    let said = run(&mut cluster.hopwire(["leap", "--to", "2001-05-17T12:00:00Z"])).expect_code(0);
+    assert!(said.stdout.contains("up to 2001-05-17T12:01:00Z"), "{}", said.stdout);
+}
