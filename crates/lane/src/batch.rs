@@ -1,7 +1,7 @@
 //! Transactions that are voted on together, as one attempt.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Caller, Claim, ControllerId, Time, Verdict, Write};
+use hopwire_model::{Caller, Claim, ControllerId, Sent, Time, Verdict, Write};
 use hopwire_vm::Invocation;
 
 use crate::Limits;
@@ -29,7 +29,7 @@ pub struct Executed {
     pub claims: Vec<Claim>,
     /// The owners of what it read at a cut, which no claim names.
     pub sources: Vec<ControllerId>,
-    pub began: Time,
+    pub dates: Sent,
     pub deployment: CatalogVersion,
     pub payer: Caller,
     pub holds_up_others: bool,

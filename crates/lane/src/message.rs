@@ -2,8 +2,8 @@
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
-    AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Subject,
-    Time, Topology, Version,
+    AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Sent,
+    Subject, Time, Topology, Version,
 };
 use hopwire_vm::{Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -75,7 +75,7 @@ pub struct HandOver {
     pub copies: Vec<(Need, Version)>,
     pub fuel: u64,
     /// The lane only passes these on.
-    pub began: Time,
+    pub dates: Sent,
     pub deployment: CatalogVersion,
     pub holds_up_others: bool,
     pub attempts: u16,

@@ -108,8 +108,12 @@ pub fn sent_after(
     note: Option<&Note>,
 ) -> Result<Option<Time>, Problem> {
     let given = time(headers, "hopwire-sent-after")?.filter(|&time| time <= api.replica.said());
-    let due = time(headers, "hopwire-doubt-after")?.map(|time| time + api.config.receipt_retention);
+    let due = doubt_after(headers)?.map(|time| time + api.config.receipt_retention);
     Ok(given.or(note.map(|note| note.time)).into_iter().chain(due).min())
+}
+
+pub fn doubt_after(headers: &HeaderMap) -> Result<Option<Time>, Problem> {
+    time(headers, "hopwire-doubt-after")
 }
 
 /// Its client says that it has never been told the time.
@@ -149,7 +153,9 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
 pub async fn body(body: Body, bytes_max: usize, place: Option<&Place>) -> Result<Vec<u8>, Problem> {
     let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max, place)).await;
     read.unwrap_or_else(|_| {
-        Err(Code::IncompleteBody.because(format_args!("send the body within {BODY_TIMEOUT:?}")))
+        // It may be this node that stood still, so the request is not to blame.
+        Err(Code::TooOld
+            .because(format_args!("the body was not read within {BODY_TIMEOUT:?}; send it again")))
     })
 }
 
@@ -175,4 +181,19 @@ async fn read_body(
         return Err(Code::TooLarge.because(format_args!("send at most {bytes_max} bytes here")));
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::response::IntoResponse;
+    use http::StatusCode;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_is_not_read_in_time_may_be_sent_again() {
+        let never = futures_util::stream::pending::<std::io::Result<Vec<u8>>>();
+        let problem = body(Body::from_stream(never), 100, None).await.unwrap_err();
+        assert_eq!(problem.into_response().status(), StatusCode::TOO_MANY_REQUESTS);
+    }
 }

@@ -72,6 +72,7 @@ struct Sending {
     key: RequestKey,
     origin: Origin,
     sent_after: Option<Time>,
+    doubt_after: Option<Time>,
 }
 
 /// Runs a transaction, exactly once for each key.
@@ -109,11 +110,13 @@ pub async fn send(
     let origin =
         Origin { token: token_hash(request.headers())?, parent: Parent::of(request.headers()) };
     let sent_after = input::sent_after(&api, request.headers(), request.extensions().get());
+    let doubt_after = input::doubt_after(request.headers());
     let asks_for_a_date = input::asks_for_a_date(request.headers());
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&place)).await?;
     let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
-    let sending = Sending { object, message, body, key, origin, sent_after: sent_after? };
+    let (sent_after, doubt_after) = (sent_after?, doubt_after?);
+    let sending = Sending { object, message, body, key, origin, sent_after, doubt_after };
     let role = caller.role;
     if asks_for_a_date {
         return Err(tell_the_time(&api, place, timeout).await);
@@ -163,13 +166,13 @@ impl Sending {
         place: &Place,
         timeout: Duration,
     ) -> Result<Answer, Problem> {
-        let Self { object, message, body, key, origin, sent_after } = self;
+        let Self { object, message, body, key, origin, sent_after, doubt_after } = self;
         let owner = api.config.topology().owner(&object);
         let mut knock = api.door.knock(caller, Some(owner), timeout).with_key(&key);
         let mut pass = knock.enter().await?;
         let body = Bytes::from(body);
         let mut call = NamedCall::new(object, &message, body.clone(), caller.clone(), key);
-        call.sent_after = sent_after;
+        (call.sent_after, call.doubt_after) = (sent_after, doubt_after);
         call.encode_ahead(&input::parse_json::<Literal>(&body)?.0, &api.replica.catalog());
         loop {
             let Pass { rank, timeout } = pass;

@@ -47,15 +47,8 @@ impl Commit {
         let patience = 2 * took + (cx.stretched(usual) - usual).min(cx.timing.run_patience);
         let mut attempt =
             Attempt::new(record.attempt, Origin::Bookmark(patience), None, cx.topology);
-        let Journey { sent_after, deployment, .. } = plan.journey;
-        attempt.push(
-            &record,
-            Vec::new(),
-            [],
-            sent_after,
-            deployment,
-            plan.journey.payer(&record.call),
-        );
+        let Journey { sent, deployment, .. } = plan.journey;
+        attempt.push(&record, Vec::new(), [], sent, deployment, plan.journey.payer(&record.call));
         let coordinator = plan.coordinate(attempt, cx.me, cx);
         coordinator.ask(|_| true, cx);
         Self { plan, record, coordinator, bookmark: Some(Bookmark::Placing(patience)) }

@@ -91,7 +91,7 @@ impl Plan {
             record,
             std::mem::take(&mut self.finished.claims),
             self.sources(),
-            self.journey.sent_after,
+            self.journey.sent,
             self.journey.deployment,
             self.journey.payer(&record.call),
         );

@@ -145,3 +145,10 @@ async fn a_send_with_the_date_0_is_told_the_time_and_does_not_run() {
         assert!(answer.contains("too_old") && answer.contains("hopwire-time: 3600000"), "{answer}");
     }
 }
+
+#[tokio::test]
+async fn the_date_of_a_doubt_goes_with_the_resend_to_its_controller() {
+    let asked = asked_after_a_pause(&format!("{SEND}hopwire-doubt-after: 7\r\n"), true).await;
+    let Asked::Send { call, .. } = asked else { panic!("{asked:?}") };
+    assert_eq!(call.doubt_after, Some(Time(7_000_000)));
+}
