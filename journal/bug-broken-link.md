@@ -1,7 +1,6 @@
 # A broken link was not gone round
 
-**Status.** Partly fixed. With links of 100 ms, one that keeps holding its messages for 300 to 500 ms is not steadily avoided,
-since it is then hardly slower than the way round. About 1% of sends fail, and at the worst pace 7%.
+**Status.** Fixed.
 
 **How it showed.** With the link between two regions down, and both still reaching the third, no payment from one that needed a
 leader in the other was decided. Holds stayed until the link was mended, with every group `ok`. A storm of the simulator found
@@ -20,6 +19,8 @@ A bearer forwards only what comes straight from its sender, so nothing loops.
   longer is used as soon as it is back. After any trouble the next eight knocks come faster, and through a standby too.
 - A standby in the third region is preferred, and a lost knock counts even if the next is answered first. Without these, at 100 ms, a link
   that lost everything for 200 or 300 ms at a time failed up to a quarter of the sends.
+- With links of 100 ms, one that holds its messages for 300 to 500 ms at a time is hardly slower than the way round, and is not steadily avoided. It failed up to 17% of
+  the sends, whose votes came too late twice running. Votes are now [waited for longer](bug-hot-objects-on-long-links.md) on such links, and none fails.
 - The first eight messages on an idle link are kept until it answers, [as programs are](bug-programs-lost-on-idle-links.md), and are sent again through the bearer if it does not.
 - Each node lists its `broken_links` in `/v1/cluster`, `hopwire status` prints them, and `links_gone_round` counts them. A link that
   nothing is sent on is not known to be broken.
@@ -31,7 +32,7 @@ while links stay broken, and without the fix 101 of 155 failed that.
 For the rest, also in `broken_links`: `a_link_that_flaps_is_avoided_at_any_pace_and_used_again_once_it_is_steady`,
 `a_link_that_is_throttled_costs_no_more_than_one_that_is_cut`, `the_first_message_on_an_idle_link_that_is_broken_is_not_lost` and, on processes,
 `a_link_that_is_gone_round_is_shown_until_it_is_mended`. At 100 ms: `a_long_link_that_loses_messages_for_a_moment_at_a_time_is_avoided`, and
-`a_long_link_that_holds_messages_for_a_moment_at_a_time_fails_no_send`, which is expected to fail. Storms whose timeouts are drawn too short for a way round have an `avoid_for` of zero.
+`a_long_link_that_holds_messages_for_a_moment_at_a_time_fails_no_send`. Storms whose timeouts are drawn too short for a way round have an `avoid_for` of zero.
 
 **Cost.** The protocol changed. Simulated messages a second at 183 nodes rose from 7,400 to 10,000 when idle, and from 62,000 to
 82,000 at 2,000 transactions a second. With a link between regions down they rose from 114,000, when half of the transactions

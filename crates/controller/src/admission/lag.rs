@@ -19,6 +19,8 @@ const PROBE_WHEN_QUIET: Duration = Duration::from_millis(1_000);
 /// What a commit may take beyond its round trip. It leaves room for slow disks and a distant
 /// follower, and yet a vote that takes this long is not withdrawn.
 const COMMIT_SLACK: Duration = Duration::from_millis(200);
+/// Commits that are so long overdue are not merely slow.
+const STUCK_AFTER: Duration = Duration::from_millis(3_000);
 const READING_LIFE: Duration = Duration::from_millis(500);
 /// A round trip that is shorter than all before by more than this must be seen twice.
 const SURPRISE: Duration = Duration::from_millis(4);
@@ -119,6 +121,12 @@ impl Lag {
         let queueing = heard().map(Sibling::lag).min().unwrap_or_default();
         let arrears = heard().map(|sibling| sibling.arrears).fold(self.arrears, Duration::max);
         queueing.max(self.lateness()).max(arrears)
+    }
+
+    /// For a leader that has heard no follower for `silence`: whether its commits are overdue though one
+    /// has answered since they became so. They are overdue as well if it has just lost its majority.
+    pub fn is_slow(&self, silence: Duration) -> bool {
+        silence < self.arrears && self.arrears < STUCK_AFTER
     }
 
     pub fn arrears(&self) -> Duration {

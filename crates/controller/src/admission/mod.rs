@@ -18,6 +18,7 @@ mod bars;
 mod gate;
 mod lag;
 mod rooms;
+mod slowness;
 mod space;
 
 use rand::Rng;
@@ -27,6 +28,7 @@ pub use self::bars::{Bars, Notices};
 pub use self::gate::{Gate, Tolerance};
 pub use self::lag::Lag;
 pub use self::rooms::DiskRooms;
+pub use self::slowness::Slowness;
 pub use self::space::FullDisks;
 
 /// In thousandths of a request. The lower, the surer of admission.

@@ -50,7 +50,7 @@ impl Dating {
     }
 
     pub fn lead(&self, call: &Call, cx: &Context) -> Duration {
-        self.lead.unwrap_or_else(|| cx.leads.of(call))
+        self.lead.unwrap_or_else(|| cx.leads.of(call)).max(cx.least_lead())
     }
 
     pub fn note_run(&mut self, invocation: &Invocation, journey: &Journey, is_dated: bool) {

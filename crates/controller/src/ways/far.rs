@@ -149,7 +149,7 @@ impl Context {
         if !self.is_from_seat(&envelope) {
             return None;
         }
-        self.links.heard_from(from);
+        self.links.heard_from(from, self.now);
         match envelope.open()? {
             Message::Knock(sent) => {
                 self.emit_far(back, from, &Message::KnockHeard(sent, Some(peer)));

@@ -461,11 +461,11 @@ impl Context {
     /// The first step of every message from another node. Returns what is for the rest of this
     /// replica, and whose it is.
     pub fn receive(&mut self, peer: NodeId, message: Message) -> Option<(NodeId, Message)> {
-        self.links.heard_from(peer);
+        self.links.heard_from(peer, self.now);
         let (from, bearer, message) = match message {
             Message::Envelope(envelope) if envelope.to == self.me => {
                 let from = Some(envelope.from).filter(|_| self.is_from_seat(&envelope))?;
-                self.links.heard_from(from);
+                self.links.heard_from(from, self.now);
                 (from, Some(peer), envelope.open()?)
             }
             // Only from its sender, and only straight on, so that none can go in circles.

@@ -85,9 +85,21 @@ fn a_controller_goes_on_under_load_with_an_empty_follower_beside_a_slow_one() {
     }
 }
 
-/// Open: see journal/bug-only-follower-is-very-slow.md.
 #[test]
-#[should_panic(expected = "nothing settles")]
 fn a_controller_goes_on_with_an_empty_follower_beside_one_whose_syncs_outlast_a_vote() {
     assert!(goes_on_beside_syncs_of(700), "nothing settles");
+}
+
+/// Open: see journal/bug-only-follower-is-very-slow.md.
+#[test]
+#[should_panic(expected = "few that need two settle")]
+fn so_do_its_transactions_with_another_controller() {
+    let mut world = stage();
+    let ([cell, other, _], leader) = (open_cells(&mut world), leader(&world, 0));
+    let [dead, slow] = [1, 2].map(|step| leader.sibling((leader.replica() + step) % 3));
+    world.crash(dead, Death::Killed, FOR_GOOD);
+    world.slow_disk(slow, ms(1_000), FOR_GOOD);
+    let settles =
+        |key: &u32| is_committed(&world.ask(GATEWAY, append(&[&cell, &other], &key.to_string())));
+    assert!((0..10).filter(settles).count() > 5, "few that need two settle");
 }

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Counter, Request};
+use hopwire_controller::{Answer, Counter, Request, Timing};
 use hopwire_directory::Command;
-use hopwire_model::{Placement, Topology};
+use hopwire_model::{ControllerId, NodeId, Placement, Topology};
 use hopwire_sim::Plan;
-use hopwire_sim::world::{Cut, FOUNDER, Notice, World};
+use hopwire_sim::world::{Cut, FOUNDER, Notice, Sign, World};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -124,6 +124,90 @@ fn a_query_outwaits_a_vote_that_goes_by_a_detour() {
 #[test]
 fn a_program_that_has_missed_its_time_on_a_detour_is_dated_with_time_to_spare() {
     all_settle_on_a_detour(Placement::Homed, 2, 6);
+}
+
+/// The links alone take all of the 600 ms for which votes are usually waited.
+#[test]
+fn votes_on_a_detour_have_time_for_their_syncs() {
+    let world = &mut stage_far(Placement::Spread, 100);
+    let failed = mix(world, 1, ms(5_000), |world| {
+        cut_two_regions_apart(world, 2);
+        world.others(&[]).into_iter().for_each(|node| world.slow_disk(node, ms(60), FOR_GOOD));
+    });
+    let is_refused = |it: &&String| it.contains("Unreachable") || it.contains("Overloaded");
+    let refused = Vec::from_iter(failed.iter().filter(is_refused));
+    assert!(refused.is_empty(), "{refused:#?}");
+}
+
+/// Each is at a gateway that has yet to learn what its message needs, while reads raise the floors.
+/// The way round is a little slow.
+#[test]
+fn no_program_misses_its_time_for_the_length_of_a_detour() {
+    let mut world = stage_far(Placement::Spread, 100);
+    let cells = open_cells(&mut world);
+    cut_two_regions_apart(&mut world, 2);
+    let (bearers, gateways): (Vec<_>, Vec<_>) =
+        world.others(&NodeId::DIRECTORY).into_iter().partition(|node| node.replica() == 2);
+    world.throttle(&gateways, &bearers, ms(60));
+    world.run_for(ms(5_000));
+    for (number, node) in gateways.into_iter().enumerate() {
+        let far = 1 - u16::from(node.replica());
+        let cell = &cells[usize::from(far)];
+        let steps = [format!("post {cell} 3600000 read {cell}")];
+        world.request(node, send(cell, probe::RUN, &steps, &number.to_string()));
+        for _ in 0..150 {
+            world.request(leader(&world, far), get(cell));
+            world.run_for(ms(10));
+        }
+    }
+    assert_eq!(world.coverage().times(Counter::Mistimed), 0);
+}
+
+/// The longer wait for votes is only for a leader that is heard.
+#[test]
+fn a_silent_leader_holds_up_a_lane_no_longer_on_long_links() {
+    for lost in 0..3 {
+        let mut world = stage_far(Placement::Spread, 100);
+        let cells = open_cells(&mut world);
+        for key in 0..3 {
+            world.request(GATEWAY, append(&cells.each_ref(), &key.to_string()));
+        }
+        world.ambush = Some((Sign::Batch, 0));
+        let deadline = world.now() + ms(5_000);
+        let host = loop {
+            if let Notice::Sprung { node, .. } = world.run_until(deadline).expect("no batch") {
+                break node;
+            }
+        };
+        if host.controller() == Some(ControllerId(lost)) {
+            continue;
+        }
+        cut_off(&mut world, lost);
+        let before = world.status(host).unwrap().counters.get(&Counter::Withdrawn).copied();
+        world.run_for(ms(720));
+        assert!(world.status(host).unwrap().counters.get(&Counter::Withdrawn).copied() > before);
+    }
+}
+
+/// Its hand-overs were remembered for four times as long as a gateway usually waits for the lane.
+#[test]
+fn a_long_wait_for_a_lane_grows_by_only_so_much_on_a_detour() {
+    let timing = Timing { lane_timeout: ms(4_000), ..Timing::default() };
+    let plan = Plan { timing, link_delay: ms(100), ..Plan::ordinary(1, 3) };
+    let mut world = stage_planned(plan);
+    let cells = open_cells(&mut world);
+    cut_two_regions_apart(&mut world, 2);
+    for round in 0..4 {
+        for node in world.others(&[]) {
+            world.request(node, append(&[&cells[0]], &format!("{round} {node}")));
+        }
+        world.run_for(ms(2_000));
+    }
+    assert!(world.coverage().times(Counter::HandedOver) > 0);
+    world.run_for(ms(10_000));
+    for node in [0, 1, 2].map(|controller| leader(&world, controller)) {
+        assert_eq!(world.footprint(node).unwrap()["hand-overs"], 0);
+    }
 }
 
 /// Open: see journal/bug-hot-objects-on-long-links.md.
