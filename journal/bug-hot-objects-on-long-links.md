@@ -1,7 +1,7 @@
 # On links of 100 ms, hot objects were contended and letters fall behind
 
 **Status.** Partly fixed. A line still delivers one letter in about four round trips, which is 1.2 a second on these links, and falls
-behind if it is fed faster. While two regions are cut apart, about one request in 10,000 still outlasts a timeout of 5 s, in the worst arrangement
+behind if it is fed faster. While two regions are cut apart, about one request in 30,000 still outlasts a timeout of 5 s, in the worst arrangement
 of homed placement: one that crosses all three regions, and is run twice for a deployment or a missed time. The median there is 2 s.
 
 **How it showed.** In [the check from outside](../docs/checked-from-outside.md#after-the-fixes), with links of 100 ms,
@@ -29,7 +29,7 @@ out of the next two. And a program that had missed its time was dated so tightly
 The check from outside then found 23 of 438 probes of busy objects too slow on a detour. There a vote's links alone take the 600 ms for which it was awaited, so any
 delay felled it: in the simulator, syncs of 60 ms failed a fifth of all requests. Votes are now awaited for up to a second on long links (`Context::vote_patience`), and the extra wait costs
 a request no try. A lane still gives up on a leader of which it has heard nothing for 600 ms. And on a long detour all that calls `now()` is dated 200 ms ahead from
-the start, which the votes outlast anyway. With those syncs about one request in 2,000 now fails. That check also saw 15 of 2,642 told `contended`
+the start, which the votes outlast anyway. With those syncs about one request in 900 now fails. That check also saw 15 of 2,642 told `contended`
 with homed placement, which the simulator has not shown.
 
 No wait grows by more than 5 s. A seed that drew a long `lane_timeout` had a hand-over remembered for 14 s.
@@ -37,7 +37,7 @@ No wait grows by more than 5 s. A seed that drew a long `lane_timeout` had a han
 For letters, only the date could be left out of the four round trips, and promise 9 needs it: no older version may begin a delivery.
 
 **Test.** `long_links` in `crates/sim/tests/sim`. Of 1,600 requests, 21 failed with no fault and now none. With two regions cut
-apart, up to 156 of 1,100 still failed once deployments and patience were mended, and now none, which the test demands. Over 28 seeds of its worst case, three of 30,800 did.
+apart, up to 156 of 1,100 still failed once deployments and patience were mended, and now none, which the test demands. Over 28 seeds of its worst case, one of 30,800 did.
 For the later fixes, `votes_on_a_detour_have_time_for_their_syncs`, `no_program_misses_its_time_for_the_length_of_a_detour`,
 `a_silent_leader_holds_up_a_lane_no_longer_on_long_links` and `a_long_wait_for_a_lane_grows_by_only_so_much_on_a_detour`.
 `long_links::a_line_keeps_up_with_three_letters_in_two_seconds` and `a_program_that_calls_now_and_crosses_every_region_settles_in_time` are expected to fail.
