@@ -112,7 +112,8 @@ impl Export {
     /// A piece, and whether it is the last.
     fn piece(&self, number: u64) -> StoreResult<Option<(Piece, bool)>> {
         let Some(rest) = number.checked_sub(self.blocks.end - self.blocks.start) else {
-            let summary = self.files.summary(self.blocks.start + number)?;
+            let row = self.blocks.start + number;
+            let summary = self.files.joined_summaries(row..row + 1)?[0];
             let (block, lost) = match (self.files.block(summary), self.lost.get(&number)) {
                 (Err(StoreError::Damaged(_)), Some(keys)) => {
                     (self.files.unchecked_block(summary)?, Some(keys.clone()))

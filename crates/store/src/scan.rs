@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hopwire_model::encoding::decode_prefix;
 use hopwire_model::{Gathering, HistoryId, Part, Seq, StoreError, StoreResult, Stretch};
 
-use crate::block::BlockFiles;
+use crate::block::{BlockFiles, Extent, Prefix, Summary};
 use crate::chain::Links;
 use crate::history::{History, Kind};
 use crate::{frame, item};
@@ -24,16 +24,16 @@ type Span = (HistoryId, HistoryId);
 pub(crate) struct Scan {
     gathering: Gathering,
     files: Arc<BlockFiles>,
-    written_blocks: u64,
+    written: Extent,
     /// The later blocks that it may want, each with its offset.
     unwritten: Vec<(u64, Span, Bytes)>,
 }
 
-/// The span of each full group of blocks: 32 bytes for each 32 MB of history. The first scan
+/// The span of each full group of blocks, and its end: 48 bytes for each 32 MB of history. The first scan
 /// builds it, so that a replica's start does not grow with its history.
 #[derive(Default)]
 pub(crate) struct Groups {
-    spans: Vec<Span>,
+    spans: Vec<(Span, Prefix)>,
     summaries_rewritten: u64,
 }
 
@@ -41,8 +41,7 @@ impl Scan {
     pub fn new(history: &History, gathering: Gathering) -> Self {
         let unwritten =
             history.blocks_in_memory(|lowest, highest| gathering.wants(lowest, highest));
-        let (files, written_blocks) = (history.files().clone(), history.written_blocks());
-        Self { gathering, files, written_blocks, unwritten }
+        Self { gathering, files: history.files().clone(), written: history.written(), unwritten }
     }
 
     pub fn run(mut self, groups: &mut Groups) -> StoreResult<Stretch> {
@@ -50,10 +49,10 @@ impl Scan {
         if groups.summaries_rewritten != summaries_rewritten {
             *groups = Groups { spans: Vec::new(), summaries_rewritten };
         }
-        groups.catch_up(&self.files, self.written_blocks)?;
-        for group in 0..self.written_blocks.div_ceil(GROUP_BLOCKS) {
-            if groups.spans.get(group as usize).is_none_or(|&span| self.wants(span)) {
-                self.scan_group(group)?;
+        groups.catch_up(&self.files, self.written)?;
+        for group in 0..self.written.blocks.div_ceil(GROUP_BLOCKS) {
+            if groups.spans.get(group as usize).is_none_or(|&(span, _)| self.wants(span)) {
+                self.scan_group(groups.read(group, &self.files, self.written)?)?;
             }
         }
         for (start, span, data) in std::mem::take(&mut self.unwritten) {
@@ -71,9 +70,8 @@ impl Scan {
         self.gathering.wants(lowest, highest)
     }
 
-    fn scan_group(&mut self, group: u64) -> StoreResult<()> {
-        let first = group * GROUP_BLOCKS;
-        for summary in self.files.summaries(first..self.written_blocks.min(first + GROUP_BLOCKS))? {
+    fn scan_group(&mut self, summaries: Vec<Summary>) -> StoreResult<()> {
+        for summary in summaries {
             if self.wants((summary.lowest, summary.highest)) {
                 self.scan_block(summary.start.bytes, &self.files.block(summary)?.data)?;
             }
@@ -90,14 +88,33 @@ impl Scan {
 }
 
 impl Groups {
-    fn catch_up(&mut self, files: &BlockFiles, written_blocks: u64) -> StoreResult<()> {
-        for group in self.spans.len() as u64..written_blocks / GROUP_BLOCKS {
-            let first = group * GROUP_BLOCKS;
-            let summaries = files.summaries(first..first + GROUP_BLOCKS)?;
-            let spans = summaries.iter().map(|summary| (summary.lowest, summary.highest));
-            self.spans.extend(spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))));
+    fn catch_up(&mut self, files: &BlockFiles, written: Extent) -> StoreResult<()> {
+        for group in self.spans.len() as u64..written.blocks / GROUP_BLOCKS {
+            let summaries = self.read(group, files, written)?;
+            let spans = summaries.iter().map(|it| ((it.lowest, it.highest), it.end()));
+            self.spans.extend(spans.reduce(|(a, _), (b, end)| ((a.0.min(b.0), a.1.max(b.1)), end)));
         }
         Ok(())
+    }
+
+    /// The file may have been written over since the spans were taken from it. They are then void.
+    fn read(
+        &mut self,
+        group: u64,
+        files: &BlockFiles,
+        written: Extent,
+    ) -> StoreResult<Vec<Summary>> {
+        let first = group * GROUP_BLOCKS;
+        let numbers = first..written.blocks.min(first + GROUP_BLOCKS);
+        let summaries = files.summaries_of(numbers, written)?;
+        let end_of = |group: u64| self.spans.get(group as usize).map(|&(_, end)| end);
+        let start = group.checked_sub(1).and_then(end_of).unwrap_or_default();
+        let end = summaries.last().map(Summary::end);
+        if summaries[0].start != start || end_of(group).is_some_and(|it| Some(it) != end) {
+            self.spans.clear();
+            return Err(files.bad_summary(first));
+        }
+        Ok(summaries)
     }
 }
 

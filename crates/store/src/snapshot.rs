@@ -32,7 +32,13 @@ impl Snapshot {
     ) -> StoreResult<Self> {
         fs::create_dir_all(&shelf.dir).at(&shelf.dir)?;
         let files = BlockFiles::open(&shelf.dir, manifest.history, found)?;
-        let files = Arc::new(files.with(options, manifest.outline.clone()));
+        let mut files = files.with(options, manifest.outline.clone());
+        if files.is_another_groups() {
+            files.give_up(manifest.history)?;
+            files = BlockFiles::open(&shelf.dir, manifest.history, found)?
+                .with(options, manifest.outline.clone());
+        }
+        let files = Arc::new(files);
         sync_directory(&shelf.dir)?;
         Ok(Self {
             files,

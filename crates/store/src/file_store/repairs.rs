@@ -63,7 +63,7 @@ impl Repairs for FileStore {
     fn copy(&self, range: Range<u64>) -> HistoryCopy {
         let range = range.start..range.end.min(range.start.saturating_add(COPY_BYTES_MAX));
         let history = &self.live.history;
-        let summaries = history.files().summaries_over(&range, history.written_blocks());
+        let summaries = history.files().summaries_over(&range, history.written().blocks);
         let (bytes, summaries) = (history.copy(range).into(), encode(&summaries).into());
         HistoryCopy { bytes, applied: history.end(), summaries }
     }

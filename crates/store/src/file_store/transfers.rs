@@ -51,6 +51,8 @@ impl FileStore {
     pub(super) fn can_place(&mut self, number: u64, carried: &Carried) -> bool {
         let can = match number {
             0 => carried.block.start() <= self.archived() || self.continues(carried),
+            // The peer may have made its summaries again since the last, with other ends.
+            _ if carried.block.start() > self.received.end.bytes => false,
             _ => self.next_chunk.is_some() && self.received.is_covered_by(carried),
         };
         if !can {

@@ -60,6 +60,27 @@ pub(crate) struct Extents {
     pub written: Extent,
 }
 
+impl Extents {
+    /// No block reaches across the end of a checkpoint.
+    pub fn holding(self, offset: u64) -> Extent {
+        if offset < self.saved.end.bytes { self.saved } else { self.written }
+    }
+
+    /// Whether the summary that `part` depends on is lost, or does not join its neighbour.
+    pub fn is_summary_amiss(self, part: Part, files: &BlockFiles) -> bool {
+        match part {
+            Part::History(offset) if offset < self.written.end.bytes => {
+                files.summary_holding(offset, self.holding(offset)).is_err()
+            }
+            Part::Summary(number) if number < self.written.blocks => {
+                let extent = if number < self.saved.blocks { self.saved } else { self.written };
+                files.summaries_of(number..number + 1, extent).is_err()
+            }
+            _ => false,
+        }
+    }
+}
+
 pub(crate) enum Progress {
     Busy,
     /// Nothing more can be done until a copy comes.

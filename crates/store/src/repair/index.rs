@@ -62,11 +62,11 @@ impl IndexRepair {
     pub fn step(
         &mut self,
         files: &BlockFiles,
-        Extents { saved, written }: Extents,
+        extents: Extents,
         numbers: &mut RunNumbers,
     ) -> StoreResult<bool> {
-        let search = self.search.take();
-        let summary = files.summary_holding(self.next, written)?;
+        let (search, Extents { saved, written }) = (self.search.take(), extents);
+        let summary = files.summary_holding(self.next, extents.holding(self.next))?;
         let (block, asked) = (summary.start.bytes..summary.end().bytes, self.question.take());
         let asked = asked.filter(|asked| asked.block == block);
         match (files.block(summary), self.answer.take().filter(|_| asked.is_some())) {

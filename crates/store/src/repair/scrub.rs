@@ -97,7 +97,7 @@ impl Scrubber {
                 if start + 1 < end {
                     self.tasks.push_front(Task::Blocks(start + 1..end, turn));
                 }
-                files.check_on_device(start)
+                files.check_on_device(start, extent)
             }
             Task::Rest => {
                 (self.resumed, self.due) = (None, began + REST);

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hopwire_model::{Part, StoreError, StoreResult};
+use tracing::warn;
 
 use super::history::{Extents, HistoryRepair, PeerCopy, Progress};
 use crate::block::BlockFiles;
@@ -38,7 +39,7 @@ impl Sites {
     }
 
     /// Returns false if `part` is not in the history that is kept.
-    pub fn add(&mut self, part: Part, files: &BlockFiles, extents: Extents) -> bool {
+    pub fn add(&mut self, part: Part, files: &BlockFiles, extents: Extents) -> StoreResult<bool> {
         // A finding has one site, or each would unsay what the other waits for.
         if let Some(site) = self.all.iter_mut().find(|site| site.parts.contains_key(&part)) {
             site.repair.take_on(part);
@@ -46,12 +47,27 @@ impl Sites {
         } else if let Some(place) = self.all.iter_mut().position(|site| site.repair.take_on(part)) {
             self.all[place].parts.entry(part).or_default();
             self.all[place].last_turn = 0;
-        } else if let Some(repair) = HistoryRepair::of(part, files, extents, self.block_bytes) {
+        } else if let Some(repair) = self.plan(part, files, extents)? {
             self.open(repair, [(part, None)].into(), false);
         } else {
-            return false;
+            return Ok(false);
         }
-        true
+        Ok(true)
+    }
+
+    /// Summaries that do not fit together are all given up, and then made again like any that are lost.
+    fn plan(
+        &self,
+        part: Part,
+        files: &BlockFiles,
+        extents: Extents,
+    ) -> StoreResult<Option<HistoryRepair>> {
+        let Extents { saved, written } = extents;
+        if extents.is_summary_amiss(part, files) && !files.do_summaries_fit(saved, written) {
+            warn!("the summaries of blocks are not all this replica's; making them again");
+            files.erase_summaries(0..written.blocks)?;
+        }
+        Ok(HistoryRepair::of(part, files, extents, self.block_bytes))
     }
 
     pub fn take_copy(&mut self, copy: &PeerCopy) {
@@ -91,7 +107,7 @@ impl Sites {
                     files.sync()?;
                     // Damage to one block often reaches into the next.
                     let part = Part::Summary(site.repair.blocks.end);
-                    next = HistoryRepair::of(part, files, extents, self.block_bytes);
+                    next = self.plan(part, files, extents)?;
                 }
                 let left = site.parts.extract_if(.., |&part, _| site.repair.has_bridged(part));
                 let left: Vec<_> = left.map(|(part, _)| part).collect();
@@ -101,7 +117,7 @@ impl Sites {
                 }
                 // Their blocks now have summaries, and are repaired like any other.
                 for part in left {
-                    self.add(part, files, extents);
+                    self.add(part, files, extents)?;
                 }
                 let holes = site.repair.bridged.iter().map(|hole| Part::History(hole.start));
                 reports.extend(holes.map(|part| Report::Found(files.damage(part))));
@@ -153,7 +169,8 @@ impl Site {
             files.sync()?;
             let next = repair.blocks.end;
             if next < extents.written.blocks
-                && let Err(StoreError::Damaged(damage)) = files.check_on_device(next)
+                && let Err(StoreError::Damaged(damage)) =
+                    files.check_on_device(next, extents.written)
             {
                 reports.push(Report::Found(damage));
             }
@@ -217,7 +234,7 @@ mod tests {
             files.overwrite(&vec![0; 100 * blocks], 0).unwrap();
             let (mut sites, extents) = (Sites::new(100), Extents { saved: written, written });
             for block in 0..blocks as u64 {
-                assert!(sites.add(Part::History(100 * block), &files, extents));
+                assert!(sites.add(Part::History(100 * block), &files, extents).unwrap());
             }
             let mut said = BTreeMap::new();
             for _ in 0..20 * blocks {

@@ -30,7 +30,7 @@ impl Saver {
             self.files.write_back_summary(number)?;
         }
         let extents = self.extents();
-        if self.repairs.history.add(part, &self.files, extents) {
+        if self.repairs.history.add(part, &self.files, extents)? {
             return Ok(());
         }
         if let Part::Index(number) = part

@@ -303,3 +303,16 @@ fn a_checkpoint_that_is_shorter_than_what_has_arrived_is_taken_only_from_its_beg
     empty.catch_up(&behind, &chunks);
     empty.check();
 }
+
+/// The sender has made its summaries again in the middle of it, and its blocks now end elsewhere.
+#[test]
+fn a_transfer_that_leaves_a_gap_is_given_up_and_stops_nothing() {
+    let [mut before, mut after, mut empty] = [13, 13, 13].map(Replica::new);
+    (1..=600).for_each(|index| before.apply_and_save(1, index));
+    after.apply_and_save(600, 600);
+    let (first, then) = (before.chunks_for(&empty), after.chunks_for(&empty));
+    take_some(&mut empty.store, &first[..5]);
+    assert!(!empty.store.may_import(5, &then[5], false));
+    empty.catch_up(&after, &then);
+    empty.check();
+}

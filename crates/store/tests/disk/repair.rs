@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use hopwire_model::{
@@ -585,6 +585,127 @@ fn summaries_that_were_lost_only_for_a_while_do_not_come_back_beside_those_made_
     });
     exchange_copies(&mut alone, is_repaired_after(1));
     assert_sound(alone, &history, rng);
+}
+
+/// Whatever can be read is right, and the rest is repaired.
+fn assert_mends_itself(mut group: [Replica; 2], rng: &mut impl Rng) {
+    let (history, own) = (group[1].history(), &mut group[0]);
+    let read = own.reference.check(&mut own.disk.store, rng);
+    own.disk.store.unless_damaged(read).unwrap();
+    let scrubs = own.disk.store.health().scrubs;
+    exchange_copies(&mut group, is_repaired_after(scrubs + 2));
+    assert_sound(group, &history, rng);
+}
+
+fn copy_from_archive(from: &Replica, name: &str, to: &Path) {
+    let path = Path::new("data/archive").join(name);
+    fs::copy(from.dir.path().join(&path), to.join(&path)).unwrap();
+}
+
+/// Each is sound, but the sibling ends its blocks elsewhere, and has more of them or fewer.
+#[test]
+fn a_siblings_summaries_are_made_again_and_no_answer_or_index_rests_on_them() {
+    for seed in 0..12 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [own, sibling] = [(); 2].map(|()| Replica::filled(seed, rng));
+        let own = own.restarted_after(|dir| {
+            copy_from_archive(&sibling, "blocks", dir);
+            let is_run = |path: &&PathBuf| path.to_string_lossy().contains("archive/run-");
+            for run in files_under(dir).iter().filter(is_run).filter(|_| seed % 2 == 1) {
+                fs::remove_file(run).unwrap();
+            }
+        });
+        assert_mends_itself([own, sibling], rng);
+    }
+}
+
+#[test]
+fn an_older_archive_with_as_many_blocks_is_made_whole_without_a_scrub() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let [own, peer] = [(); 2].map(|()| Replica::filled(0, rng));
+    let (dir, changes) = (scratch(), &mut ChaCha8Rng::seed_from_u64(0));
+    let (mut older, mut reference) = (open(dir.path()), Reference::default());
+    for index in 1..=50 {
+        reference.change(&mut older.store, changes, 10);
+        save(&mut older.store, index).unwrap();
+    }
+    drop((older, own.disk));
+    for name in ["data/archive/history", "data/archive/blocks"] {
+        fs::copy(dir.path().join(name), own.dir.path().join(name)).unwrap();
+    }
+    let mut group = [Replica { disk: crate::files::open(own.dir.path()), ..own }, peer];
+    exchange_copies(&mut group, is_repaired_after(0));
+    let history = group[1].history();
+    assert_sound(group, &history, rng);
+}
+
+/// The last is its own, so the start sees nothing.
+#[test]
+fn summaries_that_do_not_join_in_the_middle_are_found_by_a_scan_or_by_the_scrubber() {
+    for seed in 0..12 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [own, sibling] = [(); 2].map(|()| Replica::filled(seed, rng));
+        let (whole, history) = (feed(&own), own.history());
+        let theirs = fs::read(sibling.dir.path().join("data/archive/blocks")).unwrap();
+        let mut alone = [own.restarted_after(|dir| {
+            let file = File::options().write(true).open(dir.join("data/archive/blocks"));
+            file.unwrap().write_all_at(&theirs[..20 * 80], 0).unwrap();
+        })];
+        assert!(whole.iter().zip(feed(&alone[0])).all(|(was, is)| is.is_none() || is == *was));
+        exchange_copies(&mut alone, is_repaired_after(2));
+        assert_eq!(feed(&alone[0]), whole);
+        assert_sound(alone, &history, rng);
+    }
+}
+
+/// The scanner remembers which identifiers each group of blocks spans.
+#[test]
+fn summaries_that_are_written_over_under_a_running_replica_make_no_scan_wrong() {
+    let [mut own, sibling] = [7, 1000].map(|every| {
+        let (dir, changes) = (scratch(), &mut ChaCha8Rng::seed_from_u64(0));
+        let (mut disk, mut reference) = (crate::files::open(dir.path()), Reference::default());
+        for index in 1..=400 {
+            reference.change(&mut disk.store, changes, 10);
+            if index % every == 0 || index == 400 {
+                save(&mut disk.store, index).unwrap();
+            }
+        }
+        Replica { disk, log: SavedLog::default(), reference, dir, shared: Shared::Everything }
+    });
+    let store = &mut own.disk.store;
+    let mut page = |time| {
+        store.begin_stretch(Gathering::new(id_at(time), id_at(time + 50), usize::MAX)).unwrap();
+        let stretch = std::iter::repeat_with(|| store.poll_stretch()).find_map(Result::transpose);
+        Some(stretch?.ok()?.rows().unwrap().len())
+    };
+    let times = (0..40_000).step_by(50);
+    let whole: Vec<_> = times.clone().map(&mut page).collect();
+    // They end in a group that is full, and so is not read for the pages of earlier ones.
+    let theirs = fs::read(sibling.dir.path().join("data/archive/blocks")).unwrap();
+    let file = File::options().write(true).open(own.dir.path().join("data/archive/blocks"));
+    file.unwrap().write_all_at(&theirs[..140 * 80], 0).unwrap();
+    assert!(times.zip(whole).all(|(time, was)| page(time).is_none_or(|is| Some(is) == was)));
+}
+
+#[test]
+fn the_history_of_another_group_is_not_taken_for_its_own_with_that_groups_summaries_either() {
+    for checkpoints in [3, 80] {
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        let [own, peer] = [(); 2].map(|()| Replica::filled(0, rng));
+        let (dir, options) = (scratch(), Options { group: Owner::named(b"another"), ..tiny() });
+        let mut disk = hopwire_store::open(dir.path(), options).unwrap();
+        let mut reference = Reference::default();
+        for index in 1..=checkpoints {
+            reference.change(&mut disk.store, rng, 10);
+            save(&mut disk.store, index).unwrap();
+        }
+        let (log, shared) = (SavedLog::default(), Shared::Nothing);
+        let foreign = Replica { disk, log, reference, dir, shared };
+        let own = own.restarted_after(|dir| {
+            ["history", "blocks"].iter().for_each(|name| copy_from_archive(&foreign, name, dir));
+        });
+        assert_mends_itself([own, peer], rng);
+    }
 }
 
 /// A scan must not pass over a lost entry in silence, nor fail elsewhere.
