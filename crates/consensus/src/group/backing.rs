@@ -57,7 +57,7 @@ impl Group {
     /// A commit that waits for [`Self::handle_saved_landmark`].
     pub fn wanted_landmark(&self) -> Option<Landmark> {
         let index = self.durably_committed();
-        if index <= self.backed() || self.is_whole() {
+        if index <= self.backed() || self.is_whole() || !self.is_reach_checked() {
             return None;
         }
         self.in_own_term(LogPosition { term: self.raft.raft_log.term(index).ok()?, index })

@@ -48,10 +48,14 @@ impl Group {
         let position = self.applied;
         let is_led = self.raft.leader_id != raft::INVALID_ID;
         let mark = self.lineage.mark_of(position.term)?;
-        // Or the next start would hold this against an earlier reach, and take a current disk for old.
-        let is_checked = !self.awaits_landmark && !self.disk.may_be_unchecked();
-        (self.is_ready() && is_checked && is_led && position.term == self.raft.term)
+        (self.is_ready() && self.is_reach_checked() && is_led && position.term == self.raft.term)
             .then_some(Landmark { position, mark })
+    }
+
+    /// Until then it gives out no landmark. The next start would hold that against an earlier reach,
+    /// and take a current disk for old.
+    pub(super) fn is_reach_checked(&self) -> bool {
+        !self.awaits_landmark && !self.disk.may_be_unchecked()
     }
 
     /// The highest that others remember of this seat. It was on this disk, if the disk is current.
