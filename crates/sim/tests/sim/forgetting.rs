@@ -507,11 +507,54 @@ fn a_time_that_was_only_told_outlasts_an_accepted_loss_and_a_restart_of_everythi
     assert_told_time_outlasts_an_accepted_loss(0);
 }
 
+#[test]
+fn a_time_that_was_only_told_outlasts_an_accepted_loss_on_wall_clocks_that_are_behind() {
+    assert_told_time_outlasts_an_accepted_loss(-300);
+}
+
+/// The time is told, and all nodes stop. They start on clocks that are behind, with an old directory.
+fn assert_told_time_outlasts(meanwhile: impl Fn(&mut World)) {
+    let mut world = stage();
+    let old = NodeId::DIRECTORY.map(|node| (node, world.copy_disk(node)));
+    meanwhile(&mut world);
+    let (before, nodes) = (time(&mut world), world.topology().nodes());
+    stop(&mut world, nodes);
+    world.run_for(ms(1_000));
+    for (node, disk) in old {
+        world.put_disk(node, disk);
+        world.accept_loss(node);
+    }
+    for node in world.topology().nodes() {
+        world.set_wall_error(node, -300_000_000_000);
+        world.start_now(node);
+    }
+    let first = (0..300).find_map(|_| {
+        world.run_for(ms(50));
+        match world.ask(GATEWAY, Request::Now { timeout: ms(100) }) {
+            Answer::Now(cut) => Some(cut.time),
+            _ => None,
+        }
+    });
+    assert!(first.expect("it tells the time") > before, "time went back");
+}
+
+#[test]
+fn not_even_the_first_time_that_is_told_then_is_earlier() {
+    // At every phase of the controllers' logging.
+    for idle_s in (40..50).step_by(2) {
+        assert_told_time_outlasts(|world| _ = world.run_for(ms(1_000 * idle_s)));
+    }
+}
+
 /// See journal/bug-time-goes-back-with-an-accepted-loss.md.
 #[test]
 #[should_panic(expected = "time went back")]
-fn a_time_that_was_only_told_outlasts_an_accepted_loss_on_wall_clocks_that_are_behind() {
-    assert_told_time_outlasts_an_accepted_loss(-300);
+fn nor_is_it_if_every_controller_was_down_while_the_time_was_told() {
+    assert_told_time_outlasts(|world| {
+        let nodes = world.topology().nodes().filter(|node| node.controller().is_some());
+        stop(world, nodes);
+        world.run_for(ms(60_000));
+    });
 }
 
 /// If it resumed behind, expired tokens would work, and the leap would cut short every span that was set meanwhile.
