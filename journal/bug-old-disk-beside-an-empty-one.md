@@ -32,9 +32,17 @@ loses that last write. In the other, they die just before it reaches b. In both,
 directory are then the same, so any rule does the same in both, and the second must heal. The model shows it, in
 `an_old_disk_beside_a_known_loss_costs_either_a_commit_or_a_promised_recovery`. So every answer would have to wait for a third disk, in a whole group too.
 
-That was built: the followers told each other what they had synced, and a commit was applied once all three had it, or the directory had its landmark. It closes
-the gap, and adds a one-way delay to the vote and to the seal: 247 ms for a payment on links of 30 ms, against under 195. Six of the simulator's tests have times
-that this does not meet, so it is not in. It is the fix that is left. No rule helps if every disk that had a commit or its landmark forgets, and every node restarts:
+That was built, twice: each follower told the other what it had synced, and a commit was applied once all three had it, or the directory had its landmark. It closes
+the gap, and adds a one-way delay to the vote and to the seal: 246 ms for a payment on links of 30 ms, against under 195. It is the fix that is left. It is not in because
+it fails three fault tests, whose limits are not to be changed:
+
+| Test | What it allows | What the fix needs |
+|---|---|---|
+| `one_way::a_gateway_or_a_hop_goes_round…` | 150 ms for a vote and a seal, once the link has healed | 186 ms. The third disk gets an entry after 60 ms, and its word takes 30 more, so no rule that waits for it can meet this |
+| `damage::a_replica_that_cannot_repair_what_it_needs…` | 800 ms for a payment beside a paused replica | 817 ms, with the round trip of the directory's log |
+| `retention::nor_are_those_that_a_lane_returns_after_the_leap` | Sends of 1.5 s on links of 100 ms, of which one must end `too_old` | Those that fail all end `unknown` |
+
+No rule helps if every disk that had a commit or its landmark forgets, and every node restarts:
 the cluster is then, byte for byte, one that died a moment earlier.
 
 **Test.** `sim/tests/sim/forgetting.rs`. In `consensus`: `landmarks_stop_no_group_that_has_lost_nothing` and
