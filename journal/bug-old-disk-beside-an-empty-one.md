@@ -34,13 +34,13 @@ directory are then the same, so any rule does the same in both, and the second m
 
 That was built, twice: each follower told the other what it had synced, and a commit was applied once all three had it, or the directory had its landmark. It closes
 the gap, and adds a one-way delay to the vote and to the seal: 246 ms for a payment on links of 30 ms, against under 195. It is the fix that is left. It is not in because
-it fails three fault tests, whose limits are not to be changed:
+it fails fault tests, whose limits are not to be changed:
 
 | Test | What it allows | What the fix needs |
 |---|---|---|
 | `one_way::a_gateway_or_a_hop_goes_round…` | 150 ms for a vote and a seal, once the link has healed | 186 ms. The third disk gets an entry after 60 ms, and its word takes 30 more, so no rule that waits for it can meet this |
 | `damage::a_replica_that_cannot_repair_what_it_needs…` | 800 ms for a payment beside a paused replica | 817 ms, with the round trip of the directory's log |
-| `retention::nor_are_those_that_a_lane_returns_after_the_leap` | Sends of 1.5 s on links of 100 ms, of which one must end `too_old` | Those that fail all end `unknown` |
+| `arrears::a_controller_goes_on_under_load_with_an_empty…` | No stall beside syncs of 300 ms | It stalls. That has not been looked into, nor has a reservation that is left in `lane::transactions_whose_clients_stop_waiting…` |
 
 No rule helps if every disk that had a commit or its landmark forgets, and every node restarts:
 the cluster is then, byte for byte, one that died a moment earlier.
