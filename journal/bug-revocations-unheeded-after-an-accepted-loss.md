@@ -10,7 +10,7 @@ Once the directory had passed it, they fetched only what had changed after it.
 
 **Fix.** The first entry of the term that accepts a loss says so, and that term is above every lost one. On applying it, the directory
 raises the catalog's version to 2^32 times the term, and notes that it was renewed there (`Catalog::renew`). A node with an earlier version
-replaces its whole copy, even if it was down meanwhile. So all nodes agree that the lost changes are gone, lost revocations included.
+replaces its whole copy, even if it was down meanwhile. So all nodes agree. They now [give back what was lost](bug-accepted-loss-of-a-deployment.md) first.
 At first it was raised *by* a multiple of the term, which fell short if the disk was from before two earlier renewals.
 
 The renewal also counts as a deployment (`Catalog::last_deployment`). Controllers [shut out what is older than the last one that they have

@@ -165,19 +165,31 @@ impl Audit {
         workspace: &mut Workspace,
         progress: &mut Progress,
     ) -> Result<()> {
-        let programs = source.programs().clone();
+        let (programs, is_export) = (source.programs().clone(), source.is_export());
         let streamed = pass.stream(source, (progress.digest.at, through), |window| {
             if progress.findings.len() >= FINDINGS_MAX {
                 return Ok(ControlFlow::Break(()));
+            }
+            // An export has every module that it names, unless it is forged. A cluster may have lost one.
+            if let Some(lost) = self.lacked_module(&window, &programs).filter(|_| !is_export) {
+                let is_judged = !progress.findings.is_empty();
+                return if is_judged { Ok(ControlFlow::Break(())) } else { Err(lost) };
             }
             self.take(window, &workspace.past, &programs, progress)?;
             workspace.keep_saving(progress).map(ControlFlow::Continue)
         });
         // These come between windows, when the past and the progress agree.
-        if let Err(Error::Interrupted | Error::Cluster(_)) = streamed {
+        if let Err(Error::Interrupted | Error::Cluster(_) | Error::ModuleLost { .. }) = streamed {
             workspace.leave(progress)?;
         }
         streamed
+    }
+
+    fn lacked_module(&self, window: &Window, programs: &Programs) -> Option<Error> {
+        window.transactions.iter().filter(|it| it.id > self.from).find_map(|it| {
+            let record = it.records.iter().find(|it| programs.module(it.program).is_none())?;
+            Some(Error::ModuleLost { hash: record.program, transaction: it.id })
+        })
     }
 
     fn take(

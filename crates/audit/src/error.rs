@@ -21,6 +21,11 @@ pub enum Error {
     CannotResume(&'static str),
     #[error("the module given for program {hash} {reason}; get it from another source")]
     Program { hash: Digest, reason: String },
+    #[error(
+        "no verdict: {transaction} cannot be run again, since the cluster lacks the module {hash}; \
+         deploy that very module again and then the latest, or give a later --from"
+    )]
+    ModuleLost { hash: Digest, transaction: HistoryId },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
     NotATally(String),
     #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]

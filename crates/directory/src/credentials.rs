@@ -65,17 +65,20 @@ impl Credentials {
     /// The same for one, however full the table is: a founding token comes in only when it is
     /// curtailed, and there is at most one of those for each node's configuration.
     pub fn merge(&mut self, given: Credential, changed_in: CatalogVersion) -> bool {
+        let Some(credential) = self.merged(&given) else { return false };
+        self.adopt([Dated { credential, changed_in }]);
+        true
+    }
+
+    /// What merging it would leave, unless that is what is known already.
+    pub fn merged(&self, given: &Credential) -> Option<Credential> {
         let known = self.get(&given.hash);
         let credential = Credential {
             expires: known.map_or(given.expires, |known| known.expires.min(given.expires)),
             revoked: given.revoked || known.is_some_and(|known| known.revoked),
-            ..known.cloned().unwrap_or(given)
+            ..known.unwrap_or(given).clone()
         };
-        let has_changed = known != Some(&credential);
-        if has_changed {
-            self.adopt([Dated { credential, changed_in }]);
-        }
-        has_changed
+        (known != Some(&credential)).then_some(credential)
     }
 
     pub fn changed_after(&self, version: CatalogVersion) -> Vec<Dated> {

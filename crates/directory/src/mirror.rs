@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopwire_model::{Digest, Moment, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Listing;
+use crate::catalog::{Listing, Remnant};
 use crate::credentials::Dated;
 use crate::{Catalog, CatalogVersion, Freshness, Program};
 
@@ -35,7 +35,7 @@ pub(crate) struct Parcel {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Rest {
-    listing: Listing,
+    listing: Box<Listing>,
     /// Those that changed after the version `after`.
     credentials: Vec<Dated>,
     after: CatalogVersion,
@@ -45,22 +45,29 @@ impl Parcel {
     pub fn pack(catalog: &Catalog, held: &Held) -> Self {
         let mut lacking =
             catalog.programs.values().filter(|p| held.programs.binary_search(&p.hash).is_err());
-        let (mut programs, mut bytes) = (Vec::new(), 0);
-        while bytes < PARCEL_BYTES
-            && let Some(program) = lacking.next()
-        {
-            bytes += program.module.len();
-            programs.push(Arc::clone(program));
-        }
+        let programs = fill_parcel(&mut lacking);
         let is_outdated = held.version < catalog.listing.renewed_in;
         let after = if is_outdated { CatalogVersion(0) } else { held.version };
         let rest = lacking.next().is_none().then(|| Rest {
-            listing: catalog.listing.clone(),
+            listing: Box::new(catalog.listing.clone()),
             credentials: catalog.credentials.changed_after(after),
             after,
         });
         Self { programs, rest, version: catalog.version() }
     }
+}
+
+pub(crate) fn fill_parcel<'a>(
+    lacking: &mut impl Iterator<Item = &'a Arc<Program>>,
+) -> Vec<Arc<Program>> {
+    let (mut programs, mut bytes) = (Vec::new(), 0);
+    while bytes < PARCEL_BYTES
+        && let Some(program) = lacking.next()
+    {
+        bytes += program.module.len();
+        programs.push(Arc::clone(program));
+    }
+    programs
 }
 
 #[derive(Debug)]
@@ -72,12 +79,20 @@ pub(crate) struct Mirror {
     as_of: Time,
     /// Versions that were offered and have not arrived, each with the `as_of` that it will bring.
     awaited: BTreeMap<CatalogVersion, Time>,
+    remnant: Option<Remnant>,
 }
 
 impl Mirror {
     pub fn new(catalog: Catalog, now: Moment) -> Self {
         let (held, awaited) = (catalog.programs.clone(), BTreeMap::new());
-        Self { catalog: Arc::new(catalog), held, next_fetch: now, as_of: Time(0), awaited }
+        Self {
+            catalog: Arc::new(catalog),
+            held,
+            next_fetch: now,
+            as_of: Time(0),
+            awaited,
+            remnant: None,
+        }
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -110,6 +125,11 @@ impl Mirror {
         })
     }
 
+    /// What the last parcel's catalog lacked of this one, which was therefore kept.
+    pub fn take_remnant(&mut self) -> Option<Remnant> {
+        self.remnant.take()
+    }
+
     /// Says whether the catalog changed.
     pub fn unpack(&mut self, parcel: Parcel, now: Moment) -> bool {
         let held_before = self.held.len();
@@ -127,14 +147,21 @@ impl Mirror {
         let Some(Rest { listing, credentials: changes, .. }) = newer.filter(is_whole) else {
             return false;
         };
-        self.next_fetch = now;
-        let arrived = self.awaited.extract_if(..=listing.version, |_, _| true);
-        self.as_of = arrived.map(|(_, as_of)| as_of).fold(self.as_of, Time::max);
-        let kept = (version >= listing.renewed_in).then(|| self.catalog.credentials.clone());
+        let is_renewed = version < listing.renewed_in;
+        let kept = (!is_renewed).then(|| self.catalog.credentials.clone());
         let mut credentials = kept.unwrap_or_default();
         credentials.adopt(changes);
         let programs = listing.deployed.iter().map(|hash| (*hash, Arc::clone(&self.held[hash])));
-        self.catalog = Arc::new(Catalog { programs: programs.collect(), listing, credentials });
+        let programs = programs.collect();
+        let catalog = Catalog { programs, listing: *listing, credentials };
+        self.remnant = is_renewed.then(|| self.catalog.remnant(&catalog)).flatten();
+        if self.remnant.is_some() {
+            return false;
+        }
+        self.next_fetch = now;
+        let arrived = self.awaited.extract_if(..=catalog.version(), |_, _| true);
+        self.as_of = arrived.map(|(_, as_of)| as_of).fold(self.as_of, Time::max);
+        self.catalog = Arc::new(catalog);
         true
     }
 }

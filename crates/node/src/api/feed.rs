@@ -6,7 +6,7 @@
 //!
 //! An accepted loss leaves halves of transactions. A reader gets past one only by asking to.
 
-use hopwire_controller::{Found, Scan};
+use hopwire_controller::{Failure, Found, Scan};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::decode;
 use hopwire_model::schema::Named;
@@ -123,6 +123,7 @@ pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Rep
     }
     let (catalog, place) = (catalog_for(&reading, &transactions).await?, reading.place());
     let work = move || {
+        transactions.iter().try_for_each(|it| check_not_lost(it, &catalog))?;
         let broken = transactions.iter().filter(|it| record_if_whole(it).is_none());
         let page = FeedPage {
             transactions: transactions.iter().filter_map(|it| view(it, &catalog)).collect(),
@@ -182,6 +183,18 @@ async fn catalog_for(
         return Ok(cached);
     }
     reading.refreshed().await
+}
+
+/// Without the version that ran it, its arguments and fields could not be shown.
+fn check_not_lost(found: &Transaction, catalog: &Catalog) -> Result<(), Problem> {
+    let is_lacked = |record: &Record| catalog.program(record.program).is_none();
+    if catalog.has_lost_deployments() && found.records.iter().any(is_lacked) {
+        return Err(Failure::ProgramLost.into());
+    }
+    found
+        .entries
+        .iter()
+        .try_for_each(|(object, entry)| read::check_not_lost(catalog, object, entry))
 }
 
 /// `None` unless it is whole.

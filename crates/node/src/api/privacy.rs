@@ -60,6 +60,15 @@ pub fn may_see(caller: &Caller, catalog: &Catalog, object: &ObjectId, entry: &En
     caller.role != Role::Member || owned() == Some(true)
 }
 
+/// While the program of a kind may be lost, a member is told so whether or not the object exists.
+pub fn check_owner_can_be_told(reading: &Reading, object: &ObjectId) -> Result<(), Problem> {
+    let catalog = reading.api.replica.catalog();
+    if reading.caller.role == Role::Member && catalog.has_lost_deployments() {
+        catalog::kind_of(&catalog, object)?;
+    }
+    Ok(())
+}
+
 pub fn not_found(object: &ObjectId) -> Problem {
     Code::NotFound.because("you have no such object").about(object)
 }
@@ -145,6 +154,7 @@ async fn is_last_owner(
     at: Option<HistoryId>,
 ) -> Result<(HistoryId, bool), Problem> {
     let (at, last) = reading.peek(Query::Object(object.clone()), at).await?;
+    check_owner_can_be_told(reading, object)?;
     let living = match read::first_entry(last) {
         Some(destroy) if destroy.version.state.is_none() => {
             let after = Seq(destroy.seq.0.saturating_sub(2));

@@ -209,7 +209,9 @@ impl From<Failure> for Problem {
             Failure::Unreachable(controller) => {
                 Code::Unreachable.because(&failure).at(Some(*controller))
             }
-            Failure::NoClock | Failure::OutOfDate => Code::Unreachable.because(failure).at(None),
+            Failure::NoClock | Failure::OutOfDate | Failure::ProgramLost => {
+                Code::Unreachable.because(failure).at(None)
+            }
             Failure::Overloaded(controller) | Failure::OverMemoryShare(controller) => {
                 Code::Overloaded.because(&failure).at(*controller)
             }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use hopwire_controller::{Found, Query, entry_bytes};
+use hopwire_controller::{Failure, Found, Query, entry_bytes};
 use hopwire_directory::Catalog;
 use hopwire_model::schema::Named;
 use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Role, Seq};
@@ -106,6 +106,7 @@ pub async fn object(
     let object = input::object_id(&id)?;
     let query = Query::Object(object.clone());
     let (at, found) = reading.peek(query.clone(), input::cut(at.as_deref())?).await?;
+    privacy::check_owner_can_be_told(&reading, &object)?;
     let lacking = if let Found::TooLarge { bytes, .. } = found { Some(bytes) } else { None };
     let mut entry = match first_entry(found) {
         Some(entry) if entry.version.state.is_some() => entry,
@@ -252,18 +253,31 @@ pub async fn catalog_for(
     object: &ObjectId,
     entries: Vec<Entry>,
 ) -> Result<(Arc<Catalog>, Vec<Entry>), Problem> {
-    let (cached, object, bytes) =
-        (reading.api.replica.catalog(), object.clone(), bytes_of(&entries));
+    let (cached, id, bytes) = (reading.api.replica.catalog(), object.clone(), bytes_of(&entries));
     let check = move || {
-        let kind = catalog::kind_of(&cached, &object).ok();
-        let mut states = entries.iter().filter_map(|entry| entry.version.state.as_ref());
-        let names_all = states.all(|state| kind.is_some_and(|kind| kind.names_all_of(state)));
+        let names_all = entries.iter().all(|entry| is_named(&cached, &id, entry));
         Ok((names_all.then_some(cached), entries))
     };
     match reading.render(bytes, check).await? {
         (Some(cached), entries) => Ok((cached, entries)),
-        (None, entries) => Ok((reading.refreshed().await?, entries)),
+        (None, entries) => {
+            let catalog = reading.refreshed().await?;
+            entries.iter().try_for_each(|entry| check_not_lost(&catalog, object, entry))?;
+            Ok((catalog, entries))
+        }
     }
+}
+
+fn is_named(catalog: &Catalog, object: &ObjectId, entry: &Entry) -> bool {
+    let names_all =
+        |state| catalog::kind_of(catalog, object).is_ok_and(|it| it.names_all_of(state));
+    entry.version.state.as_ref().is_none_or(names_all)
+}
+
+/// Without the version that wrote `entry`, it would be shown with fields missing.
+pub fn check_not_lost(catalog: &Catalog, object: &ObjectId, entry: &Entry) -> Result<(), Problem> {
+    let is_lost = catalog.has_lost_deployments() && !is_named(catalog, object, entry);
+    if is_lost { Err(Failure::ProgramLost.into()) } else { Ok(()) }
 }
 
 pub fn fields<'a>(catalog: &'a Catalog, object: &ObjectId, entry: &'a Entry) -> Option<Named<'a>> {

@@ -66,7 +66,11 @@ impl Ending {
                 | Failure::DiskFull(_),
             ) => Self::Overloaded,
             Answer::Failed(
-                Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate | Failure::TooOld,
+                Failure::Unreachable(_)
+                | Failure::NoClock
+                | Failure::OutOfDate
+                | Failure::ProgramLost
+                | Failure::TooOld,
             ) => Self::Unreachable,
             Answer::Failed(Failure::Unknown) => Self::Unknown,
             _ => Self::Rejected,

@@ -335,7 +335,7 @@ fn every_node_heeds_the_directory_after_it_has_accepted_a_loss() {
     world.heal();
     await_service(&mut world, |_, _| {});
     world.run_for(ms(2_000));
-    assert_eq!((token(&world, 0), token(&world, 5)), (vec![Some(true); 12], vec![None; 12]));
+    assert_eq!((token(&world, 0), token(&world, 5)), (vec![Some(true); 12], vec![Some(false); 12]));
     let cell = cells(&world, 0).next().unwrap();
     let answer = world.ask(away, send(&cell, hopwire_check::probe::OPEN, &[], "open"));
     assert!(matches!(answer, Answer::Settled { .. }), "{answer:?}");
@@ -360,7 +360,7 @@ fn transactions_go_on_after_the_directory_has_lost_a_deployment() {
     world.run_for(ms(15_000));
     let answer = world.ask(GATEWAY, append(&cells.each_ref(), "after"));
     let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
-    assert_eq!(receipt.record.program, Digest::of(hopwire_check::probe::MODULE));
+    assert_eq!(receipt.record.program, Digest::of(hopwire_check::probe::NEXT_MODULE));
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -1,0 +1,197 @@
+//! What the directory takes back from the nodes' copies, after it has accepted a loss.
+//!
+//! A node gives up its copy only for a catalog that has all of it, and until then sends what that lacks.
+//! No time is told before a majority of each controller has given theirs up. Each controller also says
+//! which deployment it last logged. If no copy knows that one, any program may have been replaced in it,
+//! so each is *withheld* until it is deployed again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, CatalogVersion, Edition, Listing, Program, Setting};
+use crate::Credential;
+use crate::mirror::fill_parcel;
+
+/// About a parcel.
+const CREDENTIALS_AT_ONCE: usize = 10_000;
+
+/// A part of a node's copy that the directory lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Remnant {
+    Credentials(Vec<Credential>),
+    Programs(Vec<Arc<Program>>),
+    /// It comes last, since it names the programs.
+    Listing(Box<Listing>),
+}
+
+impl Catalog {
+    /// Whether a controller has logged a deployment that is lost. A record may then name a version
+    /// that this catalog lacks, and an object may have a kind or fields that it does not know.
+    pub fn has_lost_deployments(&self) -> bool {
+        !self.listing.lost.is_empty()
+    }
+
+    /// Whether `kind` is of a program that has not been deployed since a deployment was found lost.
+    pub fn withholds(&self, kind: &str) -> bool {
+        let current = || self.listing.current.get(self.declarer_of(kind)?.schema.name.as_str());
+        self.has_lost_deployments() && current().is_some_and(|it| self.listing.withholds(it))
+    }
+
+    /// Whether a controller that has logged `deployment` has nothing to tell this catalog.
+    pub(crate) fn accounts_for(&self, deployment: CatalogVersion) -> bool {
+        let Listing { deployments, lost, .. } = &self.listing;
+        deployment.0 == 0 || deployments.contains(&deployment) || lost.contains_key(&deployment)
+    }
+
+    pub(crate) fn renewed_in(&self) -> CatalogVersion {
+        self.listing.renewed_in
+    }
+
+    /// The catalog is renewed above `deployment` first, if it might use that version again.
+    pub(crate) fn note_lost(&mut self, deployment: CatalogVersion, mark: u32) {
+        if !self.accounts_for(deployment) {
+            self.renew_above(Some(Edition { version: deployment, renewed_in: deployment }), mark);
+            self.listing.version.0 += 1;
+            self.listing.lost.insert(deployment, self.listing.version);
+        }
+    }
+
+    /// The next part of this copy that `renewed` lacks.
+    pub(crate) fn remnant(&self, renewed: &Self) -> Option<Remnant> {
+        let news = self.credentials().filter(|it| renewed.credentials.merged(it).is_some());
+        let credentials = Vec::from_iter(news.take(CREDENTIALS_AT_ONCE).cloned());
+        let mut lacked = self.programs.values().filter(|it| renewed.program(it.hash).is_none());
+        let programs = fill_parcel(&mut lacked);
+        if !credentials.is_empty() {
+            Some(Remnant::Credentials(credentials))
+        } else if !programs.is_empty() {
+            Some(Remnant::Programs(programs))
+        } else {
+            let listing = Remnant::Listing(Box::new(self.listing.clone()));
+            renewed.clone().salvage(listing.clone()).then_some(listing)
+        }
+    }
+
+    /// Says whether that changed anything. It may be repeated, and undoes no later command.
+    pub(crate) fn salvage(&mut self, remnant: Remnant) -> bool {
+        let (before, next) = (self.listing.clone(), CatalogVersion(self.version().0 + 1));
+        let mut has_changed = false;
+        match remnant {
+            Remnant::Credentials(credentials) => {
+                for credential in credentials {
+                    has_changed |= self.credentials.merge(credential, next);
+                }
+            }
+            Remnant::Programs(programs) => {
+                for program in programs {
+                    self.listing.deployed.insert(program.hash);
+                    self.programs.entry(program.hash).or_insert(program);
+                }
+            }
+            Remnant::Listing(copy) => self.salvage_listing(*copy, next),
+        }
+        has_changed |= self.listing != before;
+        if has_changed {
+            self.listing.version = next;
+        }
+        has_changed
+    }
+
+    fn salvage_listing(&mut self, copy: Listing, next: CatalogVersion) {
+        for (name, theirs) in copy.current {
+            let own = self.listing.current.get(&name);
+            let Some(program) = self.programs.get(&theirs.value).cloned() else { continue };
+            if theirs.outranks(own) && self.check_kinds_are_free(&program.schema).is_ok() {
+                let replaced = own.map(|own| own.value);
+                self.listing.kinds.retain(|_, hash| Some(*hash) != replaced);
+                // To the controllers it is a new deployment, which shuts out the runs of the last.
+                self.put_in_force(name, Setting { since: next, is_new: false, ..theirs }, program);
+            }
+        }
+        let Listing { addresses, quotas, leap_limit, deployments, lost, .. } = &mut self.listing;
+        salvage_settings(addresses, copy.addresses);
+        salvage_settings(quotas, copy.quotas);
+        if let Some(theirs) = copy.leap_limit.filter(|it| it.outranks(leap_limit.as_ref())) {
+            *leap_limit = Some(Setting { is_new: false, ..theirs });
+        }
+        deployments.extend(copy.deployments);
+        for (deployment, noted_in) in copy.lost {
+            lost.entry(deployment).or_insert(noted_in);
+        }
+        lost.retain(|deployment, _| !deployments.contains(deployment));
+    }
+}
+
+impl Listing {
+    pub(super) fn withholds<T>(&self, current: &Setting<T>) -> bool {
+        self.lost.values().any(|&noted_in| current.affirmed < noted_in)
+    }
+
+    /// At an accepted loss. Any copy may have something later than what is left.
+    pub(super) fn open_to_salvage(&mut self) {
+        self.current.values_mut().for_each(|it| it.is_new = false);
+        self.addresses.values_mut().for_each(|it| it.is_new = false);
+        self.quotas.values_mut().for_each(|it| it.is_new = false);
+        self.leap_limit.iter_mut().for_each(|it| it.is_new = false);
+    }
+}
+
+impl<T> Setting<T> {
+    fn outranks(&self, own: Option<&Self>) -> bool {
+        own.is_none_or(|own| !own.is_new && own.affirmed < self.affirmed)
+    }
+}
+
+fn salvage_settings<K: Ord, T>(own: &mut BTreeMap<K, Setting<T>>, copy: BTreeMap<K, Setting<T>>) {
+    for (key, theirs) in copy {
+        if theirs.outranks(own.get(&key)) {
+            own.insert(key, Setting { is_new: false, ..theirs });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{NodeId, Time};
+
+    use super::*;
+    use crate::Address;
+    use crate::command::Change;
+
+    fn salvage_all(catalog: &mut Catalog, copy: &Catalog) {
+        while let Some(remnant) = copy.remnant(catalog) {
+            assert!(catalog.salvage(remnant), "the node would never give up its copy");
+        }
+    }
+
+    #[test]
+    fn a_salvaged_move_keeps_its_date_and_an_older_copy_does_not_undo_it() {
+        let (node, mut lost) = (NodeId(4), Catalog::default());
+        let copies = ["a", "b", "c"].map(|host| {
+            let address = Address { peer: host.into(), url: host.into() };
+            lost.apply(Change::Relocate { node, address }, lost.version()).unwrap();
+            lost.clone()
+        });
+        let mut restored = copies[0].clone();
+        restored.renew(4_097);
+        copies.iter().rev().for_each(|copy| salvage_all(&mut restored, copy));
+        assert_eq!(restored.address(node), lost.address(node));
+        assert_eq!(restored.last_move(node), lost.last_move(node));
+    }
+
+    #[test]
+    fn a_copy_with_higher_versions_undoes_no_command_that_was_given_since_the_loss() {
+        let [mut lost, mut restored] = [(8_194, 1), (4_097, 2)].map(|(term, limit)| {
+            let mut catalog = Catalog::default();
+            catalog.renew(term);
+            catalog.apply(Change::AllowLeap(Time(limit)), catalog.version()).unwrap();
+            catalog
+        });
+        lost.note_lost(CatalogVersion(1), 0);
+        restored.renew_above(Some(lost.edition()), 0);
+        salvage_all(&mut restored, &lost);
+        assert_eq!((restored.leap_limit(), restored.has_lost_deployments()), (Time(2), true));
+    }
+}

@@ -1,0 +1,104 @@
+//! The directory is restored from before a deployment, and the loss is accepted.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::audits::audit;
+use crate::harness::{TestCluster, committed, compile, copy_dir, eventually, run};
+use crate::raw::{Raw, Told};
+
+const DIRECTORY: [&str; 3] = ["dir-a", "dir-b", "dir-c"];
+const BELL: &str = "@object class Bell { rung: i64; @create open(): void {} }";
+const BELL_AND_GONG: &str = "
+    @object class Bell { rung: i64; pitch: i64 = 1; @create open(): void { this.pitch = 440; } }
+    @object class Gong { size: i64; @create open(): void { this.size = 7; } }";
+const LOST: &str = "has lost a deployment";
+
+/// Returns the second version, which has opened a bell and a gong, and the identifier of the latter.
+async fn lose_a_deployment(cluster: &TestCluster, keeps_copies: bool) -> (Vec<u8>, String) {
+    let (backup, second) = (tempfile::tempdir().unwrap(), compile(BELL_AND_GONG));
+    let disk = |name: &str| cluster.folder().data_dir(name);
+    cluster.client.deploy(compile(BELL)).await.unwrap();
+    DIRECTORY.iter().for_each(|name| cluster.kill(name).unwrap());
+    for name in DIRECTORY {
+        copy_dir(&disk(name), &backup.path().join(name));
+        cluster.restart(name).unwrap();
+    }
+    cluster.wait_ready().await.unwrap();
+    cluster.client.deploy(second.clone()).await.unwrap();
+    cluster.commit("bell:a", "open", json!({})).await;
+    let opened = open_gong(cluster).await;
+
+    let (directory, others): (Vec<_>, Vec<_>) =
+        cluster.names().into_iter().partition(|name| DIRECTORY.contains(&name.as_str()));
+    let forgetful = if keeps_copies { Vec::new() } else { others };
+    directory.iter().chain(&forgetful).for_each(|name| cluster.kill(name).unwrap());
+    for name in &forgetful {
+        fs::remove_file(disk(name).join("catalog")).ok();
+        cluster.restart(name).unwrap();
+    }
+    for name in &directory {
+        fs::remove_dir_all(disk(name)).unwrap();
+        copy_dir(&backup.path().join(name), &disk(name));
+        let accept = |command: &mut Vec<String>| command.push("--accept-loss-of-commits".into());
+        cluster.restart_with(name, accept).unwrap();
+    }
+    cluster.wait_ready().await.unwrap();
+    (second, opened)
+}
+
+async fn open_gong(cluster: &TestCluster) -> String {
+    committed(cluster.client.send_with_key("gong:a", "open", &json!({}), "k").await).history_id
+}
+
+async fn assert_nothing_is_lost(cluster: &TestCluster, opened: &str) {
+    assert_eq!(cluster.field("bell:a", "pitch").await, 440);
+    assert_eq!(cluster.field("gong:a", "size").await, 7);
+    assert_eq!(open_gong(cluster).await, opened);
+    assert_eq!(audit(cluster, &[])["replayed"], 2);
+}
+
+/// An answer that it is lost is waited for, and any that claims to know fails.
+async fn assert_is_refused(cluster: &TestCluster, line: &str) {
+    let refused = async || {
+        let mut raw = Raw::connect(cluster, "c0-a");
+        let token = cluster.manifest().token;
+        raw.write(format!(
+            "{line} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {token}\r\n\
+             idempotency-key: k\r\ncontent-length: 0\r\n\r\n"
+        ));
+        let Told { status, body, .. } = raw.read();
+        assert!(status >= 429, "{line}: {body}");
+        body.to_string().contains(LOST).then_some(())
+    };
+    eventually(line, refused).await;
+}
+
+#[tokio::test]
+async fn the_nodes_give_a_lost_deployment_back() {
+    let cluster = TestCluster::start_small().await;
+    let (_, opened) = lose_a_deployment(&cluster, true).await;
+    assert_nothing_is_lost(&cluster, &opened).await;
+}
+
+#[tokio::test]
+async fn what_no_node_has_is_said_to_be_lost_until_it_is_deployed_again() {
+    let cluster = TestCluster::start_small().await;
+    let (second, opened) = lose_a_deployment(&cluster, false).await;
+    for is_first_version_in_force in [false, true] {
+        if is_first_version_in_force {
+            cluster.client.deploy(compile(BELL)).await.unwrap();
+        }
+        for object in ["bell:a", "gong:a", "bell:a/history"] {
+            assert_is_refused(&cluster, &format!("GET /v1/objects/{object}")).await;
+        }
+        assert_is_refused(&cluster, "GET /v1/kinds/bell/objects").await;
+        assert_is_refused(&cluster, "GET /v1/feed").await;
+        assert_is_refused(&cluster, "POST /v1/objects/gong:a/open").await;
+        let mut audit = cluster.hopwire(["audit", "--patience", "90s"]);
+        run(&mut audit).expect_code(1).expect_text("deploy that very module again");
+    }
+    cluster.client.deploy(second).await.unwrap();
+    assert_nothing_is_lost(&cluster, &opened).await;
+}
