@@ -321,7 +321,7 @@ export function wrapped(value, type) {
 }
 
 /** Asking the compiled code covers every way of naming or making a constant. Zero if it is none. */
-function folded(compiler, value) {
+export function folded(compiler, value) {
   return compiler.module.runExpression(value, ExpressionRunnerFlags.PreserveSideeffects);
 }
 
@@ -341,7 +341,7 @@ function anyBut(compiler, node, value, type, unwanted) {
   return callLibrary(compiler, node, "__anyBut", [value, constantOf(compiler, unwanted, type)], type);
 }
 
-function constantOf({ module }, value, type) {
+export function constantOf({ module }, value, type) {
   const [low, high] = [value, value >> 32n].map((half) => Number(BigInt.asIntN(32, half)));
   return type.size > 32 ? module.i64(low, high) : module.i32(low);
 }

@@ -1,21 +1,33 @@
 // Where the compiler would give a program a wrong answer without a word, this corrects it.
 //
 // The corrections reach into one version of the compiler, which package.json pins.
-// The tests need each of them: test/meaning, test/agreement.test.js, test/integers.test.js and test/build.test.js.
+// The tests need each of them: test/meaning, test/agreement.test.js, test/integers.test.js,
+// test/constructs.test.js, test/statements.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
 import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { checkArithmetic, refuseWideningTooLate } from "./arithmetic.js";
+import { correctClasses } from "./classes.js";
 import { keepValues } from "./conversions.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
+import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
+import { bindNamesAsTypeScriptDoes } from "./names.js";
 import { isProgram } from "./sources.js";
+import { followEveryJump } from "./statements.js";
+import { parseAsTypeScriptDoes } from "./syntax.js";
 
 /** A string's size in bytes is the word before it. */
 const SIZE_OFFSET = 4;
 
 export function correctCompiler() {
   correctLibrary();
+  parseAsTypeScriptDoes();
+  bindNamesAsTypeScriptDoes();
+  followEveryJump();
+  distrustKnowledge();
+  // Before the corrections that know a node by its identity, since it gives the compiler a stand-in for one.
+  correctClasses();
   allowNullIds();
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();

@@ -3,12 +3,14 @@
 //
 // It is applied where the compiler converts. The rest of this file sends there what would go round it.
 
-import { Compiler, ElementKind, LiteralKind, OperatorKind, Resolver, Signature, Type } from "assemblyscript";
-import { callLibrary, constantValue, isNumber, isTakenAsBits, requireFit, wrapped } from "./arithmetic.js";
+import binaryen from "binaryen";
+import { BinaryOp, Compiler, ElementKind, LiteralKind, OperatorKind, Resolver, Signature, Type } from "assemblyscript";
+import { callLibrary, constantOf, constantValue, folded, isNumber, isTakenAsBits, requireFit, wrapped } from "./arithmetic.js";
 import { complain, isDecimal } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
 export function keepValues() {
+  castWholly();
   checkConversions();
   giveLiteralsTypesThatHoldThem();
   convertDefaults();
@@ -20,6 +22,26 @@ export function keepValues() {
 function mayChange(from, to) {
   if (!isNumber(from) || !isNumber(to) || from.size > to.size) return false;
   return from.isSignedIntegerValue ? !to.isSignedIntegerValue : to.isSignedIntegerValue && to.size === from.size;
+}
+
+/**
+ * `bool(flags & 0x100)` was left as 256, of which a field kept the low byte. And a fraction that was too large for
+ * its integer became the largest, where any other cast keeps the low bits.
+ */
+function castWholly() {
+  const { convertExpression } = Compiler.prototype;
+  Compiler.prototype.convertExpression = function (value, from, to, isExplicit, node) {
+    if (isExplicit && to === Type.bool && isNumber(from) && from.size <= 32) {
+      const isSet = this.module.binary(BinaryOp.NeI32, this.ensureSmallIntegerWrap(value, from), this.module.i32(0));
+      return convertExpression.call(this, isSet, to, to, isExplicit, node);
+    }
+    if (!isExplicit || !from.isFloatValue || !isNumber(to) || !isProgram(node)) return convertExpression.call(this, value, from, to, isExplicit, node);
+    const wide = convertExpression.call(this, value, from, Type.f64, true, node);
+    const constant = folded(this, wide);
+    const known = constant ? binaryen.getExpressionInfo(constant).value : undefined;
+    const bits = Number.isFinite(known) ? constantOf(this, BigInt(Math.trunc(known)), Type.i64) : callLibrary(this, node, "__lowBits", [wide]);
+    return convertExpression.call(this, bits, Type.i64, to, true, node);
+  };
 }
 
 /** `balance = change` made a negative `change` huge, if `balance` was unsigned. How `change` came about does not matter. */

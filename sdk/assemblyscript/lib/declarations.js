@@ -1,6 +1,7 @@
 // Reads the @object classes of a program, and says what they declare.
 
 import { CommonFlags, LiteralKind, NodeKind, Token } from "assemblyscript";
+import { childrenOf } from "./sources.js";
 
 const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string: "string" };
 const ZEROS = { bool: "false", i32: "0", i64: "0", string: '""' };
@@ -23,6 +24,7 @@ export function readKinds(sources) {
   const classes = statements.filter(
     (node) => node.kind === NodeKind.ClassDeclaration && hasDecorator(node, "object"),
   );
+  for (const node of statements) if (!classes.includes(node)) refuseStrayDecorators(node);
   const scope = {
     kinds: new Map(classes.map((node) => [node.name.text, snakeCase(node.name.text)])),
     constants: statements
@@ -31,6 +33,14 @@ export function readKinds(sources) {
       .filter((node) => node.is(CommonFlags.Const)),
   };
   return classes.map((node) => readKind(node, scope));
+}
+
+/** Anywhere else the compiler would pass over them in silence. */
+function refuseStrayDecorators(node) {
+  if (hasDecorator(node, "object")) throw new SourceError(node, "@object marks a class at the top of a file, outside any namespace");
+  const stray = ["message", "create", "owner"].find((name) => hasDecorator(node, name));
+  if (stray) throw new SourceError(node, `@${stray} means nothing outside an @object class`);
+  childrenOf(node).forEach(refuseStrayDecorators);
 }
 
 function hasDecorator(node, name) {

@@ -15,6 +15,7 @@ export function correctLibrary() {
   correctStrings();
   correctNumbers();
   correctLastDigits();
+  correctParsedFractions();
   correctDates();
 }
 
@@ -40,6 +41,11 @@ function correctCollections() {
   replace("util/string", "itoa64(<i32>value, 10)", "itoa64(<i64>value, 10)");
   // The difference of two i32s may not fit in one.
   replace("util/sort", "i32(a) - i32(b)", "i32(a > b) - i32(a < b)");
+  // A null was equal to every string, which left even the others out of order. It is sorted as the text "null".
+  replace("util/sort", "changetype<usize>(b) ||\n        changetype<usize>(a) == 0 ||\n        changetype<usize>(b) == 0\n      ) return 0;",
+    `changetype<usize>(b)) return 0;
+      if (changetype<usize>(a) == 0) a = changetype<T>("null");
+      if (changetype<usize>(b) == 0) b = changetype<T>("null");`);
   // Sets and maps compare references by id, so they must hash them by id.
   const byAddress = "} else if (isReference<T>()) {";
   replace("util/hash", byAddress, `} else if (isDefined(key.__hash)) { return key.__hash(); ${byAddress}`);
@@ -159,6 +165,15 @@ function correctNumbers() {
       for (; exponent > 0 && abs(power) <= 0x8000_0000; exponent--) power *= base;
       return power;
     }`;
+  // For conversions.js. The low 64 bits of a number's whole part. As in TypeScript's `| 0`, a NaN has none set.
+  asc.libraryFiles.math += `
+    export function __lowBits(value: f64): i64 {
+      if (!(abs(value) >= 9223372036854775808.0)) return <i64>value;
+      assert(isFinite(value), "infinity was cast to an integer");
+      const bits = reinterpret<i64>(value), places = ((bits >> 52) & 0x7ff) - 1075;
+      const size = places < 64 ? ((bits & 0xF_FFFF_FFFF_FFFF) | 0x10_0000_0000_0000) << places : 0;
+      return bits < 0 ? -size : size;
+    }`;
   // And for the other integer types, of which the widest have none wider to be worked out in.
   asc.libraryFiles.math += `
     function __fits(isSo: bool): void { assert(isSo, "${OTHER_OVERFLOW}"); }
@@ -264,6 +279,75 @@ function correctLastDigits() {
       }
       _K = point - count;
       return count;
+    }`;
+}
+
+/** Text with many digits, or a large exponent, was read as a neighbour of the nearest number. It is now divided out exactly. */
+function correctParsedFractions() {
+  rewrite("util/string", "export function strtod(str: string): f64 {", `
+    let at = 0;
+    while (isSpace(str.charCodeAt(at))) at++;
+    const sign = str.charCodeAt(at) == CharCode.MINUS ? -1.0 : 1.0;
+    if (sign < 0 || str.charCodeAt(at) == CharCode.PLUS) at++;
+    if (str.startsWith("Infinity", at)) return sign * Infinity;
+    // The number is the \`count\` digits from \`first\` on, times ten to the \`exponent\`.
+    let first = 0, count = 0, exponent: i64 = 0, whole: u64 = 0, hasDigits = false, hasPoint = false;
+    for (; ; at++) {
+      const digit = <u32>(str.charCodeAt(at) - CharCode._0);
+      if (digit < 10) {
+        hasDigits = true;
+        if (!count) first = at;
+        if (count || digit) count++;
+        if (hasPoint) exponent--;
+        whole = whole * 10 + digit;
+      } else if (!hasPoint && str.charCodeAt(at) == CharCode.DOT) hasPoint = true;
+      else break;
+    }
+    if (!hasDigits) return NaN;
+    if ((str.charCodeAt(at++) | 32) == CharCode.e) {
+      const isNegative = str.charCodeAt(at) == CharCode.MINUS;
+      if (isNegative || str.charCodeAt(at) == CharCode.PLUS) at++;
+      let written: i64 = 0;
+      for (; <u32>(str.charCodeAt(at) - CharCode._0) < 10; at++) written = min<i64>(written * 10 + str.charCodeAt(at) - CharCode._0, i32.MAX_VALUE);
+      exponent += isNegative ? -written : written;
+    }
+    if (!count || exponent + count < -330) return sign * 0.0;
+    if (exponent + count > 310) return sign * Infinity;
+    // Both operands are exact, so there is one rounding.
+    if (count <= 15 && abs(exponent) <= 22) return sign * (exponent < 0 ? <f64>whole / pow10(<i32>-exponent) : <f64>whole * pow10(<i32>exponent));
+    return sign * nearestFraction(str, first, count, <i32>exponent);`);
+  asc.libraryFiles["util/string"] += `import { nearestFraction } from "./number";`;
+  asc.libraryFiles["util/number"] += `
+    /** No number that lies halfway between two f64s has more digits. Of any others it matters only whether all are zero. */
+    @lazy @inline const DIGITS_MAX = 780;
+    export function nearestFraction(text: string, at: i32, count: i32, exponent: i32): f64 {
+      const kept = min(count, DIGITS_MAX);
+      exponent += count - kept;
+      bigBytes = <usize>((kept + abs(exponent)) / 9 + 3) << 2;
+      // The value is rest / unit, times two to the \`power\`.
+      const rest = heap.alloc(2 * bigBytes), unit = rest + bigBytes;
+      memory.fill(rest, 0, 2 * bigBytes);
+      store<u32>(unit, 1);
+      let hasMore = false;
+      for (let read = 0; read < count; at++) {
+        const digit = text.charCodeAt(at) - CharCode._0;
+        if (digit < 0) continue;
+        if (read++ < kept) bigCombine(rest, rest, 10, unit, digit);
+        else if (digit) hasMore = true;
+      }
+      bigScale(exponent < 0 ? unit : rest, 10, abs(exponent));
+      let power = 0;
+      for (; bigCompare(rest, unit) >= 0; power++) bigScale(unit, 2, 1);
+      for (; bigCompare(rest, unit) < 0; power--) bigScale(rest, 2, 1);
+      let bits: u64 = 0;
+      for (let left = min(53, power + 1075); left > 0; left--) {
+        const isSet = bigCompare(rest, unit) >= 0;
+        bits = bits * 2 + u64(isSet);
+        bigCombine(rest, rest, 2, unit, isSet ? -2 : 0);
+      }
+      if (bigCompare(rest, unit) + i32(hasMore || (bits & 1) != 0) > 0) bits++;
+      heap.free(rest);
+      return power > 1023 ? Infinity : power < -1075 ? 0 : reinterpret<f64>((<u64>max(power + 1022, 0) << 52) + bits);
     }`;
 }
 

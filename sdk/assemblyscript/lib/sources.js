@@ -3,6 +3,7 @@
 
 import { readdirSync } from "node:fs";
 import { fileURLToPath } from "node:url";
+import { NodeKind } from "assemblyscript";
 import asc from "assemblyscript/asc";
 
 export const RUNTIME = fileURLToPath(new URL("../assembly", import.meta.url));
@@ -19,4 +20,9 @@ export function isProgramFile(normalizedPath) {
 
 export function isProgram(node) {
   return isProgramFile(node.range.source.normalizedPath);
+}
+
+/** The nodes that lie directly inside one. */
+export function childrenOf(node) {
+  return Object.values(node).flat().filter((child) => child?.range && child.kind !== NodeKind.Source);
 }

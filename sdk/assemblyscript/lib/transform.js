@@ -2,7 +2,8 @@
 // function for each message.
 
 import { CommonFlags, Parser, SourceKind } from "assemblyscript";
-import { readKinds } from "./declarations.js";
+import { subclassOf } from "./classes.js";
+import { SourceError, readKinds } from "./declarations.js";
 import { markPosted, postingName, rewriteSends } from "./letters.js";
 import { isProgramFile } from "./sources.js";
 
@@ -33,6 +34,12 @@ export class ObjectTransform {
 
   afterInitialize(program) {
     this.program = program;
+    // Only now is it known what a name after `extends` stands for.
+    for (const { node } of this.kinds) {
+      const type = program.getElementByDeclaration(node);
+      const subclass = type && subclassOf(type);
+      if (subclass) throw new SourceError(subclass.declaration, "an @object class cannot be extended; a stored object is never of the subclass");
+    }
   }
 
   afterCompile() {

@@ -146,6 +146,18 @@ test("what would go wrong without a word does not build", async () => {
   }
 });
 
+test("an @object has no subclass, and its decorators mean nothing elsewhere", async () => {
+  for (const [other, expected] of [
+    ["class B extends A {}", /cannot be extended/],
+    ["namespace N { export class B<T> extends A {} }", /cannot be extended/],
+    ["namespace N { @object export class B { @create open(): void {} } }", /outside any namespace/],
+    ["class B { @message m(): void {} }", /@message means nothing outside/],
+    ["class B { @owner firm: string = ''; }", /@owner means nothing outside/],
+  ]) {
+    await assert.rejects(buildSource(`@object class A { @create open(): void {} } ${other}`), expected, other);
+  }
+});
+
 test("a send is checked like a call", async () => {
   const kind = (body) => `@object class A {
     @message hear(n: i64): void {}

@@ -259,4 +259,9 @@ class Queue {
   @message allocate(first: i32, second: i32): i32 {
     return new Uint8Array(first).fill(1).length + new Uint8Array(second).fill(1).length;
   }
+
+  @message knowsItsClass(): bool {
+    const anything: Object = this;
+    return anything instanceof Box;
+  }
 }

@@ -1,0 +1,43 @@
+// Where the compiler read a program's text otherwise than TypeScript does. See compiler.js.
+
+import { Node, NodeKind, Parser, Range, Token, Tokenizer } from "assemblyscript";
+import { isProgramFile } from "./sources.js";
+
+export function parseAsTypeScriptDoes() {
+  endExpressionsAtLineBreaks();
+  separateStatements();
+  endConditionalsAtCommas();
+}
+
+/** `++`, `--` or `!` at the start of a line was taken for the end of the line before. */
+function endExpressionsAtLineBreaks() {
+  const { peek } = Tokenizer.prototype;
+  Tokenizer.prototype.peek = function (...options) {
+    const token = peek.apply(this, options);
+    const beginsALine = [Token.Plus_Plus, Token.Minus_Minus, Token.Exclamation].includes(token) &&
+      /[\n\r\u2028\u2029]/.test(this.source.text.slice(this.pos, this.nextTokenPos));
+    // The parser looks ahead to see whether an expression goes on. `~` can only begin one, as these can.
+    return beginsALine && isProgramFile(this.source.normalizedPath) ? Token.Tilde : token;
+  };
+}
+
+/** `balance -= 1 500` was two statements. */
+function separateStatements() {
+  const { parseExpressionStatement } = Parser.prototype;
+  Parser.prototype.parseExpressionStatement = function (tokens) {
+    const statement = parseExpressionStatement.call(this, tokens);
+    const needsEnd = statement && statement.expression.kind !== NodeKind.Function && tokens.token !== Token.Semicolon;
+    if (needsEnd && isProgramFile(tokens.source.normalizedPath)) this.checkASI(tokens);
+    return statement;
+  };
+}
+
+/** In `a ? b : c, d`, the `d` was run only if `a` was false. */
+function endConditionalsAtCommas() {
+  const { createTernaryExpression } = Node;
+  Node.createTernaryExpression = (condition, ifThen, ifElse, range) => {
+    if (ifElse.kind !== NodeKind.Comma) return createTernaryExpression(condition, ifThen, ifElse, range);
+    const [first, ...others] = ifElse.expressions;
+    return Node.createCommaExpression([createTernaryExpression(condition, ifThen, first, Range.join(condition.range, first.range)), ...others], range);
+  };
+}

@@ -1,0 +1,129 @@
+// Each construct here once built and gave a wrong answer. Now it gives the answer of Node.js, or does not build.
+
+import assert from "node:assert/strict";
+import test from "node:test";
+import { TRAP, asProgram, inNode } from "./programs.js";
+
+const BOX = "class Box { value: i32 = 1; next: Box | null = null; }";
+const PLAN = "class Plan { percent: i32 = 1; limit: i32 = 50; }";
+
+/** What the test is named, declarations, and the body of a function of `n`, which is 0, 1, 2 and 3 in turn. */
+const AGREE = [
+  ["a statement after a switch whose cases may break is run", "", `let paid = 0;
+    if (n > 0) { switch (n) { case 1: case 2: if (n < 2) break; throw new Error("no"); default: return 7; } paid = 50; } return paid;`],
+  ["a statement after an endless loop that breaks is run", "let done = 0; function work(): void { for (;;) { done++; break; } done += 10; }", "work(); return done;"],
+  ["a statement after a loop that breaks, continues or returns is run", "",
+    "let seen = 0; if (n > 0) { for (let i = 0; ; i++) { if (i == n) break; if (i < 2) continue; return 7; } seen = 1; } return seen;"],
+  ["`!` is checked after a break", BOX, "let p: Box | null = new Box(); for (let i = 0; i < 3; i++) if (i == n) { p = null; break; } return ++p!.value;"],
+  ["`!` is checked after a continue", BOX, "let p: Box | null = new Box(); for (let i = 0; i < 3; i++) { p!.value++; if (i == n) { p = null; continue; } } return 1;"],
+  ["`!` is checked after a loop's step", BOX, "let p: Box | null = new Box(); for (let i = 0; i < n; i++, p = p!.next) p!.value += 5; return 1;"],
+  ["a local that is set only later in the statement is checked", BOX, "let p: Box | null = null; p!.value = (p = new Box(), n); return 1;"],
+  ["a test says nothing of a value that was assigned since", BOX,
+    "let p: Box | null = n ? new Box() : null; if (p && (p = p.next, n > 1)) return p == null ? 5 : 6; return 1;"],
+  ["what every way shows not to be null needs no `!`", BOX, `let p: Box | null = null, x: i32;
+    while (true) { p = n++ > 1 ? new Box() : null; x = n; if (p) break; }
+    for (let q: Box | null = p; q; q = q.next) x += q.value;
+    switch (n) { case 3: p = new Box(); break; case 4: p = null; return 0; } return p.value + x;`],
+  ["a subclass's fields are set after `super()`", `${PLAN} class Dear extends Plan { percent: i32 = 5; daily: i32 = this.limit / 10; constructor() { super(); } }`,
+    "const plan = new Dear(); return [plan.percent, plan.daily];"],
+  ["a subclass's parameters are set after `super()`, and first", `${PLAN}
+    class Dear extends Plan { twice: i32 = this.percent * 2; @inline constructor(public percent: i32) { super(); this.limit += percent; } }
+    class Dearer extends Dear { limit: i32 = this.twice + 1; }`, "const plan = new Dearer(n); return [plan.percent, plan.twice, plan.limit, new Dear(n).limit];"],
+  ["a subclass's fields are set in its own order, and only if they have a value", `${PLAN} let count = 0;
+    class Dear extends Plan { own: i32 = ++count; percent: i32 = ++count; limit: i32; }`, "const plan = new Dear(); return [plan.own, plan.percent, plan.limit];"],
+  ["a base's constructor cannot use a field that is not yet set", `${BOX} class Base { constructor() { this.start(); } start(): void {} }
+    class Sub extends Base { box: Box = new Box(); start(): void { this.box.value = 5; } }`, "return new Sub().box.value;"],
+  ["a callback sees the constant of its block", "const rate = 1;", "if (n) { const rate = 5; return [1, 2].map<i32>((a) => a * rate); } return [rate];"],
+  ["a callback within a callback sees it too", "", "const rate = 1; { const rate = 5; return [n].map<i32>((a) => [a].map<i32>((b) => b * rate)[0]); }"],
+  ["the condition of a `do` does not see into its body", "", "let more = false, turns = 0; do { let more = turns < n; turns++; } while (more); return turns;"],
+  ["an initializer does not see a constructor's names", "let k = 7; class Base { constructor(k: i32) {} } class Sub extends Base { x: i32 = k; }",
+    "return new Sub(n).x;"],
+  ["`++` and `--` begin a line", "", "let a = 10, b = 20, c = 0\n c -= a\n ++b\n c += b // why\n --a\n return [a, b, c]"],
+  ["`!` begins a line", "", "let a = 0, no = n > 1, b = no\n !no && (a = 5) > 0\n return a"],
+  ["a comma ends a conditional", "", "let a = 0, b = 0; n ? a++ : a--, b++; return [a, b];"],
+  ["a cast to bool is saved as it is tested", "class Flags { on: bool = false; }", `const flags = new Flags(), all: bool[] = [];
+    flags.on = bool(n << 8); all.push(bool(n << 9)); return [flags.on, all[0], bool(bool(n * 2) & bool(n))];`],
+  ["every result of a small type is cut", "function low(n: i32): u8 { if (n > 0) return u8(n + 255); return 1; }", "return i32(low(n));"],
+  ["a setter of `super` is the base's, and only that", `class Base { kept: i32 = 0; get v(): i32 { return this.kept; } set v(x: i32) { this.kept = x; } }
+    class Mid extends Base { get v(): i32 { return super.v; } set v(x: i32) { super.v = x + 1; } copy(to: Base): void { to.v = super.v; } }`,
+    "const a = new Mid(), b = new Mid(); a.v = n; a.copy(b); return [a.v, b.v];"],
+  ["an override may repeat a default", `function usual(): i32 { return 4; } class Base { fee(a: i32 = 1, b: i32 = usual()): i32 { return a + b; } }
+    class Sub extends Base { fee(a: i32 = 1, b: i32 = usual()): i32 { return super.fee(a, b) * 2; } }`, "const plan: Base = n ? new Sub() : new Base(); return plan.fee();"],
+  ["an assignment to the left of `&&` or `||` is made", "const FEE = 3;",
+    "let fee = 0, x = 0, w = 9; if ((fee = FEE) > 0 && n > 1) fee++; const y = (x = 5) && n, z = (w = 0) || n; return [fee, x, w, y, z];"],
+  ["a cast of a fraction keeps the low bits", "const HUGE = i32(4294967301.5);", `const x = [2147483648.5, -1.5, 1e19, -3e25][n];
+    return \`\${i32(x)} \${u32(x)} \${u8(x)} \${i32(x * 1e300 * 0.0)} \${i32(x * 1e200)} \${HUGE}\`;`],
+  ["strings are sorted among nulls", "", `const all: (string | null)[] = ["z", null, "b", "o", null, "a", ""];
+    return all.sort().map<string>((each) => (each == null ? "-" : each));`],
+];
+
+/** What the test is named, declarations, a body, and what the build says. */
+const REFUSED = [
+  ["a local that a break leaves unset", "", "let x: i32; while (true) { if (n) break; x = 5; } return x;", /used before being assigned/],
+  ["a local that a break leaves null", BOX, "let p: Box | null = new Box(); do { if (n) { p = null; break; } } while (false); return p.value;", /not assignable/],
+  ["a callback that reads a block's variable", "let rate = 1;", "{ let rate = n; return [1].map<i32>((a) => a * rate); }", /Closures/],
+  ["a callback that reads a loop's counter", "let i = 1;", "for (let i = 0; i < n; i++) [1].map<i32>((a) => a * i); return 0;", /Closures/],
+  ...["total += a", "total = a", "total++"].map((write) => [`a callback with \`${write}\`, of a block's variable`, "let total = 0;",
+    `{ let total = 0; [1].forEach((a) => { ${write}; }); return total; }`, /Closures/]),
+  ["a callback that reads a later constant", "const rate = 1;", "const f = (): i32 => rate; const rate = 5; return f();", /declare it earlier/],
+  ["a variable of another case", "let x = 1;", "switch (n) { case 0: let x = 5; case 1: x = 6; return x; } return x;", /another case/],
+  ["a nested function that is called before it is declared", "function g(): i32 { return 1; }", "const x = g(); function g(): i32 { return 2; } return x;", /declare it earlier/],
+  ["a nested function that calls itself", "function g(n: i32): i32 { return 9; }", "function g(n: i32): i32 { return n ? g(n - 1) : 0; } return g(n);", /outside the function/],
+  ["a `var` that is used before it is declared", "let x = 1;", "x = 5; var x = 2; return x;", /declare it earlier/],
+  ["a `var` that an inlined function uses outside its block", "let x = 1; @inline function f(): i32 { { var x = 2; } return x; }", "return f();", /cannot be seen/],
+  ["two statements with nothing between them", "", "n -= 1 500; return n;", /Unexpected token/],
+  ["a default that an override changes", "class Base { fee(p: i32 = 1): i32 { return p; } } class Sub extends Base { fee(p: i32 = 5): i32 { return p; } }",
+    "const plan: Base = new Sub(); return plan.fee();", /another default for `p`/],
+  ["a default that is worked out for `super`", `function usual(): i32 { return 1; } class Base { days(x: i32 = usual()): i32 { return 30 + x; } }
+    class Sub extends Base { days(x: i32 = usual()): i32 { return x > 1 ? super.days() : 0; } }`, "return new Sub().days(n);", /through `super`/],
+  ["a setter in a literal", "class Order { id: i32; cents: i32; get price(): i32 { return this.cents; } set price(x: i32) { this.cents = x; } }",
+    "const order: Order = { id: 77, price: 250 }; return order.price;", /is no field/],
+  ["`this` in a static method that is inherited", `class Base { static who(): i32 { return 1; } static ask(): i32 { return this.who(); } }
+    class Sub extends Base { static who(): i32 { return 2; } }`, "return Sub.ask();", /write Base/],
+  ["an inherited method that an interface cannot find", "interface Fee { fee(): i32; } class Base { fee(): i32 { return 1; } } class Sub extends Base implements Fee {}",
+    "const fee: Fee = new Sub(); return fee.fee();", /Base implements Fee/],
+];
+
+function sourceOf(declarations, body) {
+  return `${declarations}\nexport function run(n: i32): string { ${body.replace(/\breturn ([^;]+)(;|$)/g, "return ($1).toString();")} }`;
+}
+
+for (const [name, declarations, body] of AGREE) {
+  test(name, async () => {
+    const source = sourceOf(declarations, body);
+    const [program, node] = [await asProgram(source), inNode(source)];
+    for (const n of [0, 1, 2, 3]) assert.equal(program("run", n), node("run", n), `with n=${n}`);
+  });
+}
+
+for (const [name, declarations, body, expected] of REFUSED) {
+  test(`${name} does not build`, () => assert.rejects(asProgram(`${declarations}\nexport function run(n: i32): i32 { ${body} }`), expected));
+}
+
+test("a cast of a fraction to 64 bits keeps the low ones, and one of infinity traps", async () => {
+  const program = await asProgram("export function run(x: f64): string { return `${i64(x)} ${u64(x)}`; }");
+  for (const x of [0.5, -1.5, 2 ** 63, -(2 ** 63), 2 ** 64, 1e19, -1e19, 1e25, 2 ** 115 + 2 ** 63, 2 ** 116 + 2 ** 64, 1e300]) {
+    const whole = BigInt(Math.trunc(x));
+    assert.equal(program("run", x), `${BigInt.asIntN(64, whole)} ${BigInt.asUintN(64, whole)}`);
+  }
+  for (const x of [Infinity, -Infinity]) assert.equal(program("run", x), TRAP);
+});
+
+test("text is read as the nearest fraction", async () => {
+  const program = await asProgram(`let text = "";
+    export function add(code: i32): string { return (text += String.fromCharCode(code)); }
+    export function read(): string { const value = parseFloat(text); text = ""; return reinterpret<u64>(value).toString(); }`);
+  const mixed = (index) => (BigInt(index + 1) ** 3n * 0x9e37_79b9_7f4a_7c15n) % 10n ** BigInt(1 + (index % 24));
+  // Exactly halfway between two fractions, and just beyond.
+  const halves = [1n, 3n, 2n ** 53n + 1n, 2n ** 53n + 3n, 2n ** 54n - 1n].flatMap((odd) => [1n, 60n, 1075n].map((places) => [odd * 5n ** places, places]));
+  const texts = [
+    ...Array.from({ length: 3000 }, (_, index) => `${mixed(index)}e${((index * 37) % 680) - 350}`),
+    ...Array.from({ length: 2000 }, (_, index) => String((index * 7919) / ((index % 997) + 1))),
+    ...halves.flatMap(([digits, places]) => [`${digits}e-${places}`, `${digits}.${"0".repeat(800)}1e-${places}`]),
+    ...["1.7976931348623158e308", "1.7976931348623159e308", "2.2250738585072011e-308", "2e-324", "3e-324", "-0", "-0.0e5", "1e99999999999999999999", "0.00100"],
+  ];
+  for (const text of texts) {
+    for (const letter of text) program("add", letter.charCodeAt(0));
+    assert.equal(program("read"), String(new BigUint64Array(new Float64Array([parseFloat(text)]).buffer)[0]), text);
+  }
+});
