@@ -89,11 +89,14 @@ impl Simulation {
         group.shuffle(&mut self.random);
         let (laggard, back_at) = (group[2], self.world.now() + 2 * LAST_MOMENT);
         self.storm.remove(&[laggard], 2 * LAST_MOMENT, &mut self.world);
+        // From messages that were held for it, it would catch up to all but the last moment.
+        self.world.cut(&group[..2], &[laggard], Cut { until: back_at, holds_messages: false });
+        let on_its_way = self.logs(group).iter().map(|log| log.last).max();
         self.begin_burst(self.plan.burst);
         self.run_for(LAST_MOMENT);
         let last = |node| self.world.log(node).entries.last().map(|entry| entry.position);
         let reach = self.world.status(laggard).map(|it| it.consensus.last).max(last(laggard));
-        let beyond = reach.map_or(u64::MAX, |it| it.index + 1);
+        let beyond = reach.max(on_its_way).map_or(u64::MAX, |it| it.index + 1);
         let is_ahead =
             |node| self.world.status(node).is_some_and(|it| it.consensus.applied > beyond);
         if !group[..2].iter().copied().all(is_ahead) {

@@ -315,6 +315,29 @@ fn the_other_nodes_remember_how_far_the_directory_had_come() {
     assert_eq!(token(&world, 5), [Some(false); 12]);
 }
 
+/// Seed 1230803455709 drew the like: the third replica and the other nodes lack only that moment.
+/// See journal/bug-old-disk-beside-an-empty-one.md.
+#[test]
+#[should_panic(expected = "a revocation was lost")]
+fn the_directory_does_not_forget_a_command_of_its_last_moment() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    world.record_token(a, 0, false);
+    world.run_for(ms(1_000));
+    let old = world.copy_disk(b);
+    world.isolate(&[a, b], Cut { until: world.now() + FOR_GOOD, holds_messages: false });
+    world.record_token(a, 0, true);
+    let is_done = |it: &Notice| matches!(it, Notice::Answered(_, Answer::Directory(Ok(()))));
+    let is_acknowledged = world.run_for(ms(900)).iter().any(is_done);
+    stop(&mut world, [a, b]);
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    world.heal();
+    world.run_for(ms(5_000));
+    let goes_on = world.status(c).unwrap().leader.is_some();
+    let is_lost = goes_on && token(&world, 0).contains(&Some(false));
+    assert!(!(is_acknowledged && is_lost), "a revocation was lost");
+}
+
 #[test]
 fn every_node_heeds_the_directory_after_it_has_accepted_a_loss() {
     let (mut world, _) = directory_with_an_old_and_an_empty_disk();
