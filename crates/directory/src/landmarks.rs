@@ -69,6 +69,7 @@ impl Heard {
         &mut self,
         logged: &ByNode,
         is_leading: bool,
+        is_congested: bool,
         now: Moment,
     ) -> Option<Vec<(NodeId, Landmark)>> {
         let is_news = |(node, heard): &(NodeId, Landmark)| Some(heard) > logged.get(node);
@@ -78,6 +79,10 @@ impl Heard {
         };
         if self.awaited.as_ref().is_none_or(|(_, awaited)| !awaited.iter().any(is_news)) {
             self.awaited = news().map(|news| (now, news));
+        }
+        // A later entry says all that this one would, and a queue of them would only grow.
+        if is_congested {
+            return None;
         }
         let is_due = now >= self.log_at && (is_leading || self.has_waited(FORWARD_AFTER, now));
         let is_pressed = (self.is_pressed && is_leading) || self.is_pressed_again;

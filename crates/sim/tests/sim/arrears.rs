@@ -103,3 +103,24 @@ fn so_do_its_transactions_with_another_controller() {
         |key: &u32| is_committed(&world.ask(GATEWAY, append(&[&cell, &other], &key.to_string())));
     assert!((0..10).filter(settles).count() > 5, "few that need two settle");
 }
+
+/// Every commit then waits for the directory's log, which here takes 16 entries in a round trip.
+#[test]
+fn landmarks_do_not_pile_up_in_a_narrow_log_while_a_region_is_lost() {
+    let tuning = Tuning { append_bytes: 1, ..Tuning::default() };
+    let mut world = stage_planned(Plan { tuning, ..Plan::ordinary(1, 6) });
+    for node in world.others(&[]).into_iter().filter(|node| node.replica() == 1) {
+        world.crash(node, Death::Killed, FOR_GOOD);
+    }
+    world.run_for(ms(4_000));
+    let mut fresh = Vec::from_iter((0..6).map(|controller| cells(&world, controller)));
+    let mut notices = Vec::new();
+    for number in 0..3_000 {
+        let cell = fresh[number % 6].next().unwrap();
+        world.request(OTHER_GATEWAY, send(&cell, probe::OPEN, &[], "open"));
+        notices.extend(world.run_for(ms(4)));
+    }
+    notices.extend(world.run_for(ms(1_000)));
+    let has_committed = |it: &&Notice| matches!(it, Notice::Answered(_, it) if is_committed(it));
+    assert_eq!(notices.iter().filter(has_committed).count(), 3_000);
+}
