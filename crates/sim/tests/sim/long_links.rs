@@ -8,7 +8,7 @@ use hopwire_controller::{Answer, Counter, Request, Timing};
 use hopwire_directory::Command;
 use hopwire_model::{ControllerId, NodeId, Placement, Topology};
 use hopwire_sim::Plan;
-use hopwire_sim::world::{Cut, FOUNDER, Notice, Sign, World};
+use hopwire_sim::world::{Cut, Death, FOUNDER, Notice, Sign, World};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -210,12 +210,52 @@ fn a_long_wait_for_a_lane_grows_by_only_so_much_on_a_detour() {
     }
 }
 
-/// Open: see journal/bug-hot-objects-on-long-links.md.
+/// Sixty programs that share no object. Each calls `now()`, and then goes to and fro over the detour,
+/// while others' reads raise the floors. Returns the answers of those that did not commit.
+fn cross_every_region(is_redeployed: bool) -> Vec<Answer> {
+    let mut world = stage_far(Placement::Homed, 100);
+    let cells = open(&mut world, 0, 182);
+    let cell = |controller: usize, number: usize| &cells[182 * controller + number];
+    cut_two_regions_apart(&mut world, 2);
+    let (mut tickets, mut answers) = (Vec::new(), Vec::new());
+    for round in 0..180_usize {
+        let key = round.to_string();
+        for it in 0..3 {
+            world.request(NodeId::DIRECTORY[it], append(&[cell(it, 180)], &key));
+            world.request(NodeId::DIRECTORY[(it + 1) % 3], get(cell(it, 181)));
+        }
+        if let Some(number @ 0..60) = round.checked_sub(60) {
+            let first = cell(1, 3 * number);
+            let mut steps = vec![format!("post {first} 3600000 read {first}")];
+            for (controller, nth) in [(0, 0), (1, 1), (0, 1), (1, 2), (0, 2), (2, 0)] {
+                steps.push(format!("append {}", cell(controller, 3 * number + nth)));
+            }
+            let request = send(first, probe::RUN, &steps, &key);
+            tickets.extend(world.request(NodeId::DIRECTORY[0], request));
+        }
+        if is_redeployed && round == 95 {
+            let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
+            world.request(GATEWAY, Request::Command(deploy, FOUNDER));
+        }
+        answers.extend(world.run_for(ms(100)).into_iter().filter_map(|notice| match notice {
+            Notice::Answered(ticket, answer) if tickets.contains(&ticket) => Some(answer),
+            _ => None,
+        }));
+    }
+    assert_eq!(answers.len(), 60);
+    answers.retain(|answer| !is_committed(answer));
+    answers
+}
+
+/// Open: see journal/bug-hot-objects-on-long-links.md. Each misses its time, and so is run twice. A
+/// deployment has those that are under way run a third time, for which none has the time.
 #[test]
-#[should_panic(expected = "Failed(Unknown)")]
+#[should_panic(expected = "a deployment cost")]
 fn a_program_that_calls_now_and_crosses_every_region_settles_in_time() {
-    // Which seeds show it changes with every message that is added.
-    (2..30).for_each(|seed| all_settle_on_a_detour(Placement::Homed, 2, seed));
+    let failed = cross_every_region(false);
+    assert!(failed.is_empty(), "they fail even without one: {failed:?}");
+    let failed = cross_every_region(true);
+    assert!(failed.is_empty(), "a deployment cost {} requests: {failed:?}", failed.len());
 }
 
 /// Nothing else comes from the lane's node meanwhile, so only a ping shows that it lives.
@@ -252,4 +292,47 @@ fn a_line_keeps_up_with_three_letters_in_two_seconds() {
     }
     let waiting = world.footprint(leader(&world, 0)).unwrap()["letters"];
     assert!(waiting <= 5, "the line fell behind by {waiting} letters");
+}
+
+/// Sixty payments by controller 0, through the region of a follower of its that is dead. That region's
+/// programs run in another, and each vote and seal waits for the directory: three round trips in all.
+fn all_pay_beside_a_dead_follower(plan: Plan, payee: usize) {
+    for seat in [1, 2] {
+        let mut world = stage_planned(plan.clone());
+        let cells = open(&mut world, 0, 12);
+        let leader = leader(&world, 0);
+        let dead = leader.sibling((leader.replica() + seat) % 3);
+        world.crash(dead, Death::Killed, FOR_GOOD);
+        world.run_for(ms(6_000));
+        let gateways = [NodeId::DIRECTORY[0], ControllerId(1).replicas()[0]];
+        let mut notices = Vec::new();
+        for number in 0..60 {
+            let (from, to) = (&cells[number % 12], &cells[12 * payee + (number + 1) % 12]);
+            let steps = [format!("pay {from} {to} 1")];
+            let gateway = gateways[number % 2].sibling(dead.replica());
+            world.request(gateway, send(from, probe::RUN, &steps, &number.to_string()));
+            notices.extend(world.run_for(ms(300)));
+        }
+        notices.extend(world.run_for(ms(5_000)));
+        assert_eq!(notices.len(), 60);
+        notices.retain(|it| !matches!(it, Notice::Answered(_, answer) if is_committed(answer)));
+        assert!(notices.is_empty(), "{dead} is dead, and {payee} is paid: {notices:#?}");
+    }
+}
+
+#[test]
+fn a_dead_follower_costs_its_region_no_payment() {
+    for payee in 0..3 {
+        let plan = Plan { link_delay: ms(100), sync_delay: ms(5), ..Plan::ordinary(1, 3) };
+        all_pay_beside_a_dead_follower(plan, payee);
+    }
+}
+
+/// The wait is enough for a whole group.
+#[test]
+fn nor_does_it_if_votes_are_to_be_waited_for_only_briefly() {
+    let timing = Timing { withdraw_after: ms(160), inquire_after: ms(170), ..Timing::default() };
+    for payee in 0..3 {
+        all_pay_beside_a_dead_follower(Plan { timing, ..Plan::ordinary(1, 3) }, payee);
+    }
 }
