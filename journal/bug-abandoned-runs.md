@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers, who admitted it in [Ten thousand objects](ten-thousand-objects.md).
+
 **How it showed.** Thirty requests time out after 5 s, and their programs go on hopping for as long as they like, at everybody's
 cost.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** One payroll in doubt made all three replicas of a healthy controller grow by 2 GB. With a large object, all
 three ran out of disk when the doubt ended, and exited. A busy account took 100,000 more payments and then none.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** A node was given another controller's `replica` folder, or just its `log`. It gave wrong answers, or
 ruined its two sound peers. With another's `history` alone it said `CANNOT REPAIR`, although its peers were sound.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** After `dues.length = 0; dues.length = 3`, the old dues were there again, and were saved.
 
 **Cause.** Shrinking left the values in the buffer, and growing cleared only new room.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** `assert(firm)` held for the empty string, `assert(this.balance)` for a tally of zero, and `assert(ref.exists)`
 always.
 

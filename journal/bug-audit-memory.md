@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** The audit kept every large object in memory, whatever its `--cache`.
 
 **Cause.** `crates/audit/src/workspace.rs` took each entry for 256 bytes, and the cache cannot give up what is not saved.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** One auditor, with a few requests open, has every other auditor and the operator refused the feed and all
 listings.
 

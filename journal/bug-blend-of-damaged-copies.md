@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** With one disk empty, two copies of an entry had each lost a sector. If the sectors were neighbours, the
 entry was never repaired and the empty replica never filled. And with four bytes of the damage chosen for it, the two were
 joined into an entry that was wrong, which all three replicas then served.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Who met it first is not recorded. The check of the promises from outside showed it.
+
 **How it showed.** With the link between two regions down, and both still reaching the third, no payment from one that needed a
 leader in the other was decided. Holds stayed until the link was mended, with every group `ok`. A storm of the simulator found
 doubts gathering in a partial partition. A first fix left out links that flap or are throttled: at half a second down and half a

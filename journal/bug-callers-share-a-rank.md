@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** A member that was given the name `operator` had the operator's sends refused along with its own flood.
 
 **Cause.** Ranks, places and fair turns were keyed by the name, which a member, an auditor and an operator may share.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** An auditor, whose memory quota is 1 MiB, stops a controller and takes its replicas to several GB. A member
 stops a controller for everybody by asking for GET /v1/programs and cancelling. A member that cancels its sends as soon as they
 are in always has a low rank, so others are refused in its place.

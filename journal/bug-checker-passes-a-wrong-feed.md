@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** `hopwire chaos` passed a change feed that repeated, was out of order, showed half a transaction, or invented one.
 
 **Cause.** The checker put the pages in a map, which lost order and repeats. It looked only for what clients had been told, and

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A proxy in maintenance answered 200 with `{"status": "maintenance"}`, and no node saw the payment. The
 TypeScript client's `send` returned, which means "saved". The Python client raised a bare `TypeError` with no key to resend with,
 and tried no other node.

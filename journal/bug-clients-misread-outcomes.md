@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** Against scripted servers. The Rust client, and so the command, said that nothing was applied after a proxy's 503 or 4xx whose body had any
 `outcome` at all, even `unknown`. The TypeScript client sent again when a *program* refused with the code `too_old`, and could then report `Aborted`,
 which invites another try, for a key that was settled.

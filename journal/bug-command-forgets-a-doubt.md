@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** The answer to `hopwire deploy` or `hopwire token issue` was lost, and the node was then out of reach. The
 change had taken effect, but the command exited with 4, "nothing was applied".
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** `30 * Time.DAY` was negative, so a month's timer fired at once. So it was with a static field, an enum, a
 shift, a hexadecimal literal or a negative local. `10_000_000_000_000_000_000` was negative too.
 

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the storage code who had written none of it showed it on real processes.
+
 **How it showed.** The writes of 20 payments were zeroed in a stopped node's log, three seconds after they were acknowledged. Beside one
 empty disk, the group elected a laggard, reported no damage, and went on without them.
 

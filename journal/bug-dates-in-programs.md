@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** Six months after October was days late. 720 hours later was 20 days earlier. `Date.parse("soon")` was in the
 year 0, and an offset of `+0530` was 530 hours.
 

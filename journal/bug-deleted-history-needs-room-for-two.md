@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** `history` was deleted under three running nodes, whose disks were more than half full. Each tried to
 write it again, ran out of space and exited, which dropped the only copy.
 

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the storage code who had written none of it showed it on real processes.
+
 **How it showed.** Both stamps were deleted under running nodes, which went on acknowledging commits, and set all their
 data aside at the next start. With `replica/data` deleted, they started again empty at once.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for the blind spots of the project's own checks.
+
 **How it showed.** With one of its four controllers killed, `hopwire demo` settles nothing for over 10 s at a time, although many
 of its deals need only the other three.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The check of the promises from outside.
+
 **How it showed.** While one controller had no majority, 11 sends of 6,470 were told `unreachable` with no controller, which names
 the directory. In a second run, all such answers from healthy nodes came just as a program was deployed. After the first fix,
 two sends with long timeouts were still told so, by one node. The simulator shows two more ways to that answer, though neither is

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. What no node remembers, or none that is heard, belongs to [the limits of landmarks](bug-old-disk-beside-an-empty-one.md).
 
+**Found by.** The check of the promises from outside.
+
 **How it showed.** In the check from outside, one directory replica lagged, and the other two came back with disks that were 5 s old.
 The controllers kept running. Within 100 ms the three had elected a leader and logged an entry. Then the controllers' polls came, and the
 group stopped: `the group went on without commits`. Nothing wrong was served. But with both real disks back it stayed stopped, though

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** The query of docs/audit.md for every balance showed a destroyed escrow with its last balance, beside the
 account that had been refunded: 1,600 where 1,000 existed.
 

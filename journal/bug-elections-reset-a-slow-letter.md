@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers, who admitted it in [Slow letters](slow-letters.md).
+
 **How it showed.** A letter whose handler takes 8 s is never delivered while its controller changes leader every 10 s.
 
 **Cause.** The count of timeouts (crates/controller/src/owner/deliveries.rs) is only in the leader's courier

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator.
+
 **How it showed.** In one storm of 5,000 (seed 602549), a healed cluster answered `contended` to a lone send, just after the lead
 of the lane's controller had moved.
 

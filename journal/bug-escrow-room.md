@@ -3,6 +3,8 @@
 **Status.** Partly fixed. A lost key or an emptied account no longer shows the room, at a vote or in a lane. Two firms together can
 still learn it, and so may one that watches the holds on its own objects.
 
+**Found by.** The developers, who admitted it in [Free questions](free-questions.md).
+
 **How it showed.** A member finds the exact room in a rival's escrow, and pays nothing.
 
 **Cause.** Room was held or reserved for a transaction that its sender could still spoil, by using its key or emptying its account.

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** [The second hostile review](a-second-hostile-review.md) suspected one way.
+A reader of the audit who had written none of it showed that and the others.
+
 **How it showed.** A named pipe in the place of a part hung the audit, and a link to `/dev/zero` took all memory. A Parquet file
 of 200 KB made it ask for 20 GB. One of under 200 bytes made it take 2 GB, since its page claimed to unpack to that.
 

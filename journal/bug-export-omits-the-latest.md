@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A forger took the export at a kept digest's cut, and wrote a later cut in its manifest. The audit called it
 sound up to the later cut, and accepted a sum that was false there.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the fix for [a full disk](bug-full-disk.md) suspected it, and a test then showed it.
+
 **How it showed.** Only in tests. A sync in the node's data directory that failed for lack of room was taken for [a full disk](bug-full-disk.md),
 and the replica started again. A stamp whose sync had failed then passed for written. If the directory had been deleted and made again, the node went on
 though its name might not be durable, and a power cut could have taken the log with it.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator.
+
 **How it showed.** In two storms of 600, a replica with the only bad disk of its group said that commits were lost, and advised
 `--accept-loss-of-commits`. It said so until it next heard from a peer.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A reader whose saved place was an hour in the future, by a slip or from another cluster, was given that place
 back and told that it had caught up. It would miss every transaction for that hour.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** A request that is refused before its program begins keeps only a hash of long arguments. For some such requests
 the feed and exports showed numbers, strings or lists that had never been sent.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers, who admitted it in [Catching up](catching-up.md).
+
 **How it showed.** Every election throws away all that an empty replica has been sent. If filling it takes longer than the time
 between two elections, it is never filled, and its group stays one fault from a stop.
 

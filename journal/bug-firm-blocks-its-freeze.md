@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for commits and lanes who had written none of it.
+
 **How it showed.** With homed placement, a firm stops the operator from freezing it or halting trade, and a rival from sweeping
 its own account.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers, who admitted it in [Planted bugs in the lane](planted-bugs-in-the-lane.md).
+
 **How it showed.** Beside a firm that sent letters for which it had no room, 34 of a lane's batches fell for 18 that committed.
 Each fall cost every other firm in the batch a round trip.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. It was what was left of [the late send](bug-late-send-pays-twice.md).
 
+**Found by.** Reading. Whose is not recorded.
+
 **How it showed.** By reading, and against a scripted node. It took all of these: a client has had no answer yet; no key of the
 controller has expired yet; the first send commits and its answer is lost; and the client then stands still, with its monotonic clock,
 for longer than the retention. Its resend ran as a new request.

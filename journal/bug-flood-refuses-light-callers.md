@@ -3,6 +3,8 @@
 **Status.** Partly fixed. On a machine that is starved of processor time, a flood of transactions that each touch hundreds of objects can still
 fail some of a light firm's.
 
+**Found by.** The check of the promises from outside.
+
 **How it showed.** In [the check from outside](../docs/checked-from-outside.md#after-the-fixes), on a busy machine, a member with
 no quota sent a flood that burnt fuel, and up to a third of light callers' requests got `overloaded`, for 11 s. That was in three
 runs of six.

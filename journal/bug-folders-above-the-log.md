@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The tests of [the rebuild](the-rebuild.md), and then a reading of this code.
+
 **How it showed.** In the tests of [the rebuild](the-rebuild.md), where a power cut took a whole log, with writes that had been
 acknowledged. Here it was found by reading. It needs a file system that promises no more than POSIX does, and was not seen on a real one.
 

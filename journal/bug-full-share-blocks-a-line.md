@@ -3,6 +3,9 @@
 **Status.** Partly fixed. The letters in the way may go on until their poster has sixteen for each free place, which is 35,000 beyond
 its share. If their handlers would add more than that, the line still waits.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the code for time who had written none of it showed it on real processes.
+
 **How it showed.** A firm that has its share of waiting letters stops ANOTHER firm's letter for as long as it likes.
 
 **Cause.** crates/controller/src/owner/desk/room.rs voted No when the handler's letters exceeded the poster's share. Lines are

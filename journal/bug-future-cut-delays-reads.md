@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for time, letters and deployments who had written none of it.
+
 **How it showed.** A member kept one GET open at each replica, at a cut almost a second ahead. Other callers' GETs of that
 controller then waited for it.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** While one controller's votes were slow, two firms with sends open to it had every other firm at that gateway
 told `overloaded`, whatever controller it needed. One firm could do it alone, by giving its sends short timeouts.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** `queue.next.paid += 5` read one object and wrote another.
 
 **Cause.** A target was worked out once only if a call could be seen in it. A getter, or an overloaded `[]`, looks like a field.

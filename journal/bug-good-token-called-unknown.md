@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The check of the promises from outside, and a reader who looked for security holes.
+
 **How it showed.** A firm sent 500 requests at once with a token that had just been issued through another node, and about half got 401, which says that the
 same request will always fail. So did new tokens at a node that had just been cut off, up to 8 s after a request whose timeout was 5 s.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The check of the promises from outside.
+
 **How it showed.** A follower was cut off from its two peers, or from the directory during a deployment. Sends that came in
 through its region waited, and got `unreachable`, naming its healthy controller, for as long as the cut lasted.
 

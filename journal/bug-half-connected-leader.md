@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator's [demand for progress during a fault](progress-during-a-fault.md).
+
 **How it showed.** Two cuts together left some node no way to a leader, even through one other node, while it still reached both
 followers. That node's contended transactions were told `contended` or `unreachable`, or timed out, for as long as the cuts lasted. The
 simulator's [demand for progress](progress-during-a-fault.md) met it, or [its twin](bug-half-connected-follower.md), in about one fault of 1,500.

@@ -5,6 +5,8 @@ after it. The case allows 3%, and passed eight times of ten. What is left is tha
 that a batch is voted on whole, whoever's transactions are in it. Where the processor is short, those make votes too slow and turns so long that the
 lane's node loses its lead. That hits light and heavy firms alike: on a debug build, half of both failed.
 
+**Found by.** A reader of the code for commits and lanes who had written none of it.
+
 **How it showed.** One firm sweeps its own 10,000 accounts again and again, and another firm's sweeps of its own 300 end
 `contended`.
 

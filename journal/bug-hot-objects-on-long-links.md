@@ -4,6 +4,8 @@
 behind if it is fed faster. While two regions are cut apart, about one request in 30,000 still outlasts a timeout of 5 s, in the worst arrangement
 of homed placement: one that crosses all three regions, and is run twice for a deployment or a missed time. The median there is 2 s.
 
+**Found by.** The check of the promises from outside.
+
 **How it showed.** In [the check from outside](../docs/checked-from-outside.md#after-the-fixes), with links of 100 ms,
 transactions on busy objects got `contended` for up to 15 s, also with no fault. With two regions cut apart, about 16% of all
 probes failed for 15 s. And one line of letters, fed at 1.2 a second, fell 85 s behind.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers, who admitted it in [Checked from outside](checked-from-outside.md).
+
 **How it showed.** A replica whose disk has hung takes no part in its group, for as long as that lasts. Yet it is `ready`, and its
 group `ok`.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
+
 **How it showed.** `now() + days * DAY` was in the past from 25 days up, and `price * quantity` was negative.
 So was `abs` of the least `i32`, and a product of two large `i64`s. An unsigned balance that was overdrawn became huge.
 

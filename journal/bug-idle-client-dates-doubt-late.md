@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the fix for [a late send](bug-late-send-pays-twice.md) suspected it, and a test then showed it.
+
 **How it showed.** A reader suspected it. Against a scripted node whose time stood still, each of the three clients gave a `Hopwire-Doubt-After` that was later
 than any time it had been told, by as long as it had been idle. A node lets a resend run until the retention after that date, and by then
 the first try's receipt may be gone. So a client that went on to sleep for the retention could pay twice. The second payment was reasoned, and not run.

@@ -2,6 +2,8 @@
 
 **Status.** Partly fixed. Unless a successor vouches for the lost entry, it still needs one peer whose index is sound where it points into that block.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** One old entry that no replica has, and later one flipped bit in an index, stop a replica for good. On two, they
 stop the controller once it has logged 64 MB more.
 

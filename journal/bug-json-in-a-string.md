@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A body of the form `{"$serde_json::private::RawValue": "TEXT"}` had TEXT parsed as JSON, with none of the
 limits on depth and width. A payment committed whose body named no argument.
 

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the storage code who had written none of it showed it on real processes.
+
 **How it showed.** A hole in one log took 20 payments, and the sound write after it said that they were committed. One peer had an old disk,
 and the other had been down. The group dropped the rest of that log, called the damage repaired, and went on.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+
 **How it showed.** While one controller has no majority, transactions that never need it cannot settle, if others name new objects
 by now().
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
+
 **How it showed.** A lane goes on writing to a controller whose disk is nearly full, and can fill it until the node exits.
 
 **Cause.** Only a stop (crates/controller/src/owner/hop.rs) and a fetch look at the disk. A lane's run makes neither, and the vote

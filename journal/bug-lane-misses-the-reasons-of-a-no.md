@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator.
+
 **How it showed.** In one storm (seed 1013072625095), a contended send was told that a controller was `unreachable`, though that had
 lost only one replica, six seconds before.
 

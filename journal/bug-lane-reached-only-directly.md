@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Who met it first is not recorded. The check of the promises from outside showed it.
+
 **How it showed.** One link failed, between a lane's node and another controller's leader, and that controller's hot objects could
 be written from nowhere. If the link was to a gateway, that gateway's contended transactions never settled. In one storm the lane
 kept the objects of letters that it returned again and again, and so failed the check on memory.

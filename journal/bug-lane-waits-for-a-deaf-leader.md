@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator, once [an allowance in its check on memory](progress-during-a-fault.md) had been taken back.
+
 **How it showed.** Two replicas of a controller, with its leader, could send but not hear. Contended transactions that needed it were
 told `contended`, and not `unreachable`. Letters that needed it went through the lane again and again, and kept their objects on
 healthy controllers reserved.

@@ -3,6 +3,8 @@
 **Status.** Fixed for `hopwire`, the Rust client, and whoever gives `Hopwire-Seen`. Without that header, a node guards against
 its own pause or wait, from a quarter of a second, or about a second if its clock stood still. It cannot know of a proxy.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A deployment stalled in a proxy or a paused node. Its sender turned to another node, and later deployed
 a second version. The first request then arrived, and put the first version back. In the same way, a mistyped limit on leaps
 replaced its correction, and time later leapt by 400 days.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed, if the node that the command asks has heard of the later move.
 
+**Found by.** A reader of the fix for [`replace` and the directory](bug-replace-needs-the-directory.md) suspected it, and a test then showed it.
+
 **How it showed.** By reading, and then in the tests below. A `replace` stood still, and the operator filled the seat with another machine.
 When the first woke, it took the seat from that one, or shut it out until `replace` was run a third time. And of two that shared a configuration,
 one could write an old address over the other's. No commit was lost, but a group was left with no replica to spare.

@@ -2,6 +2,9 @@
 
 **Status.** Fixed. A send without a date that a *proxy* holds has the same bytes as a new one, so nothing can mend that.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the code for time who had written none of it showed it on real processes.
+
 **How it showed.** A node was paused for longer than the retention, with payments in its sockets. Their clients had
 paid through another node, with the same keys. When the node went on, it paid again. Separately, sends that were under way
 at a leap of time were answered `contended`, naming an object that nobody else had touched.

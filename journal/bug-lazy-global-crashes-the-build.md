@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** `@lazy const MOST = max(a, b)` ended the build with "validate error", and named no line.
 
 **Cause.** The compiler took the initializer's locals from the start function of its file, and put the code in whichever start

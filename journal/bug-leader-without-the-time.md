@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers, who admitted it in [Limits, timeouts and retention at random](limits-and-timeouts-at-random.md).
+
 **How it showed.** A leader that could not reach the directory went on leading, beside followers that could. Its controller served
 no read and delivered no letter, a transaction that had called `now()` kept its objects, and after a million votes it said No to
 everything. A lane on it kept hot objects of other controllers reserved. The lead was even handed back to such a node.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator.
+
 **How it showed.** Seed 2009630, one of 10,000. A send had lost once, and would have settled within a fifth of a second. Time leapt by
 23 s, and it was told `contended`, where the promise is `too_old`. Nothing was applied.
 After a first fix, three sends on real processes with 100 ms links were still told so.

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the code for time who had written none of it showed it on real processes.
+
 **How it showed.** The threat model's cure for a firm that burns fuel and disk in letters is "Lower its quotas, or revoke its
 token". Neither has any effect: letters that send letters go on at full speed, in the name of a firm that has no token left. A
 member with a small fuel quota sends ONE request whose letters multiply. Its token is then revoked.

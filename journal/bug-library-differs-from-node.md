@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A comparison of the same expressions in AssemblyScript and in Node.js.
+
 **How it showed.** Over 130 expressions were run in both, on every choice of awkward values.
 - `sort` did not keep equal elements in order beyond 48 of them, so orders at one price lost their turn.
 - `"   a".trim()` kept a space.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked at how the system scales, and had written none of it.
+
 **How it showed.** The round trip between regions grew for good, and a cluster with processor to spare answered `overloaded` to a third of its
 load for half a minute. In the simulator, about one seed in 500 with wrong clocks ended with a healed cluster that turned a lone request away.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for time, letters and deployments who had written none of it.
+
 **How it showed.** Letters whose handlers need a lost controller hold up their firm's letters that do not, by 1.5 s for every 32.
 
 **Cause.** The 32 places were by the *target's* controller (crates/controller/src/owner/courier.rs). A handler that needs a lost

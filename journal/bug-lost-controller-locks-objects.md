@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+
 **How it showed.** When the controller that hosted a program's lane lost its majority, hot objects on other controllers could be
 neither written nor read until it was back. An ordinary transaction did the same if its gateway was a second late, or was lost
 too.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** A loss was accepted, and the lost disk came back, which should [stop only that disk](bug-returning-disk-overwritten.md).
 Then another replica started with a gap in its log. If the group had not got as far as the lost history, that replica stopped for good, saying
 that the leader lacked commits. Otherwise it installed the lost history's checkpoint, and the group was left with no leader.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** After reads of 16 lost entries, a replica dropped every further finding: it was not repaired, listed, logged
 or counted. And damage behind a lost entry, in the same block, stayed though both peers had sound copies. A replica that needed
 it stopped applying for good.

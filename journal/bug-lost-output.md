@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** With standard output on a full disk, `hopwire digest`, `history`, `audit` and `token issue` wrote nothing and
 exited with 0. A script would keep an empty file in place of a digest, or of a token that cannot be shown again.
 

@@ -3,6 +3,8 @@
 **Status.** Partly fixed. A member can still fill one disk that has less than half as much room as each of the other two. The group goes on, but
 if it then loses another replica it takes no new work. Judging by the fullest disk was tried, and [stopped every member](bug-one-full-follower.md).
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** One member, within the built-in quotas, fills its controller's disks with refused requests, and so stops every
 other firm there. It does not mend when the member is revoked, since nothing is ever pruned.
 

@@ -4,6 +4,8 @@
 both forget, one of them only its last moment. A power cut of all three can do that, on disks that lie about syncs. Likewise the directory's own last moment, and all that its disks forget
 while no node that remembers it is heard.
 
+**Found by.** Not recorded.
+
 **How it showed.** One replica was down for 20 payments. Of the other two, one came back empty and one from a backup. They went on without
 the payments, and nothing said so.
 

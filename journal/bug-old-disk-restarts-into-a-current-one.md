@@ -3,6 +3,8 @@
 **Status.** Fixed, but for one instant. A replica that imports a checkpoint, and dies before any write of that life has been synced, still
 becomes [a disk that has lost only its last moment](bug-old-disk-beside-an-empty-one.md).
 
+**Found by.** The developer who was writing [the storms of forgetful disks](storms-of-forgetful-disks.md).
+
 **How it showed.** In a scripted test, written while asking what [the storms of forgetful disks](storms-of-forgetful-disks.md) could meet. A commit
 was on two replicas, and the directory had yet to hear of it. One came back from a backup, heard the third, and restarted. The other came back
 empty. They went on without the commit, and nothing said so. The backup could be of any age.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** A disk refused some summaries, and the node was stopped while it made them again. At its next start the disk read
 the rest. The feed then had wrong items, and no scrub found anything.
 

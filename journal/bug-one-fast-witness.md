@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for time, letters and deployments who had written none of it.
+
 **How it showed.** The clock of one directory replica ran 5% fast. The whole cluster crawled, and after the directory had restarted no node
 told the time again. Nothing named the clock.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** In the simulator, one directory replica's monotonic clock gained a day in the six seconds between the decision of a
 leap of 10 s and that leap. Cluster time gained the day, for good, which fires timers and ends tokens. The same happened without any leap
 if that replica was cut off for a moment while a second was dead.

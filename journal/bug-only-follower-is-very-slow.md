@@ -2,6 +2,8 @@
 
 **Status.** Partly fixed. What needs that controller alone now settles. What also needs another is still refused.
 
+**Found by.** The developers suspected it in [Catching up](catching-up.md). The simulator showed it.
+
 **How it showed.** In the simulator, one follower was being filled, and the other's syncs were slowed. Of 1,000 sends a second:
 
 | Its syncs take about | Settled in a second |

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A program that had used 4.4 MB of its 8 MiB was refused with `out_of_memory`.
 
 **Cause.** The allocator asked for twice its memory, and counted on being told no. The host traps instead.

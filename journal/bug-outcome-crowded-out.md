@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator.
+
 **How it showed.** In a storm of the simulator, a healed cluster answered a lone send with `contended`, just as a controller's
 lead returned to its preferred replica.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. A controller whose machines are so starved that it says nothing at all for a second is still `unreachable`, since nobody can tell it from one that is lost.
 
+**Found by.** Not recorded.
+
 **How it showed.** Under plain overload, with every node up and no change of leader, clients are told that a controller is
 `unreachable`.
 

@@ -3,6 +3,8 @@
 **Status.** Partly fixed. The override is now safe but for [a disk that has lost only its last moment, in which the third replica failed too](bug-old-disk-beside-an-empty-one.md).
 `--accept-loss-of-commits` still leaves the other controllers' halves.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** With one replica down, a second was restored from a backup and started with `--trust-disk-and-risk-losing-commits`. It
 elected a laggard. Payments had left the payer, and never reached the payee.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A deployment added `@owner firm: string = "acme"`. Older objects then showed that owner, but acme could neither
 read them nor send them its messages, until some other change rewrote them.
 

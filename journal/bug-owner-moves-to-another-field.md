@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** A new version of a program moved `@owner` to another field. The firm that this one named then read the object's
 earlier history, and the old owner no longer could.
 

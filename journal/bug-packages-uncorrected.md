@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** In code from `node_modules` the empty string was true, `-OVERDRAFT` was positive, and `counts[at++] += 1`
 stepped twice.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** A member's read of one page of history goes through all that an earlier owner wrote, however long that is, and
 whatever its timeout.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reviewer of the fix for [a lost controller that locked objects](bug-lost-controller-locks-objects.md).
+
 **How it showed.** A gateway that was paused for 2 s amid its votes answered `contended` where nothing contended, or called a
 healthy controller `unreachable`.
 

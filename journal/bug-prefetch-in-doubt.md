@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
+
 **How it showed.** A transaction that prefetches an object at a cut, and never opens it, is told `contended` for as long as that
 object is in doubt.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator's [demand for progress during a fault](progress-during-a-fault.md).
+
 **How it showed.** With the links between two controllers cut, a transaction timed out after 5 s, seconds after the cut, though both
 reached a third node. The simulator's [demand for progress](progress-during-a-fault.md) found it in about one fault of 500.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** With one controller down, 6,000 sends took all of the client's 256 places in turn. A payment that waited behind
 them was first sent long after its patience had run out, and committed then.
 

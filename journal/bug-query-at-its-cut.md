@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for commits and lanes who had written none of it.
+
 **How it showed.** With no fault, a query that follows a hot pointer to 24 objects on quiet controllers is told `contended` again
 and again.
 

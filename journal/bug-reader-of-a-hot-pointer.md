@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for commits and lanes who had written none of it.
+
 **How it showed.** With no fault, a payment to whichever account a hot pointer names is told `contended` for ever, unless it also
 moves the pointer.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A member paid -5000 to another firm's account, and was 5000 richer.
 
 **Cause.** `pay` did not check its amount, and nothing built the page's program.

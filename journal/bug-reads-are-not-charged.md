@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** A member that stays within its quotas takes a node to several GB by asking for one of its own receipts. A
 member that keeps 16 reads of its own history open makes everybody else at that node wait for seconds.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for time, letters and deployments who had written none of it.
+
 **How it showed.** Two GETs a second, by a member that owned nothing, made a controller log and sync hundreds of entries a second
 on all three disks.
 

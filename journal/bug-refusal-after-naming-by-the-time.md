@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for commits and lanes who had written none of it.
+
 **How it showed.** A payment that creates an object named by now(), and is then refused for want of funds, is told `contended` for
 ever.
 

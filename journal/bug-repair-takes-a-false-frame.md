@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** In three ways. A program put a frame in its own data. Its entry was lost, the search beyond it found that frame
 in a peer's damaged copy, and zeros were written over the only copies of the entries that followed. One flipped bit in 4 MB of
 such frames kept the store's thread busy for 20 seconds. And a peer that still had another history, as one may after an accepted

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** A result of over about four times the text's length lost its end.
 
 **Cause.** The compiler's library doubled its buffer once, whatever was needed, and wrote past its end.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** One directory replica is dead, and a second restarts with its disk intact. The whole cluster stops, and
 `replace` cannot help. The same happened if the second restarted in the middle of a `replace`.
 

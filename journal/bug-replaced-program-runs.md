@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the code for time who had written none of it showed it on real processes.
+
 **How it showed.** Version 2 of a purse added euros, and was deployed and credited. Version 1 then found no cents, and destroyed the
 purse. It did so for a request that came after the deployment was answered, for one that was held up for 15 s, and for a letter that version 2 had sent.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The check of the promises from outside.
+
 **How it showed.** The seats of one machine were replaced at once. Some commands exited with `cannot write cluster.toml`, after the
 directory had taken the move. Another succeeded, but its node later started on its old address, and its controller stayed without a leader.
 

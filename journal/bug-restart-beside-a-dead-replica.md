@@ -2,6 +2,8 @@
 
 **Status.** Open.
 
+**Found by.** The developers, who admitted it in [Disks that lie](disks-that-lie.md).
+
 **How it showed.** One replica has been dead for 20 s, and a second restarts with its disk intact. Their controller stops until an
 operator acts.
 

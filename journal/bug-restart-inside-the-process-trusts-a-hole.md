@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
+
 **How it showed.** Damage took 20 payments from a running replica's log, and left the vote after them. The replica then met damaged history
 and started again inside its process, for which it needs only one peer. It elected a laggard, while the peer with the payments was down.
 

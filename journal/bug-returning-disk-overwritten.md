@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reviewer of the fix for [a replica that vouched for a forgotten log](bug-vouching-for-a-forgotten-log.md).
+
 **How it showed.** A group went on from an old disk and an empty one, without 20 payments. Then the real disk came back. If the leader had
 trimmed its log by then, it sent a checkpoint, which replaced the last copy. If the group had used the same term again, the disk rejoined,
 and answered with a balance of 20 where its peers had 0. Status said ok both times.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reviewer of the fix for [a replica that vouched for a forgotten log](bug-vouching-for-a-forgotten-log.md).
+
 **How it showed.** The directory lost five changes, and was started with `--accept-loss-of-commits`. A revocation was then answered, and
 every controller's nodes went on taking the token.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator's [demand for progress during a fault](progress-during-a-fault.md).
+
 **How it showed.** Region A could not send to C, and B not to A. Every message still had a way through one other node. Yet nodes of A
 lost the time, and turned all work away for as long as the cuts lasted.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Who met it first is not recorded. The check of the promises from outside showed it.
+
 **How it showed.** Restarting one replica of each group at a time, and waiting for `/readyz` as the documents say, stopped the
 whole cluster for about a second, and contended work for 2 to 4 s.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** `mem::swap` of two tallies, or of two objects, committed and moved nothing. A later add landed on the other
 object.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for commits and lanes who had written none of it.
+
 **How it showed.** With homed placement and no fault, taking the next ticket and paying the account that it names is told
 `contended` for ever.
 

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the storage code who had written none of it showed it on real processes.
+
 **How it showed.** A node that restarted more often than a pass takes never scrubbed its newer history.
 
 **Cause.** The scrubber's place was only in memory.

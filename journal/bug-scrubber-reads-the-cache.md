@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers, who admitted it in [Damage costs what is damaged](damage.md).
+
 **How it showed.** One sector rotted on each of three devices in turn, under a cached page. Three whole scrubs after each found
 nothing, and after a reboot no replica had the entry.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reviewer of the fix for [a lost controller that locked objects](bug-lost-controller-locks-objects.md).
+
 **How it showed.** With 100 ms links and no fault, 208 of 603 probes of busy objects failed once commits had [a second
 round](bug-lost-controller-locks-objects.md), against none before. With homed placement, batches were also referred to the
 directory needlessly.

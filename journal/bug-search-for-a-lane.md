@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator's [demand for progress during a fault](progress-during-a-fault.md).
+
 **How it showed.** Long after a lane's host had lost its majority, a contended transaction at an idle gateway ended `unknown`. With three
 hosts lost, but for one replica each, it never reached the fourth.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** With one replica dead, another met two damaged places in a row, under load. It started again inside
 its process each time. The second time it waited for both peers, so the controller stopped.
 

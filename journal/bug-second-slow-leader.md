@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The first hostile review](a-hostile-review.md).
+
 **How it showed.** A leader resigned over its slow disk, which then recovered. If its successor's disk slowed within the next 15 s,
 that one kept the lead, and every commit waited for it.
 

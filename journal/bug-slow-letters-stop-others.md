@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for time, letters and deployments who had written none of it.
+
 **How it showed.** One firm's 32 slow letters stop every other firm's letters to that controller, for twice as long at each try,
 up to 320 s.
 

@@ -4,6 +4,8 @@
 of a second for them: six settle on links of 30 ms, and twenty do not. The pointer would have to stand still for that long, and its
 writers wait. More patience would only move the limit, and must stay under half of `lane_timeout`.
 
+**Found by.** A reader of the code for commits and lanes who had written none of it.
+
 **How it showed.** A transaction that follows a hot pointer, and then reads twenty quiet objects in other regions, never settles.
 
 **Cause.** A scout left with no word of what the lane had, and brought copies only when the program had finished, after all the

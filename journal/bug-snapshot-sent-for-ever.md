@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The simulator.
+
 **How it showed.** In the simulator, a follower that had been paused never caught up. Ten times a second its leader sent it the same
 checkpoint, and it answered that it had that already.
 

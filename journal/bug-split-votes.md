@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers of [the rebuild](the-rebuild.md).
+
 **How it showed.** [The rebuild](the-rebuild.md) had met it. Here one replica was dead, and the leader started again. Of 100 seeds
 the worst had no leader for 7.7 s over 30 ms links, for 42 s over 60 ms, and for 91 s over 100 ms. Over 200 ms one had none after two minutes.
 

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the code for time who had written none of it showed it on real processes.
+
 **How it showed.** A region was paused together with its clocks. On waking it answered 404 for an account whose opening had been
 acknowledged. Two paused witnesses, or one clock that jumped ahead, did the same, or put a later transaction before an earlier.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** After a file of a path dependency was put back from a backup, `hopwire deploy` shipped the code from before.
 
 **Cause.** Cargo goes by files' times. Only `deploy` made it forget anything, and then only the program's own package.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** One replica had a bad entry in its history, one had an empty disk, and the third had lost a part of
 its log, or both manifests. The third had a sound copy of the entry, yet the controller stopped for good.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** Somebody with no token opened HTTP/2 connections, and sent on each one request whose body came in 15,000 frames
 of one byte. Under 100 MB of traffic took a node past the 1 GB that it is sized for. So did trailers on streams whose answers could not leave,
 and requests with heads too large took one to 950 MB.

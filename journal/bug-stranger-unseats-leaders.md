@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** While 180,000 letters waited behind a blocked one, a flood of `/readyz`, which needs no token, stalled a healthy controller and
 unseated one leader after another.
 

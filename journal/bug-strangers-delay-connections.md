@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
+
 **How it showed.** Behind 3,500 silent connections to the peer port, a new one waited 8 s, and a node gives up on a handshake after 3.
 
 **Cause.** The peer port has 1,024 places for handshakes, and a silent connection kept its own until it timed out.

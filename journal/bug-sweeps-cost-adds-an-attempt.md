@@ -2,6 +2,8 @@
 
 **Status.** Open. It costs time, and no answer is wrong.
 
+**Found by.** A reader who checked [the tests that had been changed](tests-changed-with-the-fixes.md).
+
 **How it showed.** Before the lanes, a test demanded that adds commit at their first attempt while twenty sweeps a second read and change
 the same tally. The commit that brought the lanes, 2234d72, allowed them two. Put back as it was, the test fails.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** `hopwire test` does not have "the same limits and access rules" as a cluster, and skips some files unannounced.
 
 **Cause.** `crates/tester/src/judge.rs` reads without regard to the caller, applies none of the limits on a body. Steps before any

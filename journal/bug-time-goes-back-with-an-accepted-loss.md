@@ -3,6 +3,8 @@
 **Status.** Partly fixed. Time no longer goes back below any commit, vote or read. A time that was only told can come again if no controller could log
 in the seconds before, every node has restarted since, and the wall clocks are behind or over 3 days ahead of the last entry.
 
+**Found by.** Not recorded.
+
 **How it showed.** The directory was restored from disks a minute old and started with `--accept-loss-of-commits`, with one wall clock wrong.
 A fresh read then missed a commit that had been acknowledged before. Disks older than three days did the same with every clock right.
 

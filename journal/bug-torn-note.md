@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reviewer of the fix for [a replica that vouched for a forgotten log](bug-vouching-for-a-forgotten-log.md).
+
 **How it showed.** A power cut tore two writes on each of two replicas: the log's next batch, and `log.end`. No synced
 byte was lost, but both counted as empty disks, and the group stopped.
 

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception.
+A reader who looked for security holes showed it on real processes, and the check of the promises from outside lost payments by it.
+
 **How it showed.** In two ways. A replaced machine was given the newer `cluster.toml` and started, and the cluster let it in beside its successor.
 And a paused machine was replaced, its successor and one peer committed twenty payments, and that peer restarted on an empty or old disk. It rejoined on the word of
 the old machine, which had woken, and of the third replica, which lagged. The payments stayed credited and were no longer debited.

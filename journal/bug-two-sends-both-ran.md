@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
+
 **How it showed.** Two sends of one key were both answered `from_receipt: false`, though only one had changed anything.
 
 **Cause.** A gateway that has lost a lane's reply looks for the receipt, and takes it for its own if it bears the send's time. Sends that were

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader who looked for security holes, and had written none of the code.
+
 **How it showed.** An auditor with a memory quota of 8 MiB keeps ten times that in a node, in pages of the feed that it does not
 read.
 

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the storage code who had written none of it showed it on real processes.
+
 **How it showed.** A node did not start if the disk refused one sector of its stamp, of either manifest or of its log,
 though the same sector was repaired if it read as zeros.
 

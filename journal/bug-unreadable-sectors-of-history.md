@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
+
 **How it showed.** Three disks that each refused another sector of one large entry could not repair it. And on ext4, the repair
 of a sector in the page where a block ends made the node exit, at every start. The first fix wrote the whole
 page, and so zeroed a sector that all three disks refused for some seconds, and would have given later.

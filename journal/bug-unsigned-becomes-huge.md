@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** Not recorded.
+
 **How it showed.** In AssemblyScript, a `u64` of 3 became huge by `balance += -5` or `balance = -5`, and so it did by `balance = change >> 1`
 with a negative `change`. `-money` trapped if the class's own `-` returned an unsigned integer. A generated test then found more:
 

@@ -2,6 +2,9 @@
 
 **Status.** Fixed.
 
+**Found by.** The developers admitted one way in [Disks that lie](disks-that-lie.md).
+A reader of the storage code who had written none of it showed that and the others.
+
 **How it showed.** One replica was down for 20 payments. The other two then lost them, to an empty disk, deleted segments or a hole before
 a vote, or one was started with the override while it was still being filled. The group elected the laggard. The payments had left the
 payer and never reached the payee, and `hopwire status` said ok.

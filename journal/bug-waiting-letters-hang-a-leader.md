@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the code for time, letters and deployments who had written none of it.
+
 **How it showed.** Controller 1's leader is paused for a second, so a transaction that sent 5,000 letters from controller 0 waits
 for its vote. Meanwhile a second one sends to the same targets, and commits. The HEALTHY controller 0 then stays down, long after
 the pause.

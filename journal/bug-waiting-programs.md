@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** [The first hostile review](a-hostile-review.md).
+
 **How it showed.** Members that stay within their quotas take a node beyond its 1 GB, with programs that wait there for a held
 object.
 

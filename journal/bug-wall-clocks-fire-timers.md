@@ -2,6 +2,9 @@
 
 **Status.** Partly fixed. It is fixed while the cluster runs. At a cold start, 3 days are still believed.
 
+**Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
+A reader of the code for time who had written none of it showed it on real processes.
+
 **How it showed.** Every wall clock was 29 days ahead for 25 s. An escrow that was to expire in a week was refunded, a token
 was refused for ever, and cluster time stayed 29 days ahead.
 

@@ -3,6 +3,8 @@
 **Status.** Partly fixed. A group that is short of a replica, as this one was, no longer runs ahead at all. A whole one can, by two seconds at most,
 which matters only if [its third replica forgets or fails too](bug-old-disk-beside-an-empty-one.md).
 
+**Found by.** The check of the promises from outside.
+
 **How it showed.** A controller's third replica was dead, and the directory's syncs hung. Payments were acknowledged for 5.5 s more.
 Then everything restarted, with the controller's two disks as they had been 4 s before. They elected a leader and served, with no
 alarm, and 75 payments were gone. With two controllers, money was destroyed.

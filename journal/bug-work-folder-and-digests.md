@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
+
 **How it showed.** After one mistyped digest, every later audit in the same `--work` folder called a sound record unsound. And a
 digest that had passed there passed again with its cut changed to a later one.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by.** A reader of the storage code who had written none of it.
+
 **How it showed.** A follower's storage was full for a moment. It exited, as it should, and was started again. It then acknowledged a
 transaction that was on no disk of its own. A power cut and the loss of the leader's disk lost the commit.
 
