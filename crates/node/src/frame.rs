@@ -1,5 +1,5 @@
 //! One encoded value behind its length and checksum: the unit on peer connections, and the whole
-//! of the node's small files.
+//! of the node's own files.
 //!
 //! TCP's own 16-bit checksum lets too much through for data that is then replicated for good.
 
@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 pub const HEADER_BYTES: usize = 8;
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 20;
+const LARGE_BYTES_MAX: usize = u32::MAX as usize;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -35,11 +36,25 @@ pub fn encode(value: &impl Serialize) -> Result<Vec<u8>, FrameError> {
 
 /// Replaces what `frame` holds, so that one buffer can serve for many.
 pub fn encode_in(value: &impl Serialize, frame: &mut Vec<u8>) -> Result<(), FrameError> {
+    encode_within(value, frame, PAYLOAD_BYTES_MAX)
+}
+
+/// For a file that may be larger than any message.
+pub fn encode_large(value: &impl Serialize) -> Result<Vec<u8>, FrameError> {
+    let mut frame = Vec::new();
+    encode_within(value, &mut frame, LARGE_BYTES_MAX).map(|()| frame)
+}
+
+fn encode_within(
+    value: &impl Serialize,
+    frame: &mut Vec<u8>,
+    bytes_max: usize,
+) -> Result<(), FrameError> {
     frame.clear();
     frame.resize(HEADER_BYTES, 0);
     encoding::encode_into(value, frame);
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
-    if payload.len() > PAYLOAD_BYTES_MAX {
+    if payload.len() > bytes_max {
         return Err(FrameError::TooLarge(payload.len()));
     }
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
@@ -56,8 +71,15 @@ pub fn payload_bytes(header: &[u8; HEADER_BYTES], bytes_max: usize) -> Result<us
 
 /// The first frame's value and the bytes it took, or `None` until all of it is there.
 pub fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>, FrameError> {
+    decode_within(bytes, PAYLOAD_BYTES_MAX)
+}
+
+fn decode_within<T: DeserializeOwned>(
+    bytes: &[u8],
+    bytes_max: usize,
+) -> Result<Option<(T, usize)>, FrameError> {
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    let Some(payload) = rest.get(..payload_bytes(header, PAYLOAD_BYTES_MAX)?) else {
+    let Some(payload) = rest.get(..payload_bytes(header, bytes_max)?) else {
         return Ok(None);
     };
     if header[4..] != crc32fast::hash(payload).to_le_bytes() {
@@ -66,9 +88,9 @@ pub fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usiz
     Ok(Some((encoding::decode(payload)?, HEADER_BYTES + payload.len())))
 }
 
-/// The value in bytes that are exactly one frame.
+/// The value in bytes that are exactly one frame, of any size.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FrameError> {
-    match decode_first(bytes)? {
+    match decode_within(bytes, LARGE_BYTES_MAX)? {
         Some((value, taken)) if taken == bytes.len() => Ok(value),
         _ => Err(FrameError::Length),
     }

@@ -103,7 +103,7 @@ fn work(
         for job in std::iter::once(first).chain(queue.try_iter()) {
             match job {
                 Job::Write(writes) => group.extend(writes),
-                Job::Cache(catalog) => cache.save(&catalog),
+                Job::Cache(catalog) => cache.save(&*catalog),
                 Job::Stop => stopping = true,
             }
         }

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{NodeId, REPLICAS};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -34,8 +35,8 @@ use tracing::{error, info, warn};
 use self::connection::{Notice, Notices};
 use self::delay::DelayLine;
 pub use self::handshake::PROTOCOL;
-use self::handshake::ProcessId;
-use self::link::{Cargo, Link};
+use self::handshake::{ProcessId, Refusal};
+use self::link::{Cargo, FarEnd, Link};
 use crate::config::ClusterConfig;
 use crate::frame;
 use crate::listener::Listener;
@@ -66,6 +67,8 @@ struct Network {
     addresses: RefCell<Vec<Rc<str>>>,
     /// The nodes whose address is the directory's word, and not just the configuration's.
     moved: RefCell<BTreeSet<NodeId>>,
+    /// Of the catalog that said so.
+    version: Cell<CatalogVersion>,
     /// Whether that word is fresh.
     is_current: Cell<bool>,
     metrics: Arc<Metrics>,
@@ -76,11 +79,35 @@ impl Network {
         self.addresses.borrow()[usize::from(node.0)].clone()
     }
 
-    /// Consensus needs each seat to have one process that its peers can reach. But by an
-    /// old catalog, a caller at an unknown address may as well be a later machine as an earlier.
-    fn is_replaced(&self, node: NodeId, address: &str) -> bool {
-        let is_sure = self.is_current.get() || address == self.config.address(node).peer;
-        is_sure && self.moved.borrow().contains(&node) && *self.address(node) != *address
+    /// Consensus needs each seat to have one process that its peers can reach. But by an old
+    /// catalog, a caller at an unknown address may as well be a later machine as an earlier. Even the
+    /// configuration's address may have the seat again, if a newer catalog than this node's says so:
+    /// a machine that was replaced has no such catalog, for each has its replacement too.
+    fn check_seat(
+        &self,
+        node: NodeId,
+        address: &str,
+        seated_in: CatalogVersion,
+    ) -> Result<(), Refusal> {
+        if !self.has_other_machine(node, address) {
+            Ok(())
+        } else if self.is_current.get() {
+            Err(Refusal::Replaced)
+        } else if address == self.config.address(node).peer && seated_in <= self.version.get() {
+            Err(Refusal::SeemsReplaced)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn has_other_machine(&self, node: NodeId, address: &str) -> bool {
+        self.moved.borrow().contains(&node) && *self.address(node) != *address
+    }
+
+    /// The version of this node's catalog, or zero if that gives its seat to another machine.
+    fn seated_in(&self) -> CatalogVersion {
+        let is_unseated = self.has_other_machine(self.me, &self.config.address(self.me).peer);
+        if is_unseated { CatalogVersion::default() } else { self.version.get() }
     }
 
     fn is_distant(&self, node: NodeId) -> bool {
@@ -117,10 +144,19 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         let topology = config.topology();
         let addresses = topology.nodes().map(|node| config.address(node).peer.as_str().into());
         let addresses = RefCell::new(addresses.collect());
-        let (moved, is_current) = Default::default();
+        let (moved, version, is_current) = Default::default();
         let process = ProcessId::random();
-        let network =
-            Rc::new(Network { me, process, config, tls, addresses, moved, is_current, metrics });
+        let network = Rc::new(Network {
+            me,
+            process,
+            config,
+            tls,
+            addresses,
+            moved,
+            version,
+            is_current,
+            metrics,
+        });
         let (notifier, notices) = mpsc::unbounded_channel();
         spawn_local(connection::accept_all(listener, network.clone(), notifier.clone()));
         spawn_local(connection::dial_ahead(network.clone(), notifier.clone()));
@@ -209,6 +245,11 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         }
     }
 
+    /// Says which catalog the last [`Self::relocate`] was from.
+    pub fn date_addresses(&mut self, version: CatalogVersion) {
+        self.network.version.set(version);
+    }
+
     /// By seat of this node's group. The machine that was there may be paused, with its connection open.
     pub fn favour_claimants(&mut self, claimant: impl Fn(u8) -> Option<u64>) {
         for seat in 0..REPLICAS {
@@ -234,10 +275,10 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
                     .has(connection)
                     .then_some(PeerEvent::Message { from, message });
             }
-            // The seat moved during the handshake.
-            Notice::Opened { node, connection }
-                if self.network.is_replaced(node, &connection.far_end.address) => {}
             Notice::Opened { node, connection } => {
+                // The seat may have moved during the handshake.
+                let FarEnd { address, seated_in, .. } = &connection.far_end;
+                self.network.check_seat(node, address, *seated_in).ok()?;
                 self.link(node).add(connection);
                 self.flush_soon(node);
             }

@@ -195,7 +195,7 @@ async fn after_a_power_cut_an_issued_token_replaces_a_dead_directory_replica_unl
     let cache = |name: &str| cluster.folder().data_dir(name).join("catalog");
     let (mut stale, Digest(hash)) = (Vec::new(), Digest::of(cluster.manifest().token.as_bytes()));
     for name in &survivors {
-        // It is written behind, and in place. The founding token's hash comes with its revocation.
+        // It is written behind. The founding token's hash comes with its revocation.
         let mut before = Vec::new();
         let read_whole = async || {
             let read = fs::read(cache(name)).ok()?;

@@ -78,7 +78,8 @@ pub async fn dial<M: DeserializeOwned + 'static>(
     let address = network.address(node);
     match connect(node, &address, Purpose::Messages, &network).await {
         Ok((stream, process)) => {
-            spawn_local(carry(stream, node, FarEnd { address, process }, network, notices.clone()));
+            let far_end = FarEnd { address, process, seated_in: Default::default() };
+            spawn_local(carry(stream, node, far_end, network, notices.clone()));
         }
         Err(cause) => {
             // Nodes start in any order, so the first few failures are no news.
@@ -119,7 +120,8 @@ pub async fn connect(
         Some(tls) => timeout(HANDSHAKE_TIMEOUT, tls.dial(node, socket)).await??,
         None => Box::new(socket),
     };
-    let hello = Hello::new(&network.config, (network.me, network.process), node, purpose);
+    let me = (network.me, network.process);
+    let hello = Hello::new(&network.config, me, network.seated_in(), node, purpose);
     let greeting = handshake::greet(&mut stream, &hello, &network.config);
     let process = timeout(HANDSHAKE_TIMEOUT, greeting).await??;
     Ok((stream, process))
@@ -170,8 +172,9 @@ pub async fn accept_all<M: DeserializeOwned + 'static>(
             };
             drop(place);
             match admitted {
-                Ok((stream, Hello { purpose: Purpose::Messages, from, address, process, .. })) => {
-                    let far_end = FarEnd { address: address.into(), process };
+                Ok((stream, hello @ Hello { purpose: Purpose::Messages, .. })) => {
+                    let Hello { from, address, process, seated_in, .. } = hello;
+                    let far_end = FarEnd { address: address.into(), process, seated_in };
                     carry(stream, from, far_end, network, notices).await;
                 }
                 Ok((_, Hello { purpose: Purpose::Identify, .. })) => {}
@@ -204,8 +207,8 @@ async fn admit(socket: TcpStream, network: &Network) -> io::Result<(Stream, Hell
 
 /// Only a connection for messages is checked by a call back, so no call back causes another.
 async fn check_caller(hello: &Hello, network: &Network) -> Result<(), Refusal> {
-    if hello.purpose != Purpose::Identify && network.is_replaced(hello.from, &hello.address) {
-        return Err(Refusal::Replaced);
+    if hello.purpose != Purpose::Identify {
+        network.check_seat(hello.from, &hello.address, hello.seated_in)?;
     }
     if hello.purpose != Purpose::Messages {
         return Ok(());

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
 use hopwire_controller::machine_at;
+use hopwire_directory::CatalogVersion;
 use hopwire_model::Moment;
 use tokio::task::Id;
 
@@ -78,6 +79,8 @@ pub struct Connection {
 pub struct FarEnd {
     pub address: Rc<str>,
     pub process: ProcessId,
+    /// As it said, if it was the caller.
+    pub seated_in: CatalogVersion,
 }
 
 impl Link {
@@ -117,7 +120,7 @@ impl Link {
     /// An address has one process, so whichever had it before is not heard again.
     pub fn add(&mut self, connection: Connection) {
         self.failed_dials = 0;
-        let FarEnd { address, process } = &connection.far_end;
+        let FarEnd { address, process, .. } = &connection.far_end;
         self.connections.retain(|Connection { far_end, .. }| {
             far_end.address != *address || far_end.process == *process
         });

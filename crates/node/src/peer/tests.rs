@@ -234,6 +234,40 @@ fn an_old_catalog_does_not_turn_away_a_node_that_has_moved_again() {
     });
 }
 
+/// `A` last heard, in version 5, that the seat had left the configuration's address.
+#[test]
+fn an_old_catalog_lets_in_the_configured_machine_only_if_a_newer_one_gives_it_the_seat() {
+    // The caller's catalog, whether that moves the seat to it or away, and whether `A`'s is current.
+    for (version, is_seated, is_current, refusal) in [
+        (6, true, false, None),
+        (4, true, false, Some(Refusal::SeemsReplaced)),
+        (5, false, false, Some(Refusal::SeemsReplaced)),
+        (6, false, false, Some(Refusal::SeemsReplaced)),
+        (4, true, true, Some(Refusal::Replaced)),
+    ] {
+        on_one_thread(async move {
+            let mut config = example();
+            let (mut a, mut b) = pair(&mut config);
+            a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+            a.date_addresses(CatalogVersion(5));
+            a.trust_addresses(is_current);
+            let seated = if is_seated { &config.address(B).peer } else { "127.0.0.1:1" };
+            b.relocate(|node| (node == B).then_some(seated));
+            b.date_addresses(CatalogVersion(version));
+            let (address, purpose) = (b.network.address(A), handshake::Purpose::Messages);
+            let met = connection::connect(A, &address, purpose, &b.network).await;
+            // The connection is kept open, or `A` would report its end.
+            let said =
+                met.as_ref().err().map(|error| error.get_ref().unwrap().downcast_ref().unwrap());
+            assert_eq!(said, refusal.as_ref());
+            if refusal.is_none() {
+                b.send(A, &"the seat is mine again".into());
+                assert_eq!(events(&mut b, &mut a, 1).await, [message(B, "the seat is mine again")]);
+            }
+        });
+    }
+}
+
 #[test]
 fn a_replaced_machine_that_comes_back_is_turned_away_and_diverts_no_messages() {
     [false, true].into_iter().for_each(turn_away_a_replaced_machine);
