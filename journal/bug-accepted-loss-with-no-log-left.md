@@ -16,5 +16,5 @@ that is being founded, so that it opens a later term than any that it has lost. 
 **Test.** `an_accepted_loss_goes_on_from_the_most_that_any_disk_can_apply`, in `consensus`, for 27 mixtures of disks. With real processes,
 `a_controller_goes_on_after_all_its_manifests_are_lost` and `the_directory_goes_on_after_all_its_disks_are_lost`.
 
-**Cost.** With no manifest left, the group goes on from nothing, and writes over its history: that file lacks the votes, waiting letters and place in the log that a checkpoint has.
+**Cost.** With no manifest left, the group goes on from nothing, and [sets its history aside](bug-accepted-loss-destroys-the-only-copy.md): that file lacks the votes, waiting letters and place in the log that a checkpoint has.
 The instructions say so, and to keep copies of the disks first.

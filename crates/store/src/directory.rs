@@ -1,7 +1,7 @@
 //! Opening a data directory, whatever has happened to it.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_model::{Checkpoint, Damage, SavedLog, StoreError, StoreResult};
-use tracing::error;
+use tracing::{error, warn};
 
 use crate::fault::{At, synced};
 use crate::manifest::Manifest;
+use crate::sectors::read_file_around;
 use crate::{FileStore, Log, Owner, Room};
 
 #[derive(Clone, Debug)]
@@ -115,7 +116,31 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened, OpenError> {
 /// fetches the checkpoint that it continues. Meanwhile the history still serves the peers' repairs.
 fn begin_again(data: &Path, owner: Owner) -> StoreResult<Manifest> {
     error!("both manifests are lost; the archive will be fetched again");
+    Manifest::set_aside(data)?;
     FileStore::create(data, owner).map(|()| Manifest::default())
+}
+
+/// Copies the log of the store that is open in `dir` to a new folder there, durably. An accepted loss
+/// gives up the entries beyond a gap, which may be the only copy of confirmed transactions.
+pub fn keep_log(dir: &Path) -> StoreResult<()> {
+    let draft = dir.join("log-before-loss.new");
+    let copy = |from: &PathBuf| {
+        let to = draft.join(from.file_name().expect("it was listed"));
+        let mut file = File::create(&to).at(&to)?;
+        file.write_all(&read_file_around(from).at(from)?.bytes).at(&to)?;
+        synced(file.sync_data(), &to)
+    };
+    create_afresh(&draft)?;
+    let copied =
+        list(&dir.join("data/log"), "")?.iter().filter(|it| it.is_file()).try_for_each(copy);
+    // Half a copy must not keep a full disk full.
+    copied.inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
+    sync_directory(&draft)?;
+    let mut names = (1_u64..).map(|number| dir.join(format!("log-before-loss-{number}")));
+    let kept = names.find(|name| !name.exists()).expect("there are more numbers than folders");
+    fs::rename(&draft, &kept).at(&kept)?;
+    warn!(path = %kept.display(), "the log as it was before the loss is kept here");
+    sync_directory(dir)
 }
 
 /// `None` if another holds the lock. The kernel releases it however its holder ends.

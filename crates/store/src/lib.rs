@@ -35,6 +35,7 @@ mod history;
 mod import;
 mod index;
 mod item;
+mod leftovers;
 mod log;
 mod lost_keys;
 mod manifest;
@@ -53,7 +54,7 @@ mod sparing_file;
 #[cfg(test)]
 mod worn;
 
-pub use directory::{OpenError, Opened, Options, open, sync_path};
+pub use directory::{OpenError, Opened, Options, keep_log, open, sync_path};
 pub use file_store::FileStore;
 pub use log::Log;
 pub use owner::Owner;

@@ -13,6 +13,7 @@ use tracing::error;
 use crate::block::Extent;
 use crate::directory::{restore_directory, sync_directory};
 use crate::fault::{At, Within, damaged, synced};
+use crate::held_file::set_aside;
 use crate::index::Description;
 use crate::outline::Outline;
 use crate::repair::blend;
@@ -77,6 +78,11 @@ impl Manifest {
             return Ok(Some(Self { owner, is_stand_in, ..Self::default() }));
         }
         Ok(manifest)
+    }
+
+    /// Keeps copies that cannot be read. Most of each may be sound, and no peer may have another.
+    pub fn set_aside(data: &Path) -> StoreResult<()> {
+        COPIES.iter().try_for_each(|name| set_aside(&data.join(name)))
     }
 
     /// A body out of two damaged copies, if the seal of either confirms it.

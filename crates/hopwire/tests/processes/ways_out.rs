@@ -154,6 +154,12 @@ async fn a_controller_goes_on_after_all_its_manifests_are_lost() {
     until_status_says(&cluster, "CANNOT REPAIR the log lacks entries").await;
     accept_loss(&cluster, &group);
     let payee = cluster.open_account(0, "payee", 0).await;
+    let has_lost_commit = |name: &String| {
+        let kept = fs::read_dir(data(name).with_file_name("log-before-loss-1")).unwrap();
+        let mut files = kept.map(|file| fs::read(file.unwrap().path()).unwrap());
+        files.any(|bytes| bytes.windows(18).any(|it| it == b"in-the-second-file"))
+    };
+    assert!(group.iter().filter(|name| has_lost_commit(name)).count() >= 2);
     cluster.commit(&kept, "pay", json!({"to": payee, "amount": 1})).await;
     group.iter().for_each(|name| cluster.restart(name).unwrap());
     assert_eq!(cluster.field(&payee, "balance").await, 1);
