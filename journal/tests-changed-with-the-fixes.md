@@ -87,3 +87,4 @@ These too were read by someone who had not changed them.
 | `long_links::a_program_that_calls_now_and_crosses…`, which is expected to fail | A scripted scene, and not 28 seeds of a mix | Not yet checked by another. Its links, cut, placement and timeout are the same, and every request must still settle. One in 30,000 failed, so any new message could have made it pass. Now 29 of 60 do. The mix itself is still played by the three tests before it |
 | `forgetting::every_node_heeds_the_directory_after…`, `transactions_go_on_after_the_directory_has_lost_a_deployment` | A lost token is known on every node, where it was known on none. The lost version runs, where the replaced one did | They had asserted [the bug](bug-accepted-loss-of-a-deployment.md). The scenes are the same, all twelve nodes must still agree, and the transaction must still commit |
 | The storms' `restore_the_directory` | What the other two send to the laggard is dropped, and never held for it | Not yet checked by another. **It no longer draws [an open bug](bug-old-disk-beside-an-empty-one.md),** which it had said it did not draw: in seed 1230803455709 a paused laggard caught up from held messages, and lacked only the last moment. That loss is now scripted, in `forgetting::the_directory_does_not_forget_a_command_of_its_last_moment` |
+| `ways_out`: the test with a stale catalog after a power cut | It waits for the founding token's revocation in the cache, and not only for its hash | Not yet checked by another. The hash now [comes earlier](bug-token-list-hides-a-founding-token.md), so this is the same state as before |

@@ -62,8 +62,8 @@ impl Credentials {
         Ok(has_changed)
     }
 
-    /// The same for one, however full the table is: a founding token comes in only when it is
-    /// curtailed, and there is at most one of those for each node's configuration.
+    /// The same for one, however full the table is: only a founding token comes in this
+    /// way, and there is at most one of those for each node's configuration.
     pub fn merge(&mut self, given: Credential, changed_in: CatalogVersion) -> bool {
         let Some(credential) = self.merged(&given) else { return false };
         self.adopt([Dated { credential, changed_in }]);

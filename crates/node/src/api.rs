@@ -8,6 +8,7 @@ mod crowd;
 mod door;
 mod enquiries;
 mod feed;
+mod founding;
 mod inflow;
 mod input;
 mod lookout;
@@ -44,6 +45,7 @@ use serde::Serialize;
 
 use self::door::Door;
 use self::enquiries::Enquiries;
+pub use self::founding::keep_listed;
 use self::lookout::Lookout;
 use self::places::{Place, Places};
 use self::privacy::Searches;

@@ -4,7 +4,7 @@ use std::fs;
 
 use hopwire_client::{Client, Method};
 use hopwire_local::{PortPair, Shape};
-use hopwire_model::Digest;
+use hopwire_model::{Caller, Digest, Role, Time, encoding};
 use serde_json::{Value, json};
 
 use crate::damage::{erase, files_named};
@@ -199,13 +199,15 @@ async fn after_a_power_cut_an_issued_token_replaces_a_dead_directory_replica_unl
 
     let survivors = Vec::from_iter(cluster.names().into_iter().filter(|name| name != "dir-a"));
     let cache = |name: &str| cluster.folder().data_dir(name).join("catalog");
-    let (mut stale, Digest(hash)) = (Vec::new(), Digest::of(cluster.manifest().token.as_bytes()));
+    let (mut stale, hash) = (Vec::new(), Digest::of(cluster.manifest().token.as_bytes()));
+    let caller = Caller { role: Role::Operator, name: "operator".into() };
+    let revocation = encoding::encode(&(hash, caller, Time(0), Time::MAX, true));
     for name in &survivors {
-        // It is written behind. The founding token's hash comes with its revocation.
+        // It is written behind.
         let mut before = Vec::new();
         let read_whole = async || {
             let read = fs::read(cache(name)).ok()?;
-            let is_latest = read.windows(hash.len()).any(|bytes| bytes == hash);
+            let is_latest = read.windows(revocation.len()).any(|bytes| *bytes == revocation[..]);
             (std::mem::replace(&mut before, read.clone()) == read && is_latest).then_some(read)
         };
         stale.push(eventually("a cache", read_whole).await);
@@ -239,4 +241,36 @@ async fn after_a_power_cut_an_issued_token_replaces_a_dead_directory_replica_unl
         Background::start(replace(&cluster, "dir-a", &ports).env("HOPWIRE_TOKEN", &good.token));
     until_ready(&ports).await;
     as_good.with_patience(PATIENCE).tokens().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_lost_founding_token_is_listed_and_revoked_at_the_node_that_was_given_a_new_one() {
+    let cluster = TestCluster::start_small().await;
+    let id_of = |token: &str| Digest::of(token.as_bytes()).to_string()[..16].to_owned();
+    let (lost, new) = (id_of(&cluster.manifest().token), id_of("new"));
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.operator_token_hash = Digest::of(b"new");
+    let path = cluster.folder().path().join("changed.toml");
+    config.save(&path).unwrap();
+    cluster.kill("c0-a").unwrap();
+    let use_it = |command: &mut Vec<String>| {
+        let flag = command.iter().position(|word| word == "--config").unwrap();
+        command[flag + 1] = path.display().to_string();
+    };
+    cluster.restart_with("c0-a", use_it).unwrap();
+
+    let with_new = |node| cluster.client_of(node).with_token("new").unwrap();
+    for client in [with_new("c0-a"), cluster.client_of("c0-b")] {
+        eventually("both to be listed", async || {
+            let tokens = client.tokens().await.ok()?;
+            [&lost, &new].iter().all(|id| tokens.iter().any(|it| it.id == **id)).then_some(())
+        })
+        .await;
+    }
+    assert_eq!(get(&with_new("c0-b"), "/v1/tokens").await.0, 401, "being listed gives no power");
+    with_new("c0-a").revoke_token(&lost).await.unwrap();
+    eventually("the lost one to be refused", async || {
+        (get(&cluster.client_of("c0-b"), "/v1/tokens").await.0 == 401).then_some(())
+    })
+    .await;
 }
