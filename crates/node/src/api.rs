@@ -13,6 +13,7 @@ mod inflow;
 mod input;
 mod lookout;
 mod openapi;
+mod pages;
 mod places;
 mod privacy;
 mod problem;
@@ -36,9 +37,9 @@ mod unsent;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use hopwire_model::{Caller, NodeId};
 use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
@@ -108,7 +109,7 @@ impl Api {
 }
 
 fn json(status: StatusCode, body: &impl Serialize) -> Response {
-    json_response(status, render(body).into())
+    json_response(status, render(body))
 }
 
 fn render(body: &impl Serialize) -> Vec<u8> {
@@ -121,8 +122,8 @@ fn render(body: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-fn json_response(status: StatusCode, bytes: Bytes) -> Response {
-    let mut response = Response::new(bytes.into());
+fn json_response(status: StatusCode, body: impl Into<Body>) -> Response {
+    let mut response = Response::new(body.into());
     *response.status_mut() = status;
     let content_type = HeaderValue::from_static("application/json");
     response.headers_mut().insert(header::CONTENT_TYPE, content_type);
@@ -135,7 +136,11 @@ fn ok(body: &impl Serialize) -> Reply {
 
 /// For an answer that can be large.
 fn ok_in(place: Place, body: &impl Serialize) -> Reply {
-    Ok(json_response(StatusCode::OK, place.hold_until_sent(render(body))?))
+    rendered_in(place, render(body))
+}
+
+fn rendered_in(place: Place, json: Vec<u8>) -> Reply {
+    Ok(json_response(StatusCode::OK, place.hold_until_sent(json)?))
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

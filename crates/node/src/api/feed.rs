@@ -6,7 +6,12 @@
 //!
 //! An accepted loss leaves halves of transactions. A reader gets past one only by asking to.
 
-use hopwire_controller::{Failure, Found, Scan};
+use std::sync::Arc;
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use hopwire_controller::{Failure, Found, Scan, entry_bytes};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::decode;
 use hopwire_model::schema::Named;
@@ -14,20 +19,25 @@ use hopwire_model::value::{Encoded, Reader};
 use hopwire_model::{
     Caller, Change, Entry, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict,
 };
+use http::StatusCode;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::input::{self, InQuery, Timeout};
+use super::places::Place;
 use super::problem::{Code, Problem};
 use super::reading::Reading;
 use super::scan;
-use super::{Reply, ok_in, read};
+use super::{Api, Reply, json_response, pages, read, render, rendered_in};
 
 const TRANSACTIONS_DEFAULT: u32 = 1000;
 const TRANSACTIONS_MAX: u32 = 10_000;
 /// A generous guess at the size of one, to ask each controller for about its share of a page.
 const TRANSACTION_BYTES: u32 = 1024;
 const SHARE_BYTES_MIN: u32 = 16 << 10;
+/// A transaction that is too long for a page is sent in pieces of about this size.
+const PIECE_BYTES: usize = 256 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -122,18 +132,123 @@ pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Rep
         next = stop_before_broken(&mut transactions)?.unwrap_or(next);
     }
     let (catalog, place) = (catalog_for(&reading, &transactions).await?, reading.place());
+    let contents = Arc::new(Contents {
+        transactions,
+        catalog,
+        lists_broken: wanted.broken,
+        next: next.max(after),
+        caught_up: next == at,
+    });
+    let shared = contents.clone();
     let work = move || {
-        transactions.iter().try_for_each(|it| check_not_lost(it, &catalog))?;
-        let broken = transactions.iter().filter(|it| record_if_whole(it).is_none());
-        let page = FeedPage {
-            transactions: transactions.iter().filter_map(|it| view(it, &catalog)).collect(),
-            broken: wanted.broken.then(|| broken.map(|it| broken_view(it, &catalog)).collect()),
-            next: next.max(after).to_string(),
-            caught_up: next == at,
-        };
-        ok_in(place, &page)
+        shared.transactions.iter().try_for_each(|it| check_not_lost(it, &shared.catalog))?;
+        let json = pages::render_longest(shared.transactions.len(), |count| shared.page(count));
+        json.map(|json| rendered_in(place, json)).transpose()
     };
-    reading.render(scan::PAGE_BYTES, work).await
+    match reading.render(scan::PAGE_BYTES, work).await? {
+        Some(answer) => Ok(answer),
+        None => first_in_pieces(reading, contents).await,
+    }
+}
+
+/// All that a page may show.
+struct Contents {
+    transactions: Vec<Transaction>,
+    catalog: Arc<Catalog>,
+    lists_broken: bool,
+    next: HistoryId,
+    caught_up: bool,
+}
+
+impl Contents {
+    /// With the first `count` transactions.
+    fn page(&self, count: usize) -> FeedPage<'_> {
+        let (shown, is_all) = (&self.transactions[..count], count == self.transactions.len());
+        let broken = shown.iter().filter(|it| record_if_whole(it).is_none());
+        let broken = broken.map(|it| broken_view(it, &self.catalog));
+        FeedPage {
+            transactions: shown.iter().filter_map(|it| view(it, &self.catalog)).collect(),
+            broken: self.lists_broken.then(|| broken.collect()),
+            next: if is_all { self.next } else { shown[count - 1].id }.to_string(),
+            caught_up: is_all && self.caught_up,
+        }
+    }
+
+    /// The JSON of a page with the first transaction alone: what comes before its entries, and after.
+    fn around_first_entries(&self) -> (Vec<u8>, Vec<u8>) {
+        const OPENING: &[u8] = b"\"entries\":[";
+        let mut page = self.page(1);
+        page.transactions.iter_mut().for_each(|it| it.entries.clear());
+        page.broken.iter_mut().flatten().for_each(|it| it.entries.clear());
+        let mut before = render(&page);
+        // Nothing that a caller or a program has chosen comes after the entries.
+        let start = before.windows(OPENING.len()).rposition(|it| it == OPENING);
+        let after = before.split_off(start.expect("a transaction lists them") + OPENING.len());
+        (before, after)
+    }
+}
+
+/// The entries of a transaction that is being sent. They are written as the client takes them.
+struct Pieces {
+    api: Arc<Api>,
+    caller: Caller,
+    place: Place,
+    /// What the place holds besides the pieces.
+    held_bytes: usize,
+    catalog: Arc<Catalog>,
+    entries: Arc<Vec<(ObjectId, Entry)>>,
+    written: usize,
+}
+
+/// A page with one transaction, however long its JSON is. It keeps no permit to scan, so what it
+/// holds counts in its place.
+async fn first_in_pieces(reading: Reading, contents: Arc<Contents>) -> Reply {
+    let work = move || {
+        let entries = Arc::new(contents.transactions[0].entries.clone());
+        Ok((contents.around_first_entries(), entries, contents.catalog.clone()))
+    };
+    let ((before, after), entries, catalog) = reading.render(scan::PAGE_BYTES, work).await?;
+    let bytes =
+        |(id, entry): &(ObjectId, Entry)| size_of_val(id) + id.as_str().len() + entry_bytes(entry);
+    let held_bytes = before.capacity() + entries.iter().map(bytes).sum::<usize>();
+    let (api, caller, place) = (reading.api.clone(), reading.caller.clone(), reading.place());
+    place.make_room_for_answer(held_bytes + Pieces::HELD_MAX * PIECE_BYTES)?;
+    let (before, after) = (place.hold_part(before), place.hold_part(after));
+    let pieces = Pieces { api, caller, place, held_bytes, catalog, entries, written: 0 };
+    let pieces = stream::try_unfold(pieces, Pieces::next);
+    let body = stream::iter([Ok(before)]).chain(pieces).chain(stream::iter([Ok(after)]));
+    Ok(json_response(StatusCode::OK, Body::from_stream(body)))
+}
+
+impl Pieces {
+    /// One that is being written, and those that the connection has taken and not yet sent.
+    const HELD_MAX: usize = 4;
+
+    /// An error breaks the answer off, so that it cannot pass for whole.
+    async fn next(mut self) -> Result<Option<(Bytes, Self)>, String> {
+        if self.written == self.entries.len() {
+            return Ok(None);
+        }
+        let (entries, catalog, first) = (self.entries.clone(), self.catalog.clone(), self.written);
+        let work = move || {
+            let (mut piece, mut written) = (Vec::new(), first);
+            while piece.len() < PIECE_BYTES && written < entries.len() {
+                piece.extend((written > 0).then_some(b','));
+                piece.extend(render(&append(&entries[written], &catalog)));
+                written += 1;
+            }
+            piece.shrink_to_fit();
+            (piece, written)
+        };
+        let (deadline, place) = (Instant::now() + input::TIMEOUT_DEFAULT, self.place.clone());
+        let done = self.api.renderers.run(&self.caller, PIECE_BYTES, deadline, place, work).await;
+        let told = |problem: Problem| problem.message().to_owned();
+        let piece;
+        (piece, self.written) = done.map_err(told)?;
+        let needed = self.held_bytes + Self::HELD_MAX * piece.len();
+        self.place.make_room_for_answer(needed).map_err(told)?;
+        Ok(Some((self.place.hold_part(piece), self)))
+    }
 }
 
 /// Up to `limit` transactions, and the identifier up to which there is no other.
@@ -176,7 +291,7 @@ fn stop_before_broken(page: &mut Vec<Transaction>) -> Result<Option<HistoryId>, 
 async fn catalog_for(
     reading: &Reading,
     transactions: &[Transaction],
-) -> Result<std::sync::Arc<Catalog>, Problem> {
+) -> Result<Arc<Catalog>, Problem> {
     let cached = reading.api.replica.catalog();
     let mut records = transactions.iter().flat_map(|transaction| &transaction.records);
     if records.all(|record| cached.program(record.program).is_some()) {
@@ -234,14 +349,17 @@ fn broken_view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> BrokenView<'
 }
 
 fn appends<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Vec<AppendView<'a>> {
-    let entries = found.entries.iter().map(|(object, entry)| AppendView {
+    found.entries.iter().map(|it| append(it, catalog)).collect()
+}
+
+fn append<'a>((object, entry): &'a (ObjectId, Entry), catalog: &'a Catalog) -> AppendView<'a> {
+    AppendView {
         object: object.as_str(),
         seq: entry.seq.0,
         change: entry.change,
         fields: read::fields(catalog, object, entry),
         hash: entry.hash.to_string(),
-    });
-    entries.collect()
+    }
 }
 
 fn record_if_whole(found: &Transaction) -> Option<&Record> {

@@ -124,6 +124,11 @@ impl Place {
         self.shrink_to(answer.len());
         Ok(Bytes::from_owner(Unsent { answer, _place: self }))
     }
+
+    /// The same for one part of an answer, for which room has been made.
+    pub fn hold_part(&self, part: Vec<u8>) -> Bytes {
+        Bytes::from_owner(Unsent { answer: part.into(), _place: self.clone() })
+    }
 }
 
 impl Holding {

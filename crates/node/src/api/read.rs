@@ -15,7 +15,7 @@ use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
 use super::reading::Reading;
 use super::send::{self, Committed, Refused};
-use super::{Reply, catalog, feed, ok_in, privacy};
+use super::{Reply, catalog, feed, ok_in, pages, privacy, rendered_in};
 
 const ENTRIES_DEFAULT: u32 = 100;
 pub const ENTRIES_MAX: u32 = 1000;
@@ -169,7 +169,11 @@ pub async fn history(
             fields: fields(&catalog, &object, entry),
             hash: entry.hash.to_string(),
         });
-        ok_in(place, &HistoryView { entries: views.collect(), at: at.to_string() })
+        let page = |count| HistoryView {
+            entries: views.clone().take(count).collect(),
+            at: at.to_string(),
+        };
+        rendered_in(place, pages::render_entries(entries.len(), page))
     };
     reading.render(bytes, work).await
 }

@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
 use super::reading::Reading;
-use super::{Reply, catalog, feed, ok_in, read};
+use super::{Reply, catalog, feed, pages, read, rendered_in};
 
 const OBJECTS_DEFAULT: u32 = 100;
 const OBJECTS_MAX: u32 = 1000;
@@ -100,8 +100,12 @@ pub async fn kind(
             history_id: entry.history_id.to_string(),
             fields: read::fields(&catalog, id, entry),
         });
-        let next = next.as_ref().map(ObjectId::as_str);
-        ok_in(place, &List { objects: objects.collect(), next, at: at.to_string() })
+        let page = |count: usize| {
+            let next = if count < ids.len() { Some(&ids[count - 1]) } else { next.as_ref() };
+            let objects = objects.clone().take(count).collect();
+            List { objects, next: next.map(ObjectId::as_str), at: at.to_string() }
+        };
+        rendered_in(place, pages::render_entries(ids.len(), page))
     };
     reading.render(bytes, work).await
 }

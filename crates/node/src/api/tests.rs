@@ -7,6 +7,7 @@ mod late;
 mod strangers;
 
 use axum::body::Body;
+use bytes::Bytes;
 use hopwire_controller::{Answer, Failure, Misfit, Request as Asked};
 use hopwire_directory::{Catalog, Command, Credential, DirectoryError, Rejection};
 use hopwire_model::{Caller, ControllerId, Digest, Moment, Role, Time};

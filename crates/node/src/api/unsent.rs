@@ -49,7 +49,7 @@ pub struct Exchange {
     answer_bytes: usize,
 }
 
-/// Hands its exchange on to its data. Every answer here is made in one piece.
+/// Hands its exchange on to its data. An answer that comes in pieces keeps it, and has a place for them.
 pub struct CountedBody {
     body: Body,
     exchange: Option<Exchange>,
@@ -147,8 +147,9 @@ impl HttpBody for CountedBody {
         cx: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(cx));
-        let count =
-            |bytes| Bytes::from_owner(CountedBytes { bytes, _exchange: self.exchange.take() });
+        let is_last = self.body.is_end_stream();
+        let _exchange = self.exchange.take_if(|_| is_last);
+        let count = |bytes| Bytes::from_owner(CountedBytes { bytes, _exchange });
         Poll::Ready(frame.map(|frame| Ok(frame?.map_data(count))))
     }
 
