@@ -12,7 +12,7 @@ use hopwire_model::{
     Archive, Checkpoint, Checkpoints, Entry, HistoryId, LogPosition, ObjectId, RequestKey, Seq,
     Transaction,
 };
-use hopwire_store::{FileStore, Options};
+use hopwire_store::{FileStore, Options, Room};
 use rayon::prelude::*;
 
 use crate::{Error, Result};
@@ -25,7 +25,10 @@ const BLOCK_BYTES: usize = 64 << 10;
 /// A window's entries are dealt out to the shards in about this many pieces at once.
 const DEALERS: usize = 64;
 
-pub(crate) struct Past(Vec<Mutex<Shard>>);
+pub(crate) struct Past {
+    shards: Vec<Mutex<Shard>>,
+    room: Room,
+}
 
 /// The entry before another in its history. It stays empty for the first.
 pub(crate) type Before = OnceLock<Entry>;
@@ -49,7 +52,8 @@ impl Past {
         let options = Options { cache_bytes, block_bytes, is_scratch, ..Options::default() };
         let open = |number| Shard::open(&dir.join(format!("past-{number}")), options.clone());
         let numbers = (0..SHARDS).into_par_iter().with_min_len(SHARDS / SYNCING_AT_ONCE);
-        numbers.map(|number| open(number).map(Mutex::new)).collect::<Result<_>>().map(Self)
+        let shards = numbers.map(|number| open(number).map(Mutex::new)).collect::<Result<_>>()?;
+        Ok(Self { shards, room: options.room })
     }
 
     /// Whether it has everything up to `cut`.
@@ -88,20 +92,23 @@ impl Past {
         (0..SHARDS).map(|number| self.shard(number).state_bytes).sum()
     }
 
-    /// How many shards are being saved.
+    /// How many shards are being saved. A replica's store waits for room, but nobody watches an audit's disk.
     pub fn saving(&self) -> Result<usize> {
+        if self.room.is_awaited() {
+            return Err(Error::Workspace("its disk is full".into()));
+        }
         (0..SHARDS).map(|number| self.shard(number).is_saving().map(usize::from)).sum()
     }
 
     fn shard(&self, number: usize) -> MutexGuard<'_, Shard> {
-        self.0[number].lock().expect("a panic ends the audit")
+        self.shards[number].lock().expect("a panic ends the audit")
     }
 }
 
 /// Freeing millions of states would take one thread seconds.
 impl Drop for Past {
     fn drop(&mut self) {
-        self.0.par_drain(..).with_max_len(1).for_each(drop);
+        self.shards.par_drain(..).with_max_len(1).for_each(drop);
     }
 }
 

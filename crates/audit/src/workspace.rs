@@ -239,4 +239,29 @@ mod tests {
             saved_entries = workspace.saved_entries;
         }
     }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_full_disk_ends_the_audit_and_the_folder_serves_again_once_there_is_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut workspace, _) = Workspace::open(dir.path(), 1 << 20, false).unwrap();
+        let mut progress = Progress::default();
+        take_window(&mut workspace, &mut progress);
+        let draft = dir.path().join("past-0/data/manifest.new");
+        std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+        let (tell, told) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let left = workspace.leave(&progress);
+            drop(workspace);
+            tell.send(left)
+        });
+        let left = told.recv_timeout(Duration::from_secs(90)).expect("it waits for room");
+        assert!(left.unwrap_err().to_string().contains("full"));
+
+        fs::remove_file(draft).unwrap();
+        let (mut workspace, saved) = Workspace::open(dir.path(), 1 << 20, false).unwrap();
+        let mut progress = saved.unwrap_or_default();
+        take_window(&mut workspace, &mut progress);
+        workspace.leave(&progress).unwrap();
+    }
 }
