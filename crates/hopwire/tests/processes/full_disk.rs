@@ -209,3 +209,21 @@ async fn a_member_cannot_fill_a_disk_that_is_needed() {
     let other = client_for(&cluster, "member", "other").await;
     committed(other.send(&others, "open", &json!({})).await);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_that_cannot_make_its_data_directory_waits_for_room() {
+    let cluster = TestCluster::start_small().await;
+    let full = cluster.folder().path().join("full");
+    cluster.kill(NODE).unwrap();
+    fs::remove_dir_all(cluster.folder().data_dir(NODE)).unwrap();
+    fs::write(&full, "").unwrap();
+    cluster.restart_preloading(NODE, "no_folders", format!("NO_FOLDERS={}", full.display()));
+    eventually("it to wait", async || {
+        cluster.assert_no_node_stopped();
+        cluster.log_of(NODE).contains("cannot start without room").then_some(())
+    })
+    .await;
+    fs::remove_file(full).unwrap();
+    cluster.wait_ready().await.unwrap();
+}
