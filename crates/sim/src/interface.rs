@@ -135,9 +135,11 @@ fn failed(failure: &Failure) -> (u16, Value) {
         | Failure::OverMemoryShare(_)
         | Failure::OverDiskShare(_)
         | Failure::DiskFull(_) => problem(429, "aborted", "overloaded"),
-        Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate | Failure::ProgramLost => {
-            problem(503, "aborted", "unreachable")
-        }
+        Failure::Unreachable(_)
+        | Failure::Damaged(_)
+        | Failure::NoClock
+        | Failure::OutOfDate
+        | Failure::ProgramLost => problem(503, "aborted", "unreachable"),
         Failure::TooOld => problem(429, "aborted", "too_old"),
         Failure::Unknown => problem(504, "unknown", "undecided"),
         Failure::KeyReused => problem(409, "rejected", "key_reused"),

@@ -78,6 +78,7 @@ impl<S: Store> Owner<S> {
                 // Its gateway will ask another replica, and then this one again.
                 if self.store.unless_damaged(answered)?.is_none() {
                     cx.count(Counter::ReadMetDamage);
+                    cx.send(read.gateway, Message::MetDamage { read: read.serial });
                 }
             }
             Some(obstacle) if !stay.is_over(cx) => {

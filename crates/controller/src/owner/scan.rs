@@ -53,6 +53,7 @@ impl Stretches {
             self.0.pop_front();
             let Some(stretch) = store.unless_damaged(gathered)? else {
                 cx.count(Counter::ReadMetDamage);
+                cx.send(gateway, Message::MetDamage { read });
                 continue;
             };
             let found = Box::new(Found::Stretch { replica: cx.me.replica(), stretch });

@@ -1,8 +1,8 @@
 //! Damage on several replicas of one controller at once, where each piece is sound somewhere.
 
 use hopwire_consensus::Tuning;
-use hopwire_controller::Counter;
-use hopwire_model::{ControllerId, NodeId};
+use hopwire_controller::{Answer, Counter, Query, Request, Scan};
+use hopwire_model::{ControllerId, HistoryId, NodeId};
 use hopwire_sim::await_drained;
 use hopwire_sim::world::{Cut, Death, World};
 
@@ -144,4 +144,22 @@ fn a_replica_that_cannot_repair_what_it_needs_applies_nothing_but_still_makes_a_
     pay(&mut world, &cell, 1..4);
     assert!(!world.status(b).unwrap().ready);
     assert_eq!(world.status(a).unwrap().consensus.counters.lives_fenced, 1);
+}
+
+#[test]
+fn a_read_of_what_every_replica_has_lost_is_told_so() {
+    let (mut world, cell) = checkpointing_stage();
+    pay(&mut world, &cell, 0..6);
+    world.run_for(ms(1_000));
+    for node in GROUP.replicas() {
+        (0..world.archived(node)).for_each(|place| world.rot_history(node, place, false));
+    }
+    let stretch = Scan::Stretch { after: HistoryId::default(), bytes: u32::MAX };
+    for wanted in [Query::Object(cell.parse().unwrap()), Query::Scan(GROUP, stretch)] {
+        let mut request = get(&cell);
+        let Request::Read { query, timeout, .. } = &mut request else { unreachable!() };
+        (*query, *timeout) = (wanted, ms(5_000));
+        let Answer::Failed(failure) = world.ask(GATEWAY, request) else { panic!("it was read") };
+        assert!(failure.to_string().contains("has damage"), "{failure}");
+    }
 }
