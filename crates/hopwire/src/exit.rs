@@ -30,12 +30,20 @@ pub fn for_outcome(outcome: &Outcome) -> ExitCode {
     }
 }
 
+/// For a command that only reads, and so leaves nothing in doubt.
+pub fn for_failed_read(error: &anyhow::Error) -> ExitCode {
+    match of_client(error) {
+        Some(Error::NoAnswer { .. }) => ABORTED.into(),
+        Some(Error::Answered(problem)) if matches!(problem.status, Some(502 | 504)) => {
+            ABORTED.into()
+        }
+        _ if for_error(error) == UNKNOWN.into() => ExitCode::FAILURE,
+        _ => for_error(error),
+    }
+}
+
 pub fn for_error(error: &anyhow::Error) -> ExitCode {
-    let of_client = match error.downcast_ref() {
-        Some(hopwire_audit::Error::Cluster(error)) => Some(error),
-        _ => error.downcast_ref(),
-    };
-    match of_client {
+    match of_client(error) {
         Some(Error::NoUrls | Error::InvalidUrl(_) | Error::InvalidText(_)) => REJECTED.into(),
         Some(Error::InvalidAuthority { .. }) => REJECTED.into(),
         Some(Error::Unreachable { .. }) => ABORTED.into(),
@@ -46,5 +54,12 @@ pub fn for_error(error: &anyhow::Error) -> ExitCode {
             _ => UNKNOWN.into(),
         },
         Some(Error::Malformed(_)) | None => ExitCode::FAILURE,
+    }
+}
+
+fn of_client(error: &anyhow::Error) -> Option<&Error> {
+    match error.downcast_ref() {
+        Some(hopwire_audit::Error::Cluster(error)) => Some(error),
+        _ => error.downcast_ref(),
     }
 }

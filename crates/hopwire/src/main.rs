@@ -102,8 +102,23 @@ enum Command {
     Completions(completions::Args),
 }
 
+impl Command {
+    /// Whether it asks a cluster, and changes nothing there.
+    fn only_reads(&self) -> bool {
+        match self {
+            Self::Get(_) | Self::History(_) | Self::Status(_) => true,
+            Self::Audit(_) | Self::Digest(_) | Self::Export(_) => true,
+            Self::Token(args) => args.only_reads(),
+            Self::Quota(args) => args.only_reads(),
+            _ => false,
+        }
+    }
+}
+
 fn main() -> ExitCode {
-    let result = match Cli::parse().command {
+    let command = Cli::parse().command;
+    let code_for = if command.only_reads() { exit::for_failed_read } else { exit::for_error };
+    let result = match command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Send(args) => block_on(send::run(args)),
@@ -131,7 +146,7 @@ fn main() -> ExitCode {
     };
     let code = result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        exit::for_error(&error)
+        code_for(&error)
     });
     // A reader that has gone away, as `head` does, has all that it wanted.
     let Some(loss) = output::loss().filter(|loss| loss.kind() != ErrorKind::BrokenPipe) else {

@@ -15,6 +15,12 @@ pub struct Args {
     action: Action,
 }
 
+impl Args {
+    pub fn only_reads(&self) -> bool {
+        matches!(self.action, Action::List { .. })
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Action {
     /// Show the default quotas, and those of members that have their own

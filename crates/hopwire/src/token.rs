@@ -17,6 +17,12 @@ pub struct Args {
     action: Action,
 }
 
+impl Args {
+    pub fn only_reads(&self) -> bool {
+        matches!(self.action, Action::List { .. })
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Action {
     /// Make a token for each name, and print it this once
