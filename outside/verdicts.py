@@ -23,6 +23,7 @@ class Verdicts:
 
     def __init__(self):
         self.facts, self.broken, self.observations = Counter(), defaultdict(list), []
+        self.timed = {}  # For each row that is about time: how many seconds could be timed, and of how many.
 
     def __call__(self, row, held, problem, *evidence):
         self.facts[row] += 1
@@ -43,7 +44,16 @@ def result(row, runs):
     through = [part for part, broken in zip(parts[1:], others) if broken]
     if own or through:
         return facts, "VIOLATED" + f" {own:,} times" * bool(own) + f" as {', '.join(through)}" * bool(through)
-    return facts, "held" if facts else "not checked"
+    if not facts:
+        return facts, "not checked"
+    return facts, "held" + coverage(parts, runs)
+
+
+def coverage(rows, runs):
+    """How much of the runs a verdict about time rests on."""
+    spans = [next(run.timed[row] for row in rows if row in run.timed) for run in runs if run.timed.keys() & rows]
+    timed, seconds = sum(timed for timed, _ in spans), sum(seconds for _, seconds in spans)
+    return f" in the {timed:,} of {seconds:,} s that could be timed" if timed < seconds else ""
 
 
 def text(description, verdicts):

@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import math
 import re
 
 from .model import millis
@@ -51,7 +52,9 @@ def judge_phases(record, answers, check, verbose):
     calls = sorted(
         (c for c in record.calls() if starved.isdisjoint(range(int(c["t0"]), int(c["t1"]) + 1))), key=lambda c: c["t0"]
     )
-    check.observations.append(f"the machine was too busy to time {len(starved)} of {phases[-1]['t1']:.0f} s")
+    seconds = range(math.ceil(phases[-1]["t1"]))
+    untimed = len(starved.intersection(seconds))
+    check.observations.append(f"the machine was too busy to time {untimed} of {len(seconds)} s")
     starts = [c["t0"] for c in calls]
     between = lambda a, b: calls[bisect.bisect(starts, a) : bisect.bisect(starts, b)]
     for index, phase in enumerate(phases):
@@ -66,6 +69,7 @@ def judge_phases(record, answers, check, verbose):
 
         def demand(promise, among, good, what):
             """One or two stragglers are put down to the machine. A fault's cost lasts."""
+            check.timed[promise] = len(seconds) - untimed, len(seconds)
             bad = [c for c in among if not good(c)]
             if among:
                 check.facts[promise] += len(among) - 1
