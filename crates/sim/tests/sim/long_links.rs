@@ -37,10 +37,11 @@ fn mix(
     fault: impl FnOnce(&mut World),
 ) -> Vec<String> {
     let (hot, tight, cold) = (open(world, 0, 2), open(world, 2, 2), open(world, 4, 40));
-    let (nodes, random) = (world.others(&[]), &mut ChaCha8Rng::seed_from_u64(seed));
+    let (mut nodes, random) = (world.others(&[]), &mut ChaCha8Rng::seed_from_u64(seed));
     let (mut open, mut failed) = (BTreeMap::new(), Vec::new());
     let judged_from = world.now() + grace;
     fault(world);
+    nodes.retain(|&node| world.status(node).is_some());
     for number in 0..2_100 {
         let mut steps = Vec::new();
         for _ in 0..random.random_range(1..=3) {
@@ -334,5 +335,17 @@ fn nor_does_it_if_votes_are_to_be_waited_for_only_briefly() {
     let timing = Timing { withdraw_after: ms(160), inquire_after: ms(170), ..Timing::default() };
     for payee in 0..3 {
         all_pay_beside_a_dead_follower(Plan { timing, ..Plan::ordinary(1, 3) }, payee);
+    }
+}
+
+/// A batch's vote and seal then take a second or more, and the next is dated while they last.
+#[test]
+fn a_dead_follower_costs_no_request_for_a_hot_object() {
+    for (controller, seat) in (0..3).flat_map(|it| [(it, 1), (it, 2)]) {
+        let failed = mix(&mut stage_far(Placement::Spread, 100), 1, ms(5_000), |world| {
+            let leader = leader(world, controller);
+            world.crash(leader.sibling((leader.replica() + seat) % 3), Death::Killed, FOR_GOOD);
+        });
+        assert!(failed.is_empty(), "follower {seat} of {controller}: {failed:#?}");
     }
 }
