@@ -1,7 +1,7 @@
 # Work ran five seconds ahead of what the directory would remember
 
 **Status.** Partly fixed. A group that is short of a replica, as this one was, no longer runs ahead at all. A whole one can, by two seconds at most,
-which matters only if [its third replica forgets or fails too](bug-old-disk-beside-an-empty-one.md).
+which matters only if [all three of its disks forget](bug-old-disk-beside-an-empty-one.md).
 
 **Found by.** The check of the promises from outside.
 

@@ -20,6 +20,8 @@ The sustained rate has not been searched for again, nor has anything run on sepa
 These runs are an operator's. A member's add to another firm's bounded tally takes [one more round trip](bug-escrow-room.md), which they do not show.
 Nearly all of the cost was there at `b6814b1`, before the fixes of quotas, stalls and full disks: 216 / 239 ms and 2,350 µs in the first rows.
 
+Since then, a vote and a seal each [wait for the third disk](bug-old-disk-beside-an-empty-one.md), which makes four round trips: 247 ms in the simulator, against 187.
+
 ## Availability
 
 - Without the directory's majority, service stops at once, and not after 5 s.

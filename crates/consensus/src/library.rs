@@ -119,7 +119,9 @@ pub(crate) fn to_library(from: u8, term: u64, rpc: Rpc) -> Option<Message> {
             Message { reject: !granted, ..of(MessageType::MsgRequestVoteResponse) }
         }
         Rpc::TakeOver => of(MessageType::MsgTimeoutNow),
-        Rpc::Piece(_) | Rpc::PiecesTaken { .. } | Rpc::Backed { .. } => return None,
+        Rpc::Piece(_) | Rpc::PiecesTaken { .. } | Rpc::Backed { .. } | Rpc::AlsoAccepted { .. } => {
+            return None;
+        }
     })
 }
 

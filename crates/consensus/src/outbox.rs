@@ -29,6 +29,7 @@ fn rests_on(body: &Body) -> RestsOn {
     match rpc {
         Rpc::Append(_)
         | Rpc::Accepted { .. }
+        | Rpc::AlsoAccepted { .. }
         | Rpc::Rejected { .. }
         | Rpc::AskVote { .. }
         | Rpc::Vote { .. } => RestsOn::Log,
@@ -91,6 +92,11 @@ fn absorb(earlier: &mut Message, later: &mut Message, append_bytes: u64) -> bool
     }
     match (rpc, later_rpc) {
         (Rpc::Accepted { index }, Rpc::Accepted { index: later }) => *index = (*index).max(*later),
+        (Rpc::AlsoAccepted { leader, index }, Rpc::AlsoAccepted { leader: same, index: later })
+            if leader == same =>
+        {
+            *index = (*index).max(*later);
+        }
         (Rpc::Append(append), Rpc::Append(later))
             if append.last_index() == later.previous.index
                 && append.bytes() + later.bytes() <= append_bytes =>

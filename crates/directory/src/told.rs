@@ -10,7 +10,7 @@ use std::time::Duration;
 use hopwire_model::{ControllerId, Moment, NodeId, REPLICAS, Topology};
 
 /// A controller that is gone must not stop the others. A node that runs polls many times in this.
-const STRAGGLERS_AWAITED: Duration = Duration::from_secs(3);
+pub(crate) const STRAGGLERS_AWAITED: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(crate) struct Told {

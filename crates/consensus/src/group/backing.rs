@@ -1,18 +1,17 @@
-//! While a group is short of a replica, a commit is applied only once it is *backed*: a landmark that
-//! covers it has been saved outside the group.
+//! A commit is applied only once it is *backed*: two disks could forget it, and that would be noticed.
 //!
-//! Such a commit is on two disks, and both could forget it. Nothing is told of an entry before it is
-//! applied, and no log below that landmark is elected. So nothing that was told is lost in silence.
+//! Either all three disks have it, so that the third raises the bar of the two that rejoin. Or a
+//! landmark that covers it has been saved outside the group, and no log below that is elected.
+//! Nothing is told of an entry before it is applied, so nothing that was told is lost in silence.
 //!
-//! In a whole group the third disk does the same, since it raises the bar of the two that rejoin. It
-//! is not waited for, so the commits of the moment in which it fails are not backed.
+//! Each follower tells the other what it tells the leader, so a whole group needs nobody outside.
 
 use std::time::Duration;
 
 use hopwire_model::{LogPosition, Moment};
 
 use super::Group;
-use crate::SEATS;
+use crate::fence::Life;
 use crate::lineage::Landmark;
 use crate::message::Rpc;
 
@@ -24,27 +23,18 @@ pub(super) struct Backing {
     pub is_required: bool,
     /// Every commit up to here may be applied.
     index: u64,
-    /// When the leader's last heartbeat came, if it said that both followers keep up.
-    whole_at: Option<Moment>,
-    /// For a leader: a commit that both followers must soon have, and since when.
-    goal: (u64, Moment),
-    /// Whether they had the last such commit in time.
-    is_on_time: bool,
-    /// For a leader: a commit that is not backed yet, and since when.
+    /// For a follower: how much of their leader's log the other has synced.
+    on_other_follower: u64,
+    /// For a follower: whether its leader last said that one of them is silent.
+    is_one_silent: bool,
+    /// A commit that is not backed yet, and since when.
     awaited: Option<(u64, Moment)>,
-    /// When the link to each peer was last seen to be down.
-    down_at: [Moment; SEATS],
 }
 
 impl Backing {
     /// An index says nothing of another history, so only what is committed here outlasts a leader.
     pub fn keep_only(&mut self, committed: u64) {
-        (self.index, self.whole_at) = (self.index.min(committed), None);
-        (self.goal, self.awaited) = ((committed, Moment::default()), None);
-    }
-
-    pub fn handle_link_down(&mut self, peer: u8, now: Moment) {
-        (self.down_at[usize::from(peer)], self.whole_at) = (now, None);
+        (self.index, self.on_other_follower, self.awaited) = (self.index.min(committed), 0, None);
     }
 }
 
@@ -54,10 +44,14 @@ impl Group {
         self.backing.is_required = true;
     }
 
-    /// A commit that waits for [`Self::handle_saved_landmark`].
+    /// A commit that waits for [`Self::handle_saved_landmark`], since the third disk is late with
+    /// it, lacks an earlier one, or is silent. When it is asked for bears only on the wait.
     pub fn wanted_landmark(&self) -> Option<Landmark> {
-        let index = self.durably_committed();
-        if index <= self.backed() || self.is_whole() || !self.is_reach_checked() {
+        let (index, on_peers) = (self.durably_committed(), self.on_both_peers());
+        let is_late = on_peers < self.backed()
+            || self.now >= self.third_disk_late_at()
+            || self.is_one_silent();
+        if index <= self.backed().max(on_peers) || !is_late || !self.is_reach_checked() {
             return None;
         }
         self.in_own_term(LogPosition { term: self.raft.raft_log.term(index).ok()?, index })
@@ -65,21 +59,47 @@ impl Group {
 
     /// It has been saved where every later start will hear of it.
     pub fn handle_saved_landmark(&mut self, landmark: Landmark) {
-        if self.in_own_term(landmark.position) == Some(landmark) {
-            self.note_backed(landmark.position.index);
+        if let Some(position) = self.position_of(landmark) {
+            self.note_backed(position.index);
         }
+    }
+
+    /// `None` unless it is of the present term, and so surely of this history.
+    pub fn position_of(&self, landmark: Landmark) -> Option<LogPosition> {
+        (self.in_own_term(landmark.position) == Some(landmark)).then_some(landmark.position)
+    }
+
+    /// Every commit up to here is known to be on all three disks.
+    pub fn on_all_disks(&self) -> u64 {
+        self.on_both_peers().min(self.durably_committed())
     }
 
     pub(super) fn backed(&self) -> u64 {
         if self.backing.is_required { self.backing.index.max(self.applied.index) } else { u64::MAX }
     }
 
-    /// A follower that has heard more from outside passes it on.
-    pub(super) fn handle_leaders_backing(&mut self, leader: u8, backed: u64, is_whole: bool) {
+    /// A follower that has heard more passes it on: the leader may be out of touch with the outside.
+    pub(super) fn handle_leaders_backing(&mut self, leader: u8, backed: u64, is_one_silent: bool) {
+        self.backing.is_one_silent = is_one_silent;
         self.note_backed(backed);
-        self.backing.whole_at = is_whole.then_some(self.now);
-        if !is_whole && self.backed() > backed {
+        if self.backed() > backed {
             self.send_rpc(leader, Rpc::Backed { index: self.backed() });
+        }
+    }
+
+    /// This follower is telling `leader` that it has the log up to `index`.
+    pub(super) fn tell_other_follower(&mut self, leader: u8, term: u64, index: u64) {
+        if let Some((_, life)) = self.followed.filter(|it| it.0 == term && term == self.raft.term)
+            && let Some(other) = self.peers().into_iter().find(|&peer| peer != leader)
+            && (self.backing.is_required || self.is_remembered)
+        {
+            self.send_rpc(other, Rpc::AlsoAccepted { leader: life, index });
+        }
+    }
+
+    pub(super) fn handle_also_accepted(&mut self, leader: (u64, Life), index: u64) {
+        if self.followed == Some(leader) && leader.0 == self.raft.term {
+            self.backing.on_other_follower = self.backing.on_other_follower.max(index);
         }
     }
 
@@ -89,50 +109,43 @@ impl Group {
     }
 
     pub(super) fn advance_backing(&mut self) {
-        if self.is_whole() {
-            self.note_backed(self.durably_committed());
-        }
-    }
-
-    /// Called at every heartbeat.
-    pub(super) fn set_backing_goal(&mut self) {
-        let (matched, (goal, set_at)) = (self.on_both_followers(), self.backing.goal);
-        if matched >= goal {
-            // To reach a goal that was set long ago is not to have caught up.
-            self.backing.is_on_time = self.is_recent(set_at) || matched >= self.durably_committed();
-            self.backing.goal = (self.durably_committed(), self.now);
-        }
-    }
-
-    /// Called at every heartbeat. Proposals would only pile up. It serves again once it has applied all.
-    pub(super) fn stop_serving_if_unbacked(&mut self) {
-        let (next, backed) = (self.backed().saturating_add(1), self.backed());
+        let committed = self.durably_committed();
+        self.note_backed(self.on_all_disks());
+        let backed = self.backed();
         self.backing.awaited.take_if(|(index, _)| *index <= backed);
-        if next <= self.durably_committed() {
-            let (_, since) = *self.backing.awaited.get_or_insert((next, self.now));
-            if self.now.since(since) >= BACKING_AWAITED_MAX {
-                self.set_serving(false);
-            }
+        if committed > backed {
+            self.backing.awaited.get_or_insert((committed, self.now));
         }
     }
 
-    /// Whether both followers are heard, and have lately had all that was committed.
-    pub(super) fn is_whole(&self) -> bool {
-        let Some(leadership) = &self.leadership else {
-            return self.backing.whole_at.is_some_and(|at| self.is_recent(at));
-        };
-        let is_heard = |peer| {
-            leadership.heard_at(peer).is_some_and(|at| {
-                at > self.backing.down_at[usize::from(peer)]
-                    && self.now.since(at) < 2 * self.settings.tuning.election_timeout
-            })
-        };
-        self.backing.is_on_time
-            && self.is_recent(self.backing.goal.1)
-            && self.peers().into_iter().all(|peer| is_heard(peer) && !self.is_spared(peer))
+    pub(super) fn backing_wakeup(&self) -> Moment {
+        Some(self.third_disk_late_at()).filter(|&at| at > self.now).unwrap_or(Moment::MAX)
     }
 
-    fn on_both_followers(&self) -> u64 {
+    /// Proposals would only pile up. It serves again once it has applied all.
+    pub(super) fn stop_serving_if_unbacked(&mut self) {
+        if self.backing.awaited.is_some_and(|(_, at)| self.now.since(at) >= BACKING_AWAITED_MAX) {
+            self.set_serving(false);
+        }
+    }
+
+    /// Whether a follower has left two heartbeats unanswered.
+    pub fn is_one_silent(&self) -> bool {
+        let Some(leadership) = &self.leadership else { return self.backing.is_one_silent };
+        let is_heard = |at| self.now.since(at) < 2 * self.settings.tuning.heartbeat;
+        !self.peers().into_iter().all(|peer| leadership.heard_at(peer).is_some_and(is_heard))
+    }
+
+    fn third_disk_late_at(&self) -> Moment {
+        let patience = self.settings.tuning.heartbeat;
+        self.backing.awaited.map_or(Moment::MAX, |(_, since)| since + patience)
+    }
+
+    /// A leader syncs an entry before it sends it, so it has whatever the other follower has.
+    fn on_both_peers(&self) -> u64 {
+        if self.leadership.is_none() {
+            return self.backing.on_other_follower;
+        }
         self.peers().map(|peer| self.progress(peer).matched).into_iter().fold(u64::MAX, u64::min)
     }
 

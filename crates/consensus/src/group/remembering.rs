@@ -157,6 +157,10 @@ impl Group {
         true
     }
 
+    pub fn last_applied(&self) -> LogPosition {
+        self.applied
+    }
+
     pub fn descent(&self) -> Descent {
         Descent { applied: self.applied, lineage: self.lineage.clone() }
     }

@@ -171,6 +171,24 @@ impl Cache {
         self.update(subjects, |versions| versions.voting = versions.latest.clone());
     }
 
+    /// No client waits for the batch in the vote. Its prepares have gone ahead, so what only it needs
+    /// is released. Each of `subjects` is there once for every user.
+    pub fn abandon_vote<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
+        for subject in subjects {
+            let slot = self.slots.get_mut(subject).expect("it was pinned");
+            slot.abandoned += 1;
+            note_change(slot, subject, &mut self.changed);
+        }
+    }
+
+    /// That vote has ended.
+    pub fn end_abandoned_vote<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
+        for subject in subjects {
+            let slot = self.slots.get_mut(subject).expect("it was pinned");
+            slot.abandoned = 0;
+        }
+    }
+
     pub fn commit<'a>(&mut self, attempt: AttemptId, subjects: impl Iterator<Item = &'a Subject>) {
         self.commits.push_front(attempt);
         self.commits.truncate(COMMITS_REMEMBERED);

@@ -82,8 +82,8 @@ impl Simulation {
     /// The directory's disks may be old, but only beside a laggard, and in calm.
     ///
     /// Open: see journal/bug-old-disk-beside-an-empty-one.md. Nobody remembers how far each of its seats
-    /// had come, so its last moment is lost unnoticed if the third lacks only that. And the other nodes
-    /// remember the group's landmark only while they run.
+    /// had come, so if the third lacks only its last moment, all but its answers may be lost. And the other
+    /// nodes remember the group's landmark only while they run.
     fn restore_the_directory(&mut self, mut group: Group) {
         self.storm.set_apart(None, true);
         group.shuffle(&mut self.random);
@@ -132,8 +132,8 @@ impl Simulation {
     /// Lets the group get beyond every backup so far, and the directory hear of that. Returns whether
     /// those may then come back beside another loss.
     ///
-    /// Open: a disk that has lost only its last moment passes for current, as
-    /// journal/bug-old-disk-beside-an-empty-one.md explains. So no later backup is used.
+    /// No later backup is used. A commit that nobody has applied yet may rightly be lost, and the world
+    /// demands every commit of a leader. The scripted tests of `forgetting` play the last moment.
     fn age_backups(&mut self, group: Group) -> bool {
         group.into_iter().for_each(|node| self.storm.back_up(node, &self.world));
         let newest = self.logs(group).iter().map(|log| log.last).max();

@@ -243,9 +243,7 @@ fn a_group_that_is_short_of_a_replica_does_not_forget_even_its_last_moment() {
     }
 }
 
-/// See journal/bug-old-disk-beside-an-empty-one.md.
 #[test]
-#[should_panic(expected = "an attempt has one outcome")]
 fn nor_does_a_group_whose_third_replica_fails_in_that_very_moment() {
     (0..6).for_each(|turn| assert_last_moment_is_noticed(ms(45 * turn), GATEWAY));
 }
@@ -316,9 +314,7 @@ fn the_other_nodes_remember_how_far_the_directory_had_come() {
 }
 
 /// Seed 1230803455709 drew the like: the third replica and the other nodes lack only that moment.
-/// See journal/bug-old-disk-beside-an-empty-one.md.
 #[test]
-#[should_panic(expected = "a revocation was lost")]
 fn the_directory_does_not_forget_a_command_of_its_last_moment() {
     let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
     world.record_token(a, 0, false);
@@ -336,6 +332,62 @@ fn the_directory_does_not_forget_a_command_of_its_last_moment() {
     let goes_on = world.status(c).unwrap().leader.is_some();
     let is_lost = goes_on && token(&world, 0).contains(&Some(false));
     assert!(!(is_acknowledged && is_lost), "a revocation was lost");
+}
+
+/// A revocation is acknowledged, and the `dying` die at that instant. One of the directory's disks
+/// comes back empty, and one has lost only that moment.
+fn assert_revocation_is_not_lost(is_third_away: bool, dying: impl Fn(&NodeId) -> bool) {
+    for turn in 0..6 {
+        let (mut world, mut group) = (stage(), NodeId::DIRECTORY);
+        group.rotate_left(turn % 3);
+        let [a, b, c] = group;
+        world.record_token(a, 0, false);
+        world.run_for(ms(1_000));
+        stop(&mut world, is_third_away.then_some(c));
+        world.run_for(ms(1_500 + 45 * turn as u64));
+        let old = world.copy_disk(b);
+        world.record_token(a, 0, true);
+        let answer = world.run_until(world.now() + ms(4_000));
+        assert!(matches!(answer, Some(Notice::Answered(_, Answer::Directory(Ok(()))))));
+        let nodes = world.topology().nodes();
+        stop(&mut world, nodes.filter(&dying));
+        world.run_for(ms(1_000));
+        world.empty_disk(a);
+        world.put_disk(b, old);
+        world.heal();
+        world.run_for(ms(5_000));
+        let goes_on = world.status(c).unwrap().leader.is_some();
+        assert!(!(goes_on && token(&world, 0).contains(&Some(false))), "a revocation was lost");
+    }
+}
+
+#[test]
+fn a_directory_that_is_short_of_a_replica_answers_what_the_others_remember() {
+    assert_revocation_is_not_lost(true, |node| node.controller().is_none());
+}
+
+#[test]
+fn a_whole_directory_keeps_its_last_answer_through_a_power_cut_of_everything() {
+    assert_revocation_is_not_lost(false, |_| true);
+}
+
+/// See journal/bug-old-disk-beside-an-empty-one.md.
+#[test]
+#[should_panic(expected = "a revocation was lost")]
+fn so_does_a_directory_that_is_short_of_a_replica() {
+    assert_revocation_is_not_lost(true, |_| true);
+}
+
+/// The third replica is away too.
+#[test]
+fn the_directory_answers_commands_while_no_controller_runs() {
+    let (mut world, [a, b, _]) = (stage(), NodeId::DIRECTORY);
+    let others = world.others(&[a, b]);
+    stop(&mut world, others);
+    world.run_for(ms(3_000));
+    world.record_token(a, 0, false);
+    let answer = world.run_until(world.now() + ms(1_000));
+    assert!(matches!(answer, Some(Notice::Answered(_, Answer::Directory(Ok(()))))), "{answer:?}");
 }
 
 #[test]
@@ -658,4 +710,28 @@ fn the_directory_restarts_without_a_controller_that_is_gone() {
     world.others(&GROUP.replicas()).into_iter().for_each(|node| world.start_now(node));
     world.run_for(ms(12_000));
     assert!(is_committed(&world.ask(GATEWAY, append(&[&other], "after"))));
+}
+
+/// The third replica is well, but dies with the others, at the instant of the answer.
+#[test]
+fn a_power_cut_of_everything_loses_no_answer_in_silence_whichever_two_disks_forget() {
+    for (gateway, seat) in NodeId::DIRECTORY.into_iter().flat_map(|it| [0, 1, 2].map(|s| (it, s))) {
+        let mut world = stage();
+        let [own, ..] = open_cells(&mut world);
+        let [emptied, set_back] = [seat, (seat + 1) % 3].map(|seat| GROUP.replicas()[seat]);
+        world.run_for(ms(1_000));
+        let old = world.copy_disk(set_back);
+        assert!(is_committed(&world.ask(gateway, append(&[&own], "last"))));
+        let nodes = world.topology().nodes();
+        nodes.for_each(|node| world.crash(node, Death::PowerCut, FOR_GOOD));
+        world.run_for(ms(1_000));
+        world.empty_disk(emptied);
+        world.put_disk(set_back, old);
+        world.heal();
+        world.run_for(ms(15_000));
+        if world.status(emptied).unwrap().consensus.loss.is_none() {
+            await_service(&mut world, |_, _| {});
+            assert_eq!(history(&mut world, &own), ["open", "last"], "at {gateway}");
+        }
+    }
 }

@@ -80,7 +80,11 @@ fn ten_thousand_are_paid_with_one_gathering_and_one_vote() {
     let traders = open_traders(&mut world, 10_001);
     let (began, resumed) = (world.now(), world.coverage().times(Counter::ProgramResumed));
     let record = receipt(world.ask(GATEWAY, payroll(&traders))).record;
-    assert!(world.now() < began + DATING + SEALING + ms(120), "it took {:?}", world.now() - began);
+    assert!(
+        world.now() < began + DATING + SEALING + BACKING + ms(120),
+        "it took {:?}",
+        world.now() - began
+    );
     assert_eq!((record.appended.len(), record.attempts, record.hops), (10_001, 1, 0));
     assert_eq!(world.coverage().times(Counter::Gathered), 1);
     assert_eq!(world.coverage().times(Counter::ProgramResumed), resumed + 1);

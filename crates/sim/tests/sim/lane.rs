@@ -65,7 +65,7 @@ fn two_that_each_need_what_the_other_changes_settle_at_once() {
             world.request(gateway, send(changed, probe::RUN, &steps, "crossed"));
             world.run_for(ms(lead_ms));
         }
-        assert_eq!(attempts(&world.run_for(DATING + ms(400))).len(), 2);
+        assert_eq!(attempts(&world.run_for(DATING + 2 * BACKING + ms(400))).len(), 2);
     }
 }
 

@@ -76,14 +76,17 @@ fn a_leader_that_can_refer_nothing_hands_its_doubts_to_one_that_can() {
     }
 }
 
-/// One round trip each for the date, the vote and the seal.
+/// One round trip each for the date, the vote and the seal, and a crossing for each third disk.
 #[test]
 fn the_wait_for_the_witnesses_to_say_an_identifier_adds_nothing_to_the_seal() {
     for gateway in stage().others(&[]) {
         let mut world = stage();
         let cells = open_cells(&mut world);
         let (answer, took) = timed(&mut world, gateway, append(&cells.each_ref(), "timed"));
-        assert!(is_committed(&answer) && took < DATING + ms(75) + SEALING, "{took:?} at {gateway}");
+        assert!(
+            is_committed(&answer) && took < DATING + ms(75) + SEALING + 2 * BACKING,
+            "{took:?} at {gateway}"
+        );
     }
 }
 
