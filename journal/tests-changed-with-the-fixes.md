@@ -92,3 +92,4 @@ These too were read by someone who had not changed them.
 | `gathering::ten_thousand…` | Limit + `BACKING` | Not yet checked by another. Less than was added |
 | `lane::two_that_each_need…`, `lane_neighbours::a_firm_that_has_no_room…` | Limit + 2 `BACKING` | Not yet checked by another. No more than one vote and one seal have gained |
 | `one_way::a_gateway_or_a_hop…` | After healing, the payment may take 20 ms longer than in the same world uncut, and not 210 ms in all | Not yet checked by another. No rule that waits for a third disk meets the old number, even with no fault. It had left 23 ms over the 187 of a healthy cluster. With the healing left out, the three cuts give 368, 337 and 247 ms against 247, so it fails. Before, they gave 366, 306 and 187 against 187: the third never showed anything |
+| `broken_links::the_first_message_on_an_idle_link…` | It looks for the message every 50 µs, and not every 10 ms | Not yet checked by another. The scene, the second that it allows and the assertion are the same. The bearer is drawn at random, and the way to one in the sender's region takes 100 µs, so the old test missed a message that was sent |
