@@ -358,3 +358,104 @@ fn nor_is_room_held_for_an_offer_that_another_guarantor_is_about_to_refuse() {
     assert!(matches!(answer, Answer::Settled { .. }) && !is_committed(&answer), "{answer:?}");
     assert!(!has_asked, "room was held for nothing");
 }
+
+/// Offers through a book, with the rival's escrow as guarantor.
+struct Offers {
+    market: Market,
+    book: String,
+    sent: usize,
+}
+
+impl Offers {
+    const FITS: i64 = 1;
+    const TOO_MUCH: i64 = 101;
+
+    fn new() -> Self {
+        let mut market = Market::new(Placement::Spread);
+        let (member, world) = (&market.member, &mut market.world);
+        let rival = market.escrow.rsplit('@').next().unwrap();
+        let book = owned(world, 0, "book").next().unwrap();
+        let accounts = json!({"first": 1, "count": 9, "balance": 10_000, "position": 1_000});
+        for (object, message, arguments) in [
+            (
+                &*format!("firm:{rival}@{rival}"),
+                "open",
+                json!({"name": rival, "rulebook": "rulebook:r"}),
+            ),
+            (&format!("firm:{member}@{member}"), "openAccounts", accounts),
+            ("rulebook:r", "amend", json!({"commissionBasisPoints": 0, "levyBasisPoints": 1_000})),
+            (&book, "open", json!({})),
+        ] {
+            settled(world.ask(GATEWAY, call(object, message, arguments, "offers")));
+        }
+        await_drained(world);
+        Self { market, book, sent: 0 }
+    }
+
+    /// Without a levy it names no escrow. Returns its key.
+    fn send(&mut self, account: usize, levy: Option<i64>, timeout_ms: u64) -> String {
+        self.sent += 1;
+        let (Market { member, escrow, .. }, key) = (&self.market, self.sent.to_string());
+        let arguments = json!({
+            "order": format!("order:{key}@{member}"), "quantity": 1, "price": 10 * levy.unwrap_or(1),
+            "broker": format!("account:0@{member}"), "books": [self.book],
+            "escrows": Vec::from_iter(levy.map(|_| escrow)),
+        });
+        let mut offer = self.market.request_to(account, "offer", arguments, &key);
+        if let Request::Send { timeout, .. } = &mut offer {
+            *timeout = ms(timeout_ms);
+        }
+        self.market.world.request(GATEWAY, offer);
+        key
+    }
+
+    /// Whether an offer leaves a receipt, if its client waits only so long.
+    fn settles(&mut self, levy: i64, timeout_ms: u64, before: impl Fn(&mut Self)) -> bool {
+        before(self);
+        let key = self.send(1, Some(levy), timeout_ms);
+        self.market.world.run_for(ms(2_500));
+        let other = self.market.request_to(1, "statement", json!({}), &key);
+        matches!(self.market.world.ask(GATEWAY, other), Answer::Failed(Failure::KeyReused))
+    }
+
+    /// A timeout that lets a refusal settle must also let a levy that fits be paid.
+    fn demand_that_no_timeout_tells(&mut self, before: impl Fn(&mut Self)) {
+        let shortest = (10..500).step_by(10).find(|&it| self.settles(Self::TOO_MUCH, it, &before));
+        let timeout_ms = shortest.expect("a refusal settles") + 20;
+        assert!(self.settles(Self::TOO_MUCH, timeout_ms, &before));
+        assert!(self.settles(Self::FITS, timeout_ms, &before), "only what fits was dropped");
+        assert_eq!(balance(&mut self.market.world, &self.market.escrow), Self::FITS);
+    }
+}
+
+/// A refusal only reads the book. If what fits went to the lane for it, it alone could time out
+/// there, be throttled or be shed.
+#[test]
+fn whether_an_offer_fits_does_not_decide_whether_it_skips_its_vote_for_a_hot_book() {
+    let heat = |offers: &mut Offers| {
+        (2..10).for_each(|account| _ = offers.send(account, None, 5_000));
+        offers.market.world.run_for(ms(3_000));
+    };
+    let mut offers = Offers::new();
+    offers.demand_that_no_timeout_tells(heat);
+    let skips = [Some(Offers::TOO_MUCH), Some(Offers::FITS), None].map(|levy| {
+        heat(&mut offers);
+        let before = offers.market.world.coverage().times(Counter::SkippedVote);
+        offers.send(1, levy, 5_000);
+        offers.market.world.run_for(ms(2_500));
+        offers.market.world.coverage().times(Counter::SkippedVote) - before
+    });
+    assert_eq!(skips, [0, 0, 1], "refused, paid, and with no guarantor");
+}
+
+/// The firm's own refusals hold the book for reading, so only an offer that fits loses its vote.
+#[test]
+#[should_panic = "only what fits was dropped"]
+fn nor_does_a_timeout_tell_whether_an_offer_fits_while_its_book_is_held_for_reading() {
+    Offers::new().demand_that_no_timeout_tells(|offers| {
+        for account in 2..10 {
+            offers.send(account, Some(Offers::TOO_MUCH), 5_000);
+            offers.market.world.run_for(ms(5));
+        }
+    });
+}
