@@ -93,3 +93,6 @@ These too were read by someone who had not changed them.
 | `lane::two_that_each_need…`, `lane_neighbours::a_firm_that_has_no_room…` | Limit + 2 `BACKING` | Not yet checked by another. No more than one vote and one seal have gained |
 | `one_way::a_gateway_or_a_hop…` | After healing, the payment may take 20 ms longer than in the same world uncut, and not 210 ms in all | Not yet checked by another. No rule that waits for a third disk meets the old number, even with no fault. It had left 23 ms over the 187 of a healthy cluster. With the healing left out, the three cuts give 368, 337 and 247 ms against 247, so it fails. Before, they gave 366, 306 and 187 against 187: the third never showed anything |
 | `broken_links::the_first_message_on_an_idle_link…` | It looks for the message every 50 µs, and not every 10 ms | Not yet checked by another. The scene, the second that it allows and the assertion are the same. The bearer is drawn at random, and the way to one in the sender's region takes 100 µs, so the old test missed a message that was sent |
+| `console`: the demo's retried transaction, in dc26c9d | It looks for a lane's row and two runs, and not for "run 2", which the demo shows only by chance | **Mended.** Any trace of a lane passed, and nothing checked the label. `only a transaction that ran again…` now gives the page one trace of each sort, and demands the exact list and "run 2". `node`: `a_run_that_is_launched_again…` demands that label of the server. The mending is not yet checked by another |
+| `client` and the Python client: `a_doubt_that_began_without_the_time…`, in 7145756 | The doubt's date must equal that of the first try that bore one, where it had to be no later than the first time told | Checked and accepted by a second reader. That is safe, since a try dated 0 [never runs](bug-first-send-has-no-date.md) |
+| `cases/security/escrow_room_is_read_from_a_reservation.py`, in 7698bd5 | Deleted with [its fix](bug-escrow-room.md) | Checked and accepted by a second reader. Its successor in the simulator, `escrow_room::a_lane_reserves_room_only…`, is stricter: it sees every request for the room, and not only those that a probe meets |

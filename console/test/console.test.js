@@ -194,6 +194,27 @@ test("attempts in doubt are listed, the oldest first", async (context) => {
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
+test("only a transaction that ran again is listed as retried, and its runs are named", async (context) => {
+  // The demo's retries may all be in lanes, so a real trace is given the runs of each sort.
+  const page = await visit(context, address);
+  const sorts = { once: ["run 1"], again: ["run 1", "run 2"], handed: ["run 1", "in the lane on c0-a"] };
+  await page.route("**/v1/activity*", async (route) => {
+    const json = await (await route.fetch()).json();
+    const span = (name) => ({ step: name.startsWith("run") ? "run" : "attempt", name, parent: null, start_us: 0, end_us: 1 });
+    const like = (real) =>
+      Object.entries(sorts).map(([message, names]) => ({ ...real, span_id: message, message, spans: names.map(span) }));
+    json.traces = json.traces.slice(0, 1).flatMap(like);
+    await route.fulfill({ json });
+  });
+  await page.reload();
+  await sees(page, "#traces .clip", /^once /);
+  await page.selectOption("#transactions select", "retried");
+  const listed = await page.locator("#traces span.clip").allTextContents();
+  assert.deepEqual(listed.map((text) => text.split(" ")[0]), ["again", "handed"]);
+  await sees(page, "#timeline [data-step=run]", "run 2");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("no page threw, broke its policy or reached for another host", () => {
   assert.deepEqual(complaints, []);
 });

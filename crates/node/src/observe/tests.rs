@@ -43,6 +43,13 @@ fn a_wait_keeps_its_length_and_hops_share_the_rest_whatever_the_clocks_read() {
 }
 
 #[test]
+fn a_run_that_is_launched_again_is_told_by_its_number() {
+    let home = Event::CameHome { launch: 2, marks: Vec::new() };
+    let spans = spans(vec![(0, Event::Launched(1)), (10, Event::Launched(2)), (30, home)], 30);
+    assert_eq!(spans, ["run 1! 0-10", "run 2 10-30"]);
+}
+
+#[test]
 fn marks_that_claim_more_time_than_the_run_took_stay_inside_it() {
     let marks = vec![mark(6, 0, true), mark(6, u64::MAX / 1000, false)];
     let events = vec![(0, Event::Launched(1)), (10, Event::CameHome { launch: 1, marks })];
