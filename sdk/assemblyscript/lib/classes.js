@@ -1,13 +1,14 @@
 // Corrections to how the compiler treats a program's classes. See compiler.js.
 
-import { CommonFlags, Compiler, Constraints, ElementKind, NodeKind, Resolver, Type, TypeRef } from "assemblyscript";
-import { complain } from "./expressions.js";
+import { CommonFlags, Compiler, Constraints, ElementKind, Node, NodeKind, ReportMode, Resolver, Type, TypeRef } from "assemblyscript";
+import { complain, withoutParentheses } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
 export function correctClasses() {
   setFieldsAfterSuper();
-  checkFieldsThatABaseMayRead();
   chooseSettersByTheirTarget();
+  recognizeCallsOnSuper();
+  refuseWritesToInheritedStatics();
   refuseDefaultsThatMissTheMethod();
   refuseMethodsThatAnInterfaceMisses();
   refuseAccessorsInLiterals();
@@ -24,7 +25,7 @@ function isDerived({ prototype }) {
 }
 
 /** In the order in which TypeScript sets them: the constructor's parameters, then the rest as they are written. */
-function ownFields(instance) {
+export function ownFields(instance) {
   const fields = [...(instance.members?.values() ?? [])]
     .map((member) => member.kind === ElementKind.PropertyPrototype && member.instance)
     .filter((field) => field && field.isField && field.getBoundClassOrInterface() === instance);
@@ -70,18 +71,6 @@ function setFields(compiler, instance) {
   return code;
 }
 
-/** A base's constructor can call an override, which finds the subclass's fields not yet set. That must trap, as it throws in TypeScript. */
-function checkFieldsThatABaseMayRead() {
-  const { makeBuiltinFieldGetter } = Compiler.prototype;
-  Compiler.prototype.makeBuiltinFieldGetter = function (field) {
-    const { flags } = field;
-    if (isDerived(field.getBoundClassOrInterface())) field.set(CommonFlags.DefinitelyAssigned);
-    const getter = makeBuiltinFieldGetter.call(this, field);
-    field.flags = flags;
-    return getter;
-  };
-}
-
 /** Whether an assignment went to the base's setter depended on whether its value began with `super`, and not its target. */
 function chooseSettersByTheirTarget() {
   const { makeAssignment } = Compiler.prototype;
@@ -89,6 +78,34 @@ function chooseSettersByTheirTarget() {
     const isOnSuper = object?.kind === NodeKind.Super;
     const told = node.isAccessOnSuper === isOnSuper ? node : Object.create(node, { isAccessOnSuper: { value: isOnSuper } });
     return makeAssignment.call(this, target, value, type, told, object, ...rest);
+  };
+}
+
+/** `(super.name)()` was not taken for a call on `super`, and the `toString()` of `${super.plan()}` was. */
+function recognizeCallsOnSuper() {
+  Object.defineProperty(Node.prototype, "isAccessOnSuper", {
+    get() {
+      const member = this.kind === NodeKind.Call ? withoutParentheses(this.expression) : this;
+      return member.kind === NodeKind.PropertyAccess && member.expression.kind === NodeKind.Super;
+    },
+  });
+  const { makeToString } = Compiler.prototype;
+  Compiler.prototype.makeToString = function (value, type, node) {
+    return makeToString.call(this, value, type, node.isAccessOnSuper ? Object.create(node, { isAccessOnSuper: { value: false } }) : node);
+  };
+}
+
+/** `Dear.percent = 5` changed the base's `percent`. In TypeScript it gives Dear one of its own. */
+function refuseWritesToInheritedStatics() {
+  const { makeAssignment } = Compiler.prototype;
+  Compiler.prototype.makeAssignment = function (target, value, type, node, object, ...rest) {
+    if (target.kind === ElementKind.Global && object && isProgram(object)) {
+      const named = this.resolver.lookupExpression(object, this.currentFlow, Type.auto, ReportMode.Swallow);
+      if (named?.kind === ElementKind.ClassPrototype && named.getMember(target.name) !== target) {
+        complain(this, object, `${named.name} inherits \`${target.name}\`; declare it in ${named.name} too, or assign ${target.parent.name}.${target.name}`);
+      }
+    }
+    return makeAssignment.call(this, target, value, type, node, object, ...rest);
   };
 }
 

@@ -5,11 +5,13 @@
 // test/constructs.test.js, test/statements.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
-import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, Type, TypeRef, UnaryOp } from "assemblyscript";
+import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { checkArithmetic, refuseWideningTooLate } from "./arithmetic.js";
 import { correctClasses } from "./classes.js";
+import { refuseSightOfUnsetFields } from "./construction.js";
 import { keepValues } from "./conversions.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
+import { correctFunctions } from "./functions.js";
 import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
 import { bindNamesAsTypeScriptDoes } from "./names.js";
@@ -28,6 +30,8 @@ export function correctCompiler() {
   distrustKnowledge();
   // Before the corrections that know a node by its identity, since it gives the compiler a stand-in for one.
   correctClasses();
+  refuseSightOfUnsetFields();
+  correctFunctions();
   allowNullIds();
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();
@@ -83,7 +87,7 @@ function refuseConditionsThatAlwaysHold() {
   };
 }
 
-/** `assert` had a test of its own, which the two corrections above did not reach. */
+/** `assert` had a test of its own, which the two corrections above did not reach. And it worked out its message only if it failed. */
 function makeAssertTestAsIfDoes() {
   const { compileCallExpressionBuiltin } = Compiler.prototype;
   Compiler.prototype.compileCallExpressionBuiltin = function (builtin, node, wanted) {
@@ -100,11 +104,24 @@ function makeAssertTestAsIfDoes() {
     const type = this.currentType;
     if (type === Type.void) return this.convertExpression(value, type, Type.bool, false, operand);
     const { index } = this.currentFlow.getTempLocal(type);
-    const holds = this.makeIsTrueish(module.local_tee(index, value, false, type.toRef()), type, operand);
-    const check = module.if(module.unary(UnaryOp.EqzI32, holds), this.makeAbort(message, node));
+    const fails = module.unary(UnaryOp.EqzI32, this.makeIsTrueish(module.local_tee(index, value, false, type.toRef()), type, operand));
+    const isPlain = !message || message.isLiteralKind(LiteralKind.String);
+    const check = isPlain ? module.if(fails, this.makeAbort(message, node)) : abortAfterMessage(this, fails, message, node);
     this.currentType = wanted === Type.void ? Type.void : type.nonNullableType;
     return wanted === Type.void ? check : module.block(null, [check, module.local_get(index, type.toRef())], type.toRef());
   };
+}
+
+/** Works out the test and then the message, as for the arguments of any call. */
+function abortAfterMessage(compiler, fails, message, node) {
+  const { module, currentFlow: flow } = compiler;
+  const { type } = compiler.program.stringInstance;
+  const [failed, text] = [flow.getTempLocal(Type.bool).index, flow.getTempLocal(type).index];
+  return module.block(null, [
+    module.local_set(failed, fails, false),
+    module.local_set(text, compiler.compileExpression(message, type, Constraints.ConvImplicit), false),
+    module.if(module.local_get(failed, TypeRef.I32), compiler.makeStaticAbort(module.local_get(text, TypeRef.I32), node)),
+  ]);
 }
 
 /**

@@ -1,11 +1,13 @@
 // What the compiler believes that it knows of a value, and may not act on unchecked. See compiler.js.
 
 import binaryen from "binaryen";
-import { Compiler, ConditionKind, ExpressionRunnerFlags, Flow, FlowFlags, NodeKind, Token, Type } from "assemblyscript";
-import { isProgram, isProgramFile } from "./sources.js";
+import { Compiler, ConditionKind, ExpressionRunnerFlags, Flow, FlowFlags, LocalFlags, NodeKind, Token, Type } from "assemblyscript";
+import { withoutParentheses } from "./expressions.js";
+import { childrenOf, isProgram, isProgramFile } from "./sources.js";
 
 export function distrustKnowledge() {
   forgetTestsOfOldValues();
+  knowTargetsBeforeValues();
   checkNarrowedLocals();
   keepEffectsOfConditions();
   cutSmallResults();
@@ -28,22 +30,26 @@ function checkNarrowedLocals() {
 
 /** After `if (entry && (entry = entry.next, more))`, the first test says nothing of `entry`. */
 function forgetTestsOfOldValues() {
-  /** The reads and writes of locals so far, in the `&&` or `||` that is being compiled. */
+  /** The reads and writes of locals so far, in the `&&`, `||` or `?:` that is being compiled. */
   let uses;
   const outdated = new WeakMap();
-  const { compileBinaryExpression, compileIdentifierExpression, makeLocalAssignment } = Compiler.prototype;
-  Compiler.prototype.compileBinaryExpression = function (node, ...rest) {
-    if (![Token.Ampersand_Ampersand, Token.Bar_Bar].includes(node.operator)) return compileBinaryExpression.call(this, node, ...rest);
-    const outer = uses;
-    const own = (uses = []);
-    const compiled = compileBinaryExpression.call(this, node, ...rest);
-    uses = outer?.concat(own);
-    own.forEach(({ local, value }, at) => {
-      if (!own.slice(at + 1).some((later) => later.isWrite && later.local === local)) return;
-      outdated.set(local.parent, (outdated.get(local.parent) ?? new Set()).add(value));
-    });
-    return compiled;
-  };
+  for (const method of ["compileBinaryExpression", "compileTernaryExpression"]) {
+    const compile = Compiler.prototype[method];
+    Compiler.prototype[method] = function (node, ...rest) {
+      const branches = node.kind === NodeKind.Ternary || [Token.Ampersand_Ampersand, Token.Bar_Bar].includes(node.operator);
+      if (!branches) return compile.call(this, node, ...rest);
+      const outer = uses;
+      const own = (uses = []);
+      const compiled = compile.call(this, node, ...rest);
+      uses = outer?.concat(own);
+      own.forEach(({ local, value }, at) => {
+        if (!own.slice(at + 1).some((later) => later.isWrite && later.local === local)) return;
+        outdated.set(local.parent, (outdated.get(local.parent) ?? new Set()).add(value));
+      });
+      return compiled;
+    };
+  }
+  const { compileIdentifierExpression, makeLocalAssignment } = Compiler.prototype;
   Compiler.prototype.compileIdentifierExpression = function (node, ...rest) {
     const value = compileIdentifierExpression.call(this, node, ...rest);
     const local = this.currentFlow.lookupLocal(node.text);
@@ -58,6 +64,41 @@ function forgetTestsOfOldValues() {
   const { inheritNonnullIfTrue } = Flow.prototype;
   Flow.prototype.inheritNonnullIfTrue = function (value, ...rest) {
     if (!outdated.get(this.targetFunction)?.has(value)) inheritNonnullIfTrue.call(this, value, ...rest);
+  };
+}
+
+/** In `all[i] = value` the target runs first, but the value is compiled first. So each was told what held after the other. */
+function knowTargetsBeforeValues() {
+  const assignedIn = (flow, node) => {
+    const target = node.kind === NodeKind.Binary && node.operator === Token.Equals && withoutParentheses(node.left);
+    const local = target?.kind === NodeKind.Identifier && flow.lookupLocal(target.text);
+    return [...(local?.type?.isNullableReference ? [local] : []), ...childrenOf(node).flatMap((child) => assignedIn(flow, child))];
+  };
+  /** Notes which of these locals are known not to be null, and gives a function that brings that back. */
+  const remember = (flow, locals) => {
+    const known = locals.map(({ index }) => [index, flow.isLocalFlag(index, LocalFlags.NonNull, false)]);
+    return () => known.forEach(([index, isKnown]) => flow[isKnown ? "setLocalFlag" : "unsetLocalFlag"](index, LocalFlags.NonNull));
+  };
+  /** By the range of the value, which the stand-ins for a node share. */
+  const begun = new Map();
+  const { compileAssignment, makeAssignment } = Compiler.prototype;
+  Compiler.prototype.compileAssignment = function (target, value, ...rest) {
+    if (!isProgram(target) || withoutParentheses(target).kind === NodeKind.Identifier) return compileAssignment.call(this, target, value, ...rest);
+    const { currentFlow: flow } = this;
+    const [byTarget, byValue] = [assignedIn(flow, target), assignedIn(flow, value)];
+    begun.set(value.range, { byValue, rewind: remember(flow, [...byTarget, ...byValue]) });
+    for (const { index } of byTarget) flow.unsetLocalFlag(index, LocalFlags.NonNull);
+    const compiled = compileAssignment.call(this, target, value, ...rest);
+    begun.delete(value.range);
+    return compiled;
+  };
+  Compiler.prototype.makeAssignment = function (target, value, type, node, ...rest) {
+    const { byValue = [], rewind } = begun.get(node.range) ?? {};
+    const restore = remember(this.currentFlow, byValue);
+    rewind?.();
+    const compiled = makeAssignment.call(this, target, value, type, node, ...rest);
+    restore();
+    return compiled;
   };
 }
 

@@ -25,6 +25,11 @@ function correctMemory() {
 }
 
 function correctCollections() {
+  // A Uint8ClampedArray took an unsigned value, so a negative one trapped before it could be clamped.
+  const clamp = "store<u8>(this.dataStart + <usize>index, ~(<i32>value >> 31)";
+  for (const check of ["if (<u32>index >= <u32>this.byteLength) throw new RangeError(E_INDEXOUTOFRANGE);\n    ", ""]) {
+    replace("typedarray", `value: native<u8>): void {\n    ${check}${clamp}`, `value: i32): void {\n    ${check}${clamp}`);
+  }
   // An array that grew again had its removed elements back.
   const clearUpTo = (end) =>
     `if (${end} > this.length_) memory.fill(this.dataStart + (<usize>this.length_ << alignof<T>()), 0, <usize>(${end} - this.length_) << alignof<T>());`;

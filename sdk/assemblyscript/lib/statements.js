@@ -84,12 +84,16 @@ function compileLoop(compiler, node, testsFirst) {
   const outer = compiler.currentFlow;
   const start = (compiler.currentFlow = outer.fork());
   const first = node.initializer ? [compiler.compileStatement(node.initializer)] : [];
+  const top = start.targetFunction.flow;
+  const declared = new Map(top.scopedLocals);
   // A turn is compiled again for as long as it undoes something that was known at its start.
   for (;;) {
     const { code, exit, again, bodies } = compileTurn(compiler, node, start.fork(), testsFirst);
     const undone = (flags, index) => flags & ~again.localFlags[index] & (LocalFlags.NonNull | LocalFlags.Wrapped);
     if (!isReached(again) || !start.localFlags.some(undone)) return leave(compiler, outer, exit, bodies, [...first, code]);
     start.localFlags = start.localFlags.map((flags, index) => flags & ~undone(flags, index));
+    // Its `var`s belong to the function, and are about to be declared again.
+    top.scopedLocals = new Map(declared);
   }
 }
 

@@ -5,6 +5,7 @@ import test from "node:test";
 import { TRAP, asProgram, inNode } from "./programs.js";
 
 const BOX = "class Box { value: i32 = 1; next: Box | null = null; }";
+const UNSET = /before a new \w+ has/;
 const PLAN = "class Plan { percent: i32 = 1; limit: i32 = 50; }";
 
 /** What the test is named, declarations, and the body of a function of `n`, which is 0, 1, 2 and 3 in turn. */
@@ -31,8 +32,6 @@ const AGREE = [
     class Dearer extends Dear { limit: i32 = this.twice + 1; }`, "const plan = new Dearer(n); return [plan.percent, plan.twice, plan.limit, new Dear(n).limit];"],
   ["a subclass's fields are set in its own order, and only if they have a value", `${PLAN} let count = 0;
     class Dear extends Plan { own: i32 = ++count; percent: i32 = ++count; limit: i32; }`, "const plan = new Dear(); return [plan.own, plan.percent, plan.limit];"],
-  ["a base's constructor cannot use a field that is not yet set", `${BOX} class Base { constructor() { this.start(); } start(): void {} }
-    class Sub extends Base { box: Box = new Box(); start(): void { this.box.value = 5; } }`, "return new Sub().box.value;"],
   ["a callback sees the constant of its block", "const rate = 1;", "if (n) { const rate = 5; return [1, 2].map<i32>((a) => a * rate); } return [rate];"],
   ["a callback within a callback sees it too", "", "const rate = 1; { const rate = 5; return [n].map<i32>((a) => [a].map<i32>((b) => b * rate)[0]); }"],
   ["the condition of a `do` does not see into its body", "", "let more = false, turns = 0; do { let more = turns < n; turns++; } while (more); return turns;"],
@@ -55,6 +54,37 @@ const AGREE = [
     return \`\${i32(x)} \${u32(x)} \${u8(x)} \${i32(x * 1e300 * 0.0)} \${i32(x * 1e200)} \${HUGE}\`;`],
   ["strings are sorted among nulls", "", `const all: (string | null)[] = ["z", null, "b", "o", null, "a", ""];
     return all.sort().map<string>((each) => (each == null ? "-" : each));`],
+  ["a function that is written for a type keeps its defaults", `type Fee = (amount: i32, percent?: i32, name?: string) => string;
+    const usual: Fee = (amount: i32, percent: i32 = amount + 7, name: string = "usual"): string => name + percent.toString();
+    class Plan { fee: Fee = (amount: i32, percent: i32 = 8, name: string = "plan") => name + percent.toString(); }
+    function charge(fee: Fee, n: i32): string { return n > 1 ? fee(n, 2) : fee(n); }`,
+    `return charge(usual, n) + charge(new Plan().fee, n) + charge((a: i32, p: i32 = 9, s: string = "f"): string => s + p.toString(), n);`],
+  ["a function that is written for a type gets an empty rest", "type Count = (first: i32, ...more: i32[]) => i32; const count: Count = (first: i32, ...more: i32[]): i32 => more.push(first);",
+    "return [count(n), count(n), count(n, 1, 2)];"],
+  ["an object that is being made may use the fields that it has", `${BOX} class Base { box: Box = new Box(); first: i32 = this.read(); size: i32; name: string;
+      constructor(n: i32) { if (n) this.size = n; else this.size = 9;
+        switch (n) { case 0: case 1: this.name = "a"; break; default: this.name = "b"; } this.reset(); this.size += this.name.length; } read(): i32 { return this.box.value; } reset(): void {} }
+    class Sub extends Base { items: i32[] = [this.size]; last: i32 = this.items[0] + this.read(); me: Base | null;
+      constructor(n: i32) { super(n); this.me = this; } reset(): void { super.reset(); this.items = [4]; this.first += this.items[0]; } }`,
+    "const sub = new Sub(n); return [sub.first, sub.last];"],
+  ["a base's constructor may test a field that may be null", `class Base { seen: i32 = 0; constructor() { this.reset(); } reset(): void {} }
+    class Sub extends Base { items: i32[] | null = []; reset(): void { this.seen += this.items ? 10 : 1; } }`, "const sub = new Sub(); sub.reset(); return sub.seen;"],
+  ["a conditional's test says nothing of a value that it goes on to assign", BOX,
+    "let p: Box | null = n ? new Box() : null; if (p ? (p = p.next) == null : false) return p ? 5 : 6; return 1;"],
+  ["an assignment's value sees what its target assigned", BOX,
+    "const all: (Box | null)[] = [null, new Box()]; let p: Box | null = new Box(); all[(p = null) ? 0 : 1] = p; return all[1] ? 1 : 0;"],
+  ["an assignment's target does not see what its value assigns", BOX, `const all: (Box | null)[] = [null, null]; let p: Box | null = null;
+    all[p ? 0 : 1] = p = new Box(); p.next = p = new Box(); all[(p = new Box()).value - 1] = p = null; return [all[1] ? 1 : 0, p ? 1 : 0];`],
+  ["only a call on `super` is the base's", `class Plan { name(): string { return "plan"; } toString(): string { return "plan"; } }
+    class Dear extends Plan { name(): string { return "dear"; } toString(): string { return "dear"; } base(): string { return (super.name)(); } }
+    class Shop { plan(): Plan { return new Dear(); } get best(): Plan { return new Dear(); } }
+    class Branch extends Shop { label(): string { return \`\${super.plan()} \${super.best}\`; } }`, "return new Branch().label() + new Dear().base();"],
+  ["a class's own static is assigned, and an inherited one is read", "class Plan { static a: i32 = 1; static b: i32 = 1; } class Dear extends Plan { static a: i32 = 2; } let x = 0;",
+    "Dear.a += Dear.b; Plan.b = Dear.a; x = Dear.b; x += Dear.b; return [Plan.a, Dear.a, Dear.b, x];"],
+  ["a loop that is compiled again may declare a `var` and a function", `${BOX} function work(n: i32): i32 { let sum = 0;
+    for (let p: Box | null = new Box(); p; p = p.next) { var v = p.value; function f(a: i32): i32 { return a + 1; } for (var i: u8 = 0; i32(i) < n; i++) { var w = f(v); sum += w; } }
+    { function f(a: i32): i32 { return a * 2; } sum = f(sum); } return sum; }`, "return work(n);"],
+  ["a clamped array clamps a negative value", "", "const all = new Uint8ClampedArray(4); all[0] = n - 2; all[1] = -5; all[2] = n * 100; all.fill(-n, 3); return all.join();"],
 ];
 
 /** What the test is named, declarations, a body, and what the build says. */
@@ -82,6 +112,34 @@ const REFUSED = [
     class Sub extends Base { static who(): i32 { return 2; } }`, "return Sub.ask();", /write Base/],
   ["an inherited method that an interface cannot find", "interface Fee { fee(): i32; } class Base { fee(): i32 { return 1; } } class Sub extends Base implements Fee {}",
     "const fee: Fee = new Sub(); return fee.fee();", /Base implements Fee/],
+  ["a function with no default for what its type lets be left out", "type Fee = (a?: i32) => i32; const fee: Fee = (a: i32): i32 => a;", "return fee();", /give it a default/],
+  ["a named function with no such default", "type Fee = (a?: i32) => i32; function flat(a: i32): i32 { return a; } function pay(fee: Fee): i32 { return fee(); }",
+    "return pay(flat);", /not assignable/],
+  ["a default before a parameter that is not declared", "type Fee = (a?: i32, b?: i32) => i32; const fee: Fee = (a: i32 = 7): i32 => a;", "return fee();", /later parameters/],
+  ["a base's constructor that uses a field that is not yet set", `${BOX} class Base { constructor() { this.start(); } start(): void {} }
+    class Sub extends Base { box: Box = new Box(); start(): void { this.box.value = 5; } }`, "return new Sub().box.value;", UNSET],
+  ...Object.entries({
+    "is set by an initializer": "percent: i32 = 5;",
+    "is a parameter": "constructor(public percent: i32 = 5) { super(); }",
+    "is set by the constructor": "percent: i32; constructor() { super(); this.percent = 5; }",
+  }).map(([how, members]) => [`a base's constructor that reads a number that ${how}`, `class Base { fee: i32 = 0; constructor() { this.fee = this.rate; } get rate(): i32 { return 1; } }
+    class Sub extends Base { ${members} get rate(): i32 { return this.percent; } }`, "return new Sub().fee;", UNSET]),
+  ["a base's constructor that tests a field that is not yet set", `class Base { constructor() { this.reset(); } reset(): void {} }
+    class Sub extends Base { items: i32[] = []; reset(): void { if (this.items) this.items.length = 0; } }`, "return new Sub().items.length;", UNSET],
+  ...Object.entries({
+    "reads a later field": "a: i32 = this.box.value;",
+    "calls what writes through a later field": "a: i32 = this.pay(); pay(): i32 { return this.go(); } go(): i32 { return this.box.value += 1; }",
+    "calls what reads a later field in a default": "a: i32 = this.pay(); pay(box: Box = this.box): i32 { return box.value; }",
+    "calls what may not have set a later field": "a: i32 = this.pay(0); pay(n: i32): i32 { if (n) this.box = new Box(); return this.box.value; }",
+    "calls a switch that may not have set a later field": `a: i32 = this.pay(0);
+      pay(n: i32): i32 { switch (n) { case 0: if (n < 1) break; default: this.box = new Box(); } return this.box.value; }`,
+    "sets a field that is then cleared": "a: i32 = this.pay(); b: i32; pay(): i32 { return this.b = 5; }",
+    "passes `this` on too early": "a: i32 = Payment.pay(this); static pay(it: Payment): i32 { return it.box.value; }",
+  }).map(([what, members]) => [`an initializer that ${what}`, `${BOX} class Payment { ${members} box: Box = new Box(); }`, "return new Payment().a;", UNSET]),
+  ["a constructor that calls what reads a number that it sets later", "class Plan { fee: i32 = 0; rate: i32; constructor() { this.fee = this.get(); this.rate = 5; } get(): i32 { return this.rate; } }",
+    "return new Plan().fee;", UNSET],
+  ...["Dear.percent = 5", "Dear.percent += n", "Dear.percent++", "--Dear.percent"].map((write) => [`\`${write}\`, of an inherited static,`,
+    "class Plan { static percent: i32 = 1; } class Dear extends Plan {}", `${write}; return Plan.percent;`, /Dear inherits `percent`/]),
 ];
 
 function sourceOf(declarations, body) {
@@ -99,6 +157,12 @@ for (const [name, declarations, body] of AGREE) {
 for (const [name, declarations, body, expected] of REFUSED) {
   test(`${name} does not build`, () => assert.rejects(asProgram(`${declarations}\nexport function run(n: i32): i32 { ${body} }`), expected));
 }
+
+test("the message of an `assert` is worked out after its test, even if that holds", async () => {
+  const program = await asProgram(`let log = ""; function note(text: string): string { return (log += text); }
+    export function run(n: i32): string { log = ""; assert(note("a") && n, note("b")); const kept = assert(n, \`\${n++}\`); return \`\${log} \${kept} \${n}\`; }`);
+  assert.deepEqual([program("run", 1), program("run", 0)], ["ab 1 2", TRAP]);
+});
 
 test("a cast of a fraction to 64 bits keeps the low ones, and one of infinity traps", async () => {
   const program = await asProgram("export function run(x: f64): string { return `${i64(x)} ${u64(x)}`; }");
