@@ -83,9 +83,13 @@ These too were read by someone who had not changed them.
 | The probes, the interpreter and the VM's fixture | `\| 0` where they mean to wrap | Accepted. They compute what they did before overflow trapped |
 | Scripts for `hopwire test` | `as operator` before they look at what the member may not see | Accepted. They expect the same values |
 | The storms that draw timings too short for a vote by a detour | `avoid_for`, which came with the fix of flapping links, is zero in them | Accepted. They use a link again as soon as it answers, as all storms did before. So that fix is not tried with such timings |
-| `retention::nor_are_those_that_a_lane_returns…` | Its first scene is played with further seeds until a send ends `too_old` | Not yet checked by another. Its limits and assertions are the same, and the old seed comes first. It had reached its scene by luck: with the start put off in steps of 100 ms, 11 runs of 12 missed it, as did the old one once [idle controllers logged the time](bug-time-goes-back-with-an-accepted-loss.md) |
+| `retention::nor_are_those_that_a_lane_returns…` | Its first scene is played with further seeds until a send ends `too_old` | A second reader found it as strict: it plays further seeds until its scene occurs, and judges each. Its limits and assertions are the same, and the old seed comes first. It had reached its scene by luck: with the start put off in steps of 100 ms, 11 runs of 12 missed it, as did the old one once [idle controllers logged the time](bug-time-goes-back-with-an-accepted-loss.md) |
 | `long_links::a_program_that_calls_now_and_crosses…`, which is expected to fail | A scripted scene, and not 28 seeds of a mix | Not yet checked by another. Its links, cut, placement and timeout are the same, and every request must still settle. One in 30,000 failed, so any new message could have made it pass. Now 29 of 60 do. The mix itself is still played by the three tests before it |
-| `forgetting::every_node_heeds_the_directory_after…`, `transactions_go_on_after_the_directory_has_lost_a_deployment` | A lost token is known on every node, where it was known on none. The lost version runs, where the replaced one did | They had asserted [the bug](bug-accepted-loss-of-a-deployment.md). The scenes are the same, all twelve nodes must still agree, and the transaction must still commit |
+| `forgetting::every_node_heeds_the_directory_after…`, `transactions_go_on_after_the_directory_has_lost_a_deployment` | A lost token is known on every node, where it was known on none. The lost version runs, where the replaced one did | They had asserted [the bug](bug-accepted-loss-of-a-deployment.md). The scenes are the same, all twelve nodes must still agree, and the transaction must still commit. A second reader's verdicts are in the next two rows |
+| `forgetting::every_node_heeds…` | As above | As strict |
+| `forgetting::transactions_go_on…` | As above | It no longer guards `renewed_in` by itself, but `lost_deployments::a_resend_is_not_misjudged…` does |
+| `seats::a_replace_that_wakes_late…`, on real processes | Its steps moved into a function | A second reader found the same steps there |
+| `lost_deployments::what_no_node_has…`, on real processes | The audit's advice is "give that very module back", and was "deploy that very module again" | Not yet checked by another. Only those words changed, since [the old advice did harm](bug-lost-version-runs-when-given-back.md) |
 | The storms' `restore_the_directory` | What the other two send to the laggard is dropped, and never held for it | Not yet checked by another. **It no longer draws [an open bug](bug-old-disk-beside-an-empty-one.md),** which it had said it did not draw: in seed 1230803455709 a paused laggard caught up from held messages, and lacked only the last moment. That loss is now scripted, in `forgetting::the_directory_does_not_forget_a_command_of_its_last_moment`. The directory has since come to withhold its answers, and that test passes. The storm still leaves the scene out, since it demands also the commits of which nobody was told |
 | `ways_out`: the test with a stale catalog after a power cut | It waits for the founding token's revocation in the cache, and not only for its hash | Not yet checked by another. The hash now [comes earlier](bug-token-list-hides-a-founding-token.md), so this is the same state as before |
 | `together::the_wait_for_the_witnesses…` | Limit + 2 `BACKING`: 255 ms, for 246 | Not yet checked by another. Just what [the third disk](bug-old-disk-beside-an-empty-one.md) adds to the vote and the seal |

@@ -136,6 +136,7 @@ def transact(api: Api) -> None:
 def operate(api: Api) -> None:
     api.usual["hash"] = api.expect(200, "GET /v1/modules")["modules"][0]
     api.expect(200, "POST /v1/programs", api.expect(200, "GET /v1/modules/{hash}"))
+    api.expect(200, "POST /v1/modules", api.expect(200, "GET /v1/modules/{hash}"))
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})

@@ -23,7 +23,7 @@ pub enum Error {
     Program { hash: Digest, reason: String },
     #[error(
         "no verdict: {transaction} cannot be run again, since the cluster lacks the module {hash}; \
-         deploy that very module again and then the latest, or give a later --from"
+         give that very module back with `hopwire deploy --give-back`, or give a later --from"
     )]
     ModuleLost { hash: Digest, transaction: HistoryId },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]

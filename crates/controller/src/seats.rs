@@ -1,7 +1,8 @@
 //! Tells a node's group which machine has each of its seats. A machine is known by its address.
 
 use hopwire_consensus::{Group, Occupant};
-use hopwire_model::{Digest, REPLICAS};
+use hopwire_directory::machine_at;
+use hopwire_model::REPLICAS;
 
 use crate::context::Context;
 
@@ -33,10 +34,4 @@ impl Context {
 
 fn occupant(address: &str, as_of: u64) -> Occupant {
     Occupant { machine: machine_at(address), as_of, claims: 0 }
-}
-
-/// What a group calls the machine that listens there.
-pub fn machine_at(address: &str) -> u64 {
-    let digest = Digest::of(address.as_bytes());
-    u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]))
 }

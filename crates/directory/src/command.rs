@@ -23,6 +23,8 @@ pub enum Command {
     AllowLeap(Time),
     /// Expires or revokes a token, even one that is not listed yet. It is never short of room.
     Curtail(Credential),
+    /// Keeps a version that the directory has lost, for the record that names it. It is not put in force.
+    GiveBack { module: Bytes },
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -35,6 +37,7 @@ pub(crate) enum Change {
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     AllowLeap(Time),
     Curtail(Credential),
+    GiveBack(Program),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,15 +73,8 @@ pub enum Rejection {
 impl Command {
     pub(crate) fn check(self, catalog: &Catalog, topology: Topology) -> Result<Change, Rejection> {
         match self {
-            Self::Deploy { module } => {
-                let hash = Digest::of(&module);
-                let schema = match catalog.program(hash) {
-                    Some(known) => known.schema.clone(),
-                    None => hopwire_vm::inspect(&module)
-                        .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
-                };
-                Ok(Change::Deploy(Program { hash, schema, module }))
-            }
+            Self::Deploy { module } => inspect(module, catalog).map(Change::Deploy),
+            Self::GiveBack { module } => inspect(module, catalog).map(Change::GiveBack),
             Self::Record(credentials) => Ok(Change::Record(credentials)),
             Self::Curtail(credential) => Ok(Change::Curtail(credential)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
@@ -95,4 +91,14 @@ impl Command {
             }
         }
     }
+}
+
+fn inspect(module: Bytes, catalog: &Catalog) -> Result<Program, Rejection> {
+    let hash = Digest::of(&module);
+    let schema = match catalog.program(hash) {
+        Some(known) => known.schema.clone(),
+        None => hopwire_vm::inspect(&module)
+            .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
+    };
+    Ok(Program { hash, schema, module })
 }

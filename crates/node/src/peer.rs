@@ -71,6 +71,8 @@ struct Network {
     version: Cell<CatalogVersion>,
     /// Whether that word is fresh.
     is_current: Cell<bool>,
+    /// See [`Peers::keep_calling`].
+    keeps_calling: Cell<bool>,
     metrics: Arc<Metrics>,
 }
 
@@ -144,7 +146,7 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         let topology = config.topology();
         let addresses = topology.nodes().map(|node| config.address(node).peer.as_str().into());
         let addresses = RefCell::new(addresses.collect());
-        let (moved, version, is_current) = Default::default();
+        let (moved, version, is_current, keeps_calling) = Default::default();
         let process = ProcessId::random();
         let network = Rc::new(Network {
             me,
@@ -155,6 +157,7 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
             moved,
             version,
             is_current,
+            keeps_calling,
             metrics,
         });
         let (notifier, notices) = mpsc::unbounded_channel();
@@ -243,6 +246,21 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
             self.network.addresses.borrow_mut()[usize::from(node.0)] = address.into();
             self.link(node).keep_only(address);
         }
+    }
+
+    /// Goes back to the configuration's word on `node`.
+    pub fn forget_move(&mut self, node: NodeId) {
+        if self.network.moved.borrow_mut().remove(&node) {
+            let address = self.network.config.address(node).peer.as_str();
+            info!(%node, address, "a node's move no longer holds");
+            self.network.addresses.borrow_mut()[usize::from(node.0)] = address.into();
+        }
+    }
+
+    /// For a directory replica after an accepted loss. The others may be looking for its seat on a
+    /// machine that is gone, so it goes on dialling those that have no connection to it.
+    pub fn keep_calling(&mut self) {
+        self.network.keeps_calling.set(true);
     }
 
     /// Says which catalog the last [`Self::relocate`] was from.

@@ -94,6 +94,13 @@ impl Group {
         (occupant.claims > 0).then_some(occupant.machine)
     }
 
+    /// The machine in `seat`, if that is this one or one that it has admitted, and machines are told apart.
+    pub fn holder(&self, seat: u8) -> Option<u64> {
+        let is_present = seat == self.settings.replica || self.fences.admitted(seat).is_some();
+        let occupant = self.seating.0[usize::from(seat)];
+        (is_present && occupant != Occupant::default()).then_some(occupant.machine)
+    }
+
     /// Whether `hello` may be heeded. If not, it will be sent again.
     pub(super) fn agree_on_seating(&mut self, peer: u8, hello: Hello, theirs: Seating) -> bool {
         self.note_own_move(theirs);

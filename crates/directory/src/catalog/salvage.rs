@@ -3,19 +3,26 @@
 //! A node gives up its copy only for a catalog that has all of it, and until then sends what that lacks.
 //! No time is told before a majority of each controller has given theirs up. Each controller also says
 //! which deployment it last logged. If no copy knows that one, any program may have been replaced in it,
-//! so each is *withheld* until it is deployed again.
+//! so each is *withheld* until it is deployed again. Its older versions are only *given back*, and never run.
+//!
+//! Two things are not taken as they come: a move of one of the directory's own seats that another machine
+//! has, and a token that turns up once the cluster is serving again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hopwire_model::{NodeId, REPLICAS, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, CatalogVersion, Edition, Listing, Program, Setting};
-use crate::Credential;
+use super::{Catalog, CatalogVersion, Edition, Listing, Program, Setting, machine_at};
 use crate::mirror::fill_parcel;
+use crate::{Credential, Rejection};
 
 /// About a parcel.
 const CREDENTIALS_AT_ONCE: usize = 10_000;
+
+/// The machine that takes part in each of the directory's seats, if any does.
+pub(crate) type Holders = [Option<u64>; REPLICAS as usize];
 
 /// A part of a node's copy that the directory lacks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +44,35 @@ impl Catalog {
     pub fn withholds(&self, kind: &str) -> bool {
         let current = || self.listing.current.get(self.declarer_of(kind)?.schema.name.as_str());
         self.has_lost_deployments() && current().is_some_and(|it| self.listing.withholds(it))
+    }
+
+    pub fn has_accepted_loss(&self) -> bool {
+        self.listing.renewed_in.0 > 0
+    }
+
+    /// Whether `node` is where the configuration says, although an earlier catalog had moved it.
+    pub fn has_voided_move(&self, node: NodeId) -> bool {
+        self.listing.void_moves.contains_key(&node) && self.address(node).is_none()
+    }
+
+    pub(super) fn give_back(&mut self, program: Program) -> Result<(), Rejection> {
+        if self.program(program.hash).is_none() && !self.has_lost_deployments() {
+            let reason =
+                "the directory knows of no lost deployment, so there is nothing to give back";
+            return Err(Rejection::InvalidModule(reason.into()));
+        }
+        self.salvage(Remnant::Programs(vec![Arc::new(program)]), Holders::default());
+        Ok(())
+    }
+
+    /// For a remnant that comes once the cluster is serving again. The revocation of a token that is
+    /// unknown by then may be lost too, and the operator has had no way to repeat it. A founding token
+    /// has its power from the configuration, and gains none by being listed.
+    pub(crate) fn revoke_unknown_tokens_in(&self, remnant: &mut Remnant) {
+        let Remnant::Credentials(credentials) = remnant else { return };
+        for token in credentials {
+            token.revoked |= token.issued > Time(0) && self.credential(&token.hash).is_none();
+        }
     }
 
     /// Whether a controller that has logged `deployment` has nothing to tell this catalog.
@@ -70,12 +106,12 @@ impl Catalog {
             Some(Remnant::Programs(programs))
         } else {
             let listing = Remnant::Listing(Box::new(self.listing.clone()));
-            renewed.clone().salvage(listing.clone()).then_some(listing)
+            renewed.clone().salvage(listing.clone(), Holders::default()).then_some(listing)
         }
     }
 
     /// Says whether that changed anything. It may be repeated, and undoes no later command.
-    pub(crate) fn salvage(&mut self, remnant: Remnant) -> bool {
+    pub(crate) fn salvage(&mut self, remnant: Remnant, holders: Holders) -> bool {
         let (before, next) = (self.listing.clone(), CatalogVersion(self.version().0 + 1));
         let mut has_changed = false;
         match remnant {
@@ -90,7 +126,10 @@ impl Catalog {
                     self.programs.entry(program.hash).or_insert(program);
                 }
             }
-            Remnant::Listing(copy) => self.salvage_listing(*copy, next),
+            Remnant::Listing(mut copy) => {
+                self.listing.void_moves_in(&mut copy, holders);
+                self.salvage_listing(*copy, next);
+            }
         }
         has_changed |= self.listing != before;
         if has_changed {
@@ -129,6 +168,19 @@ impl Listing {
         self.lost.values().any(|&noted_in| current.affirmed < noted_in)
     }
 
+    /// The machines that accepted the loss have the directory's seats, wherever those were before.
+    fn void_moves_in(&mut self, copy: &mut Self, holders: Holders) {
+        for (seat, holder) in NodeId::DIRECTORY.into_iter().zip(holders) {
+            let Some(theirs) = copy.addresses.get(&seat) else { continue };
+            if self.void_moves.get(&seat).is_some_and(|&void| theirs.affirmed <= void) {
+                copy.addresses.remove(&seat);
+            } else if holder.is_some_and(|holder| holder != machine_at(&theirs.value.peer)) {
+                self.void_moves.insert(seat, theirs.affirmed);
+                copy.addresses.remove(&seat);
+            }
+        }
+    }
+
     /// At an accepted loss. Any copy may have something later than what is left.
     pub(super) fn open_to_salvage(&mut self) {
         self.current.values_mut().for_each(|it| it.is_new = false);
@@ -154,15 +206,17 @@ fn salvage_settings<K: Ord, T>(own: &mut BTreeMap<K, Setting<T>>, copy: BTreeMap
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::{NodeId, Time};
-
     use super::*;
     use crate::Address;
     use crate::command::Change;
 
     fn salvage_all(catalog: &mut Catalog, copy: &Catalog) {
+        salvage_beside(catalog, copy, Holders::default());
+    }
+
+    fn salvage_beside(catalog: &mut Catalog, copy: &Catalog, holders: Holders) {
         while let Some(remnant) = copy.remnant(catalog) {
-            assert!(catalog.salvage(remnant), "the node would never give up its copy");
+            assert!(catalog.salvage(remnant, holders), "the node would never give up its copy");
         }
     }
 
@@ -179,6 +233,20 @@ mod tests {
         copies.iter().rev().for_each(|copy| salvage_all(&mut restored, copy));
         assert_eq!(restored.address(node), lost.address(node));
         assert_eq!(restored.last_move(node), lost.last_move(node));
+    }
+
+    #[test]
+    fn a_move_of_a_directory_seat_is_taken_back_unless_another_machine_has_the_seat() {
+        let [mut lost, mut renewed] = [(); 2].map(|()| Catalog::default());
+        for node in NodeId::DIRECTORY {
+            let address = Address { peer: node.to_string(), url: "url".into() };
+            lost.apply(Change::Relocate { node, address }, lost.version()).unwrap();
+        }
+        renewed.renew(4_097);
+        let holders = [Some(machine_at("new")), Some(machine_at("dir-b")), None];
+        salvage_beside(&mut renewed, &lost, holders);
+        assert_eq!(NodeId::DIRECTORY.map(|it| renewed.address(it).is_some()), [false, true, true]);
+        assert_eq!(NodeId::DIRECTORY.map(|it| renewed.has_voided_move(it)), [true, false, false]);
     }
 
     #[test]

@@ -97,8 +97,29 @@ async fn what_no_node_has_is_said_to_be_lost_until_it_is_deployed_again() {
         assert_is_refused(&cluster, "GET /v1/feed").await;
         assert_is_refused(&cluster, "POST /v1/objects/gong:a/open").await;
         let mut audit = cluster.hopwire(["audit", "--patience", "90s"]);
-        run(&mut audit).expect_code(1).expect_text("deploy that very module again");
+        run(&mut audit).expect_code(1).expect_text("give that very module back");
     }
     cluster.client.deploy(second).await.unwrap();
+    assert_nothing_is_lost(&cluster, &opened).await;
+}
+
+#[tokio::test]
+async fn a_version_that_is_given_back_is_not_put_in_force() {
+    let cluster = TestCluster::start_small().await;
+    let file = cluster.folder().path().join("lost.wasm");
+    let give_back = |module: &[u8]| {
+        fs::write(&file, module).unwrap();
+        run(cluster.hopwire(["deploy", "--give-back"]).arg(&file))
+    };
+    give_back(&compile(BELL)).expect_text("nothing to give back");
+    let (second, opened) = lose_a_deployment(&cluster, false).await;
+    assert_is_refused(&cluster, "GET /v1/feed").await;
+    for module in [compile(BELL), second.clone()] {
+        give_back(&module).expect_code(0);
+        assert_is_refused(&cluster, "POST /v1/objects/bell:b/open").await;
+    }
+    assert_eq!(audit(&cluster, &[])["replayed"], 2);
+    cluster.client.deploy(second).await.unwrap();
+    give_back(&compile(BELL)).expect_code(0);
     assert_nothing_is_lost(&cluster, &opened).await;
 }

@@ -127,6 +127,62 @@ async fn the_directory_goes_on_after_two_of_its_machines_are_gone_for_good() {
     cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
 }
 
+/// Every seat has moved before, so every other node looks for the directory on machines that are gone.
+#[tokio::test]
+async fn the_directory_goes_on_with_the_nodes_copies_after_all_its_machines_are_gone_for_good() {
+    let cluster = TestCluster::start_small().await;
+    let payer = cluster.open_account(0, "payer", 100).await;
+    let issued = cluster.client.issue_tokens("operator", &["good", "bad"], None).await.unwrap();
+    cluster.client.revoke_token(&issued[1].about.id).await.unwrap();
+    let [moved, new] = [(); 2].map(|()| DIRECTORY.map(|_| PortPair::reserve_any().unwrap()));
+    let mut machines = Vec::new();
+    for (name, ports) in DIRECTORY.into_iter().zip(&moved) {
+        cluster.kill(name).unwrap();
+        machines.push(Background::start(&mut replace(&cluster, name, ports)));
+        for ports in &moved[..machines.len()] {
+            until_ready(ports).await;
+        }
+    }
+    let others = Vec::from_iter(cluster.names().into_iter().filter(|it| !it.starts_with("dir")));
+    let last_move = moved[2].address().peer;
+    for name in &others {
+        let has_it = async || {
+            let cache = fs::read(cluster.folder().data_dir(name).join("catalog")).ok()?;
+            cache.windows(last_move.len()).any(|it| it == last_move.as_bytes()).then_some(())
+        };
+        eventually("the moves to be cached", has_it).await;
+    }
+    cluster.kill_all();
+    drop(machines);
+
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.nodes.extend(DIRECTORY.into_iter().zip(&new).map(|(it, at)| (it.into(), at.address())));
+    let path = cluster.folder().path().join("changed.toml");
+    config.save(&path).unwrap();
+    let _machines = DIRECTORY.map(|name| {
+        let mut node = cluster.hopwire(["node", "--name", name, ACCEPT, "--config"]);
+        let disk = cluster.folder().path().join(format!("last-{name}"));
+        Background::start(node.arg(&path).arg("--data-dir").arg(disk))
+    });
+    let use_it = |command: &mut Vec<String>| {
+        let flag = command.iter().position(|word| word == "--config").unwrap();
+        command[flag + 1] = path.display().to_string();
+    };
+    // One keeps the configuration that it had.
+    cluster.restart(&others[0]).unwrap();
+    others[1..].iter().for_each(|name| cluster.restart_with(name, use_it).unwrap());
+    for ports in &new {
+        until_ready(ports).await;
+    }
+    let payee = cluster.open_account(0, "payee", 0).await;
+    cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
+    for name in &others {
+        let with = |place: usize| cluster.client_of(name).with_token(&issued[place].token).unwrap();
+        assert_eq!(get(&with(0), "/v1/tokens").await.0, 200);
+        assert_eq!(get(&with(1), "/v1/tokens").await.0, 401);
+    }
+}
+
 #[tokio::test]
 async fn a_controller_goes_on_after_all_its_manifests_are_lost() {
     let (cluster, group) = (two_controllers().await, replicas(0));

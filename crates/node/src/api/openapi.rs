@@ -23,7 +23,7 @@ use super::{activity, catalog, cluster, feed, quotas, read, scan, send, tokens};
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,
         quotas::list, quotas::set_for_all, quotas::set_for_one,
         feed::feed, scan::kind, scan::stretch, cluster::controllers,
-        catalog::modules, catalog::module,
+        catalog::modules, catalog::module, catalog::give_back,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
         cluster::allow_leap, cluster::cut, activity::activity,
     ),

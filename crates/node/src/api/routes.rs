@@ -49,6 +49,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
         route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
+        route(Method::POST, "/v1/modules", Operators, catalog::give_back),
         route(Method::PUT, "/v1/members/{name}", Operators, catalog::relocate),
         route(Method::PUT, "/v1/time/leap", Operators, cluster::allow_leap),
         route(Method::GET, "/v1/tokens", Operators, tokens::list),

@@ -74,6 +74,9 @@ impl Changes {
     pub fn of(command: &Command, before: &Catalog) -> Self {
         Self(match command {
             Command::Deploy { module } => vec![format!("deployed module {}", Digest::of(module))],
+            Command::GiveBack { module } => {
+                vec![format!("gave back module {}", Digest::of(module))]
+            }
             Command::Relocate { node, address } => {
                 vec![format!("moved node {node} to {:?} and {:?}", address.peer, address.url)]
             }

@@ -41,6 +41,7 @@ const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// About once a minute, at the longest backoff.
 const DIALS_PER_WARNING: u32 = 240;
 const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(10);
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const READ_BYTES: usize = 64 << 10;
 
 /// What these tasks tell [`super::Peers`]. It takes all of them on every turn, on the same thread,
@@ -105,6 +106,16 @@ pub async fn dial_ahead<M>(network: Rc<Network>, notices: Notices<M>) {
     for node in later.chain(earlier).filter(is_likely) {
         sleep(DIAL_AHEAD_EVERY).await;
         let _ = notices.send(Notice::Likely(node));
+    }
+    if me.controller().is_some() {
+        return;
+    }
+    loop {
+        sleep(CALL_AGAIN_AFTER).await;
+        for node in topology.nodes().filter(|&node| node != me && network.keeps_calling.get()) {
+            sleep(DIAL_AHEAD_EVERY).await;
+            let _ = notices.send(Notice::Likely(node));
+        }
     }
 }
 

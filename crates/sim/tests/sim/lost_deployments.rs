@@ -3,7 +3,7 @@
 use hopwire_check::probe::{MODULE, NEXT_MODULE};
 use hopwire_controller::{Answer, Request};
 use hopwire_directory::{Catalog, Command, Credential, QuotaSettings};
-use hopwire_model::{Digest, NodeId};
+use hopwire_model::{Digest, NodeId, Time};
 use hopwire_sim::Disk;
 use hopwire_sim::world::{Death, FOUNDER, World};
 
@@ -139,6 +139,33 @@ fn a_copy_that_comes_late_gives_back_what_was_lost_and_undoes_nothing() {
     scene.assert_is_run_by("after", NEXT_MODULE);
     scene.assert_everywhere(has_the_revocation);
     scene.assert_everywhere(|catalog| catalog.default_quotas().connections == 9);
+}
+
+#[test]
+fn a_copy_that_comes_late_does_not_revive_a_token_whose_issue_and_revocation_are_lost() {
+    let mut scene = Scene::new();
+    let known = scene.world.catalog(GATEWAY).unwrap().credentials().next().unwrap().clone();
+    let [issued, founding] = [(b"i", Time(1)), (b"f", Time(0))].map(|(token, issued)| Credential {
+        hash: Digest::of(token),
+        issued,
+        expires: Time::MAX,
+        revoked: false,
+        ..known.clone()
+    });
+    let issue = Command::Record(vec![issued.clone(), founding.clone()]);
+    scene.world.ask(GATEWAY, Request::Command(issue, FOUNDER));
+    scene.world.run_for(ms(1_000));
+    let copy = scene.world.catalog(KEEPER).cloned();
+    let revoked = Credential { revoked: true, ..issued.clone() };
+    scene.world.ask(GATEWAY, Request::Command(Command::Curtail(revoked.clone()), FOUNDER));
+    scene.restore(|_| false);
+    scene.start();
+    scene.assert_everywhere(|catalog| catalog.credential(&issued.hash).is_none());
+    scene.world.crash(KEEPER, Death::PowerCut, FOR_GOOD);
+    scene.world.put_disk(KEEPER, Disk { catalog: copy, ..scene.world.copy_disk(KEEPER) });
+    scene.start();
+    scene.assert_everywhere(|catalog| catalog.credential(&issued.hash) == Some(&revoked));
+    scene.assert_everywhere(|catalog| catalog.credential(&founding.hash) == Some(&founding));
 }
 
 #[test]

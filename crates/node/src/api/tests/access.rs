@@ -29,6 +29,7 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("GET /v1/modules", AUDITORS),
     ("GET /v1/modules/{hash}", AUDITORS),
     ("POST /v1/programs", OPERATORS),
+    ("POST /v1/modules", OPERATORS),
     ("PUT /v1/members/{name}", OPERATORS),
     ("GET /v1/catalog", OPERATORS),
     ("PUT /v1/time/leap", OPERATORS),
