@@ -159,7 +159,8 @@ pub fn hello(config: &ClusterConfig) -> Vec<u8> {
 fn hello_for(purpose: u8, config: &ClusterConfig) -> Vec<u8> {
     let hello = encode(&(PROTOCOL, config.cluster_id, config.topology(), PEER, NODE, purpose));
     let (nonce, process, signature) = (vec![7; 16], vec![8; 16], vec![0; 32]);
-    [hello, encode("127.0.0.1:1"), nonce, process, signature].concat()
+    let seated_in = encode(&0_u64);
+    [hello, encode("127.0.0.1:1"), nonce, process, signature, seated_in].concat()
 }
 
 pub fn frame(payload: &[u8]) -> Vec<u8> {
