@@ -1,5 +1,6 @@
 // One HTTP/2 connection, which carries every request to a node until either end gives up.
 
+import { constants as bufferConstants } from "node:buffer";
 import { type ClientHttp2Session, connect, constants } from "node:http2";
 
 import { Aborted, Unknown } from "./errors.js";
@@ -77,6 +78,10 @@ export class Connection {
         response.time = /^\d{1,18}$/.exec(String(answer["hopwire-time"]))?.[0];
       });
       stream.setEncoding("utf8").on("data", (text: string) => {
+        if (response.body.length + text.length > bufferConstants.MAX_STRING_LENGTH) {
+          fail("its answer is longer than a string can be");
+          return stream.close(constants.NGHTTP2_CANCEL);
+        }
         response.body += text;
         this.#silentTurns = 0;
       });
