@@ -168,6 +168,10 @@ async fn the_directory_goes_on_with_the_nodes_copies_after_all_its_machines_are_
         let flag = command.iter().position(|word| word == "--config").unwrap();
         command[flag + 1] = path.display().to_string();
     };
+    // By then the calls that every node makes as it starts have failed.
+    let first = Client::new([new[0].address().url], cluster.manifest().token).unwrap();
+    eventually("a leader", async || get(&first, "/v1/node").await.1["led_by"].as_str().map(drop))
+        .await;
     // One keeps the configuration that it had.
     cluster.restart(&others[0]).unwrap();
     others[1..].iter().for_each(|name| cluster.restart_with(name, use_it).unwrap());
