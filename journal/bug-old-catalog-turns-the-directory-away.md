@@ -13,8 +13,8 @@ older than every move, which it need not be. So the node refused the only caller
 
 **Fix.** A caller says which version of the catalog it has, unless that gives its seat to another machine. A node whose own catalog is not known to be current lets it in if
 that is the newer (`check_seat` in `crates/node/src/peer.rs`). [A replaced machine](bug-two-machines-in-one-seat.md) still stays out: a catalog that is newer than one with its
-replacement has that too, unless the seat was given back. Letting in every caller while the catalog is old would have been simpler, but a replaced directory
-machine would then be heard as a witness of the time. A refusal by a catalog that may be old now says so, and tells nobody to stop.
+replacement has that too, unless the seat was given back. One at another address than the configuration's gets in while the catalog is old,
+but [is no witness of the time](bug-replaced-witness-is-let-back-in.md). A refusal by a catalog that may be old now says so, and tells nobody to stop.
 
 The cache had two faults that left nodes with old catalogs. It was written in place, so a kill could tear it, and it is now renamed into place.
 And it was held to the size of a message, so above 64 MiB it was never written again.

@@ -47,6 +47,12 @@ use crate::tls::Tls;
 pub const HANDSHAKES_MAX: usize = 1024;
 const SPARE_FRAME_BYTES_MAX: usize = 1 << 20;
 
+pub trait PeerMessage: Serialize + DeserializeOwned + 'static {
+    /// What is heard of it from a machine other than the one that this node's catalog seats. That
+    /// may be a successor with a newer catalog to give, or a machine that was replaced.
+    fn without_testimony(self) -> Self;
+}
+
 #[derive(Debug, PartialEq)]
 pub enum PeerEvent<M> {
     Message {
@@ -135,7 +141,7 @@ pub struct Peers<M> {
     notifier: Notices<M>,
 }
 
-impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
+impl<M: PeerMessage> Peers<M> {
     pub fn start(
         me: NodeId,
         config: Arc<ClusterConfig>,
@@ -288,10 +294,10 @@ impl<M: Serialize + DeserializeOwned + 'static> Peers<M> {
         match notice {
             // A connection that has been dropped is still read, until its other end closes it.
             Notice::Message { from, connection, message } => {
-                return self
-                    .link(from)
-                    .has(connection)
-                    .then_some(PeerEvent::Message { from, message });
+                let address = &self.links[usize::from(from.0)].far_end(connection)?.address;
+                let is_unseated = self.network.has_other_machine(from, address);
+                let message = if is_unseated { message.without_testimony() } else { message };
+                return Some(PeerEvent::Message { from, message });
             }
             Notice::Opened { node, connection } => {
                 // The seat may have moved during the handshake.

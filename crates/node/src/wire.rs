@@ -4,10 +4,22 @@ use hopwire_controller::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::observe::{Glance, Wanted};
+use crate::peer::PeerMessage;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Wire {
     Replica(Message),
     AskGlance { gathering: u64, wanted: Wanted },
     Glance { gathering: u64, glance: Box<Glance> },
+}
+
+impl PeerMessage for Wire {
+    fn without_testimony(self) -> Self {
+        match self {
+            Self::Replica(Message::Directory(message)) => {
+                Self::Replica(Message::Directory(message.without_testimony()))
+            }
+            other => other,
+        }
+    }
 }

@@ -127,8 +127,8 @@ impl Link {
         self.connections.push(connection);
     }
 
-    pub fn has(&self, id: Id) -> bool {
-        self.connections.iter().any(|connection| connection.id == id)
+    pub fn far_end(&self, id: Id) -> Option<&FarEnd> {
+        self.connections.iter().find(|connection| connection.id == id).map(|it| &it.far_end)
     }
 
     /// Whether that was the last connection.

@@ -16,6 +16,12 @@ use crate::tls::tests::TestAuthority;
 const A: NodeId = NodeId(3);
 const B: NodeId = NodeId(4);
 
+impl PeerMessage for String {
+    fn without_testimony(self) -> Self {
+        self.replace("it is noon", "...")
+    }
+}
+
 fn on_one_thread(test: impl Future<Output = ()>) {
     let bounded = async { tokio::time::timeout(Duration::from_secs(60), test).await };
     LocalRuntime::new().unwrap().block_on(bounded).expect("an expected event never came");
@@ -231,6 +237,23 @@ fn an_old_catalog_does_not_turn_away_a_node_that_has_moved_again() {
         let mut latest = start(&config, B, listener);
         latest.send(A, &"I have moved again".into());
         assert_eq!(events(&mut latest, &mut a, 1).await, [message(B, "I have moved again")]);
+    });
+}
+
+#[test]
+fn only_the_machine_that_the_catalog_seats_is_heard_as_a_witness() {
+    on_one_thread(async {
+        let mut config = example();
+        let listener = listen(&mut config, A);
+        let mut a = start(&config, A, listener);
+        a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+        let listener = listen(&mut config, B);
+        let mut caller = start(&config, B, listener);
+        caller.send(A, &"hello, it is noon".into());
+        assert_eq!(events(&mut caller, &mut a, 1).await, [message(B, "hello, ...")]);
+        a.relocate(|node| (node == B).then_some(&config.address(B).peer));
+        caller.send(A, &"hello, it is noon".into());
+        assert_eq!(events(&mut caller, &mut a, 1).await, [message(B, "hello, it is noon")]);
     });
 }
 

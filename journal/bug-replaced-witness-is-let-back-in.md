@@ -1,0 +1,21 @@
+# A replaced directory machine was let back in, and dated a read
+
+**Status.** Fixed.
+
+**Found by.** A tester of the fix for [an old catalog that turned the directory away](bug-old-catalog-turns-the-directory-away.md).
+
+**How it showed.** A directory machine was suspended with its clock, and replaced. A second was suspended too, a payment was acknowledged, and the other
+two lost power. When the suspended machines resumed, nodes that had logged the replacement answered a GET with the balance of before the payment.
+
+**Cause.** A few seconds into an outage of the directory, no node knows that its catalog is current. It then lets in a caller at an unknown address, which may be a
+successor that it has not heard of. It also took that caller's word for the time. Only the address in its own `cluster.toml` was held to be a replaced one,
+so the second machine of a seat got in, and so did the first where that file had been updated.
+
+**Fix.** Being let in no longer makes a machine a witness. If a node's catalog gives the seat to another address, the caller's answers to polls and to questions
+about the time are reduced to the version of its catalog (`without_testimony`). The node fetches that if it is newer. A true successor is seated by it, and is heard
+from then on. A replaced machine never is, whatever it says of itself. [Replies from before a move](bug-replaced-witness-dates-a-read.md) were void already.
+
+**Test.** `only_the_machine_that_the_catalog_seats_is_heard_as_a_witness` in `crates/node`, and
+`a_machine_that_may_have_been_replaced_is_asked_for_its_catalog_but_is_no_witness` in `crates/directory`.
+
+**Cost.** A node that has missed a seat's second move hears that witness one fetch and one poll later. There is one more kind of reply in the protocol.
