@@ -93,7 +93,7 @@ impl Export {
     /// For the keys of the block in this chunk.
     pub fn question(&self, number: u64) -> StoreResult<Question> {
         let summary = self.files.summary(self.blocks.start + number)?;
-        Ok(Question { block: summary.start.bytes..summary.end().bytes, known: self.history.bytes })
+        Ok(Question { block: summary.start.bytes..summary.end().bytes, known: self.history })
     }
 
     pub fn give_up_on(&mut self, number: u64, keys: LostKeys) {

@@ -11,7 +11,7 @@ use hopwire_model::encoding::decode_prefix;
 use hopwire_model::{ObjectId, StoreError, StoreResult};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{BlockFiles, Extent};
+use crate::block::{BlockFiles, Extent, Prefix};
 use crate::chain::Links;
 use crate::frame;
 use crate::history::Kind;
@@ -23,7 +23,7 @@ const KEYS_PER_STEP: usize = 8192;
 pub(crate) struct Question {
     pub block: Range<u64>,
     /// The asker knows the history up to here, and so whatever replaces a key before that.
-    pub known: u64,
+    pub known: Prefix,
 }
 
 /// Each with its offset in the block. Some may have been replaced since.
@@ -71,7 +71,7 @@ impl KeySearch {
             let covers = &run.description.covers;
             *covers.start() < block.end && block.start <= *covers.end()
         });
-        let (runs, unread) = (runs.collect(), question.known..saved.end.bytes);
+        let (runs, unread) = (runs.collect(), question.known.bytes..saved.end.bytes);
         Some(Self { question, found: LostKeys::default(), runs, last_key: None, unread })
     }
 
@@ -105,7 +105,15 @@ impl KeySearch {
     }
 
     fn read_links(&mut self, files: &BlockFiles, extent: Extent) -> StoreResult<()> {
-        let block = files.block(files.summary_holding(self.unread.start, extent)?)?;
+        let (summary, known) =
+            (files.summary_holding(self.unread.start, extent)?, self.question.known);
+        let block = match files.block(summary) {
+            // The hole may lie in what the asker knows. Its checksum then vouches for the rest.
+            Err(error) if summary.start.bytes < known.bytes => {
+                files.block(summary.part_after(known)).map_err(|_| error)?
+            }
+            block => block?,
+        };
         let note = |offset: u64, body: &[u8]| {
             if let (Kind::Entry, rest) = decode_prefix(body).ok()? {
                 let ((object, links), _) = decode_prefix::<(ObjectId, Links)>(rest).ok()?;

@@ -20,8 +20,9 @@ impl FileStore {
     pub(super) fn keys_for(&mut self, question: Question) -> StoreResult<Option<LostKeys>> {
         self.take_reports()?;
         // An answer for one who knew less will do, so a long search outlasts the export that began it.
-        let will_do =
-            |asked: &Question| asked.block == question.block && asked.known <= question.known;
+        let will_do = |asked: &Question| {
+            asked.block == question.block && asked.known.bytes <= question.known.bytes
+        };
         if let Some((_, keys)) = self.answers.iter().find(|(asked, _)| will_do(asked)) {
             return Ok(keys.clone());
         }

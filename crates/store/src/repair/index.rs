@@ -76,7 +76,7 @@ impl IndexRepair {
             (Err(_), Some(keys)) => self.unindexed.note_lost(&keys, summary.highest),
             (Err(error), None) => {
                 // A crash would take it back to its checkpoint, which needs the heads as they were then.
-                self.question = asked.or(Some(Question { block, known: saved.end.bytes }));
+                self.question = asked.or(Some(Question { block, known: saved.end }));
                 let keys = self.search_a_little(search, summary, files, written)?.ok_or(error)?;
                 self.unindexed.note_lost(&keys, summary.highest);
                 (self.question, self.search) = (None, None);

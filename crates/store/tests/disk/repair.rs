@@ -38,16 +38,20 @@ fn open(dir: &Path) -> Opened {
 impl Replica {
     /// Those of one seed have the same history, but each ends its blocks and runs in its own places.
     fn filled(seed: u64, rng: &mut impl Rng) -> Self {
+        Self::filled_up_to(60, seed, rng)
+    }
+
+    fn filled_up_to(last: u64, seed: u64, rng: &mut impl Rng) -> Self {
         let (dir, changes) = (scratch(), &mut ChaCha8Rng::seed_from_u64(seed));
         let (mut disk, mut reference) = (open(dir.path()), Reference::default());
         let mut log = SavedLog::default();
-        for index in 1..=60 {
+        for index in 1..=last {
             reference.change(&mut disk.store, changes, 10);
             let entry = LogEntry { position: LogPosition { term: 1, index }, data: "entry".into() };
             let write = LogWrite { entries: vec![entry], ..LogWrite::default() };
             log.apply(&write);
             disk.log.write(&[write]).unwrap();
-            if index == 60 || rng.random_ratio(1, 6) {
+            if index == last || rng.random_ratio(1, 6) {
                 save(&mut disk.store, index).unwrap();
             }
         }
@@ -930,6 +934,34 @@ fn indexes_are_made_again_across_lost_entries_even_from_a_peer_that_has_replaced
         let mut own = own.restarted_after(|_| {});
         assert_eq!(own.reference.check_latest(&mut own.disk.store), errors, "seed {seed}");
         let mut own = with_history(own, |it| std::mem::swap(it, &mut sound));
+        own.reference.check(&mut own.disk.store, rng).unwrap();
+    }
+}
+
+/// The peers' block is an ordinary one, or one that was bridged when all had lost their summaries.
+#[test]
+fn an_index_is_made_again_from_peers_whose_damaged_block_reaches_across_its_checkpoint() {
+    for (seed, are_summaries_lost) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [own, one, other] = [59, 60, 60].map(|last| Replica::filled_up_to(last, seed, rng));
+        let sound = own.history();
+        let lost = frames_in(&sound).pop().unwrap();
+        let lose = |it| with_history(it, |it| it[lost.clone()].fill(0));
+        let [mut own, one, other] = [own, one, other].map(lose);
+        let errors = own.reference.check_latest(&mut own.disk.store);
+        let mut group = [own.restarted_after(delete_indexes), one, other];
+        if are_summaries_lost {
+            let empty = |dir: &Path| fs::write(dir.join("data/archive/blocks"), "").unwrap();
+            group = group.map(|it| it.restarted_after(empty));
+        }
+        exchange_copies(&mut group, |group| {
+            let repairs = group[0].disk.store.health().repairs;
+            repairs.iter().all(|repair| matches!(repair.damage.part, Part::History(_)))
+        });
+        let [own, ..] = group;
+        let mut own = own.restarted_after(|_| {});
+        assert_eq!(own.reference.check_latest(&mut own.disk.store), errors, "seed {seed}");
+        let mut own = with_history(own, |it| *it = sound);
         own.reference.check(&mut own.disk.store, rng).unwrap();
     }
 }
