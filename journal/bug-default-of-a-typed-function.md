@@ -11,7 +11,7 @@ charged nothing. A rest parameter with no arguments was a null array.
 zeros.
 
 **Fix.** Such a function keeps its defaults (`lib/functions.js`). A function with no default for an argument that its type lets be
-left out fails to build, unless the argument may be null.
+left out fails to build, [even if the argument may be null](bug-null-for-undefined.md).
 
 **Test.** The tests of "a function that is written for a type", and of a missing default, in
 `sdk/assemblyscript/test/constructs.test.js`.

@@ -14,7 +14,7 @@ and only in subclasses. It also checked reads that TypeScript allows.
 **Fix.** One rule replaces that check: the build fails if anything can see a field before it is set (`lib/construction.js`). It
 follows initializers, constructors and all that they call on `this`, and refuses to let `this` be passed on until then.
 
-A subclass's field that may be null is exempt: it is null until it is set, so an override can test it.
+That holds for [a field that may be null](bug-null-for-undefined.md) too.
 
 **Test.** The tests of "an initializer that", "a base's constructor that" and "an object that is being made" in
 `sdk/assemblyscript/test/constructs.test.js`.

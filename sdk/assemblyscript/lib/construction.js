@@ -68,12 +68,10 @@ class Construction {
   check() {
     const line = lineOf(this.made).filter((type) => isProgram(type.declaration)).reverse();
     const assigned = line.flatMap((type) => namesSetIn(constructorOf(type)));
-    // Of the rest, a number that nothing sets is 0, a nullable reference is null, and one marked `!` is checked when it is read.
+    // Of the rest, a number or a nullable reference that no constructor sets is 0 or null, and a reference marked `!` is checked when it is read.
     const mustBeSet = (field) => hasValue(field) ||
-      (field.type.isReference ? !field.type.isNullableReference && !field.is(CommonFlags.DefinitelyAssigned) : assigned.includes(field.name));
-    // A subclass's fields are cleared before its base's constructor runs, so one that may be null can be tested.
-    const isNullUntilSet = (field) => field.type.isNullableReference && field.getBoundClassOrInterface().declaration.extendsType;
-    const unset = new Set(line.flatMap(ownFields).filter((field) => mustBeSet(field) && !isNullUntilSet(field)).map(({ name }) => name));
+      (field.type.isReference && !field.type.isNullableReference ? !field.is(CommonFlags.DefinitelyAssigned) : assigned.includes(field.name));
+    const unset = new Set(line.flatMap(ownFields).filter(mustBeSet).map(({ name }) => name));
     for (const type of line) {
       const fields = ownFields(type);
       this.uncleared = new Set(type.declaration.extendsType ? [] : fields.filter((field) => !hasValue(field)).map(({ name }) => name));

@@ -42,14 +42,14 @@ function keepDefaultsOfTypedFunctions() {
 function refuseArgumentsLeftOutWithNoDefault() {
   const { isAssignableTo } = Signature.prototype;
   Signature.prototype.isAssignableTo = function (target, isOverride, ...rest) {
-    const mayLack = !isOverride && target.parameterTypes.slice(target.requiredParameters, this.requiredParameters).some((type) => !type.isNullableReference);
+    const mayLack = !isOverride && target.parameterTypes.slice(target.requiredParameters, this.requiredParameters).length > 0;
     return !mayLack && isAssignableTo.call(this, target, isOverride, ...rest);
   };
   const { compileFunctionExpression } = Compiler.prototype;
   Compiler.prototype.compileFunctionExpression = function (node, wanted, ...rest) {
     const { parameterTypes = [], requiredParameters } = wanted.signatureReference ?? {};
     const lacking = node.declaration.signature.parameters.find((parameter, at) =>
-      at >= requiredParameters && at < parameterTypes.length && !hasDefault(parameter) && !parameterTypes[at].isNullableReference);
+      at >= requiredParameters && at < parameterTypes.length && !hasDefault(parameter));
     if (lacking) complain(this, lacking, `this function's type lets \`${lacking.name.text}\` be left out; give it a default`);
     return compileFunctionExpression.call(this, node, wanted, ...rest);
   };

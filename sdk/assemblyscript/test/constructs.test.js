@@ -64,11 +64,9 @@ const AGREE = [
   ["an object that is being made may use the fields that it has", `${BOX} class Base { box: Box = new Box(); first: i32 = this.read(); size: i32; name: string;
       constructor(n: i32) { if (n) this.size = n; else this.size = 9;
         switch (n) { case 0: case 1: this.name = "a"; break; default: this.name = "b"; } this.reset(); this.size += this.name.length; } read(): i32 { return this.box.value; } reset(): void {} }
-    class Sub extends Base { items: i32[] = [this.size]; last: i32 = this.items[0] + this.read(); me: Base | null;
+    class Sub extends Base { items: i32[] = [this.size]; last: i32 = this.items[0] + this.read(); me: Base | null = null;
       constructor(n: i32) { super(n); this.me = this; } reset(): void { super.reset(); this.items = [4]; this.first += this.items[0]; } }`,
     "const sub = new Sub(n); return [sub.first, sub.last];"],
-  ["a base's constructor may test a field that may be null", `class Base { seen: i32 = 0; constructor() { this.reset(); } reset(): void {} }
-    class Sub extends Base { items: i32[] | null = []; reset(): void { this.seen += this.items ? 10 : 1; } }`, "const sub = new Sub(); sub.reset(); return sub.seen;"],
   ["a conditional's test says nothing of a value that it goes on to assign", BOX,
     "let p: Box | null = n ? new Box() : null; if (p ? (p = p.next) == null : false) return p ? 5 : 6; return 1;"],
   ["an assignment's value sees what its target assigned", BOX,
@@ -115,6 +113,10 @@ const REFUSED = [
   ["a function with no default for what its type lets be left out", "type Fee = (a?: i32) => i32; const fee: Fee = (a: i32): i32 => a;", "return fee();", /give it a default/],
   ["a named function with no such default", "type Fee = (a?: i32) => i32; function flat(a: i32): i32 { return a; } function pay(fee: Fee): i32 { return fee(); }",
     "return pay(flat);", /not assignable/],
+  ["a function with no default for what may be null or left out", `${BOX} type Fee = (a?: Box | null) => i32;
+    const fee: Fee = (a: Box | null): i32 => (a === null ? 1 : 2);`, "return fee();", /give it a default/],
+  ["a named function with no default for what may be null or left out", `${BOX} type Fee = (a?: Box | null) => i32;
+    function flat(a: Box | null): i32 { return a === null ? 1 : 2; } function pay(fee: Fee): i32 { return fee(); }`, "return pay(flat);", /not assignable/],
   ["a default before a parameter that is not declared", "type Fee = (a?: i32, b?: i32) => i32; const fee: Fee = (a: i32 = 7): i32 => a;", "return fee();", /later parameters/],
   ["a base's constructor that uses a field that is not yet set", `${BOX} class Base { constructor() { this.start(); } start(): void {} }
     class Sub extends Base { box: Box = new Box(); start(): void { this.box.value = 5; } }`, "return new Sub().box.value;", UNSET],
@@ -126,6 +128,11 @@ const REFUSED = [
     class Sub extends Base { ${members} get rate(): i32 { return this.percent; } }`, "return new Sub().fee;", UNSET]),
   ["a base's constructor that tests a field that is not yet set", `class Base { constructor() { this.reset(); } reset(): void {} }
     class Sub extends Base { items: i32[] = []; reset(): void { if (this.items) this.items.length = 0; } }`, "return new Sub().items.length;", UNSET],
+  ...["this.items ? 10 : 1", "this.items === null ? 10 : 1"].map((test) => [`a base's constructor that works out \`${test}\` of a field that may be null`,
+    `class Base { seen: i32 = 0; constructor() { this.reset(); } reset(): void {} }
+    class Sub extends Base { items: i32[] | null = []; reset(): void { this.seen += ${test}; } }`, "const sub = new Sub(); sub.reset(); return sub.seen;", UNSET]),
+  ["a constructor that calls what tests a field that it sets later, and that may be null", `${BOX} class Plan { fee: i32 = 0; box: Box | null;
+    constructor() { this.fee = this.get(); this.box = null; } get(): i32 { return this.box === null ? 1 : 2; } }`, "return new Plan().fee;", UNSET],
   ...Object.entries({
     "reads a later field": "a: i32 = this.box.value;",
     "calls what writes through a later field": "a: i32 = this.pay(); pay(): i32 { return this.go(); } go(): i32 { return this.box.value += 1; }",
