@@ -3,6 +3,7 @@
 **Status.** Partly fixed. A line still delivers one letter in about four round trips, which is 1.2 a second on these links, and falls
 behind if it is fed faster. While two regions are cut apart, about one request in 30,000 still outlasts a timeout of 5 s, in the worst arrangement
 of homed placement: one that crosses all three regions, and is run twice for a deployment or a missed time. The median there is 2 s.
+A program that calls `now()`, crosses the detour many times and meets a deployment is told `contended`, though nothing contends with it.
 
 **Found by.** The check of the promises from outside.
 
@@ -43,7 +44,8 @@ apart, up to 156 of 1,100 still failed once deployments and patience were mended
 For the later fixes, `votes_on_a_detour_have_time_for_their_syncs`, `no_program_misses_its_time_for_the_length_of_a_detour`,
 `a_silent_leader_holds_up_a_lane_no_longer_on_long_links` and `a_long_wait_for_a_lane_grows_by_only_so_much_on_a_detour`.
 `long_links::a_line_keeps_up_with_three_letters_in_two_seconds` and `a_program_that_calls_now_and_crosses_every_region_settles_in_time` are expected to fail.
-The second needs no luck: sixty programs cross the detour six times each, miss their time, and still settle, but a deployment then fails the 29 that are under way.
+The second times out in one seed of 28. `a_deployment_fails_no_program_that_calls_now_and_crosses_every_region` is expected to fail too, and
+needs no luck: sixty programs cross the detour six times each, miss their time, and still settle, but a deployment then fails the 29 that are under way.
 They are told `contended` though they share no object, since a vote that is refused for its version counts as contention.
 
 **Cost.** A lane's reply has one more reason, so the protocol changed. On links of 100 ms a request may be told `contended` only

@@ -54,7 +54,7 @@ the cluster is then, byte for byte, one that died a moment earlier.
 **Test.** `sim/tests/sim/forgetting.rs`. In `consensus`: `landmarks_stop_no_group_that_has_lost_nothing` and
 `a_landmark_that_comes_late_still_stops_a_group_that_went_on_without_it`. In the model, `ElectNothingBelowTheLandmark`.
 For the last moment, `forgetting::a_group_that_is_short_of_a_replica_does_not_forget_even_its_last_moment`, `nor_does_a_group_whose_third_replica_fails_in_that_very_moment`,
-`a_power_cut_of_everything_loses_no_answer…` and `the_directory_does_not_forget_a_command_of_its_last_moment`. What is left is
+`a_power_cut_of_everything_loses_no_answer…`, `the_directory_does_not_forget_a_command_of_its_last_moment` and `the_directory_does_not_forget_a_decision_of_its_last_moment`. What is left is
 `so_does_a_directory_that_is_short_of_a_replica`, which is expected to fail.
 
 **Cost.** Availability: an old disk beside an empty or old one now stops its group even if the third has everything. Two restarted

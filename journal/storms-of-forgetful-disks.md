@@ -16,6 +16,9 @@ from the directory, or be started with the override on two of its disks.
 The group goes on with every commit, or stops and says so. If it has stopped, the real disks come back one at a time, and it must go on by the
 time that only one is still missing. No leader may ever lack a commit, and the audit finds whatever was overwritten or left half done.
 
+There is one exception. Where two of the directory's disks come back old beside a laggard that still runs, the commits of the last 1.5 s
+may be lost, if no answer, decision or catalog was given out after them. The laggard may catch up to all but those, and then nothing shows that they were made.
+
 ## What it found
 Asking what these storms could meet led to [an old disk that passed for current by restarting](bug-old-disk-restarts-into-a-current-one.md).
 

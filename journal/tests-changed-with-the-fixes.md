@@ -84,21 +84,29 @@ These too were read by someone who had not changed them.
 | Scripts for `hopwire test` | `as operator` before they look at what the member may not see | Accepted. They expect the same values |
 | The storms that draw timings too short for a vote by a detour | `avoid_for`, which came with the fix of flapping links, is zero in them | Accepted. They use a link again as soon as it answers, as all storms did before. So that fix is not tried with such timings |
 | `retention::nor_are_those_that_a_lane_returns…` | Its first scene is played with further seeds until a send ends `too_old` | A second reader found it as strict: it plays further seeds until its scene occurs, and judges each. Its limits and assertions are the same, and the old seed comes first. It had reached its scene by luck: with the start put off in steps of 100 ms, 11 runs of 12 missed it, as did the old one once [idle controllers logged the time](bug-time-goes-back-with-an-accepted-loss.md) |
-| `long_links::a_program_that_calls_now_and_crosses…`, which is expected to fail | A scripted scene, and not 28 seeds of a mix | Not yet checked by another. Its links, cut, placement and timeout are the same, and every request must still settle. One in 30,000 failed, so any new message could have made it pass. Now 29 of 60 do. The mix itself is still played by the three tests before it |
+| `long_links::a_program_that_calls_now_and_crosses…`, which is expected to fail | A scripted scene, and not 28 seeds of a mix | **Not accepted, and undone.** The old test was not wrong: it still times out in seed 12, and the new scene shows another symptom, `contended` after a deployment. The old one is back unchanged. The new one stands beside it, as `a_deployment_fails_no_program_that_calls_now…` |
 | `forgetting::every_node_heeds_the_directory_after…`, `transactions_go_on_after_the_directory_has_lost_a_deployment` | A lost token is known on every node, where it was known on none. The lost version runs, where the replaced one did | They had asserted [the bug](bug-accepted-loss-of-a-deployment.md). The scenes are the same, all twelve nodes must still agree, and the transaction must still commit. A second reader's verdicts are in the next two rows |
 | `forgetting::every_node_heeds…` | As above | As strict |
 | `forgetting::transactions_go_on…` | As above | It no longer guards `renewed_in` by itself, but `lost_deployments::a_resend_is_not_misjudged…` does |
 | `seats::a_replace_that_wakes_late…`, on real processes | Its steps moved into a function | A second reader found the same steps there |
 | `lost_deployments::what_no_node_has…`, on real processes | The audit's advice is "give that very module back", and was "deploy that very module again" | Not yet checked by another. Only those words changed, since [the old advice did harm](bug-lost-version-runs-when-given-back.md) |
-| The storms' `restore_the_directory` | What the other two send to the laggard is dropped, and never held for it | Not yet checked by another. **It no longer draws [an open bug](bug-old-disk-beside-an-empty-one.md),** which it had said it did not draw: in seed 1230803455709 a paused laggard caught up from held messages, and lacked only the last moment. That loss is now scripted, in `forgetting::the_directory_does_not_forget_a_command_of_its_last_moment`. The directory has since come to withhold its answers, and that test passes. The storm still leaves the scene out, since it demands also the commits of which nobody was told |
+| The storms' `restore_the_directory` | What the other two sent to the laggard was dropped, and never held for it | **Not accepted, and undone.** The scene had been narrowed after seed 1230803455709 failed. What was wrong was the judge, which demanded commits that nobody had been told of. The old scene is drawn again |
 | `ways_out`: the test with a stale catalog after a power cut | It waits for the founding token's revocation in the cache, and not only for its hash | Not yet checked by another. The hash now [comes earlier](bug-token-list-hides-a-founding-token.md), so this is the same state as before |
-| `together::the_wait_for_the_witnesses…` | Limit + 2 `BACKING`: 255 ms, for 246 | Not yet checked by another. Just what [the third disk](bug-old-disk-beside-an-empty-one.md) adds to the vote and the seal |
-| `gathering::ten_thousand…` | Limit + `BACKING` | Not yet checked by another. Less than was added |
-| `lane::two_that_each_need…`, `lane_neighbours::a_firm_that_has_no_room…` | Limit + 2 `BACKING` | Not yet checked by another. No more than one vote and one seal have gained |
-| `one_way::a_gateway_or_a_hop…` | After healing, the payment may take 20 ms longer than in the same world uncut, and not 210 ms in all | Not yet checked by another. No rule that waits for a third disk meets the old number, even with no fault. It had left 23 ms over the 187 of a healthy cluster. With the healing left out, the three cuts give 368, 337 and 247 ms against 247, so it fails. Before, they gave 366, 306 and 187 against 187: the third never showed anything |
-| `broken_links::the_first_message_on_an_idle_link…` | It looks for the message every 50 µs, and not every 10 ms | Not yet checked by another. The scene, the second that it allows and the assertion are the same. The bearer is drawn at random, and the way to one in the sender's region takes 100 µs, so the old test missed a message that was sent |
+| The storms' judge of commits, in that scene alone | If the laggard still runs, it excuses those commits of the last 1.5 s after which no answer, decision or catalog was given out | The reader asked for this change, but has not checked it. Every other commit is demanded as before. That seed no longer draws the scene. With the loss forced, by cutting the two off for their last 300 ms, the old judge fails 76 seeds of 400, and this one none. The scene gives no command, and a decision is rare in it, so `forgetting::the_directory_does_not_forget_a_command…` and `…a_decision…` script those. The second fails if decisions are not withheld |
+| `together::the_wait_for_the_witnesses…` | Limit + 2 `BACKING`: 255 ms, for 246 | Accepted. Just what [the third disk](bug-old-disk-beside-an-empty-one.md) adds to the vote and the seal. It took 187 of 195 ms, and takes 247 of 255: the same slack, so one more crossing still fails |
+| `gathering::ten_thousand…` | Limit + `BACKING` | Accepted. Less than was added. Tighter: 187 of 240 ms before, and 247 of 270 now |
+| `lane::two_that_each_need…`, `lane_neighbours::a_firm_that_has_no_room…` | Limit + 2 `BACKING` | Accepted. No more than one vote and one seal have gained. Tighter: 374 of 460 ms and 470 of 560 before, and 494 of 520 and 600 of 620 now. The second fails for the same mutants as before. That parting by a timeout still fails the first is shown only by arithmetic |
+| `one_way::a_gateway_or_a_hop…` | After healing, the payment may take 20 ms longer than in the same world uncut, and not 210 ms in all | Accepted. No rule that waits for a third disk meets the old number, even with no fault. It had left 23 ms over the 187 of a healthy cluster. With the healing left out, the three cuts give 368, 337 and 247 ms against 247, so it fails. Before, they gave 366, 306 and 187 against 187: the third never showed anything. It had lost its absolute bound, so the uncut world must now take less than 210 ms + 2 `BACKING` |
+| `broken_links::the_first_message_on_an_idle_link…` | It looks for the message every 50 µs, and not every 10 ms | Accepted. The scene, the second that it allows and the assertion are the same. The bearer is drawn at random, and the way to one in the sender's region takes 100 µs, so the old test missed a message that was sent. It fails if first messages are not kept |
+| `long_links::mix`, in 5ede0bd | It leaves out nodes that are dead | Accepted. No older caller kills one, and it draws nothing more |
+| Two tests of `forgetting`, in c31797f | No longer expected to fail | Stricter |
+| `unreachable::a_slow_controller_is_called_overloaded_even_before…`, in 9e23562 | It is also played with 560 ms | Accepted. The case of 400 ms is kept |
 | `console`: the demo's retried transaction, in dc26c9d | It looks for a lane's row and two runs, and not for "run 2", which the demo shows only by chance | **Mended.** Any trace of a lane passed, and nothing checked the label. `only a transaction that ran again…` now gives the page one trace of each sort, and demands the exact list and "run 2". `node`: `a_run_that_is_launched_again…` demands that label of the server. The mending is not yet checked by another |
 | `client` and the Python client: `a_doubt_that_began_without_the_time…`, in 7145756 | The doubt's date must equal that of the first try that bore one, where it had to be no later than the first time told | Checked and accepted by a second reader. That is safe, since a try dated 0 [never runs](bug-first-send-has-no-date.md) |
 | `cases/security/escrow_room_is_read_from_a_reservation.py`, in 7698bd5 | Deleted with [its fix](bug-escrow-room.md) | Checked and accepted by a second reader. Its successor in the simulator, `escrow_room::a_lane_reserves_room_only…`, is stricter: it sees every request for the room, and not only those that a probe meets |
 | The SDK's `constructs.test.js`: "a base's constructor cannot use a field that is not yet set" | The same program must fail to build, where it had to trap | Not yet checked by another. It [cannot run at all](bug-field-seen-before-it-is-set.md), and the error must be the one about an unset field |
 | The SDK's `constructs.test.js`: "a base's constructor may test a field that may be null", and "an object that is being made may use the fields that it has" | The first program must fail to build. In the second, `me` is declared with `= null`, since `this` is passed on before the constructor sets it | Not yet checked by another. Both leaned on [null for `undefined`](bug-null-for-undefined.md) |
+
+**Four of these limits are a recorded cost.** The tests in `together`, `gathering`, `lane` and `lane_neighbours` inject no fault, and were not wrong. They measure
+what [the wait for the third disk](bug-old-disk-beside-an-empty-one.md) costs, and that fix is kept. Only for `together`, and for `one_way`, has it been shown
+that no such wait could meet the old number.

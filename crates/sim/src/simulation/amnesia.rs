@@ -89,20 +89,22 @@ impl Simulation {
         group.shuffle(&mut self.random);
         let (laggard, back_at) = (group[2], self.world.now() + 2 * LAST_MOMENT);
         self.storm.remove(&[laggard], 2 * LAST_MOMENT, &mut self.world);
-        // From messages that were held for it, it would catch up to all but the last moment.
-        self.world.cut(&group[..2], &[laggard], Cut { until: back_at, holds_messages: false });
-        let on_its_way = self.logs(group).iter().map(|log| log.last).max();
         self.begin_burst(self.plan.burst);
         self.run_for(LAST_MOMENT);
         let last = |node| self.world.log(node).entries.last().map(|entry| entry.position);
         let reach = self.world.status(laggard).map(|it| it.consensus.last).max(last(laggard));
-        let beyond = reach.max(on_its_way).map_or(u64::MAX, |it| it.index + 1);
+        let beyond = reach.map_or(u64::MAX, |it| it.index + 1);
         let is_ahead =
             |node| self.world.status(node).is_some_and(|it| it.consensus.applied > beyond);
         if !group[..2].iter().copied().all(is_ahead) {
             return;
         }
+        self.world.count_commits_as_told();
         self.run_for(back_at.saturating_sub(self.world.now() + ms(500)));
+        if self.world.status(laggard).is_some() {
+            // By held messages or a detour, it may get all but a moment that no node remembers.
+            self.world.excuse_untold_commits();
+        }
         let forget = |&node: &NodeId| (node, self.storm.make_forget(node, &mut self.world));
         let real = group[..2].iter().map(forget).collect();
         self.put_back(group, real, &BTreeSet::new(), 0);

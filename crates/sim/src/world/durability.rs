@@ -4,21 +4,45 @@
 use std::collections::BTreeMap;
 
 use hopwire_consensus::Role;
-use hopwire_controller::{Message, Output};
+use hopwire_controller::{Answer, Message, Output};
 use hopwire_model::{ControllerId, NodeId, REPLICAS};
 
-use super::World;
+use super::{Sign, World};
 
 /// The highest index that any replica of one group has known to be committed, in each term.
 pub struct Commits {
     group: Option<ControllerId>,
     by_term: BTreeMap<u64, u64>,
+    /// The same, as it was when the directory last gave an answer, a decision or a catalog. That errs on
+    /// the strict side: what was told may rest on less.
+    told: BTreeMap<u64, u64>,
 }
 
 impl World {
     /// From now on, each of its leaders must have every commit. Many entries show in no history.
     pub fn watch_commits_of(&mut self, group: Option<ControllerId>) {
-        self.watched = Some(Commits { group, by_term: BTreeMap::new() });
+        self.watched = Some(Commits { group, by_term: BTreeMap::new(), told: BTreeMap::new() });
+    }
+
+    pub(crate) fn count_commits_as_told(&mut self) {
+        if let Some(Commits { by_term, told, .. }) = &mut self.watched {
+            told.clone_from(by_term);
+        }
+    }
+
+    /// The directory's commits since it last told anybody anything may be lost. Later ones may not.
+    pub(crate) fn excuse_untold_commits(&mut self) {
+        let watched = self.watched.as_mut().filter(|it| it.group.is_none());
+        let Commits { by_term, told, .. } = watched.expect("the directory is watched");
+        by_term.clone_from(told);
+    }
+
+    pub(super) fn note_what_is_told(&mut self, node: NodeId, output: &Output, sign: Option<Sign>) {
+        let is_decision = node.controller().is_none() && sign == Some(Sign::Referral);
+        let is_answer = matches!(output, Output::Answer { answer: Answer::Directory(_), .. });
+        if is_decision || is_answer || matches!(output, Output::CatalogChanged) {
+            self.count_commits_as_told();
+        }
     }
 
     pub(super) fn demand_commits_of_a_leader(&mut self, node: NodeId) {

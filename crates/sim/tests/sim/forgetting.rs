@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use hopwire_consensus::Loss;
-use hopwire_controller::{Answer, Request};
+use hopwire_controller::{Answer, Counter, Request};
 use hopwire_model::{ControllerId, Digest, NodeId, Time};
-use hopwire_sim::world::{Cut, Death, Notice, World};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Disk, await_drained, await_service};
 
 use crate::stage::*;
@@ -376,6 +376,58 @@ fn a_whole_directory_keeps_its_last_answer_through_a_power_cut_of_everything() {
 #[should_panic(expected = "a revocation was lost")]
 fn so_does_a_directory_that_is_short_of_a_replica() {
     assert_revocation_is_not_lost(true, |_| true);
+}
+
+/// Controller 1 has sealed, and controller 0 never got its seal and has the attempt aborted. The third
+/// replica died as its coordinator, and the other two die as the decision leaves them. If the directory
+/// then went on without it, controller 1 would have its half committed.
+#[test]
+fn the_directory_does_not_forget_a_decision_of_its_last_moment() {
+    let others = Vec::from_iter(NodeId::DIRECTORY.into_iter().filter(|&it| it != GATEWAY));
+    for turn in 0..6 {
+        let (mut world, a, b) = (stage(), others[turn % 2], others[1 - turn % 2]);
+        let [first, second, _] = open_cells(&mut world);
+        world.run_for(ms(45 * turn as u64));
+        world.request(GATEWAY, append(&[&second, &first], "half sealed"));
+        run_until_shown(&mut world, Sign::Seal, 1);
+        stop(&mut world, [GATEWAY]);
+        world.lose_all(Sign::Referral);
+        world.run_for(ms(300));
+        assert_eq!(world.coverage().times(Counter::Sealed), 1);
+        cut_off(&mut world, 1);
+        world.run_for(ms(3_000));
+        world.network.lost = None;
+        run_until_shown(&mut world, Sign::Referral, 1);
+        let (old, deadline) = (world.copy_disk(b), world.now() + ms(4_000));
+        loop {
+            world.ambush = Some((Sign::Referral, 0));
+            let notice = world.run_until(deadline).expect("a decision");
+            if matches!(notice, Notice::Sprung { node, .. } if node.controller().is_none()) {
+                break;
+            }
+        }
+        stop(&mut world, [a, b]);
+        world.run_for(ms(1_000));
+        assert_eq!([0, 1].map(|controller| pending(&world, controller)), [0, 1]);
+
+        let real = world.copy_disk(a);
+        world.empty_disk(a);
+        world.put_disk(b, old);
+        world.heal();
+        // Only the directory can tell controller 1 now.
+        let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+        let [told, sealed] = [0, 1].map(|it| ControllerId(it).replicas());
+        world.cut(&told, &sealed, cut);
+        world.run_for(ms(8_000));
+        if world.status(GATEWAY).unwrap().leader.is_none() {
+            stop(&mut world, [a]);
+            world.put_disk(a, real);
+        }
+        world.heal();
+        await_service(&mut world, |_, _| {});
+        await_drained(&mut world);
+        assert_eq!([&first, &second].map(|cell| history(&mut world, cell)), [["open"]; 2]);
+    }
 }
 
 /// The third replica is away too.

@@ -211,6 +211,14 @@ fn a_long_wait_for_a_lane_grows_by_only_so_much_on_a_detour() {
     }
 }
 
+/// Open: see journal/bug-hot-objects-on-long-links.md.
+#[test]
+#[should_panic(expected = "Failed(Unknown)")]
+fn a_program_that_calls_now_and_crosses_every_region_settles_in_time() {
+    // Which seeds show it changes with every message that is added.
+    (2..30).for_each(|seed| all_settle_on_a_detour(Placement::Homed, 2, seed));
+}
+
 /// Sixty programs that share no object. Each calls `now()`, and then goes to and fro over the detour,
 /// while others' reads raise the floors. Returns the answers of those that did not commit.
 fn cross_every_region(is_redeployed: bool) -> Vec<Answer> {
@@ -252,7 +260,7 @@ fn cross_every_region(is_redeployed: bool) -> Vec<Answer> {
 /// deployment has those that are under way run a third time, for which none has the time.
 #[test]
 #[should_panic(expected = "a deployment cost")]
-fn a_program_that_calls_now_and_crosses_every_region_settles_in_time() {
+fn a_deployment_fails_no_program_that_calls_now_and_crosses_every_region() {
     let failed = cross_every_region(false);
     assert!(failed.is_empty(), "they fail even without one: {failed:?}");
     let failed = cross_every_region(true);
