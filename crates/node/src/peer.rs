@@ -118,6 +118,13 @@ impl Network {
         if is_unseated { CatalogVersion::default() } else { self.version.get() }
     }
 
+    /// Catalogs come from the directory alone. If replaced machines hold all the addresses that
+    /// this node knows for it, it must ask a caller with a newer one. A group goes by its claims.
+    fn yields_above(&self, node: NodeId) -> Option<CatalogVersion> {
+        let is_source = node.controller().is_none() && self.me.controller().is_some();
+        (is_source && !self.is_current.get()).then(|| self.version.get())
+    }
+
     fn is_distant(&self, node: NodeId) -> bool {
         let topology = self.config.topology();
         topology.region(node) != topology.region(self.me)
@@ -342,7 +349,8 @@ impl<M: PeerMessage> Peers<M> {
             self.dial_if_unconnected(node);
         }
         let (network, link) = (&self.network, &mut self.links[usize::from(node.0)]);
-        let flushed = link.poll_flush(&network.address(node), context, &network.metrics);
+        let (address, yields_above) = (network.address(node), network.yields_above(node));
+        let flushed = link.poll_flush(&address, yields_above, context, &network.metrics);
         link.is_unflushed = flushed.is_pending();
         if link.drop_if_clogged() {
             warn!(%node, "dropping a connection that hardly moves");

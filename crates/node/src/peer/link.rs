@@ -155,15 +155,19 @@ impl Link {
 
     /// Pending while a socket is full. New frames go on the favoured connection, and to the machine
     /// at `address` if they can, so that a replaced machine that comes back cannot divert them.
+    /// Only one that a newer catalog than `yields_above` seats elsewhere goes before that.
     pub fn poll_flush(
         &mut self,
         address: &str,
+        yields_above: Option<CatalogVersion>,
         context: &mut Context<'_>,
         metrics: &Metrics,
     ) -> Poll<()> {
         self.connections.sort_by_key(|Connection { far_end, favoured_at, .. }| {
             let is_claimant = self.claimant.is_some_and(|it| it == machine_at(&far_end.address));
-            (is_claimant, *far_end.address == *address, favoured_at.get())
+            let is_known = *far_end.address == *address;
+            let is_later = !is_known && yields_above.is_some_and(|own| far_end.seated_in > own);
+            (is_claimant, is_later, is_known, favoured_at.get())
         });
         let Some((favoured, others)) = self.connections.split_last_mut() else {
             return Poll::Ready(());

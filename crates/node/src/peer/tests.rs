@@ -332,6 +332,29 @@ fn messages_go_to_the_claimant_of_a_seat_though_the_old_machine_is_still_connect
 }
 
 #[test]
+fn an_old_catalog_asks_a_directory_machine_that_a_newer_one_seats_though_the_old_one_runs() {
+    for version in [5, 6] {
+        on_one_thread(async move {
+            let (mut config, seat) = (example(), NodeId::DIRECTORY[0]);
+            let (listener, old_listener) = (listen(&mut config, A), listen(&mut config, seat));
+            let (mut a, mut old) =
+                (start(&config, A, listener), start(&config, seat, old_listener));
+            a.date_addresses(CatalogVersion(5));
+            let listener = listen(&mut config, seat);
+            let mut other = start(&config, seat, listener);
+            other.date_addresses(CatalogVersion(version));
+            for machine in [&mut old, &mut other] {
+                machine.send(A, &"here".into());
+                assert_eq!(events(machine, &mut a, 1).await, [message(seat, "here")]);
+            }
+            a.send(seat, &"poll".into());
+            let asked = if version > 5 { &mut other } else { &mut old };
+            assert_eq!(events(&mut a, asked, 1).await, [message(A, "poll")]);
+        });
+    }
+}
+
+#[test]
 fn a_machine_that_claims_its_successors_address_is_turned_away() {
     [false, true].into_iter().for_each(turn_away_a_second_process);
 }
