@@ -11,7 +11,7 @@ with no move back: `replace` had written newer addresses into `cluster.toml`, an
 **Cause.** By a catalog that might be old, a node still refused a caller at the configuration's address if the seat had moved. That took the configuration to be
 older than every move, which it need not be. So the node refused the only callers that could bring it a newer catalog, and dialled only machines that were gone.
 
-**Fix.** A caller says which version of the catalog it has, unless that gives its seat to another machine. A node whose own catalog is not known to be current lets it in if
+**Fix.** A caller names the last version of its catalog that did not give its seat to another machine. A node whose own catalog is not known to be current lets it in if
 that is the newer (`check_seat` in `crates/node/src/peer.rs`). [A replaced machine](bug-two-machines-in-one-seat.md) still stays out: a catalog that is newer than one with its
 replacement has that too, unless the seat was given back. One at another address than the configuration's gets in while the catalog is old,
 but [is no witness of the time](bug-replaced-witness-is-let-back-in.md). A refusal by a catalog that may be old now says so, and tells nobody to stop.

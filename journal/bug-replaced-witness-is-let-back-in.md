@@ -13,9 +13,12 @@ so the second machine of a seat got in, and so did the first where that file had
 
 **Fix.** Being let in no longer makes a machine a witness. If a node's catalog gives the seat to another address, the caller's answers to polls and to questions
 about the time are reduced to the version of its catalog (`without_testimony`). The node fetches that if it is newer. A true successor is seated by it, and is heard
-from then on. A replaced machine never is, whatever it says of itself. [Replies from before a move](bug-replaced-witness-dates-a-read.md) were void already.
+from then on. A replaced machine never is. A process that no catalog has ever seated is heard at once: it is a claimant, and after a loss of two machines its move
+cannot be logged without its word. So a caller now names the last catalog that seated its process, even if it has heard of its replacement since. [Replies from before a move](bug-replaced-witness-dates-a-read.md) were void already.
 
 **Test.** `only_the_machine_that_the_catalog_seats_is_heard_as_a_witness` in `crates/node`, and
 `a_machine_that_may_have_been_replaced_is_asked_for_its_catalog_but_is_no_witness` in `crates/directory`.
+
+**Not tested.** A claimant that is suspended with its clock after it has begun to tell the time, but before its own catalog seats it, and is then replaced, would still be heard.
 
 **Cost.** A node that has missed a seat's second move hears that witness one fetch and one poll later. There is one more kind of reply in the protocol.

@@ -75,6 +75,7 @@ struct Network {
     moved: RefCell<BTreeSet<NodeId>>,
     /// Of the catalog that said so.
     version: Cell<CatalogVersion>,
+    seated_in: Cell<CatalogVersion>,
     /// Whether that word is fresh.
     is_current: Cell<bool>,
     /// See [`Peers::keep_calling`].
@@ -112,10 +113,9 @@ impl Network {
         self.moved.borrow().contains(&node) && *self.address(node) != *address
     }
 
-    /// The version of this node's catalog, or zero if that gives its seat to another machine.
+    /// The last version of this process's catalog that left it its seat, or zero if none has.
     fn seated_in(&self) -> CatalogVersion {
-        let is_unseated = self.has_other_machine(self.me, &self.config.address(self.me).peer);
-        if is_unseated { CatalogVersion::default() } else { self.version.get() }
+        self.seated_in.get()
     }
 
     /// Catalogs come from the directory alone. If replaced machines hold all the addresses that
@@ -169,6 +169,7 @@ impl<M: PeerMessage> Peers<M> {
             addresses,
             moved,
             version,
+            seated_in: Cell::default(),
             is_current,
             keeps_calling,
             metrics,
@@ -278,7 +279,11 @@ impl<M: PeerMessage> Peers<M> {
 
     /// Says which catalog the last [`Self::relocate`] was from.
     pub fn date_addresses(&mut self, version: CatalogVersion) {
+        let Network { me, config, seated_in, .. } = &*self.network;
         self.network.version.set(version);
+        if !self.network.has_other_machine(*me, &config.address(*me).peer) {
+            seated_in.set(version);
+        }
     }
 
     /// By seat of this node's group. The machine that was there may be paused, with its connection open.
@@ -301,8 +306,10 @@ impl<M: PeerMessage> Peers<M> {
         match notice {
             // A connection that has been dropped is still read, until its other end closes it.
             Notice::Message { from, connection, message } => {
-                let address = &self.links[usize::from(from.0)].far_end(connection)?.address;
-                let is_unseated = self.network.has_other_machine(from, address);
+                let far_end = self.links[usize::from(from.0)].far_end(connection)?;
+                // One that no catalog has seated yet is a claimant, whose move may need its word.
+                let is_unseated = far_end.seated_in > CatalogVersion::default()
+                    && self.network.has_other_machine(from, &far_end.address);
                 let message = if is_unseated { message.without_testimony() } else { message };
                 return Some(PeerEvent::Message { from, message });
             }

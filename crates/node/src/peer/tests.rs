@@ -249,6 +249,10 @@ fn only_the_machine_that_the_catalog_seats_is_heard_as_a_witness() {
         a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
         let listener = listen(&mut config, B);
         let mut caller = start(&config, B, listener);
+        // It had the seat, and has heard that it was replaced.
+        caller.date_addresses(CatalogVersion(1));
+        caller.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+        caller.date_addresses(CatalogVersion(2));
         caller.send(A, &"hello, it is noon".into());
         assert_eq!(events(&mut caller, &mut a, 1).await, [message(B, "hello, ...")]);
         a.relocate(|node| (node == B).then_some(&config.address(B).peer));
