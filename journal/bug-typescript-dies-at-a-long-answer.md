@@ -8,8 +8,9 @@
 
 **Cause.** The library that keeps integers exact builds each string a character at a time, at about 32 bytes for each.
 
-**Fix.** One pass wraps the integers as text, and `JSON.parse` does the rest.
+**Fix.** A small parser of its own, which leaves each string to `JSON.parse`. The first fix wrapped the integers as text with one regular expression.
+Another tester found that this aborted at 70 MB of integers, which the library had read.
 
-**Test.** `long-answers.test.ts`, which reads 30 MB in a heap of 256 MB. An answer beyond a string's length is a test there too, which is expected to fail.
+**Test.** `long-answers.test.ts`, which reads 30 MB of text in a heap of 256 MB, and 36 million integers. An answer beyond a string's length is a test there too, which is expected to fail.
 
-**Cost.** None known.
+**Cost.** Eighty lines of parser to keep.

@@ -1,13 +1,13 @@
 // JSON in which no 64-bit integer passes through a float, as it would in `JSON.parse`.
 
-import { isInteger, stringify } from "lossless-json";
+import { stringify } from "lossless-json";
+
+import { parse } from "./parse.js";
 
 /** Members that hold a program's own values. */
 const PAYLOADS = new Set(["fields", "result", "arguments"]);
 /** From here on a number is written with an exponent, which no node takes for an integer. */
 const EXPONENT_FROM = 1e21;
-/** A string, to pass over, or a number. An unclosed string matches too, so nothing backtracks. */
-const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"?|-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?/g;
 
 export function encode(value: object): string {
   return stringify(value, refuseInexact) ?? "null";
@@ -15,15 +15,7 @@ export function encode(value: object): string {
 
 /** A program's values keep their names and have `bigint`s. What surrounds them is JavaScript's. */
 export function decode(text: string): unknown {
-  // The library's own parser takes 32 bytes for each character of a string.
-  const wrapped = text.replace(TOKEN, (token) => (isInteger(token) ? `{"":"${token}"}` : token));
-  return envelope(JSON.parse(wrapped, unwrapInteger));
-}
-
-/** No member of an answer has the empty name. */
-function unwrapInteger(_name: string, value: unknown): unknown {
-  const digits = (value as { ""?: unknown } | null)?.[""];
-  return typeof digits === "string" ? BigInt(digits) : value;
+  return envelope(parse(text));
 }
 
 function refuseInexact(name: string, value: unknown): unknown {

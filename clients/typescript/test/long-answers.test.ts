@@ -24,16 +24,20 @@ async function serve(...result: string[]): Promise<string> {
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-test("30 MB of text is read in a heap of 256 MB", async () => {
-  const urls = await serve(JSON.stringify(Array(2_000).fill("t".repeat(15_000))));
+async function read(item: unknown, heapMb: number): Promise<void> {
+  const urls = await serve(JSON.stringify(Array(2_000).fill(item)));
   const script = `
     import { Client } from "@hopwire/client";
     const client = new Client({ urls: "${urls}", token: "t", timeoutMs: 60_000 });
     console.log((await client.send("a:b", "m")).result.length);`;
-  const flags = ["--max-old-space-size=256", "--input-type=module", "--eval", script];
+  const flags = [`--max-old-space-size=${heapMb}`, "--input-type=module", "--eval", script];
   const { stdout } = await promisify(execFile)(process.execPath, flags);
   assert.equal(stdout.trim(), "2000");
-});
+}
+
+test("30 MB of text is read in a heap of 256 MB", () => read("t".repeat(15_000), 256));
+
+test("36 million integers are read in 3 GB", () => read(Array(18_000).fill(0), 3_000));
 
 test("integers are exact, and nothing else is taken for one", async () => {
   const urls = await serve(
