@@ -10,7 +10,8 @@
 **Cause.** The message was compiled into the branch that fails. The array took an unsigned value, so the conversion was checked
 before it could clamp.
 
-**Fix.** The message is worked out after the test, always (`lib/compiler.js`). The array takes an `i32` (`lib/library.js`).
+**Fix.** The message is worked out after the test, [unless it can have no effects](bug-assert-message-traps.md)
+(`lib/compiler.js`). The array takes an `i32` (`lib/library.js`).
 
 **Test.** The tests of "the message of an `assert`" and "a clamped array" in `sdk/assemblyscript/test/constructs.test.js`.
 

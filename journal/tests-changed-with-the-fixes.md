@@ -104,7 +104,7 @@ These too were read by someone who had not changed them.
 | `console`: the demo's retried transaction, in dc26c9d | It looks for a lane's row and two runs, and not for "run 2", which the demo shows only by chance | **Mended.** Any trace of a lane passed, and nothing checked the label. `only a transaction that ran again…` now gives the page one trace of each sort, and demands the exact list and "run 2". `node`: `a_run_that_is_launched_again…` demands that label of the server. The mending is not yet checked by another |
 | `client` and the Python client: `a_doubt_that_began_without_the_time…`, in 7145756 | The doubt's date must equal that of the first try that bore one, where it had to be no later than the first time told | Checked and accepted by a second reader. That is safe, since a try dated 0 [never runs](bug-first-send-has-no-date.md) |
 | `cases/security/escrow_room_is_read_from_a_reservation.py`, in 7698bd5 | Deleted with [its fix](bug-escrow-room.md) | Checked and accepted by a second reader. Its successor in the simulator, `escrow_room::a_lane_reserves_room_only…`, is stricter: it sees every request for the room, and not only those that a probe meets |
-| The SDK's `constructs.test.js`: "a base's constructor cannot use a field that is not yet set" | The same program must fail to build, where it had to trap | Not yet checked by another. It [cannot run at all](bug-field-seen-before-it-is-set.md), and the error must be the one about an unset field |
+| The SDK's `constructs.test.js`: "a base's constructor cannot use a field that is not yet set" | The same program must fail to build, where it had to trap | Not yet checked by another. It [cannot run at all](bug-field-seen-before-it-is-set.md), and the error must be the one about an unset field. The trap is tested again by "a read of an unset reference…" |
 | The SDK's `constructs.test.js`: "a base's constructor may test a field that may be null", and "an object that is being made may use the fields that it has" | The first program must fail to build. In the second, `me` is declared with `= null`, since `this` is passed on before the constructor sets it | Not yet checked by another. Both leaned on [null for `undefined`](bug-null-for-undefined.md) |
 
 **Four of these limits are a recorded cost.** The tests in `together`, `gathering`, `lane` and `lane_neighbours` inject no fault, and were not wrong. They measure

@@ -5,10 +5,10 @@
 // test/constructs.test.js, test/statements.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
-import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, Type, TypeRef, UnaryOp } from "assemblyscript";
+import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { checkArithmetic, refuseWideningTooLate } from "./arithmetic.js";
 import { correctClasses } from "./classes.js";
-import { refuseSightOfUnsetFields } from "./construction.js";
+import { refuseSightOfUnsetFields, trapReadsOfUnsetFields } from "./construction.js";
 import { keepValues } from "./conversions.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
 import { correctFunctions } from "./functions.js";
@@ -31,6 +31,7 @@ export function correctCompiler() {
   // Before the corrections that know a node by its identity, since it gives the compiler a stand-in for one.
   correctClasses();
   refuseSightOfUnsetFields();
+  trapReadsOfUnsetFields();
   correctFunctions();
   allowNullIds();
   makeEmptyStringsFalse();
@@ -105,11 +106,28 @@ function makeAssertTestAsIfDoes() {
     if (type === Type.void) return this.convertExpression(value, type, Type.bool, false, operand);
     const { index } = this.currentFlow.getTempLocal(type);
     const fails = module.unary(UnaryOp.EqzI32, this.makeIsTrueish(module.local_tee(index, value, false, type.toRef()), type, operand));
-    const isPlain = !message || message.isLiteralKind(LiteralKind.String);
+    const isPlain = !message || message.isLiteralKind(LiteralKind.String) || onlyQuotesElements(this, message);
     const check = isPlain ? module.if(fails, this.makeAbort(message, node)) : abortAfterMessage(this, fails, message, node);
     this.currentType = wanted === Type.void ? Type.void : type.nonNullableType;
     return wanted === Type.void ? check : module.block(null, [check, module.local_get(index, type.toRef())], type.toRef());
   };
+}
+
+/**
+ * Whether this is a template such as `${all[at]}`, of variables and of elements of arrays, all numbers or strings. It has no
+ * effects, and in TypeScript it cannot throw, so it must not trap if the test holds.
+ */
+function onlyQuotesElements(compiler, message) {
+  if (!message.isLiteralKind(LiteralKind.Template) || message.tag) return false;
+  const { resolver, program, currentFlow: flow } = compiler;
+  const typeOf = (node) => resolver.resolveExpression(node, flow, Type.auto, ReportMode.Swallow);
+  const isVariable = (node) => node.kind === NodeKind.Identifier || (node.kind === NodeKind.PropertyAccess &&
+    node.expression.kind === NodeKind.This && flow.sourceFunction.signature.thisType?.getClass()?.getMember(node.property.text)?.isField);
+  const isElement = (node) => node.kind === NodeKind.ElementAccess && isVariable(node.expression) &&
+    typeOf(node.expression)?.getClass()?.prototype === program.arrayPrototype && isSimple(node.elementExpression);
+  const isText = (type) => type?.isValue || type === program.stringInstance.type;
+  const isSimple = (node) => node.isLiteralKind(LiteralKind.Integer) || ((isVariable(node) || isElement(node)) && isText(typeOf(node)));
+  return message.expressions.some(isElement) && message.expressions.every(isSimple);
 }
 
 /** Works out the test and then the message, as for the arguments of any call. */

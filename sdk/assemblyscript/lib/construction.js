@@ -1,9 +1,10 @@
 // One rule: while an object is being made, nothing may see a field that is not yet set. See compiler.js.
 //
 // In TypeScript such a field is `undefined`. Here it would be zero, and a write through address zero does not trap. So the
-// making of each class is followed in its text: initializers, constructors, and all that they call on `this`.
+// making of each class is followed in its text: initializers, constructors, and all that they call on `this`. Behind that
+// stands a check at run time, so that a reference which this misses costs a trap.
 
-import { CommonFlags, Compiler, NodeKind, Token } from "assemblyscript";
+import { CommonFlags, Compiler, ElementKind, NodeKind, Token } from "assemblyscript";
 import { ownFields } from "./classes.js";
 import { complain, withoutParentheses } from "./expressions.js";
 import { childrenOf, isProgram } from "./sources.js";
@@ -20,6 +21,31 @@ export function refuseSightOfUnsetFields() {
     checked.add(made);
     return compileInstantiate.call(this, constructor, ...rest);
   };
+}
+
+/** A read of a reference that may not be null traps if it is unset. It does not lean on `Construction`. */
+export function trapReadsOfUnsetFields() {
+  const { makeBuiltinFieldGetter } = Compiler.prototype;
+  Compiler.prototype.makeBuiltinFieldGetter = function (field) {
+    const { flags } = field;
+    const owner = field.getBoundClassOrInterface();
+    if (isProgram(owner.declaration) && mayBeSeenUnfinished(owner)) field.set(CommonFlags.DefinitelyAssigned);
+    const getter = makeBuiltinFieldGetter.call(this, field);
+    field.flags = flags;
+    return getter;
+  };
+}
+
+/** True unless the class has neither base nor subclass, and its making uses `this` only to assign its own fields. */
+function mayBeSeenUnfinished(type) {
+  const isSubclass = (each) => each.kind === ElementKind.ClassPrototype && each.basePrototype === type.prototype;
+  if (type.declaration.extendsType || [...type.program.elementsByName.values()].some(isSubclass)) return true;
+  const fields = ownFields(type);
+  const usesThis = (node) => {
+    const name = memberSetBy(node)?.property.text;
+    return fields.some((field) => field.name === name) ? usesThis(node.right) : isSelf(node) || childrenOf(node).some(usesThis);
+  };
+  return [constructorOf(type), ...fields.map((field) => field.initializerNode)].some((node) => node && usesThis(node));
 }
 
 /** The class and its bases, from the class up. */
@@ -41,6 +67,14 @@ function memberSetBy(node) {
   return target && isMember(target) ? target : undefined;
 }
 
+/** The `this.name` that `+=`, `++` or the like reads and then sets. */
+function memberChangedBy(node) {
+  const isStep = [NodeKind.UnaryPrefix, NodeKind.UnaryPostfix].includes(node.kind) && [Token.Plus_Plus, Token.Minus_Minus].includes(node.operator);
+  const isCompound = node.kind === NodeKind.Binary && node.operator > Token.Equals && node.operator <= Token.Caret_Equals;
+  const target = (isStep || isCompound) && withoutParentheses(node.operand ?? node.left);
+  return target && isMember(target) ? target : undefined;
+}
+
 function namesSetIn(node) {
   return node ? [memberSetBy(node)?.property.text ?? [], ...childrenOf(node).map(namesSetIn)].flat() : [];
 }
@@ -53,11 +87,13 @@ function hasValue(field) {
   return Boolean(field.initializerNode) || field.prototype.parameterIndex >= 0;
 }
 
-class Construction {
+export class Construction {
   /** Fields without a value that the compiler has yet to clear, which would undo an assignment. */
   uncleared = new Set();
   /** What is unset at any `break` in the switch that is being followed. */
   atBreaks = new Set();
+  /** What is unset at any `return` in the function that is being followed. */
+  atReturns = new Set();
   followed = new Set();
 
   constructor(compiler, made) {
@@ -81,10 +117,29 @@ class Construction {
         this.uncleared.delete(field.name);
       }
       const body = constructorOf(type)?.body;
-      if (body) this.follow(body, type, new Set(unset));
-      // The compiler itself requires that a constructor sets its class's references on every way.
-      for (const name of namesSetIn(body)) unset.delete(name);
+      if (body) this.followBody(body, type, unset);
+      // What the constructor sets on some ways only is now finished, and 0 or null, unless a subclass has yet to set it.
+      const later = line.slice(line.indexOf(type) + 1);
+      const pending = later.flatMap((each) => [...ownFields(each).map(({ name }) => name), ...namesSetIn(constructorOf(each))]);
+      for (const name of namesSetIn(body)) if (!pending.includes(name)) unset.delete(name);
     }
+  }
+
+  /** Follows a function's body, and takes from `unset` what it sets on every way out. */
+  followBody(body, within, unset) {
+    const { atReturns: outer } = this;
+    this.atReturns = new Set();
+    this.follow(body, within, unset);
+    for (const name of this.atReturns) unset.add(name);
+    this.atReturns = outer;
+  }
+
+  /** Whether this is a call of the SDK's `refuse`, which does not return. */
+  isRefusal(node) {
+    if (node.kind !== NodeKind.Call || node.expression.text !== "refuse") return false;
+    const { source } = node.range;
+    const declares = (part) => part.name?.text === "refuse" || childrenOf(part).some(declares);
+    return !source.statements.some(declares) && !isProgram(this.compiler.program.lookup("refuse")?.declaration ?? node);
   }
 
   /** Follows code of the class `within`, and takes from `unset` what it is sure to set. */
@@ -92,9 +147,14 @@ class Construction {
     if (unset.size + this.uncleared.size === 0) return;
     const follow = (part, known = unset) => part && this.follow(part, within, known);
     const target = memberSetBy(node);
+    const changed = memberChangedBy(node);
     if (target) {
       follow(node.right);
       this.use(target, within, unset, true);
+    } else if (changed) {
+      this.use(changed, within, unset, false);
+      follow(node.right);
+      this.use(changed, within, unset, true);
     } else if (isMember(node)) {
       this.use(node, within, unset, false);
     } else if (node.kind === NodeKind.This) {
@@ -122,8 +182,9 @@ class Construction {
     } else {
       const parts = childrenOf(node).sort((a, b) => a.range.start - b.range.start);
       for (const part of parts) follow(part, MAY_SKIP_PARTS.includes(node.kind) ? new Set(unset) : unset);
+      if (node.kind === NodeKind.Return) for (const name of unset) this.atReturns.add(name);
       // Nothing comes after these, so no field is unset there.
-      if (node.kind === NodeKind.Throw || node.kind === NodeKind.Return) unset.clear();
+      if (node.kind === NodeKind.Throw || node.kind === NodeKind.Return || this.isRefusal(node)) unset.clear();
     }
   }
 
@@ -141,6 +202,6 @@ class Construction {
     if (!owner || this.followed.has(call)) return;
     this.followed.add(call);
     const { signature, body } = owner.declaration.members.find(isRun);
-    for (const part of [...signature.parameters, body]) if (part) this.follow(part, owner, new Set(unset));
+    for (const part of [...signature.parameters, body]) if (part) this.followBody(part, owner, new Set(unset));
   }
 }

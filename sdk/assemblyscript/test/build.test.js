@@ -174,3 +174,10 @@ test("a send is checked like a call", async () => {
   }
   await assert.rejects(buildSource("@object class A { @message m(t: Timer[]): void {} }"), /another's/);
 });
+
+test("`refuse` ends a way through a constructor, unless it is the program's own", async () => {
+  const source = `class Plan { rate: i32; fee: i32; constructor(n: i32) { if (n) this.rate = n; else refuse("no"); this.fee = this.rate * 2; } }
+    @object class Shop { @message fee(n: i32): i32 { return new Plan(n).fee; } }`;
+  await buildSource(source);
+  await assert.rejects(buildSource(`function refuse(code: string): void {} ${source}`), /before a new Plan has/);
+});

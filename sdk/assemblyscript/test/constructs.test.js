@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import test from "node:test";
+import { Construction } from "../lib/construction.js";
 import { TRAP, asProgram, inNode } from "./programs.js";
 
 const BOX = "class Box { value: i32 = 1; next: Box | null = null; }";
@@ -143,6 +144,12 @@ const REFUSED = [
     "sets a field that is then cleared": "a: i32 = this.pay(); b: i32; pay(): i32 { return this.b = 5; }",
     "passes `this` on too early": "a: i32 = Payment.pay(this); static pay(it: Payment): i32 { return it.box.value; }",
   }).map(([what, members]) => [`an initializer that ${what}`, `${BOX} class Payment { ${members} box: Box = new Box(); }`, "return new Payment().a;", UNSET]),
+  ...["this.paid += 100", "(this.paid) ^= 1", "this.paid++", "--this.paid"].map((write) => [`\`${write}\`, whose setter uses a field that is not yet set,`,
+    `${BOX} class Base { constructor() { ${write}; } get paid(): i32 { return 0; } set paid(x: i32) {} }
+    class Sub extends Base { box: Box = new Box(); get paid(): i32 { return 0; } set paid(x: i32) { this.box.value += x; } }`, "return new Sub().box.value;", UNSET]),
+  ...["if (n) this.box = new Box();", "if (!n) return changetype<Base>(0); this.box = new Box();"].map((body) => [`a use of a field that a base sets only as in \`${body}\``,
+    `${BOX} class Base { box!: Box; constructor(n: i32) { ${body} } }
+    class Sub extends Base { a: i32 = this.pay(); box: Box = new Box(); pay(): i32 { return this.box.value += 1; } }`, "return new Sub(n).a;", UNSET]),
   ["a constructor that calls what reads a number that it sets later", "class Plan { fee: i32 = 0; rate: i32; constructor() { this.fee = this.get(); this.rate = 5; } get(): i32 { return this.rate; } }",
     "return new Plan().fee;", UNSET],
   ...["Dear.percent = 5", "Dear.percent += n", "Dear.percent++", "--Dear.percent"].map((write) => [`\`${write}\`, of an inherited static,`,
@@ -170,6 +177,31 @@ test("the message of an `assert` is worked out after its test, even if that hold
     export function run(n: i32): string { log = ""; assert(note("a") && n, note("b")); const kept = assert(n, \`\${n++}\`); return \`\${log} \${kept} \${n}\`; }`);
   assert.deepEqual([program("run", 1), program("run", 0)], ["ab 1 2", TRAP]);
 });
+
+test("a message that quotes an element that is not there does not trap an `assert` that holds", async () => {
+  const program = await asProgram(`class Book { all: string[] = ["a"]; check(at: i32): void { assert(at < 0, \`\${this.all[at]}\`); } }
+    export function run(n: i32): string { const all = [1]; const at = all.indexOf(n); new Book().check(at); assert(at < 0, \`\${all[at]} at \${at}\`); return "new"; }`);
+  assert.deepEqual([program("run", 0), program("run", 1)], ["new", TRAP]);
+});
+
+test("a message that quotes an element that is not there, in a sum, does not trap an `assert` that holds", { todo: true }, async () => {
+  const program = await asProgram('export function run(at: i32): string { const all = ["a"]; assert(at < 0, "twice: " + all[at]); return "new"; }');
+  assert.equal(program("run", -1), "new");
+});
+
+for (const [what, classes] of Object.entries({
+  "a class": "class Sub { a: i32 = this.pay(); box: Box = new Box(); pay(): i32 { return this.box.value += 1; } }",
+  "a subclass": `class Base { constructor() { this.pay(); } pay(): i32 { return 0; } }
+    class Sub extends Base { box: Box = new Box(); pay(): i32 { return this.box.value += 1; } }`,
+  "a base": `class Base { a: i32 = this.pay(); box: Box = new Box(); pay(): i32 { return 0; } }
+    class Sub extends Base { pay(): i32 { return this.box.value += 1; } }`,
+})) {
+  test(`a read of an unset reference of ${what} traps, if the build has let it pass`, async (context) => {
+    context.mock.method(Construction.prototype, "check", () => {});
+    const program = await asProgram(sourceOf(`${BOX} ${classes}`, "return new Sub().box.value;"));
+    assert.equal(program("run", 0), TRAP);
+  });
+}
 
 test("a cast of a fraction to 64 bits keeps the low ones, and one of infinity traps", async () => {
   const program = await asProgram("export function run(x: f64): string { return `${i64(x)} ${u64(x)}`; }");
