@@ -1,7 +1,8 @@
 # An old disk beside an empty one lost commits in silence
 
 **Status.** Partly fixed. No two disks of a controller can lose unnoticed what anybody was told. What is left is what two of the directory's disks
-forget while its third lacks it, and no node that remembers it is heard. And the last moment of a group whose three disks all forget.
+forget while its third lacks it, and no node that remembers it is heard, which for [a decision](bug-one-node-remembered-the-answer.md) may be only one. And the last moment of a group whose three disks all forget.
+With the override, the absent replica counts as one of those.
 
 **Found by.** Not recorded.
 
@@ -42,7 +43,7 @@ Two fault tests failed under the rule, and the system was mended for them:
 | `lane::transactions_whose_clients_stop_waiting…` | A lane kept its reservations to the end of a vote for which no client waited | It releases what only such a vote needs |
 
 **The directory's last moment.** It answers a command, and gives a decision, only once all three of its disks have the entry, or, if the third is 100 ms late or silent,
-once a controller's node remembers a landmark that covers it (`directory/src/withheld.rs`). If no such node has been heard for 3 s it answers all the same, since an
+once the controllers' nodes remember a landmark that covers it (`directory/src/withheld.rs`): [all that are heard for a command, and one for a decision](bug-one-node-remembered-the-answer.md). If no such node has been heard for 3 s it answers all the same, since an
 operator must be able to replace its third replica while no controller runs. It still applies and shows an entry as soon as two disks have it: a change that was
 seen and never acknowledged can be lost.
 

@@ -1,6 +1,7 @@
 # The operator's two flags could leave transactions half done
 
-**Status.** Partly fixed. The override is now safe but for [what the directory forgets while no other node remembers it](bug-old-disk-beside-an-empty-one.md).
+**Status.** Partly fixed. The override is now safe but for [what the directory forgets while no other node remembers it](bug-old-disk-beside-an-empty-one.md),
+and a last moment that both of the disks that are present have lost.
 `--accept-loss-of-commits` still leaves the other controllers' halves.
 
 **Found by.** A reader of the storage code who had written none of it.

@@ -366,6 +366,86 @@ fn a_directory_that_is_short_of_a_replica_answers_what_the_others_remember() {
     assert_revocation_is_not_lost(true, |node| node.controller().is_none());
 }
 
+/// The last node to be told is the one that keeps running.
+#[test]
+fn any_node_that_keeps_running_remembers_the_directorys_last_answer() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    let survivor = ControllerId(1).replicas()[1];
+    world.record_token(a, 0, false);
+    world.run_for(ms(1_000));
+    stop(&mut world, [c]);
+    world.run_for(ms(1_500));
+    let old = world.copy_disk(b);
+    let deaf = Cut { until: world.now() + ms(1_000), holds_messages: false };
+    world.cut(&world.others(&[survivor]), &[survivor], deaf);
+    world.record_token(a, 0, true);
+    assert!(is_acknowledged_within(&mut world, 4_000));
+    let others = world.others(&[survivor]);
+    stop(&mut world, others);
+    world.run_for(ms(1_000));
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    world.heal();
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+}
+
+/// See journal/bug-old-disk-beside-an-empty-one.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn any_node_that_keeps_running_remembers_the_directorys_last_decision() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    let survivor = ControllerId(1).replicas()[1];
+    let [near, _, lost] = open_cells(&mut world);
+    stop(&mut world, [c]);
+    world.run_for(ms(1_500));
+    let deaf = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.cut(&world.others(&[survivor]), &[survivor], deaf);
+    world.run_for(ms(300));
+    let old = world.copy_disk(b);
+    world.request(GATEWAY, append(&[&near, &lost], "decided"));
+    run_until_shown(&mut world, Sign::Seal, 1);
+    cut_off(&mut world, 2);
+    let answer = world.run_until(world.now() + ms(4_500));
+    assert!(matches!(&answer, Some(Notice::Answered(_, it)) if is_committed(it)), "{answer:?}");
+    assert!(world.coverage().times(Counter::ArbitratedCommit) > 0);
+    let others = world.others(&[survivor]);
+    stop(&mut world, others);
+    world.run_for(ms(1_000));
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    world.heal();
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+}
+
+fn is_acknowledged_within(world: &mut World, span_ms: u64) -> bool {
+    let answer = world.run_until(world.now() + ms(span_ms));
+    matches!(answer, Some(Notice::Answered(_, Answer::Directory(Ok(())))))
+}
+
+#[test]
+fn a_node_that_talks_and_does_not_hear_holds_no_command_for_good() {
+    let (mut world, [a, _, c]) = (stage(), NodeId::DIRECTORY);
+    let deaf = ControllerId(1).replicas()[1];
+    stop(&mut world, [c]);
+    world.run_for(ms(1_500));
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.cut(&world.others(&[deaf]), &[deaf], cut);
+    world.record_token(a, 0, false);
+    assert!(is_acknowledged_within(&mut world, 4_000));
+}
+
+#[test]
+fn a_replica_does_not_take_its_own_pause_for_the_silence_of_the_controllers() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    stop(&mut world, [c]);
+    world.run_for(ms(1_500));
+    world.isolate(&[a, b], Cut { until: world.now() + FOR_GOOD, holds_messages: false });
+    world.record_token(a, 0, false);
+    assert!(!is_acknowledged_within(&mut world, 400));
+    [a, b].into_iter().for_each(|node| world.pause(node, ms(3_000)));
+    assert!(!is_acknowledged_within(&mut world, 3_500), "nobody else remembers it");
+}
+
 #[test]
 fn a_whole_directory_keeps_its_last_answer_through_a_power_cut_of_everything() {
     assert_revocation_is_not_lost(false, |_| true);
