@@ -1,6 +1,6 @@
 # A replaced directory machine was let back in, and dated a read
 
-**Status.** Fixed.
+**Status.** Partly fixed.
 
 **Found by.** A tester of the fix for [an old catalog that turned the directory away](bug-old-catalog-turns-the-directory-away.md).
 
@@ -19,6 +19,7 @@ cannot be logged without its word. So a caller now names the last catalog that s
 **Test.** `only_the_machine_that_the_catalog_seats_is_heard_as_a_witness` in `crates/node`, and
 `a_machine_that_may_have_been_replaced_is_asked_for_its_catalog_but_is_no_witness` in `crates/directory`.
 
-**Not tested.** A claimant that is suspended with its clock after it has begun to tell the time, but before its own catalog seats it, and is then replaced, would still be heard.
+**What is left.** A claimant that is suspended with its clock after it has begun to tell the time, but before its own catalog seats it, and is then replaced, is still heard.
+`nor_is_one_that_was_replaced_before_it_had_heard_that_it_was_seated` shows that much, and is expected to fail. No stale read has been staged that way.
 
 **Cost.** A node that has missed a seat's second move hears that witness one fetch and one poll later. There is one more kind of reply in the protocol.

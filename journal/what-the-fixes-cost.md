@@ -1,7 +1,7 @@
 # What the fixes cost
 
-**Decision.** Keep every fix of lost data, wrong answers and lasting doubts, though a transaction now takes three round trips where it took one.
-One is [the directory's date](bug-stale-reads-by-clocks.md), and one [the seal](bug-lost-controller-locks-objects.md). Nothing has been tuned since.
+**Decision.** Keep every fix of lost data, wrong answers and lasting doubts, though a transaction now takes four round trips where it took one.
+One is [the directory's date](bug-stale-reads-by-clocks.md), one [the seal](bug-lost-controller-locks-objects.md), and one the wait for the third disk. Nothing has been tuned since.
 
 `hopwire bench --scale 0.2 --seconds 20 --link-delay 30ms --workload W --rate R`, on a 32-core EPYC that ran nothing else.
 Each figure is the worst of three runs, and the two commits took turns. Every run's own check found nothing wrong.
@@ -21,6 +21,18 @@ These runs are an operator's. A member's add to another firm's bounded tally tak
 Nearly all of the cost was there at `b6814b1`, before the fixes of quotas, stalls and full disks: 216 / 239 ms and 2,350 µs in the first rows.
 
 Since then, a vote and a seal each [wait for the third disk](bug-old-disk-beside-an-empty-one.md), which makes four round trips: 247 ms in the simulator, against 187.
+That was measured in the same way, but the host was busy: in some runs the cores waited for up to 290 s in all. So both columns are worse than above.
+
+| The worst of three runs, and the best in brackets | `9ad5f53` | `6275aea` |
+|---|---|---|
+| `skewed` at 8,000: cold wait, p50 / p99, in ms | 102 / 170 (71 / 100) | 336 / 397 (277 / 307) |
+| Its CPU in µs, and messages, for each transaction | 2,180; 20 | 2,222; 41 |
+| `rewrite` at 8,000: hot wait, p50 / p99, in ms | 209 / 313 (188 / 268) | 490 / 684 (471 / 602) |
+| `skewed` at 28,000: cold wait, p50 / p99, in ms | 223 / 7,930 (116 / 245) | 766 / never (401 / 541) |
+| Its cold share that settled within 2 s | 94.8% (100%) | **78.9%** (100%) |
+| Its CPU in µs, and messages, for each transaction | 743; 20 | 885; 33 |
+
+Each commit fell behind at 28,000 in one run of three, and no run's check found anything wrong.
 
 ## Availability
 
@@ -38,6 +50,6 @@ Since then, a vote and a seal each [wait for the third disk](bug-old-disk-beside
 
 ## Formats
 
-`FORMAT` went from 7 to 10, and `PROTOCOL` from 8 to 13. The log, its new note, the history's frames, manifests, checkpoints and the
-directory's log all changed, and nothing converts an older disk. Exports keep their format. The API gains the code `too_old`, the route
-`/v1/catalog`, and [headers that date a request](../docs/operating.md#late-requests). AssemblyScript programs that are built again [trap on overflow](bug-i32-wraps.md). Each bug's entry has its own costs.
+`FORMAT` went from 7 to 11, and `PROTOCOL` from 8 to 14. The log, its new note, the history's frames, manifests, checkpoints and the
+directory's log all changed, and nothing converts an older disk. Exports keep their format. The API gains the code `too_old`, the routes
+`/v1/catalog` and `/v1/modules`, and [headers that date a request](../docs/operating.md#late-requests). AssemblyScript programs that are built again [trap on overflow](bug-i32-wraps.md). Each bug's entry has its own costs.

@@ -261,6 +261,24 @@ fn only_the_machine_that_the_catalog_seats_is_heard_as_a_witness() {
     });
 }
 
+/// Open: see journal/bug-replaced-witness-is-let-back-in.md.
+#[test]
+#[should_panic(expected = "it is heard as a witness")]
+fn nor_is_one_that_was_replaced_before_it_had_heard_that_it_was_seated() {
+    on_one_thread(async {
+        let mut config = example();
+        let listener = listen(&mut config, A);
+        let mut a = start(&config, A, listener);
+        let listener = listen(&mut config, B);
+        let mut caller = start(&config, B, listener);
+        a.relocate(|node| (node == B).then_some(&config.address(B).peer));
+        a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+        caller.send(A, &"hello, it is noon".into());
+        let heard = events(&mut caller, &mut a, 1).await;
+        assert_eq!(heard, [message(B, "hello, ...")], "it is heard as a witness");
+    });
+}
+
 /// `A` last heard, in version 5, that the seat had left the configuration's address.
 #[test]
 fn an_old_catalog_lets_in_the_configured_machine_only_if_a_newer_one_gives_it_the_seat() {
