@@ -89,7 +89,7 @@ These too were read by someone who had not changed them.
 | `forgetting::every_node_heeds…` | As above | As strict |
 | `forgetting::transactions_go_on…` | As above | It no longer guards `renewed_in` by itself, but `lost_deployments::a_resend_is_not_misjudged…` does |
 | `seats::a_replace_that_wakes_late…`, on real processes | Its steps moved into a function | A second reader found the same steps there |
-| `lost_deployments::what_no_node_has…`, on real processes | The audit's advice is "give that very module back", and was "deploy that very module again" | Not yet checked by another. Only those words changed, since [the old advice did harm](bug-lost-version-runs-when-given-back.md) |
+| `lost_deployments::what_no_node_has…`, on real processes | The audit's advice is "give that very module back", and was "deploy that very module again" | Checked and accepted by a second reader. Only those words changed, since [the old advice did harm](bug-lost-version-runs-when-given-back.md) |
 | The storms' `restore_the_directory` | What the other two sent to the laggard was dropped, and never held for it | **Not accepted, and undone.** The scene had been narrowed after seed 1230803455709 failed. What was wrong was the judge, which demanded commits that nobody had been told of. The old scene is drawn again |
 | `ways_out`: the test with a stale catalog after a power cut | It waits for the founding token's revocation in the cache, and not only for its hash | Checked and accepted by a second reader. The hash now [comes earlier](bug-token-list-hides-a-founding-token.md), so this is the same state as before |
 | The storms' judge of commits, in that scene alone | If the laggard still runs, it excuses those commits of the last 1.5 s after which no answer, decision or catalog was given out | The reader asked for this change, but has not checked it. Every other commit is demanded as before. That seed no longer draws the scene. With the loss forced, by cutting the two off for their last 300 ms, the old judge fails 76 seeds of 400, and this one none. The scene gives no command, and a decision is rare in it, so `forgetting::the_directory_does_not_forget_a_command…` and `…a_decision…` script those. The second fails if decisions are not withheld |
@@ -104,9 +104,8 @@ These too were read by someone who had not changed them.
 | `console`: the demo's retried transaction, in dc26c9d | It looks for a lane's row and two runs, and not for "run 2", which the demo shows only by chance | **Mended.** Any trace of a lane passed, and nothing checked the label. `only a transaction that ran again…` now gives the page one trace of each sort, and demands the exact list and "run 2". `node`: `a_run_that_is_launched_again…` demands that label of the server. The mending is not yet checked by another |
 | `client` and the Python client: `a_doubt_that_began_without_the_time…`, in 7145756 | The doubt's date must equal that of the first try that bore one, where it had to be no later than the first time told | Checked and accepted by a second reader. That is safe, since a try dated 0 [never runs](bug-first-send-has-no-date.md) |
 | `cases/security/escrow_room_is_read_from_a_reservation.py`, in 7698bd5 | Deleted with [its fix](bug-escrow-room.md) | Checked and accepted by a second reader. Its successor in the simulator, `escrow_room::a_lane_reserves_room_only…`, is stricter: it sees every request for the room, and not only those that a probe meets |
-| The SDK's `constructs.test.js`: "a base's constructor cannot use a field that is not yet set" | The same program must fail to build, where it had to trap | Not yet checked by another. It [cannot run at all](bug-field-seen-before-it-is-set.md), and the error must be the one about an unset field. The trap is tested again by "a read of an unset reference…" |
-| The SDK's `constructs.test.js`: "a base's constructor cannot use a field that is not yet set" | The same program must fail to build, where it had to trap | Checked and accepted by a second reader. It [cannot run at all](bug-field-seen-before-it-is-set.md), and the error must be the one about an unset field |
-| The SDK's `constructs.test.js`: "a base's constructor may test a field that may be null", and "an object that is being made may use the fields that it has" | The first program must fail to build. In the second, `me` is declared with `= null`, since `this` is passed on before the constructor sets it | Not yet checked by another. Both leaned on [null for `undefined`](bug-null-for-undefined.md) |
+| The SDK's `constructs.test.js`: "a base's constructor cannot use a field that is not yet set" | The same program must fail to build, where it had to trap | Checked and accepted by a second reader. It [cannot run at all](bug-field-seen-before-it-is-set.md), and the error must be the one about an unset field. The trap is tested again by "a read of an unset reference…" |
+| The SDK's `constructs.test.js`: "a base's constructor may test a field that may be null", and "an object that is being made may use the fields that it has" | The first program must fail to build. In the second, `me` is declared with `= null`, since `this` is passed on before the constructor sets it | Checked and accepted by a second reader. Both leaned on [null for `undefined`](bug-null-for-undefined.md) |
 
 **Four of these limits are a recorded cost.** The tests in `together`, `gathering`, `lane` and `lane_neighbours` inject no fault, and were not wrong. They measure
 what [the wait for the third disk](bug-old-disk-beside-an-empty-one.md) costs, and that fix is kept. Only for `together`, and for `one_way`, has it been shown
