@@ -52,6 +52,9 @@ whenever a region is lost. That has not been built.
 No rule helps if every disk that had a commit or its landmark forgets, and every node restarts:
 the cluster is then, byte for byte, one that died a moment earlier.
 
+Landmarks and grants of time of the directory's last moment are not withheld, so two forgetful directory disks can lose those, and the storms do not judge that.
+To lose a payment by it takes two forgetful disks in a controller as well.
+
 **Test.** `sim/tests/sim/forgetting.rs`. In `consensus`: `landmarks_stop_no_group_that_has_lost_nothing` and
 `a_landmark_that_comes_late_still_stops_a_group_that_went_on_without_it`. In the model, `ElectNothingBelowTheLandmark`.
 For the last moment, `forgetting::a_group_that_is_short_of_a_replica_does_not_forget_even_its_last_moment`, `nor_does_a_group_whose_third_replica_fails_in_that_very_moment`,

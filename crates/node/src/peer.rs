@@ -17,13 +17,14 @@ mod tests;
 mod unproven;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use hopwire_controller::machine_at;
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{NodeId, REPLICAS};
 use serde::Serialize;
@@ -78,6 +79,8 @@ struct Network {
     seated_in: Cell<CatalogVersion>,
     /// Whether that word is fresh.
     is_current: Cell<bool>,
+    /// See [`Peers::hold_seat_for`].
+    holders: RefCell<BTreeMap<NodeId, u64>>,
     /// See [`Peers::keep_calling`].
     keeps_calling: Cell<bool>,
     metrics: Arc<Metrics>,
@@ -110,7 +113,10 @@ impl Network {
     }
 
     fn has_other_machine(&self, node: NodeId, address: &str) -> bool {
-        self.moved.borrow().contains(&node) && *self.address(node) != *address
+        match self.holders.borrow().get(&node) {
+            Some(&holder) => machine_at(address) != holder,
+            None => self.moved.borrow().contains(&node) && *self.address(node) != *address,
+        }
     }
 
     /// The last version of this process's catalog that left it its seat, or zero if none has.
@@ -170,6 +176,7 @@ impl<M: PeerMessage> Peers<M> {
             moved,
             version,
             seated_in: Cell::default(),
+            holders: RefCell::default(),
             is_current,
             keeps_calling,
             metrics,
@@ -262,8 +269,16 @@ impl<M: PeerMessage> Peers<M> {
         }
     }
 
-    /// Goes back to the configuration's word on `node`.
-    pub fn forget_move(&mut self, node: NodeId) {
+    /// Gives the seat to the machine that accepted a loss in it, in place of any move. The
+    /// configuration may still name one that was replaced, so it only says where to dial.
+    pub fn hold_seat_for(&mut self, node: NodeId, holder: Option<u64>) {
+        let Some(holder) = holder else {
+            self.network.holders.borrow_mut().remove(&node);
+            return;
+        };
+        if self.network.holders.borrow_mut().insert(node, holder) != Some(holder) {
+            self.link(node).keep_only_machine(holder);
+        }
         if self.network.moved.borrow_mut().remove(&node) {
             let address = self.network.config.address(node).peer.as_str();
             info!(%node, address, "a node's move no longer holds");
@@ -298,6 +313,9 @@ impl<M: PeerMessage> Peers<M> {
         if !self.network.is_current.replace(is_current) && is_current {
             for &node in self.network.moved.borrow().iter() {
                 self.links[usize::from(node.0)].keep_only(&self.network.address(node));
+            }
+            for (node, &holder) in self.network.holders.borrow().iter() {
+                self.links[usize::from(node.0)].keep_only_machine(holder);
             }
         }
     }

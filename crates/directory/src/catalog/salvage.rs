@@ -50,9 +50,10 @@ impl Catalog {
         self.listing.renewed_in.0 > 0
     }
 
-    /// Whether `node` is where the configuration says, although an earlier catalog had moved it.
-    pub fn has_voided_move(&self, node: NodeId) -> bool {
-        self.listing.void_moves.contains_key(&node) && self.address(node).is_none()
+    /// The machine that has the seat by an accepted loss, although an earlier catalog had moved it.
+    pub fn holder_after_voided_move(&self, node: NodeId) -> Option<u64> {
+        let &(_, holder) = self.listing.void_moves.get(&node)?;
+        self.address(node).is_none().then_some(holder)
     }
 
     pub(super) fn give_back(&mut self, program: Program) -> Result<(), Rejection> {
@@ -172,10 +173,10 @@ impl Listing {
     fn void_moves_in(&mut self, copy: &mut Self, holders: Holders) {
         for (seat, holder) in NodeId::DIRECTORY.into_iter().zip(holders) {
             let Some(theirs) = copy.addresses.get(&seat) else { continue };
-            if self.void_moves.get(&seat).is_some_and(|&void| theirs.affirmed <= void) {
+            if self.void_moves.get(&seat).is_some_and(|&(void, _)| theirs.affirmed <= void) {
                 copy.addresses.remove(&seat);
-            } else if holder.is_some_and(|holder| holder != machine_at(&theirs.value.peer)) {
-                self.void_moves.insert(seat, theirs.affirmed);
+            } else if let Some(holder) = holder.filter(|&it| it != machine_at(&theirs.value.peer)) {
+                self.void_moves.insert(seat, (theirs.affirmed, holder));
                 copy.addresses.remove(&seat);
             }
         }
@@ -246,7 +247,8 @@ mod tests {
         let holders = [Some(machine_at("new")), Some(machine_at("dir-b")), None];
         salvage_beside(&mut renewed, &lost, holders);
         assert_eq!(NodeId::DIRECTORY.map(|it| renewed.address(it).is_some()), [false, true, true]);
-        assert_eq!(NodeId::DIRECTORY.map(|it| renewed.has_voided_move(it)), [true, false, false]);
+        let voided = NodeId::DIRECTORY.map(|it| renewed.holder_after_voided_move(it));
+        assert_eq!(voided, [Some(machine_at("new")), None, None]);
     }
 
     #[test]

@@ -142,6 +142,10 @@ impl Link {
         self.connections.retain(|connection| *connection.far_end.address == *address);
     }
 
+    pub fn keep_only_machine(&mut self, machine: u64) {
+        self.connections.retain(|connection| machine_at(&connection.far_end.address) == machine);
+    }
+
     /// Whether that leaves frames with no way to go. If so, they are dropped as stale.
     pub fn dial_failed(&mut self) -> bool {
         let is_stuck = self.connections.is_empty() && self.has_waiting();

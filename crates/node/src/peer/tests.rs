@@ -261,6 +261,21 @@ fn only_the_machine_that_the_catalog_seats_is_heard_as_a_witness() {
     });
 }
 
+#[test]
+fn a_move_that_an_accepted_loss_has_voided_lets_no_replaced_machine_back_in() {
+    on_one_thread(async {
+        let mut config = example();
+        let listener = listen(&mut config, A);
+        let mut a = start(&config, A, listener);
+        a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+        a.hold_seat_for(B, Some(hopwire_controller::machine_at("127.0.0.1:2")));
+        a.trust_addresses(true);
+        let founder = config.address(B).peer.as_str();
+        let admits = |address| a.network.check_seat(B, address, CatalogVersion(1)).is_ok();
+        assert_eq!([founder, "127.0.0.1:1", "127.0.0.1:2"].map(admits), [false, false, true]);
+    });
+}
+
 /// Open: see journal/bug-replaced-witness-is-let-back-in.md.
 #[test]
 #[should_panic(expected = "it is heard as a witness")]

@@ -30,7 +30,8 @@ impl World {
         }
     }
 
-    /// The directory's commits since it last told anybody anything may be lost. Later ones may not.
+    /// The directory's commits since its last answer, decision or catalog may be lost. Later ones may not.
+    /// Landmarks and grants of time among them were told too, and their loss is not judged.
     pub(crate) fn excuse_untold_commits(&mut self) {
         let watched = self.watched.as_mut().filter(|it| it.group.is_none());
         let Commits { by_term, told, .. } = watched.expect("the directory is watched");
