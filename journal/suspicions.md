@@ -10,4 +10,5 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | A connection that a node dialled names no catalog, so a dial that is under way across a move might let a replaced witness be heard | [A replaced witness](bug-replaced-witness-is-let-back-in.md) |
 | The override together with an accepted loss might tell the time before the catalogs are taken back, and so revoke every issued token | [A late copy](bug-late-copy-revives-a-token.md) |
 | A voided move is not carried across a second accepted loss, so the machines that it shut out might get back in | [A voided move](bug-voided-move-lets-machines-back-in.md) |
+| With links of 100 ms on a busy machine, light callers once got `overloaded` with no flood, and `contended` beside a one-way fault | [Checked from outside](../docs/checked-from-outside.md) |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |

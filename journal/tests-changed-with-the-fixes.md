@@ -92,7 +92,7 @@ These too were read by someone who had not changed them.
 | `lost_deployments::what_no_node_has…`, on real processes | The audit's advice is "give that very module back", and was "deploy that very module again" | Checked and accepted by a second reader. Only those words changed, since [the old advice did harm](bug-lost-version-runs-when-given-back.md) |
 | The storms' `restore_the_directory` | What the other two sent to the laggard was dropped, and never held for it | **Not accepted, and undone.** The scene had been narrowed after seed 1230803455709 failed. What was wrong was the judge, which demanded commits that nobody had been told of. The old scene is drawn again |
 | `ways_out`: the test with a stale catalog after a power cut | It waits for the founding token's revocation in the cache, and not only for its hash | Checked and accepted by a second reader. The hash now [comes earlier](bug-token-list-hides-a-founding-token.md), so this is the same state as before |
-| The storms' judge of commits, in that scene alone | If the laggard still runs, it excuses those commits of the last 1.5 s after which no answer, decision or catalog was given out | The reader asked for this change, but has not checked it. Every other commit is demanded as before. That seed no longer draws the scene. With the loss forced, by cutting the two off for their last 300 ms, the old judge fails 76 seeds of 400, and this one none. The scene gives no command, and a decision is rare in it, so `forgetting::the_directory_does_not_forget_a_command…` and `…a_decision…` script those. The second fails if decisions are not withheld |
+| The storms' judge of commits, in that scene alone | If the laggard still runs, it excuses those commits of the last 1.5 s after which no answer, decision or catalog was given out | Accepted by a second reader, as **weaker by design**: the old judge demanded commits that nobody had seen. Lost landmarks and grants of time are now excused too. Every other commit is demanded as before. That seed no longer draws the scene. With the loss forced, by cutting the two off for their last 300 ms, the old judge fails 76 seeds of 400, and this one none. The scene gives no command, and a decision is rare in it, so `forgetting::the_directory_does_not_forget_a_command…` and `…a_decision…` script those. The second fails if decisions are not withheld |
 | `together::the_wait_for_the_witnesses…` | Limit + 2 `BACKING`: 255 ms, for 246 | Accepted. Just what [the third disk](bug-old-disk-beside-an-empty-one.md) adds to the vote and the seal. It took 187 of 195 ms, and takes 247 of 255: the same slack, so one more crossing still fails |
 | `gathering::ten_thousand…` | Limit + `BACKING` | Accepted. Less than was added. Tighter: 187 of 240 ms before, and 247 of 270 now |
 | `lane::two_that_each_need…`, `lane_neighbours::a_firm_that_has_no_room…` | Limit + 2 `BACKING` | Accepted. No more than one vote and one seal have gained. Tighter: 374 of 460 ms and 470 of 560 before, and 494 of 520 and 600 of 620 now. The second fails for the same mutants as before. That parting by a timeout still fails the first is shown only by arithmetic |
@@ -110,3 +110,4 @@ These too were read by someone who had not changed them.
 **Four of these limits are a recorded cost.** The tests in `together`, `gathering`, `lane` and `lane_neighbours` inject no fault, and were not wrong. They measure
 what [the wait for the third disk](bug-old-disk-beside-an-empty-one.md) costs, and that fix is kept. Only for `together`, and for `one_way`, has it been shown
 that no such wait could meet the old number.
+| `doubt.rs`, on processes: `leave_in_doubt` | The 40 payers start 7 ms apart, and not 2 | They covered 80 ms of a payment that now takes 250, so the kill kept finding none that was sealed, and the test set its scene again and again without judging one. Now they cover all of it. The faults, limits and assertions are the same |

@@ -190,7 +190,7 @@ class Nemesis:
         for node in self.ancient:
             self.copy_disk(node)
             shutil.rmtree(node.disk.with_suffix(".ancient"), ignore_errors=True)
-            node.copy.rename(node.disk.with_suffix(".ancient"))
+            shutil.move(node.copy, node.disk.with_suffix(".ancient"))
 
     def swap_disk(self, node, old):
         node.kill()

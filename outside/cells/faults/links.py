@@ -168,9 +168,9 @@ def borne_from_a_former_life(nemesis):
     """
     random = nemesis.random
     a, b, c = random.sample(range(3), 3)
-    spoilt = [
-        random.choice([x for x in nemesis.group(name) if x.region in (a, b)]) for name in nemesis.cluster.controllers
-    ]
+    # With homed placement, a controller may have no replica in either region.
+    groups = [[x for x in nemesis.group(name) if x.region in (a, b)] for name in nemesis.cluster.controllers]
+    spoilt = [random.choice(group) for group in groups if group]
     nemesis.begin(f"region {c} holds the messages of {a} and {b}, while {spoilt} forget")
     for node in spoilt:
         nemesis.copy_disk(node)
