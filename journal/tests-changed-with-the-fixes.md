@@ -110,4 +110,9 @@ These too were read by someone who had not changed them.
 **Four of these limits are a recorded cost.** The tests in `together`, `gathering`, `lane` and `lane_neighbours` inject no fault, and were not wrong. They measure
 what [the wait for the third disk](bug-old-disk-beside-an-empty-one.md) costs, and that fix is kept. Only for `together`, and for `one_way`, has it been shown
 that no such wait could meet the old number.
+
+## One scene that was missed
+
+| Test | Change | Why |
+|---|---|---|
 | `doubt.rs`, on processes: `leave_in_doubt` | The 40 payers start 7 ms apart, and not 2 | They covered 80 ms of a payment that now takes 250, so the kill kept finding none that was sealed, and the test set its scene again and again without judging one. Now they cover all of it. The faults, limits and assertions are the same |
