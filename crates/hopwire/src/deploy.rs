@@ -16,6 +16,9 @@ pub struct Args {
     /// The program's folder, which is built first. Or a module, which is deployed as it is
     #[arg(default_value = ".")]
     path: PathBuf,
+    // Gains a record that can be read and audited again; there is no figure to measure. Off because
+    // a deployment should take effect. Turn it on after an accepted loss, for each lost version but
+    // the newest. See journal/bug-lost-version-runs-when-given-back.md.
     /// For an older version that the directory has lost: keep it for the record, and do not run it
     #[arg(long)]
     give_back: bool,
