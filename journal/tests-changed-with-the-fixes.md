@@ -28,7 +28,7 @@ kept to that. Six scenes or judges had become easier, and are **mended**. Tests 
 | The storms' last audit | In 5 seeds of 13 it ran over links that had been halved for the detours | **Mended.** The links have their length back first |
 | The storms' partitions | They break links, and messages may go round | The same fault. `BrokenLinks` adds cuts that nothing gets round |
 | The storms' draws and judges | New faults, a limit in bytes for adds, envelopes opened, `Doubting` names no outcome | No check was lost. But seeds that once failed now play other storms, so only scenarios pin those bugs |
-| `hopwire`: `doubt` | Payers 5 ms apart, not 2, and referrals dropped | The 2 ms are back. A scene that left no doubt is set again, but no failed assertion is. Each key that had committed must now be answered from its receipt |
+| `hopwire`: `doubt` | Payers 5 ms apart, not 2, and referrals dropped | The 2 ms were put back, until a payment grew longer: see the row for `leave_in_doubt` below. A scene that left no doubt is set again, but no failed assertion is. Each key that had committed must now be answered from its receipt |
 | `hopwire`: `unreachable::holds_that_must_stay…`, the harness's `cut`, two faults in `outside/witness/drive` | Referrals dropped, and cuts by every way | That keeps the scenes as they were |
 | `store`: `log::a_torn_batch…` | Puts `log.end` back | A batch that is torn was never noted. The assertions are the same |
 | `store`: `log::a_shortened_or_missing…` | Only the last state may pass unreported | Stricter |
@@ -101,7 +101,7 @@ These too were read by someone who had not changed them.
 | `long_links::mix`, in 5ede0bd | It leaves out nodes that are dead | Accepted. No older caller kills one, and it draws nothing more |
 | Two tests of `forgetting`, in c31797f | No longer expected to fail | Stricter |
 | `unreachable::a_slow_controller_is_called_overloaded_even_before…`, in 9e23562 | It is also played with 560 ms | Accepted. The case of 400 ms is kept |
-| `console`: the demo's retried transaction, in dc26c9d | It looks for a lane's row and two runs, and not for "run 2", which the demo shows only by chance | **Mended.** Any trace of a lane passed, and nothing checked the label. `only a transaction that ran again…` now gives the page one trace of each sort, and demands the exact list and "run 2". `node`: `a_run_that_is_launched_again…` demands that label of the server. The mending is not yet checked by another |
+| `console`: the demo's retried transaction, in dc26c9d | It looks for a lane's row and two runs, and not for "run 2", which the demo shows only by chance | **Mended.** Any trace of a lane passed, and nothing checked the label. `only a transaction that ran again…` now gives the page one trace of each sort, and demands the exact list and "run 2". `node`: `a_run_that_is_launched_again…` demands that label of the server. A second reader accepted the mending |
 | `client` and the Python client: `a_doubt_that_began_without_the_time…`, in 7145756 | The doubt's date must equal that of the first try that bore one, where it had to be no later than the first time told | Checked and accepted by a second reader. That is safe, since a try dated 0 [never runs](bug-first-send-has-no-date.md) |
 | `cases/security/escrow_room_is_read_from_a_reservation.py`, in 7698bd5 | Deleted with [its fix](bug-escrow-room.md) | Checked and accepted by a second reader. Its successor in the simulator, `escrow_room::a_lane_reserves_room_only…`, is stricter: it sees every request for the room, and not only those that a probe meets |
 | The SDK's `constructs.test.js`: "a base's constructor cannot use a field that is not yet set" | The same program must fail to build, where it had to trap | Checked and accepted by a second reader. It [cannot run at all](bug-field-seen-before-it-is-set.md), and the error must be the one about an unset field. The trap is tested again by "a read of an unset reference…" |
@@ -115,4 +115,4 @@ that no such wait could meet the old number.
 
 | Test | Change | Why |
 |---|---|---|
-| `doubt.rs`, on processes: `leave_in_doubt` | The 40 payers start 7 ms apart, and not 2 | They covered 80 ms of a payment that now takes 250, so the kill kept finding none that was sealed, and the test set its scene again and again without judging one. Now they cover all of it. The faults, limits and assertions are the same |
+| `doubt.rs`, on processes: `leave_in_doubt` | The 40 payers start 7 ms apart, and not 2 | They covered 80 ms of a payment that now takes 250, so the kill kept finding none that was sealed, and the test set its scene again and again without judging one. Now they cover all of it. The faults, limits and assertions are the same, and a second reader accepted it. That the old test missed its scene was worked out from those figures: it was seen to run for many minutes, and never to fail |
