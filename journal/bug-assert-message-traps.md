@@ -1,6 +1,6 @@
 # An `assert` that holds traps in its message
 
-**Status.** Partly fixed.
+**Status.** Fixed. A message that does more than join values still traps at an index out of range, as any other expression does.
 
 **Found by.** A tester of the fixes to the SDK's compiler.
 
@@ -9,10 +9,9 @@
 **Cause.** [The message is worked out even if the test holds](bug-assert-message-and-clamped-array.md), and an index out of range
 traps here, where TypeScript gives `undefined`.
 
-**Fix.** A template of nothing but variables and elements of arrays has no effects, so it is worked out only if the test fails
-(`lib/compiler.js`). Any other message, such as `"twice: " + all[at]`, still traps.
+**Fix.** A template or a sum of nothing but literals, variables and elements of arrays has no effects, so it is worked out only if the
+test fails (`lib/compiler.js`). The first fix knew only templates, and left `"twice: " + all[at]`.
 
-**Test.** The two tests of "a message that quotes an element" in `sdk/assemblyscript/test/constructs.test.js`. The second is
-marked `todo`, and is expected to fail.
+**Test.** The two tests of "a message that quotes an element" in `sdk/assemblyscript/test/constructs.test.js`.
 
 **Cost.** None.

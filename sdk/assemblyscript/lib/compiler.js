@@ -5,7 +5,7 @@
 // test/constructs.test.js, test/statements.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
-import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Type, TypeRef, UnaryOp } from "assemblyscript";
+import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { checkArithmetic, refuseWideningTooLate } from "./arithmetic.js";
 import { correctClasses } from "./classes.js";
 import { refuseSightOfUnsetFields, trapReadsOfUnsetFields } from "./construction.js";
@@ -114,11 +114,10 @@ function makeAssertTestAsIfDoes() {
 }
 
 /**
- * Whether this is a template such as `${all[at]}`, of variables and of elements of arrays, all numbers or strings. It has no
- * effects, and in TypeScript it cannot throw, so it must not trap if the test holds.
+ * Whether this is a template or a sum, such as `"twice: " + all[at]`, of literals, variables and elements of arrays, all numbers
+ * or strings. It has no effects, and in TypeScript it cannot throw, so it must not trap if the test holds.
  */
 function onlyQuotesElements(compiler, message) {
-  if (!message.isLiteralKind(LiteralKind.Template) || message.tag) return false;
   const { resolver, program, currentFlow: flow } = compiler;
   const typeOf = (node) => resolver.resolveExpression(node, flow, Type.auto, ReportMode.Swallow);
   const isVariable = (node) => node.kind === NodeKind.Identifier || (node.kind === NodeKind.PropertyAccess &&
@@ -126,8 +125,18 @@ function onlyQuotesElements(compiler, message) {
   const isElement = (node) => node.kind === NodeKind.ElementAccess && isVariable(node.expression) &&
     typeOf(node.expression)?.getClass()?.prototype === program.arrayPrototype && isSimple(node.elementExpression);
   const isText = (type) => type?.isValue || type === program.stringInstance.type;
-  const isSimple = (node) => node.isLiteralKind(LiteralKind.Integer) || ((isVariable(node) || isElement(node)) && isText(typeOf(node)));
-  return message.expressions.some(isElement) && message.expressions.every(isSimple);
+  const isLiteral = (node) => node.isLiteralKind(LiteralKind.Integer) || node.isLiteralKind(LiteralKind.String);
+  const isTerm = (node) => isLiteral(node) || ((isVariable(node) || isElement(node)) && isText(typeOf(node)));
+  const isSimple = (node) => termsOf(node).every(isTerm);
+  return termsOf(message).some(isElement) && isSimple(message);
+}
+
+/** What is left of an expression without its templates, parentheses, `+` and `-`. */
+function termsOf(node) {
+  if (node.kind === NodeKind.Parenthesized) return termsOf(node.expression);
+  if (node.isLiteralKind(LiteralKind.Template) && !node.tag) return node.expressions.flatMap(termsOf);
+  const isSum = node.kind === NodeKind.Binary && [Token.Plus, Token.Minus].includes(node.operator);
+  return isSum ? [node.left, node.right].flatMap(termsOf) : [node];
 }
 
 /** Works out the test and then the message, as for the arguments of any call. */

@@ -6,7 +6,7 @@ import {
 import { isProgram } from "./sources.js";
 
 const STEPS = [Token.Plus_Plus, Token.Minus_Minus];
-const UPDATES = [
+export const UPDATES = [
   ...["Plus", "Minus", "Asterisk", "Asterisk_Asterisk", "Slash", "Percent", "Ampersand", "Bar", "Caret"],
   ...["LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"],
 ].map((operator) => Token[`${operator}_Equals`]);

@@ -1,12 +1,14 @@
 // Where the compiler read a program's text otherwise than TypeScript does. See compiler.js.
 
-import { Node, NodeKind, Parser, Range, Token, Tokenizer } from "assemblyscript";
-import { isProgramFile } from "./sources.js";
+import { AssertionKind, Node, NodeKind, Parser, Range, Token, Tokenizer } from "assemblyscript";
+import { UPDATES } from "./expressions.js";
+import { isProgram, isProgramFile } from "./sources.js";
 
 export function parseAsTypeScriptDoes() {
   endExpressionsAtLineBreaks();
   separateStatements();
   endConditionalsAtCommas();
+  unwrapTargets();
 }
 
 /** `++`, `--` or `!` at the start of a line was taken for the end of the line before. */
@@ -39,5 +41,16 @@ function endConditionalsAtCommas() {
     if (ifElse.kind !== NodeKind.Comma) return createTernaryExpression(condition, ifThen, ifElse, range);
     const [first, ...others] = ifElse.expressions;
     return Node.createCommaExpression([createTernaryExpression(condition, ifThen, first, Range.join(condition.range, first.range)), ...others], range);
+  };
+}
+
+/** `dues[at]! += 5` changed a copy. A `!` or parentheses round what is assigned mean nothing, so no later step is shown them. */
+function unwrapTargets() {
+  const isWrapper = (node) => node.kind === NodeKind.Parenthesized || node.assertionKind === AssertionKind.NonNull;
+  const unwrapped = (node) => (isWrapper(node) ? unwrapped(node.expression) : node);
+  const { createBinaryExpression } = Node;
+  Node.createBinaryExpression = (operator, left, ...rest) => {
+    const assigns = [Token.Equals, ...UPDATES].includes(operator) && isProgram(left);
+    return createBinaryExpression(operator, assigns ? unwrapped(left) : left, ...rest);
   };
 }

@@ -13,6 +13,11 @@ const PLAN = "class Plan { percent: i32 = 1; limit: i32 = 50; }";
 const AGREE = [
   ["a statement after a switch whose cases may break is run", "", `let paid = 0;
     if (n > 0) { switch (n) { case 1: case 2: if (n < 2) break; throw new Error("no"); default: return 7; } paid = 50; } return paid;`],
+  ["a change to a target that ends in `!` is made", `${BOX} let calls = 0; function same(box: Box): Box { calls++; return box; }
+    class Till { kept: i32 = 0; get paid(): i32 { return this.kept; } set paid(x: i32) { this.kept = x; } }`,
+    `const box = new Box(), till = new Till(), dues = [1, 2, 3, 4]; let at = n; calls = 0;
+    box.value! += 100; same(box).value! *= 2; (till.paid!) -= 7; dues[at++]! += 5; till.paid! = till.paid * 2;
+    return [box.value, till.kept, calls, at].concat(dues);`],
   ["a statement after an endless loop that breaks is run", "let done = 0; function work(): void { for (;;) { done++; break; } done += 10; }", "work(); return done;"],
   ["a statement after a loop that breaks, continues or returns is run", "",
     "let seen = 0; if (n > 0) { for (let i = 0; ; i++) { if (i == n) break; if (i < 2) continue; return 7; } seen = 1; } return seen;"],
@@ -144,7 +149,7 @@ const REFUSED = [
     "sets a field that is then cleared": "a: i32 = this.pay(); b: i32; pay(): i32 { return this.b = 5; }",
     "passes `this` on too early": "a: i32 = Payment.pay(this); static pay(it: Payment): i32 { return it.box.value; }",
   }).map(([what, members]) => [`an initializer that ${what}`, `${BOX} class Payment { ${members} box: Box = new Box(); }`, "return new Payment().a;", UNSET]),
-  ...["this.paid += 100", "(this.paid) ^= 1", "this.paid++", "--this.paid"].map((write) => [`\`${write}\`, whose setter uses a field that is not yet set,`,
+  ...["this.paid += 100", "(this.paid) ^= 1", "this.paid++", "--this.paid", "this.paid! += 1", "this.paid! = 1"].map((write) => [`\`${write}\`, whose setter uses a field that is not yet set,`,
     `${BOX} class Base { constructor() { ${write}; } get paid(): i32 { return 0; } set paid(x: i32) {} }
     class Sub extends Base { box: Box = new Box(); get paid(): i32 { return 0; } set paid(x: i32) { this.box.value += x; } }`, "return new Sub().box.value;", UNSET]),
   ...["if (n) this.box = new Box();", "if (!n) return changetype<Base>(0); this.box = new Box();"].map((body) => [`a use of a field that a base sets only as in \`${body}\``,
@@ -184,9 +189,10 @@ test("a message that quotes an element that is not there does not trap an `asser
   assert.deepEqual([program("run", 0), program("run", 1)], ["new", TRAP]);
 });
 
-test("a message that quotes an element that is not there, in a sum, does not trap an `assert` that holds", { todo: true }, async () => {
-  const program = await asProgram('export function run(at: i32): string { const all = ["a"]; assert(at < 0, "twice: " + all[at]); return "new"; }');
-  assert.equal(program("run", -1), "new");
+test("a message that quotes an element that is not there, in a sum, does not trap an `assert` that holds", async () => {
+  const program = await asProgram(`export function run(at: i32): string {
+    const all = ["a"]; assert(at < 0, "twice: " + all[at]); assert(at < 0, all[at - 1] + (" and " + \`\${all[at]}\`)); assert(at < 0, all[at]); return "new"; }`);
+  assert.deepEqual([program("run", -1), program("run", 0)], ["new", TRAP]);
 });
 
 for (const [what, classes] of Object.entries({
