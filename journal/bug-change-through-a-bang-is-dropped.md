@@ -8,7 +8,7 @@
 transfer that was written in that way on one side made or destroyed money. And `this.paid! = 1` ran a setter that
 [the rule for unset fields](bug-field-seen-before-it-is-set.md) did not follow.
 
-**Cause.** The SDK works out the object of a compound assignment once, and keeps it in a local. It took whatever came before the `!`
+**Cause.** An earlier fix, 74239b7, works out the object of a compound assignment once, and keeps it in a local. It took whatever came before the `!`
 for that object, so the change went to the local. Other corrections did not know such a target for one either.
 
 **Fix.** The parser drops any `!` and parentheses round the target of an assignment (`lib/syntax.js`), so no later step sees them.
