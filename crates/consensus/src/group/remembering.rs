@@ -5,6 +5,8 @@
 //! its own is known to be old, and no log below the highest is elected.
 //! Or the real disk comes back, and the leader's [`Lineage`] lacks what that disk has.
 
+use std::cmp::Ordering::{Equal, Greater, Less};
+
 use hopwire_model::LogPosition;
 
 use super::Group;
@@ -76,9 +78,21 @@ impl Group {
         }
     }
 
+    /// The same, from a node that may not have heard of the loss that this life began by accepting.
+    /// The operator's word covers it however late it comes. The group only moves on to a later term,
+    /// so that its own landmarks supersede it.
+    pub fn handle_landmark_from_before_loss(&mut self, landmark: Landmark) {
+        self.handle_landmark(landmark);
+        if landmark == self.remembered && self.given_up.is_some_and(|it| it < landmark) {
+            (self.given_up, self.needs_advance) = (Some(landmark), true);
+        }
+    }
+
     /// Empty disks found a group anew only at the operator's word.
     pub(super) fn may_elect(&self, last: LogPosition) -> bool {
-        let is_enough = self.accepts_loss || (last.index > 0 && last >= self.highest_remembered());
+        let excused = self.given_up.unwrap_or_default().position;
+        let has_all = last.max(excused) >= self.highest_remembered();
+        let is_enough = self.accepts_loss || (last.index > 0 && has_all);
         is_enough
             && !self.awaits_landmark
             && self.rejoin.may_elect(last)
@@ -101,17 +115,18 @@ impl Group {
             self.awaits_landmark = false;
             self.accepts_loss &= self.applied.term < self.raft.term;
         }
+        let is_given_up = self.given_up == Some(remembered);
         if self.is_leading_without(remembered) {
-            if remembered.position.term > self.raft.term {
-                // It has been deposed, or else nobody will be elected again.
-                self.step_down(self.raft.term);
-            } else {
-                self.stop_for(remembered.position);
+            match (remembered.position.term.cmp(&self.raft.term), is_given_up) {
+                // It has been deposed, or a later term is needed, or nobody will be elected again.
+                (Greater, _) | (Equal, true) => self.step_down(self.raft.term),
+                (Less, true) => {}
+                (Less | Equal, false) => self.stop_for(remembered.position),
             }
         }
         // The term that accepts a loss must come after every term that was lost.
         let is_behind = self.raft.term < remembered.position.term;
-        if self.accepts_loss && is_behind && self.rejoin.is_finished() {
+        if (self.accepts_loss || is_given_up) && is_behind && self.rejoin.is_finished() {
             self.step_down(remembered.position.term);
         }
     }

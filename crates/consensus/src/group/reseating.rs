@@ -79,7 +79,7 @@ impl Group {
     pub fn take_seat(&mut self) {
         // The group has gone on without the operator's word, so this is an empty disk like any other.
         if self.succession == Succession::AwaitingAcceptance {
-            self.accepts_loss = false;
+            (self.accepts_loss, self.given_up) = (false, None);
             self.rejoin.forget_reach();
         }
         if self.succession != Succession::Seated {

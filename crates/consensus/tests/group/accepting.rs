@@ -1,6 +1,6 @@
 //! Accepting a loss gives up what no disk has, and nothing else.
 
-use hopwire_consensus::{Loss, accept_loss};
+use hopwire_consensus::{Landmark, Loss, Tuning, accept_loss};
 
 use crate::forgetting::{
     accept_loss_on_all, commit, go_on_without_the_commits, with_a_laggard, with_a_reused_term,
@@ -120,4 +120,29 @@ fn a_real_disk_with_a_gap_takes_no_checkpoint_of_another_history_for_an_accepted
     accept_loss_on_all(&mut world);
     assert_is_kept(&mut world, 0, &real);
     assert_waits_for_a_choice(&world);
+}
+
+/// Empty disks always accept a loss in the same term.
+#[test]
+fn a_landmark_that_comes_late_stops_nothing_even_if_its_term_is_used_again() {
+    let mut world = World::settled(1, Tuning::default());
+    let [lost, same_term] = [9, 1].map(|commits| {
+        SEATS.into_iter().for_each(|seat| world.restart_with(seat, Disk::default()));
+        world.ledger = Ledger::default();
+        accept_loss_on_all(&mut world);
+        commit(&mut world, commits);
+        landmark(&world)
+    });
+    assert!(lost > same_term);
+    for seat in SEATS {
+        let group = &mut world.machine(seat).process.as_mut().unwrap().group;
+        group.handle_landmark_from_before_loss(lost);
+    }
+    world.run(5000);
+    assert_eq!(SEATS.map(|seat| (world.applied(seat), world.status(seat).loss)), [(1, None); 3]);
+    assert!(landmark(&world) > lost, "those who remember the lost one would never forget it");
+}
+
+fn landmark(world: &World) -> Landmark {
+    world.process(world.leader().unwrap()).unwrap().group.landmark().unwrap()
 }

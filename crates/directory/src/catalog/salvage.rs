@@ -82,6 +82,11 @@ impl Catalog {
         deployment.0 == 0 || deployments.contains(&deployment) || lost.contains_key(&deployment)
     }
 
+    /// Whether a node with that `copy`, whose controller has logged `deployment`, has no more to give.
+    pub(crate) fn has_all_of(&self, copy: Edition, deployment: CatalogVersion) -> bool {
+        copy.renewed_in == self.renewed_in() && self.accounts_for(deployment)
+    }
+
     pub(crate) fn renewed_in(&self) -> CatalogVersion {
         self.listing.renewed_in
     }

@@ -764,6 +764,47 @@ fn nor_is_it_if_every_controller_was_down_while_the_time_was_told() {
     });
 }
 
+/// The directory's last term was above that in which empty disks accept a loss.
+fn assert_later_loss_is_accepted(paused: impl Fn(NodeId) -> bool) {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let accept_on_empty_disks = |world: &mut World, times| {
+        stop(world, NodeId::DIRECTORY);
+        // No poll is still on its way.
+        world.run_for(ms(1_000));
+        for node in NodeId::DIRECTORY {
+            world.put_disk(node, Disk::default());
+            (0..times).for_each(|_| world.accept_loss(node));
+            world.start_now(node);
+        }
+    };
+    accept_on_empty_disks(&mut world, 2);
+    world.run_for(ms(15_000));
+    settled(world.ask(GATEWAY, append(&[&cell], "before")));
+    for node in world.others(&NodeId::DIRECTORY) {
+        if paused(node) {
+            world.pause(node, ms(15_000));
+        } else {
+            world.crash(node, Death::PowerCut, ms(2_000));
+        }
+    }
+    accept_on_empty_disks(&mut world, 1);
+    world.run_for(ms(45_000));
+    assert!(world.status(GATEWAY).unwrap().leader.is_some(), "the directory has no leader");
+    settled(world.ask(GATEWAY, append(&[&cell], "after")));
+    assert_eq!(history(&mut world, &cell), ["open", "before", "after"]);
+}
+
+#[test]
+fn a_later_loss_is_accepted_although_the_other_nodes_are_heard_late() {
+    assert_later_loss_is_accepted(|_| true);
+}
+
+#[test]
+fn so_it_is_if_the_only_node_that_remembers_is_heard_once_the_cluster_serves() {
+    assert_later_loss_is_accepted(|node| node == GROUP.replicas()[2]);
+}
+
 /// If it resumed behind, expired tokens would work, and the leap would cut short every span that was set meanwhile.
 #[test]
 fn a_cluster_with_right_clocks_comes_back_from_an_outage_on_time() {

@@ -5,7 +5,7 @@ use hopwire_controller::{Answer, Request};
 use hopwire_directory::{Catalog, Command, Credential, QuotaSettings};
 use hopwire_model::{Digest, NodeId, Time};
 use hopwire_sim::Disk;
-use hopwire_sim::world::{Death, FOUNDER, World};
+use hopwire_sim::world::{Cut, Death, FOUNDER, World};
 
 use crate::stage::*;
 
@@ -185,6 +185,44 @@ fn no_time_is_told_until_the_copies_have_been_salvaged() {
     });
     assert!(became_ready);
     scene.assert_is_run_by("after", &padded(39));
+}
+
+#[test]
+fn the_override_excuses_no_node_that_is_still_giving_back_its_copy() {
+    let mut scene = Scene::new();
+    let known = scene.world.catalog(GATEWAY).unwrap().credentials().next().unwrap().clone();
+    let token = |number: u32| Credential {
+        hash: Digest::of(&number.to_be_bytes()),
+        issued: Time(1),
+        expires: Time::MAX,
+        revoked: false,
+        ..known.clone()
+    };
+    // They take several parcels.
+    let issue = Command::Record((1..=35_000).map(token).collect());
+    let answer = scene.world.ask(GATEWAY, Request::Command(issue, FOUNDER));
+    assert!(matches!(answer, Answer::Directory(Ok(()))), "{answer:?}");
+    scene.world.run_for(ms(2_000));
+    scene.backup = Default::default();
+    scene.restore(|node| node.controller().is_some());
+    NodeId::DIRECTORY.into_iter().for_each(|node| scene.world.start_with_override(node));
+    scene.start();
+    let good = |catalog: &Catalog| catalog.credentials().filter(|it| !it.revoked).count();
+    assert_eq!(good(scene.world.catalog(GATEWAY).unwrap()), 35_000, "tokens were revoked");
+    scene.assert_is_run_by("after", NEXT_MODULE);
+}
+
+#[test]
+fn a_node_that_talks_and_does_not_hear_does_not_defeat_the_override() {
+    let mut scene = Scene::new();
+    scene.restore(|_| true);
+    let world = &mut scene.world;
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.cut(&NodeId::DIRECTORY, &[KEEPER], cut);
+    NodeId::DIRECTORY.into_iter().for_each(|node| world.start_with_override(node));
+    world.start_now(KEEPER);
+    world.run_for(ms(30_000));
+    assert!(world.status(GATEWAY).unwrap().ready);
 }
 
 /// The next module, with a custom section of half a MiB.
