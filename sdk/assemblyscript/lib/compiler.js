@@ -10,13 +10,15 @@ import { checkArithmetic, refuseWideningTooLate } from "./arithmetic.js";
 import { correctClasses } from "./classes.js";
 import { refuseSightOfUnsetFields, trapReadsOfUnsetFields } from "./construction.js";
 import { keepValues } from "./conversions.js";
+import { countEnumsExactly } from "./enums.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
 import { correctFunctions } from "./functions.js";
+import { testInstancesWhenRunning } from "./instances.js";
 import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
 import { bindNamesAsTypeScriptDoes } from "./names.js";
 import { isProgram } from "./sources.js";
-import { followEveryJump } from "./statements.js";
+import { followEveryJump, refuseThrowsThatDropCode } from "./statements.js";
 import { parseAsTypeScriptDoes } from "./syntax.js";
 
 /** A string's size in bytes is the word before it. */
@@ -27,12 +29,15 @@ export function correctCompiler() {
   parseAsTypeScriptDoes();
   bindNamesAsTypeScriptDoes();
   followEveryJump();
+  refuseThrowsThatDropCode();
+  countEnumsExactly();
   distrustKnowledge();
   // Before the corrections that know a node by its identity, since it gives the compiler a stand-in for one.
   correctClasses();
   refuseSightOfUnsetFields();
   trapReadsOfUnsetFields();
   correctFunctions();
+  testInstancesWhenRunning();
   allowNullIds();
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();

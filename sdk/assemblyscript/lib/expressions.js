@@ -11,7 +11,7 @@ export const UPDATES = [
   ...["LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"],
 ].map((operator) => Token[`${operator}_Equals`]);
 const PLAIN = [NodeKind.Identifier, NodeKind.This, NodeKind.Super];
-const SCOPES = ["Namespace", "ClassPrototype", "Enum", "File", "FunctionPrototype"].map((kind) => ElementKind[kind]);
+export const SCOPES = ["Namespace", "ClassPrototype", "Enum", "File", "FunctionPrototype"].map((kind) => ElementKind[kind]);
 
 /** The compiler takes an exception for a crash of its own. */
 export function complain(compiler, node, message) {

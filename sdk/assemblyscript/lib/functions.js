@@ -1,13 +1,15 @@
 // Corrections to how the compiler treats functions that are written inside other code. See compiler.js.
 
-import { CommonFlags, Compiler, LocalFlags, ParameterKind, Signature, Type } from "assemblyscript";
-import { complain } from "./expressions.js";
+import { CommonFlags, Compiler, ElementKind, LocalFlags, ParameterKind, Resolver, Signature, Type, TypeRef } from "assemblyscript";
+import { SCOPES, complain } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
 export function correctFunctions() {
   keepDefaultsOfTypedFunctions();
   refuseArgumentsLeftOutWithNoDefault();
   letNestedFunctionsShareAName();
+  findFunctionsBeforeArguments();
+  refuseCommasThatAreSkipped();
 }
 
 function isRest(parameter) {
@@ -73,5 +75,29 @@ function letNestedFunctionsShareAName() {
     const { index } = flow.addScopedLocal(name, this.currentType);
     flow.setLocalFlag(index, LocalFlags.Constant | LocalFlags.Initialized);
     return module.local_tee(index, value, false);
+  };
+}
+
+/** In `tariff()(amount)`, `tariff` ran after the arguments had been read and counted, and any call in it spoilt the count. */
+function findFunctionsBeforeArguments() {
+  const { makeCallIndirect } = Compiler.prototype;
+  Compiler.prototype.makeCallIndirect = function (signature, callee, node, ...rest) {
+    const { module } = this;
+    if (!isProgram(node) || module.isTrivialExpression(callee)) return makeCallIndirect.call(this, signature, callee, node, ...rest);
+    const { index } = this.currentFlow.getTempLocal(this.options.usizeType);
+    const call = makeCallIndirect.call(this, signature, module.local_get(index, TypeRef.I32), node, ...rest);
+    return module.flatten([module.local_set(index, callee, false), call], signature.returnType.toRef());
+  };
+}
+
+/** `(count++, fee)(amount)` went straight to `fee`, and left out what came before it. */
+function refuseCommasThatAreSkipped() {
+  const { lookupCommaExpression } = Resolver.prototype;
+  Resolver.prototype.lookupCommaExpression = function (node, ...rest) {
+    const found = lookupCommaExpression.call(this, node, ...rest);
+    if (isProgram(node) && [ElementKind.Function, ...SCOPES].includes(found?.kind)) {
+      complain(this, node, "what comes before this comma would not be run; make it a statement of its own");
+    }
+    return found;
   };
 }

@@ -12,6 +12,7 @@ const NO_POWER = "a negative power of zero is a division by zero";
 export function correctLibrary() {
   correctMemory();
   correctCollections();
+  trapAtHoles();
   correctStrings();
   correctNumbers();
   correctLastDigits();
@@ -64,6 +65,21 @@ function correctCollections() {
   for (const file of ["array", "staticarray"]) {
     replace(file, "if (!isNullable<T>()) {", "if (!isNullable<T>() && !isDefined(value.__hash)) {");
   }
+}
+
+/** Only `[]` and `at` checked for a hole, or for an element that a callback had removed. Now every element is got by `[]`. */
+function trapAtHoles() {
+  for (const [file, start] of [["array", "this.dataStart"], ["staticarray", "changetype<usize>(this)"]]) {
+    replace(file, `load<T>(${start} + (<usize>i << alignof<T>()))`, "this.__get(i)");
+    begin(file, "private __uget(index: i32): T {", "if (isReference<T>()) return this.__get(index);");
+    replace(file, `SORT<T>(${start},`, `if (isReference<T>()) for (let i = 0; i < this.length; i++) this.__get(i); SORT<T>(${start},`);
+  }
+  replace("array", "load<T>(this.dataStart + (<usize>(--len) << alignof<T>()))", "this.__get(--len)");
+  replace("array", "let element = load<T>(base);", "let element = this.__get(0);");
+  // TypeScript's `flat` leaves holes out.
+  replace("array", "return outArray;", "if (isReference<valueof<T>>()) for (let i = 0; i < size; i++) outArray[i]; return outArray;");
+  // If the array shrank, the rest of the result was whatever the memory had held.
+  replace("array", "let outStart = out.dataStart;\n    for (", "let outStart = out.dataStart; memory.fill(outStart, 0, <usize>len << alignof<U>());\n    for (");
 }
 
 function correctStrings() {

@@ -4,7 +4,8 @@
 // could be reached, and checks for null that could fail. Here each jump is noted at its label, and one rule joins them:
 // a place is reached if any way to it is, and what is known there is what is known on every such way.
 
-import { Compiler, ConditionKind, Constraints, FlowFlags, LocalFlags, Token, Type } from "assemblyscript";
+import { Compiler, ConditionKind, Constraints, FlowFlags, LiteralKind, LocalFlags, NodeKind, ReportMode, Token, Type } from "assemblyscript";
+import { complain } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
 /** The labels that can be jumped to, innermost last, each with the ways to it. A way is a flow of the compiler's. */
@@ -24,6 +25,25 @@ export function followEveryJump() {
       return (isProgram(node) && own(this, node)) || compile.call(this, node);
     };
   }
+}
+
+/** Of its operand, `throw` runs only the first argument of a `new`. So `throw refuse(code)` lost the code. */
+export function refuseThrowsThatDropCode() {
+  const { compileThrowStatement } = Compiler.prototype;
+  Compiler.prototype.compileThrowStatement = function (node) {
+    const { value } = node;
+    if (isProgram(node) && !value.isLiteralKind(LiteralKind.String) && !isPlainError(this, value)) {
+      complain(this, value, "`throw` would not run this; write `throw new Error(text)`, or call `refuse(code)` in a statement of its own");
+    }
+    return compileThrowStatement.call(this, node);
+  };
+}
+
+/** The library's errors do nothing but keep their message. */
+function isPlainError({ resolver, currentFlow: flow }, node) {
+  if (node.kind !== NodeKind.New || node.args.length > 1) return false;
+  const type = resolver.resolveTypeName(node.typeName, flow, flow.sourceFunction, ReportMode.Swallow);
+  return type?.declaration.range.source.normalizedPath === "~lib/error.ts";
 }
 
 /** Nothing, if the jump is a mistake that the compiler will report. */

@@ -1,7 +1,7 @@
 // Where the compiler read a program's text otherwise than TypeScript does. See compiler.js.
 
 import { AssertionKind, Node, NodeKind, Parser, Range, Token, Tokenizer } from "assemblyscript";
-import { UPDATES } from "./expressions.js";
+import { UPDATES, complain } from "./expressions.js";
 import { isProgram, isProgramFile } from "./sources.js";
 
 export function parseAsTypeScriptDoes() {
@@ -9,6 +9,7 @@ export function parseAsTypeScriptDoes() {
   separateStatements();
   endConditionalsAtCommas();
   unwrapTargets();
+  refuseHolesInLiterals();
 }
 
 /** `++`, `--` or `!` at the start of a line was taken for the end of the line before. */
@@ -31,6 +32,17 @@ function separateStatements() {
     const needsEnd = statement && statement.expression.kind !== NodeKind.Function && tokens.token !== Token.Semicolon;
     if (needsEnd && isProgramFile(tokens.source.normalizedPath)) this.checkASI(tokens);
     return statement;
+  };
+}
+
+/** `[1, , 2]` had a zero in it, and `[a, , b]` crashed the build. */
+function refuseHolesInLiterals() {
+  const { parseExpressionStart } = Parser.prototype;
+  Parser.prototype.parseExpressionStart = function (tokens) {
+    const node = parseExpressionStart.call(this, tokens);
+    if (!node?.elementExpressions?.some(({ kind }) => kind === NodeKind.Omitted) || !isProgram(node)) return node;
+    complain(this, node, "this array leaves out an element; give it, or drop a comma");
+    return null;
   };
 }
 

@@ -45,6 +45,20 @@ const AGREE = [
     "return new Sub(n).x;"],
   ["`++` and `--` begin a line", "", "let a = 10, b = 20, c = 0\n c -= a\n ++b\n c += b // why\n --a\n return [a, b, c]"],
   ["`!` begins a line", "", "let a = 0, no = n > 1, b = no\n !no && (a = 5) > 0\n return a"],
+  ["a function that an expression gives is found before its arguments, and keeps its defaults", `type Fee = (a: i32, b?: i32, c?: i32) => i32;
+    function usual(a: i32, b: i32 = 70, c: i32 = 900): i32 { return a + b + c; } let count = 0;
+    function tariff(): Fee { count++; [1, 2].some((plan: i32) => plan > 1); return usual; } class Plan { get fee(): Fee { return tariff(); } }`,
+    `const steps: Fee[] = [usual], plan = new Plan(); let at = 0; count = 0;
+    return [tariff()(n), tariff()(n, 1), steps[at++](at), tariff()(count), plan.fee(count), (n ? tariff() : steps[--at])(at)];`],
+  ["`instanceof` sees through an interface or `Object`", `interface Item { price(): i32; } class Taxed {} class Plain implements Item { price(): i32 { return 1; } }
+    class Wine extends Taxed implements Item { price(): i32 { return 2; } } class Crate<T> implements Item { price(): i32 { return 3; } }
+    class Shelf<T> {} class Rack extends Shelf<i32> implements Item { price(): i32 { return 4; } } class Never<T> {}
+    function pick(n: i32): Item { if (n == 1) return new Wine(); if (n == 2) return new Crate<i32>(); if (n == 3) return new Rack(); return new Plain(); }`,
+    `const item = pick(n), maybe: Item | null = n ? item : null; let any: Object = [n], at = n; if (n > 1) any = new Crate<string>();
+    return [item instanceof Taxed, item instanceof Crate, item instanceof Shelf, item instanceof Never, item instanceof Object, maybe instanceof Taxed,
+      maybe instanceof Crate, any instanceof Array, any instanceof Crate, any instanceof Taxed, pick(at++) instanceof Shelf, at == n + 1];`],
+  ["an enum counts on from a negative value, and up to the largest", "const enum Low { A = -2, B, C, D } enum Plain { A = -1, B } const enum High { A = 2147483646, B }",
+    "return [Low.A, Low.B, Low.C, Low.D, Plain.B, High.B];"],
   ["a comma ends a conditional", "", "let a = 0, b = 0; n ? a++ : a--, b++; return [a, b];"],
   ["a cast to bool is saved as it is tested", "class Flags { on: bool = false; }", `const flags = new Flags(), all: bool[] = [];
     flags.on = bool(n << 8); all.push(bool(n << 9)); return [flags.on, all[0], bool(bool(n * 2) & bool(n))];`],
@@ -105,6 +119,14 @@ const REFUSED = [
   ["a nested function that calls itself", "function g(n: i32): i32 { return 9; }", "function g(n: i32): i32 { return n ? g(n - 1) : 0; } return g(n);", /outside the function/],
   ["a `var` that is used before it is declared", "let x = 1;", "x = 5; var x = 2; return x;", /declare it earlier/],
   ["a `var` that an inlined function uses outside its block", "let x = 1; @inline function f(): i32 { { var x = 2; } return x; }", "return f();", /cannot be seen/],
+  ...["stop()", "new Refusal()", 'new Fault("no")', "(new Error(text()))", "text()", "`${text()}`"].map((operand) => [`\`throw ${operand}\``,
+    `function text(): string { return "no"; } function stop(): Error { return new Error("no"); }
+    class Refusal { constructor() { stop(); } } class Fault extends Error { constructor(why: string) { super(why); stop(); } }`, `throw ${operand};`, /throw new Error/]),
+  ["a `throw` of a program's own `RangeError`", "namespace own { export class RangeError {} }", "throw new own.RangeError();", /throw new Error/],
+  ...["(n++, fee)(n)", "(n++, Plan).fee(n)", "(n++, new Plan().own)(n)"].map((call) => [`\`${call}\``,
+    "function fee(n: i32): i32 { return n; } class Plan { static fee(n: i32): i32 { return n; } own(n: i32): i32 { return n; } }", `return ${call};`, /statement of its own/]),
+  ...["const any: Object = \"a\"; return i32(any instanceof String);", "const f = (): i32 => 1; return i32(f instanceof Object);"].map((body) => [`\`${body}\``, "", body, /`instanceof` cannot/]),
+  ...["const enum", "enum"].map((kind) => [`a member of an \`${kind}\` beyond the largest i32`, `${kind} Limit { A = 2147483646, B, C }`, "return Limit.C;", /does not fit in an i32/]),
   ["two statements with nothing between them", "", "n -= 1 500; return n;", /Unexpected token/],
   ["a default that an override changes", "class Base { fee(p: i32 = 1): i32 { return p; } } class Sub extends Base { fee(p: i32 = 5): i32 { return p; } }",
     "const plan: Base = new Sub(); return plan.fee();", /another default for `p`/],

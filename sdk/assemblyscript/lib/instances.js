@@ -1,0 +1,50 @@
+// The compiler took `instanceof` for false wherever it saw no way for it to be true, and it overlooked some. See compiler.js.
+
+import { BinaryOp, Class, Compiler, ReportMode, Type, TypeRef } from "assemblyscript";
+import { complain } from "./expressions.js";
+import { isProgram } from "./sources.js";
+
+export function testInstancesWhenRunning() {
+  // Only `instanceof` asks this. A class that joins an interface to another type may be one that is not yet resolved.
+  const { hasSubclassAssignableTo } = Class.prototype;
+  Class.prototype.hasSubclassAssignableTo = function (target) {
+    const mayBeJoined = (this.isInterface || target.isInterface) && this.type.isManaged && target.type.isManaged;
+    return mayBeJoined || hasSubclassAssignableTo.call(this, target);
+  };
+  const { makeInstanceofClass, makeInstanceofType } = Compiler.prototype;
+  Compiler.prototype.makeInstanceofClass = function (node, generic) {
+    return isProgram(node) ? testForGeneric(this, node, generic) : makeInstanceofClass.call(this, node, generic);
+  };
+  Compiler.prototype.makeInstanceofType = function (node, type) {
+    if (isProgram(node)) refuseWhatHasNoClass(this, node, type);
+    return makeInstanceofType.call(this, node, type);
+  };
+}
+
+/** `value instanceof Box`, for any `Box<T>`. */
+function testForGeneric(compiler, node, generic) {
+  const { module, program } = compiler;
+  const value = compiler.compileExpression(node.expression, Type.auto);
+  const type = compiler.currentType;
+  const known = type.getClassOrWrapper(program);
+  compiler.currentType = Type.bool;
+  if (type.isReference && known?.extendsPrototype(generic)) {
+    return type.isNullableReference ? module.binary(BinaryOp.NeI32, value, module.i32(0)) : module.maybeDropCondition(value, module.i32(1));
+  }
+  const mayBe = type.getClass() && (known.isInterface || known === program.objectInstance || generic.extends(known.prototype));
+  if (!mayBe) return module.maybeDropCondition(value, module.i32(0));
+  const { index } = compiler.currentFlow.getTempLocal(type);
+  const test = module.call(compiler.prepareAnyInstanceOf(generic), [module.local_get(index, TypeRef.I32)], TypeRef.I32);
+  return module.if(module.local_tee(index, value, false), test, module.i32(0));
+}
+
+/** In TypeScript a string is no `String`, and a function or a reference is an `Object`. Here it is the other way round. */
+function refuseWhatHasNoClass(compiler, node, type) {
+  const { program, resolver, currentFlow: flow } = compiler;
+  if (type.getClass() === program.stringInstance) complain(compiler, node, "`instanceof` cannot test for a string; use `isString`");
+  if (type.getClass() !== program.objectInstance) return;
+  const given = resolver.resolveExpression(node.expression, flow, Type.auto, ReportMode.Swallow);
+  if (given?.isReference && (!given.getClass() || given.isUnmanaged || given.getClass() === program.stringInstance)) {
+    complain(compiler, node, `\`instanceof\` cannot tell whether a ${given} is an Object; drop the test`);
+  }
+}
