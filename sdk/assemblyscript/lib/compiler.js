@@ -2,7 +2,7 @@
 //
 // The corrections reach into one version of the compiler, which package.json pins.
 // The tests need each of them: test/meaning, test/agreement.test.js, test/integers.test.js,
-// test/constructs.test.js, test/statements.test.js and test/build.test.js.
+// test/constructs.test.js, test/scopes.test.js, test/statements.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
 import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
@@ -16,6 +16,7 @@ import { correctFunctions } from "./functions.js";
 import { testInstancesWhenRunning } from "./instances.js";
 import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
+import { correctModules } from "./modules.js";
 import { bindNamesAsTypeScriptDoes } from "./names.js";
 import { isProgram } from "./sources.js";
 import { followEveryJump, refuseThrowsThatDropCode } from "./statements.js";
@@ -27,6 +28,7 @@ const SIZE_OFFSET = 4;
 export function correctCompiler() {
   correctLibrary();
   parseAsTypeScriptDoes();
+  correctModules();
   bindNamesAsTypeScriptDoes();
   followEveryJump();
   refuseThrowsThatDropCode();

@@ -3,26 +3,37 @@
 // The compiler knows only the locals that it has met so far, in the scopes that it keeps, and took the next
 // declaration further out for any other. So each file's scopes are worked out here too, from its text.
 
-import { CommonFlags, ElementKind, Flow, NodeKind, Resolver } from "assemblyscript";
+import { CommonFlags, Compiler, ElementKind, Flow, NodeKind, Program, Resolver } from "assemblyscript";
 import { complain } from "./expressions.js";
 import { childrenOf, isProgram } from "./sources.js";
 
 const FUNCTIONS = [NodeKind.FunctionDeclaration, NodeKind.MethodDeclaration];
+const HOMES = [NodeKind.EnumDeclaration, NodeKind.NamespaceDeclaration];
 
 export function bindNamesAsTypeScriptDoes() {
   letCallbacksSeeBlocks();
+  refuseMergedNamespaces();
+  refuseDefaultsOfAnotherScope();
   const meanings = new WeakMap();
-  const { lookupIdentifierExpression } = Resolver.prototype;
+  const meaningOf = (node) => {
+    const { source } = node.range;
+    if (!meanings.has(source)) meanings.set(source, meaningsIn(source));
+    return meanings.get(source).get(node) ?? {};
+  };
+  const { lookupIdentifierExpression, resolveTypeName } = Resolver.prototype;
+  Resolver.prototype.resolveTypeName = function (node, ...rest) {
+    const found = resolveTypeName.call(this, node, ...rest);
+    return isProgram(node) ? checkMember(this, node.identifier, meaningOf(node.identifier).home, found) : found;
+  };
   Resolver.prototype.lookupIdentifierExpression = function (node, flow, ...rest) {
     const found = lookupIdentifierExpression.call(this, node, flow, ...rest);
     if (!found || !isProgram(node)) return found;
-    const { source } = node.range;
-    if (!meanings.has(source)) meanings.set(source, meaningsIn(source));
-    const { declared, isInInitializer } = meanings.get(source).get(node) ?? {};
+    const { declared, home, isInInitializer } = meaningOf(node);
     const isLocal = found.kind === ElementKind.Local;
     // An initializer is compiled within a function whose locals it cannot see.
-    if (!declared && isInInitializer && isLocal) return lookupOutside(this, node, flow.sourceFunction);
-    const mistake = declared && mistakeOf(node, declared, isLocal);
+    if (!declared && isInInitializer && isLocal) return checkMember(this, node, home, lookupOutside(this, node, flow.sourceFunction));
+    if (!declared) return checkMember(this, node, home, found);
+    const mistake = mistakeOf(node, declared, isLocal);
     if (mistake) complain(this, node, `\`${node.text}\` ${mistake}`);
     return found;
   };
@@ -32,6 +43,54 @@ function mistakeOf({ range }, { node, within }, isLocal) {
   if (range.start < node.range.end) return "is used before the end of its declaration; declare it earlier, or outside the function";
   if (within && range.start >= within.range.end) return "is declared in another case; declare it before the switch";
   return isLocal ? undefined : "cannot be seen from here; declare it with `let`, in a block that holds this use";
+}
+
+/** An initializer in an enum or a namespace looked in the file first. `home` is the one that declares the name. */
+function checkMember(resolver, node, home, found) {
+  if (!home || !found) return found;
+  const { source, start } = found.declaration.range;
+  if (source !== home.range.source || start < home.range.start || start >= home.range.end) {
+    complain(resolver, node, `the \`${node.text}\` of ${home.name.text} would be taken for another; rename it, or write ${home.name.text}.${node.text}`);
+  }
+  return found;
+}
+
+/** What an enum, a namespace or a class declares, apart from what belongs to instances. */
+function namesIn(node) {
+  const members = node.values ?? node.members ?? [];
+  return members.flatMap((each) => each.declarations ?? [each]).filter((each) => each.name && !each.is(CommonFlags.Instance)).map(({ name }) => name.text);
+}
+
+/** A later block did not see an earlier one's exports, and its private names replaced those of whatever it was merged with. */
+function refuseMergedNamespaces() {
+  const { initializeNamespace } = Program.prototype;
+  Program.prototype.initializeNamespace = function (node, parent, ...rest) {
+    const { text } = node.name;
+    const siblings = !isProgram(node) ? [] : parent.kind === ElementKind.File ? parent.source.statements : parent.declaration.members;
+    for (const other of siblings.filter((each) => each !== node && each.name?.text === text)) {
+      const shared = namesIn(other).find((name) => namesIn(node).includes(name));
+      if (other.kind === NodeKind.NamespaceDeclaration) complain(this, node.name, `the namespace ${text} is declared twice; make it one block`);
+      else if (shared) complain(this, node.name, `${text} has another \`${shared}\` outside this namespace; rename one`);
+    }
+    return initializeNamespace.call(this, node, parent, ...rest);
+  };
+}
+
+/** A class without a constructor is given a copy of its base's, whose defaults were then looked up from the wrong class. */
+function refuseDefaultsOfAnotherScope() {
+  const declarer = (type) => (type.prototype.constructorPrototype || !type.base ? type : declarer(type.base));
+  const hasName = (node) => node.kind === NodeKind.Identifier || childrenOf(node).some(hasName);
+  const { makeCallDirect } = Compiler.prototype;
+  Compiler.prototype.makeCallDirect = function (callee, operands, node, ...rest) {
+    const made = callee.is(CommonFlags.Constructor) && callee.parent;
+    const base = made && isProgram(made.declaration) && declarer(made);
+    if (base && base !== made && (base.prototype.parent !== made.prototype.parent || made.declaration.isGeneric)) {
+      const omitted = callee.prototype.functionTypeNode.parameters.slice(operands.length - 1).find((each) => each.initializer && hasName(each.initializer));
+      const advice = `give that argument, or give ${made.prototype.name} a constructor that calls \`super\``;
+      if (omitted) complain(this, node, `the default for \`${omitted.name.text}\` cannot be inherited from ${base.prototype.name}; ${advice}`);
+    }
+    return makeCallDirect.call(this, callee, operands, node, ...rest);
+  };
 }
 
 function lookupOutside(resolver, node, scope) {
@@ -53,22 +112,27 @@ function letCallbacksSeeBlocks() {
   };
 }
 
-/** For each name in a file: the local declaration that it means, if any, and whether it is in a field's or a parameter's initializer. */
+/**
+ * For each name in a file: the local declaration that it means, if any, the nearest enum or namespace around it that declares it,
+ * and whether it is in a field's or a parameter's initializer.
+ */
 function meaningsIn(source) {
   const meanings = new Map();
-  const visit = (node, outer, isInInitializer) => {
+  const visit = (node, outer, isInInitializer, around) => {
+    const homes = HOMES.includes(node.kind) ? [{ node, names: namesIn(node) }, ...around] : around;
     const scope = [...localsOf(node), ...outer];
     if (node.kind === NodeKind.Identifier) {
-      meanings.set(node, { declared: scope.find((each) => each.node.name.text === node.text), isInInitializer });
+      const home = homes.find(({ names }) => names.includes(node.text))?.node;
+      meanings.set(node, { declared: scope.find((each) => each.node.name.text === node.text), home, isInInitializer });
     }
     for (const child of childrenOf(node)) {
       const isOutside = node.kind === NodeKind.Switch && child === node.condition;
       const variables = FUNCTIONS.includes(node.kind) && child === node.body ? varsIn(child) : [];
       const isInitializer = [NodeKind.FieldDeclaration, NodeKind.Parameter].includes(node.kind);
-      visit(child, isOutside ? outer : [...variables, ...scope], isInInitializer || isInitializer);
+      visit(child, isOutside ? outer : [...variables, ...scope], isInInitializer || isInitializer, homes);
     }
   };
-  for (const statement of source.statements) visit(statement, [], false);
+  for (const statement of source.statements) visit(statement, [], false, []);
   return meanings;
 }
 

@@ -26,3 +26,8 @@ export function isProgram(node) {
 export function childrenOf(node) {
   return Object.values(node).flat().filter((child) => child?.range && child.kind !== NodeKind.Source);
 }
+
+/** The statements of a file that name another: its imports, and its exports `from`. */
+export function importsIn(source) {
+  return source.statements.filter((node) => [NodeKind.Import, NodeKind.Export].includes(node.kind) && node.path);
+}

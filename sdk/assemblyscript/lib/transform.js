@@ -3,7 +3,7 @@
 
 import { CommonFlags, Parser, SourceKind } from "assemblyscript";
 import { subclassOf } from "./classes.js";
-import { SourceError, readKinds } from "./declarations.js";
+import { SourceError, checkTypeNames, readKinds } from "./declarations.js";
 import { markPosted, postingName, rewriteSends } from "./letters.js";
 import { isProgramFile } from "./sources.js";
 
@@ -34,6 +34,7 @@ export class ObjectTransform {
 
   afterInitialize(program) {
     this.program = program;
+    checkTypeNames(this.kinds, program);
     // Only now is it known what a name after `extends` stands for.
     for (const { node } of this.kinds) {
       const type = program.getElementByDeclaration(node);
