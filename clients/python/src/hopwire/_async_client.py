@@ -45,7 +45,9 @@ class AsyncClient:
         """
         key = secrets.token_hex(16) if key is None else header_text("key", key)
         headers = {"Idempotency-Key": key, "Content-Type": "application/json"}
-        body = json.dumps(dict(arguments or {}), allow_nan=False).encode()
+        text = json.dumps(dict(arguments or {}), allow_nan=False, ensure_ascii=False)
+        # Half of a surrogate pair has no UTF-8. It is escaped, for the node to reject.
+        body = text.encode(errors="backslashreplace")
         request = Request("POST", path("objects", object, message), headers, body, _COMMITTED)
         try:
             return build(Committed, await self._cluster.ask(request), key=key)
