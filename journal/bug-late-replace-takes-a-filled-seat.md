@@ -1,6 +1,6 @@
 # A `replace` that was held up undoes a later one
 
-**Status.** Fixed, if the node that the command asks has heard of the later move.
+**Status.** Fixed.
 
 **Found by.** A reader of the fix for [`replace` and the directory](bug-replace-needs-the-directory.md) suspected it, and a test then showed it.
 
@@ -16,7 +16,12 @@ one could write an old address over the other's. No commit was lost, but a group
 **Fix.** The version is read before the survey. A stand-in first hears of the latest move, then the command surveys again, and only if the seat is still
 where it was does the node claim it, after just that move (`node/src/stand_in.rs`). If another command has saved the file since it was loaded, only the command's own seat is written.
 
-**Test.** `a_move_that_is_made_after_the_seat_was_found_empty_overtakes_this_one` and `a_seat_that_has_just_moved_back_to_the_address_in_the_file_keeps_it` in `hopwire/src/replace.rs`,
+That survey is of one node's copy of the catalog, which may have missed the later move. So the command also stops if its peers name a move that is later than the catalog in which it found the seat empty.
+That may be an old move, which the node cannot fetch while the directory is down. So it is noted in the data directory, and the next run, which the operator begins after it, may follow it.
+
+**Test.** `a_move_that_the_surveyed_node_has_missed_is_claimed_from_only_by_a_later_run`,
+`a_move_that_is_made_after_the_seat_was_found_empty_overtakes_this_one` and `a_seat_that_has_just_moved_back_to_the_address_in_the_file_keeps_it` in `hopwire/src/replace.rs`,
 and `nor_does_it_claim_the_seat_if_the_directory_is_down_again`, on processes.
 
-**Cost.** A stand-in claims its seat one survey later. That survey is of one node's copy of the catalog, so a node that has missed the later move does not stop the claim. `replace` must then be run again, as before.
+**Cost.** A stand-in claims its seat one survey later. If the node that it asks has missed the seat's last move, `replace` must be run twice.
+Of two commands whose moves are both still unlogged, the later to claim wins, whichever was given first.
