@@ -52,6 +52,11 @@ pub trait PeerMessage: Serialize + DeserializeOwned + 'static {
     /// What is heard of it from a machine other than the one that this node's catalog seats. That
     /// may be a successor with a newer catalog to give, or a machine that was replaced.
     fn without_testimony(self) -> Self;
+
+    /// The version of the witness's catalog, if it is testimony.
+    fn testified_in(&self) -> Option<CatalogVersion> {
+        None
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -101,11 +106,16 @@ impl Network {
         address: &str,
         seated_in: CatalogVersion,
     ) -> Result<(), Refusal> {
-        if !self.has_other_machine(node, address) {
+        let is_configured = address == self.config.address(node).peer;
+        // The directory gives a voided seat to the machine that its replicas have agreed on, by their
+        // configuration. So they must be able to meet while the catalog still names an earlier one.
+        let is_for_group_to_judge =
+            self.me.controller().is_none() && self.holders.borrow().contains_key(&node);
+        if !self.has_other_machine(node, address) || (is_configured && is_for_group_to_judge) {
             Ok(())
         } else if self.is_current.get() {
             Err(Refusal::Replaced)
-        } else if address == self.config.address(node).peer && seated_in <= self.version.get() {
+        } else if is_configured && seated_in <= self.version.get() {
             Err(Refusal::SeemsReplaced)
         } else {
             Ok(())
@@ -325,9 +335,12 @@ impl<M: PeerMessage> Peers<M> {
             // A connection that has been dropped is still read, until its other end closes it.
             Notice::Message { from, connection, message } => {
                 let far_end = self.links[usize::from(from.0)].far_end(connection)?;
-                // One that no catalog has seated yet is a claimant, whose move may need its word.
-                let is_unseated = far_end.seated_in > CatalogVersion::default()
-                    && self.network.has_other_machine(from, &far_end.address);
+                // A claimant's move may need its word. It has all the moves that this node knows of,
+                // and would not testify if any of them had come after its claim.
+                let is_claimant = far_end.seated_in == CatalogVersion::default()
+                    && message.testified_in() >= Some(self.network.version.get());
+                let is_unseated =
+                    !is_claimant && self.network.has_other_machine(from, &far_end.address);
                 let message = if is_unseated { message.without_testimony() } else { message };
                 return Some(PeerEvent::Message { from, message });
             }

@@ -1,6 +1,7 @@
 //! What travels between nodes: the replicas' messages, and the console's.
 
 use hopwire_controller::Message;
+use hopwire_directory::CatalogVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::observe::{Glance, Wanted};
@@ -21,5 +22,10 @@ impl PeerMessage for Wire {
             }
             other => other,
         }
+    }
+
+    fn testified_in(&self) -> Option<CatalogVersion> {
+        let Self::Replica(Message::Directory(message)) = self else { return None };
+        message.testified_in()
     }
 }

@@ -94,6 +94,11 @@ impl Group {
         (occupant.claims > 0).then_some(occupant.machine)
     }
 
+    /// This machine, with the move or claim that gave it its seat. Later moves to others leave it as it is.
+    pub fn own_occupant(&self) -> Occupant {
+        self.seating.0[usize::from(self.settings.replica)]
+    }
+
     /// The machine in `seat`, if that is this one or one that it has admitted, and machines are told apart.
     pub fn holder(&self, seat: u8) -> Option<u64> {
         let is_present = seat == self.settings.replica || self.fences.admitted(seat).is_some();

@@ -519,8 +519,8 @@ impl Context {
     /// A bearer with an old catalog still lets in a machine that has been replaced, whose word must
     /// not pass for its successor's.
     fn is_from_seat(&self, Envelope { from, address, .. }: &Envelope) -> bool {
-        let moved_to = self.directory.catalog().address(*from).map(|moved| &*moved.peer);
-        let is_replaced = moved_to.zip(address.as_deref()).is_some_and(|(new, said)| new != said);
+        let seated = self.directory.catalog().machine_in(*from).zip(address.as_deref());
+        let is_replaced = seated.is_some_and(|(machine, said)| machine != crate::machine_at(said));
         self.links.knows(*from) && *from != self.me && !is_replaced
     }
 }

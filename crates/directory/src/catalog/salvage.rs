@@ -56,6 +56,13 @@ impl Catalog {
         self.address(node).is_none().then_some(holder)
     }
 
+    /// Whether a seat whose move was voided is kept for another machine than the one that has it.
+    pub(crate) fn has_stale_holder(&self, holders: Holders) -> bool {
+        NodeId::DIRECTORY.into_iter().zip(holders).any(|(seat, present)| {
+            self.holder_after_voided_move(seat).zip(present).is_some_and(|(kept, it)| kept != it)
+        })
+    }
+
     pub(super) fn give_back(&mut self, program: Program) -> Result<(), Rejection> {
         if self.program(program.hash).is_none() && !self.has_lost_deployments() {
             let reason =
@@ -137,6 +144,7 @@ impl Catalog {
                 self.salvage_listing(*copy, next);
             }
         }
+        self.listing.give_voided_seats_to(holders);
         has_changed |= self.listing != before;
         if has_changed {
             self.listing.version = next;
@@ -177,12 +185,27 @@ impl Listing {
     /// The machines that accepted the loss have the directory's seats, wherever those were before.
     fn void_moves_in(&mut self, copy: &mut Self, holders: Holders) {
         for (seat, holder) in NodeId::DIRECTORY.into_iter().zip(holders) {
+            // The machines that an earlier loss has shut out stay out.
+            if let Some(&theirs) = copy.void_moves.get(&seat)
+                && self.void_moves.get(&seat).is_none_or(|own| own.0 < theirs.0)
+            {
+                self.void_moves.insert(seat, theirs);
+            }
             let Some(theirs) = copy.addresses.get(&seat) else { continue };
             if self.void_moves.get(&seat).is_some_and(|&(void, _)| theirs.affirmed <= void) {
                 copy.addresses.remove(&seat);
             } else if let Some(holder) = holder.filter(|&it| it != machine_at(&theirs.value.peer)) {
                 self.void_moves.insert(seat, (theirs.affirmed, holder));
                 copy.addresses.remove(&seat);
+            }
+        }
+    }
+
+    /// Those that had them at an earlier loss may be gone too.
+    fn give_voided_seats_to(&mut self, holders: Holders) {
+        for (seat, present) in NodeId::DIRECTORY.into_iter().zip(holders) {
+            if let Some(((_, kept), present)) = self.void_moves.get_mut(&seat).zip(present) {
+                *kept = present;
             }
         }
     }
@@ -254,6 +277,28 @@ mod tests {
         assert_eq!(NodeId::DIRECTORY.map(|it| renewed.address(it).is_some()), [false, true, true]);
         let voided = NodeId::DIRECTORY.map(|it| renewed.holder_after_voided_move(it));
         assert_eq!(voided, [Some(machine_at("new")), None, None]);
+    }
+
+    #[test]
+    fn a_voided_move_outlasts_a_second_loss_and_the_seat_goes_to_its_present_holder() {
+        let [mut first, mut second, mut third] = [(); 3].map(|()| Catalog::default());
+        for node in NodeId::DIRECTORY {
+            let address = Address { peer: node.to_string(), url: "url".into() };
+            first.apply(Change::Relocate { node, address }, first.version()).unwrap();
+        }
+        second.renew(4_097);
+        salvage_beside(&mut second, &first, [1, 2, 3].map(Some));
+        third.renew(8_194);
+        salvage_beside(&mut third, &second, [Some(1), Some(5), None]);
+        let kept = |it: &Catalog| NodeId::DIRECTORY.map(|seat| it.holder_after_voided_move(seat));
+        assert_eq!(kept(&third), [1, 5, 3].map(Some));
+        assert!(first.remnant(&third).is_none());
+
+        let holders = [None, Some(5), Some(6)];
+        assert!(third.has_stale_holder(holders));
+        assert!(third.salvage(Remnant::Programs(Vec::new()), holders));
+        assert_eq!(kept(&third), [1, 5, 6].map(Some));
+        assert!(!third.has_stale_holder(holders) && second.remnant(&third).is_none());
     }
 
     #[test]

@@ -187,6 +187,50 @@ async fn the_directory_goes_on_with_the_nodes_copies_after_all_its_machines_are_
     }
 }
 
+/// The backups keep `dir-a`'s seat, whose move the first loss has voided, for a machine that is gone.
+#[tokio::test]
+async fn the_directory_goes_on_from_backups_on_new_machines_after_a_second_loss() {
+    let cluster = TestCluster::start_small().await;
+    let payer = cluster.open_account(0, "payer", 100).await;
+    let moved = PortPair::reserve_any().unwrap();
+    cluster.kill("dir-a").unwrap();
+    let machine = Background::start(&mut replace(&cluster, "dir-a", &moved));
+    until_ready(&moved).await;
+    // A node answers a command only once it has the directory's catalog.
+    let catch_up = async || {
+        for name in replicas(0) {
+            let client = cluster.client_of(&name).with_patience(PATIENCE);
+            client.issue_tokens("member", &["firm"], None).await.unwrap();
+        }
+    };
+    catch_up().await;
+    drop(machine);
+    stop(&cluster, &DIRECTORY[1..]);
+
+    for loss in ["first", "second"] {
+        let ports = DIRECTORY.map(|_| PortPair::reserve_any().unwrap());
+        let mut config = cluster.folder().config().unwrap().unwrap();
+        let addresses = DIRECTORY.into_iter().zip(&ports).map(|(it, at)| (it.into(), at.address()));
+        config.nodes.extend(addresses);
+        let path = cluster.folder().path().join("changed.toml");
+        config.save(&path).unwrap();
+        let [_first, _second, third] = DIRECTORY.map(|name| {
+            let mut node = cluster.hopwire(["node", "--name", name, ACCEPT, "--config"]);
+            let disk = cluster.folder().path().join(format!("kept-{name}"));
+            Background::start(node.arg(&path).arg("--data-dir").arg(disk))
+        });
+        for ports in &ports {
+            until_ready(ports).await;
+        }
+        catch_up().await;
+        let payee = cluster.open_account(0, loss, 0).await;
+        cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
+        // Now nothing is dated without `dir-a`.
+        drop(third);
+        cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
+    }
+}
+
 #[tokio::test]
 async fn a_controller_goes_on_after_all_its_manifests_are_lost() {
     let (cluster, group) = (two_controllers().await, replicas(0));

@@ -20,6 +20,10 @@ impl PeerMessage for String {
     fn without_testimony(self) -> Self {
         self.replace("it is noon", "...")
     }
+
+    fn testified_in(&self) -> Option<CatalogVersion> {
+        self.split_once(" in version ")?.1.parse().ok().map(CatalogVersion)
+    }
 }
 
 fn on_one_thread(test: impl Future<Output = ()>) {
@@ -276,9 +280,7 @@ fn a_move_that_an_accepted_loss_has_voided_lets_no_replaced_machine_back_in() {
     });
 }
 
-/// Open: see journal/bug-replaced-witness-is-let-back-in.md.
 #[test]
-#[should_panic(expected = "it is heard as a witness")]
 fn nor_is_one_that_was_replaced_before_it_had_heard_that_it_was_seated() {
     on_one_thread(async {
         let mut config = example();
@@ -291,6 +293,64 @@ fn nor_is_one_that_was_replaced_before_it_had_heard_that_it_was_seated() {
         caller.send(A, &"hello, it is noon".into());
         let heard = events(&mut caller, &mut a, 1).await;
         assert_eq!(heard, [message(B, "hello, ...")], "it is heard as a witness");
+    });
+}
+
+#[test]
+fn a_claimant_is_heard_only_while_its_catalog_is_as_new_as_the_hearers() {
+    on_one_thread(async {
+        let mut config = example();
+        let listener = listen(&mut config, A);
+        let mut a = start(&config, A, listener);
+        a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+        let listener = listen(&mut config, B);
+        let mut claimant = start(&config, B, listener);
+        for (version, heard) in [(5, "it is noon in version 5"), (6, "... in version 5")] {
+            a.date_addresses(CatalogVersion(version));
+            claimant.send(A, &"it is noon in version 5".into());
+            assert_eq!(events(&mut claimant, &mut a, 1).await, [message(B, heard)]);
+        }
+    });
+}
+
+#[test]
+fn a_machine_that_is_replaced_while_it_is_being_dialled_is_no_witness() {
+    on_one_thread(async {
+        let mut config = example();
+        let listener = listen(&mut config, A);
+        let mut a = start(&config, A, listener);
+        let listener = listen(&mut config, B);
+        // So that it cannot dial `A` itself.
+        config.nodes.get_mut(&A.to_string()).unwrap().peer = "127.0.0.1:2".into();
+        let mut replaced = start(&config, B, listener);
+        replaced.date_addresses(CatalogVersion(1));
+        a.relocate(|node| (node == B).then_some(&config.address(B).peer));
+        let (network, notifier) = (a.network.clone(), a.notifier.clone());
+        let mut dial = Box::pin(connection::dial(B, 0, network, notifier));
+        assert!(poll_fn(|context| Poll::Ready(dial.as_mut().poll(context))).await.is_pending());
+        a.relocate(|node| (node == B).then_some("127.0.0.1:1"));
+        a.date_addresses(CatalogVersion(2));
+        dial.await;
+        poll_fn(|context| {
+            replaced.exchange(context, &mut Vec::new());
+            if replaced.link(A).connections() > 0 { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        replaced.send(A, &"it is noon in version 1".into());
+        assert_eq!(events(&mut replaced, &mut a, 1).await, [message(B, "... in version 1")]);
+    });
+}
+
+#[test]
+fn directory_replicas_let_each_other_in_while_a_seat_is_kept_for_an_earlier_holder() {
+    on_one_thread(async {
+        let (mut config, [own, sibling, _]) = (example(), NodeId::DIRECTORY);
+        let listener = listen(&mut config, own);
+        let mut replica = start(&config, own, listener);
+        replica.hold_seat_for(sibling, Some(hopwire_controller::machine_at("127.0.0.1:2")));
+        replica.trust_addresses(true);
+        let admits = |it| replica.network.check_seat(sibling, it, CatalogVersion(0)).is_ok();
+        assert_eq!([&*config.address(sibling).peer, "127.0.0.1:1"].map(admits), [true, false]);
     });
 }
 
