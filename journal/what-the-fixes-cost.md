@@ -42,6 +42,7 @@ Each commit fell behind at 28,000 in one run of three, and no run's check found 
 - A controller that is short of a replica [waits for the directory's log](bug-old-disk-beside-an-empty-one.md) at every vote and seal.
 - A directory that has restarted [waits for the controllers' nodes](bug-directory-goes-on-before-it-is-told.md).
 - A lane whose batch is being sealed waits for the directory, if a controller is lost just then.
+- After an accepted loss, what was in doubt [stays held until its other participants are back](bug-doubt-decided-twice.md).
 - After a long pause of every machine, timers are late until the operator runs `hopwire leap`.
 - A line delivers one letter in about four round trips, so 1.2 a second on links of 100 ms. A busier line falls behind.
 - While the directory cannot log, new requests wait [after 1 s](bug-work-ahead-of-the-directorys-log.md), and not after 5 s.

@@ -1,0 +1,96 @@
+//! What a controller can still say of an attempt whose outcome it has dropped.
+//!
+//! A participant that is restored from a backup is in doubt again about outcomes that it once had. If its
+//! Yes is sealed, then every vote was Yes, and only a doubt can have aborted the attempt. Doubts are rare.
+//! So each controller keeps those that it aborted, and can say of any other attempt that it did not.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use hopwire_model::{AttemptId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::timing::FUTURE_SLACK;
+
+/// They are in every checkpoint.
+const ATTEMPTS_MAX: usize = 8_192;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Dissent {
+    aborted: BTreeSet<AttemptId>,
+    /// Earlier ones have been dropped from those.
+    complete_from: Time,
+    /// The times of the attempts whose votes its own accepted losses may have taken.
+    lost: Range<Time>,
+    /// The latest of those whose Yes it still had.
+    spared: BTreeSet<AttemptId>,
+}
+
+impl Dissent {
+    pub fn note_abort(&mut self, attempt: AttemptId) {
+        self.aborted.insert(attempt);
+        if self.aborted.len() > ATTEMPTS_MAX
+            && let Some(oldest) = self.aborted.pop_first()
+        {
+            self.complete_from = self.complete_from.max(oldest.time.next());
+        }
+    }
+
+    pub fn note_loss(&mut self, closed: Time, spared: impl Iterator<Item = AttemptId>) {
+        let start = if self.lost.is_empty() { closed } else { closed.min(self.lost.start) };
+        self.lost = start..Time::MAX;
+        self.spared.extend(spared);
+        while self.spared.len() > ATTEMPTS_MAX {
+            self.spared.pop_first();
+        }
+    }
+
+    /// The first time to pass after a loss is the end of what was lost.
+    pub fn note_passed(&mut self, time: Time) {
+        if self.lost.end == Time::MAX {
+            self.lost.end = time + FUTURE_SLACK;
+        }
+    }
+
+    /// Whether it is sure that it neither doubted and then aborted this attempt, nor lost its vote.
+    pub fn is_ruled_out(&self, attempt: AttemptId) -> bool {
+        attempt.time >= self.complete_from
+            && !self.aborted.contains(&attempt)
+            && (!self.lost.contains(&attempt.time) || self.spared.contains(&attempt))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: u64) -> AttemptId {
+        AttemptId { time: Time(seconds * 1_000_000_000), serial: 0 }
+    }
+
+    #[test]
+    fn an_abort_that_is_dropped_is_not_denied() {
+        let mut dissent = Dissent::default();
+        (1..=ATTEMPTS_MAX as u64 + 1).for_each(|it| dissent.note_abort(at(2 * it)));
+        assert_eq!([2, 3, 4].map(|it| dissent.is_ruled_out(at(it))), [false, true, false]);
+    }
+
+    /// See journal/bug-restore-aborts-a-sealed-vote.md.
+    #[test]
+    #[should_panic(expected = "a restored seal would abort")]
+    fn a_commit_is_known_to_be_unopposed_however_many_doubts_follow() {
+        let mut dissent = Dissent::default();
+        (0..=ATTEMPTS_MAX as u64).for_each(|it| dissent.note_abort(at(2 + it)));
+        assert!(dissent.is_ruled_out(at(1)), "a restored seal would abort");
+    }
+
+    #[test]
+    fn nothing_is_said_of_votes_that_may_have_been_lost() {
+        let mut dissent = Dissent::default();
+        dissent.note_loss(at(10).time, [at(11)].into_iter());
+        assert!(!dissent.is_ruled_out(at(30)));
+        [20, 40].into_iter().for_each(|it| dissent.note_passed(at(it).time));
+        let said = [9, 10, 11, 20, 30].map(|it| dissent.is_ruled_out(at(it)));
+        assert_eq!(said, [true, false, true, false, true]);
+    }
+}

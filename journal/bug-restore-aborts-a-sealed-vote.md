@@ -1,0 +1,32 @@
+# Restoring a controller's backup aborted payments that were in it
+
+**Status.** Partly fixed. It can still happen if another participant has aborted over 8,192 doubts since the backup.
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** A controller's three disks were copied under load, and put back 12 s later with `--accept-loss-of-commits`. 1 to 5 of 60 payees
+lacked a payment that had been acknowledged before the backup began.
+
+**Cause.** A commit is acknowledged once it is sealed, and its outcome is logged later. The restored controller found the seal, and asked the other participant.
+That one had dropped the outcome, since the lost history had settled it, and `Forgotten` counted as No. The directory had forgotten too, so
+a referral could also commit what had been aborted.
+
+**Fix.** A controller that accepts a loss [heeds the directory no more](bug-doubt-decided-twice.md) about the votes that it had open. A seal shows that every vote
+was Yes, so only a participant that doubted can have caused an abort. Each controller now keeps the last 8,192 attempts that it aborted after a doubt or a seal
+(`owner/dissent.rs`), and of any other that it has forgotten it says `Unopposed`. The restored seal commits if all the others say that, or are sealed.
+One that may have lost its own vote does not say it.
+
+| Other way | Why not |
+|---|---|
+| Look for the seal's identifier in the other's history | A participant that was only read has nothing there |
+| Commit every restored seal | Some had been aborted, and money would be made |
+| Keep every doubt for ever | They are in each checkpoint, which must be bounded |
+
+**What is left.** Beyond those 8,192 the other participant cannot say, and the seal is aborted as before. So it is if both are restored, and the other has over 8,192 later
+votes from its backup's last seconds. [The feed lists the halves](../docs/audit.md#after-a-loss). A vote that the backup has without its seal was not acknowledged
+by then, and [may be left half done](bug-override-leaves-transactions-half-done.md).
+
+**Test.** `a_restored_seal_commits_though_the_other_participant_has_forgotten_it` and the three after it, in the simulator.
+`a_commit_is_known_to_be_unopposed_however_many_doubts_follow` shows what is left.
+
+**Cost.** After a restore, its open votes stay held until the other participants are up. A checkpoint grows by up to 16,384 attempts' identifiers, about 300 KB.
