@@ -14,8 +14,8 @@ as a controller waits for the directory. Once a later term has been opened on th
 
 **Fix.** A directory replica that starts helps to elect nobody until it has caught up with a leader, or two replicas of every controller have polled it
 (`crates/directory/src/told.rs`). While no controller's node has, it waits for as long as it takes, and `hopwire status` says so. Once one has, the
-rest get 3 s, since a controller that is gone must not stop the others. A founding disk waits too, unless both peers are as new: at first it did not, and two
-of them elected a laggard that had never restarted. During a `replace` of one of its seats, under the
+rest get 3 s, since a controller that is gone must not stop the others. A founding disk waits too: at first it did not, and two
+of them elected a laggard that had never restarted. [If both peers are as new](bug-founding-disks-found-it-again.md), during a `replace` of one of its seats, under the
 override, and when a loss is accepted, it waits 3 s at most, since the operator may have no controller running.
 
 **Test.** `forgetting::two_old_directory_disks_wait_to_be_told_by_the_controllers_however_long_those_are_paused` and

@@ -88,6 +88,16 @@ impl Group {
         }
     }
 
+    /// Only the highest is kept. But a lower one is of another history too, if this one has overtaken it.
+    pub fn check_lower_landmark(&mut self, landmark: Landmark) {
+        let is_past = landmark < self.remembered && landmark.position.term <= self.raft.term;
+        let is_excused = landmark <= self.given_up.unwrap_or_default();
+        if is_past && !is_excused && self.is_leading_without(landmark) {
+            self.stop_for(landmark.position);
+            self.needs_advance = true;
+        }
+    }
+
     /// Empty disks found a group anew only at the operator's word.
     pub(super) fn may_elect(&self, last: LogPosition) -> bool {
         let excused = self.given_up.unwrap_or_default().position;

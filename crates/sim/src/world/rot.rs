@@ -63,6 +63,12 @@ impl World {
         hopwire_consensus::accept_loss(&mut self.machine_mut(node).disk.log);
     }
 
+    /// For a scene in which the directory is bound to begin another history, and must notice that later.
+    pub fn let_the_directory_diverge(&mut self) {
+        self.chronicles.remove(&None);
+        self.assumptions.forget_the_directorys_log();
+    }
+
     pub fn start_now(&mut self, node: NodeId) {
         self.machine_mut(node).down_until = self.now;
         self.schedule(self.now, node, Event::Start);

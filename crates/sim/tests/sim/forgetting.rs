@@ -873,6 +873,46 @@ fn so_do_two_directory_disks_that_are_as_they_were_before_the_first_start() {
     assert_eq!(token(&world, 5), [Some(false); 12]);
 }
 
+/// Puts back all three disks as they were before the first start, while the other nodes stand still.
+fn found_the_directory_again(silence: Duration) -> World {
+    let mut world = stage();
+    world.record_token(GATEWAY, 0, false);
+    world.run_for(ms(500));
+    world.others(&NodeId::DIRECTORY).into_iter().for_each(|node| world.pause(node, silence));
+    stop(&mut world, NodeId::DIRECTORY);
+    // No poll is still on its way.
+    world.run_for(ms(300));
+    for node in NodeId::DIRECTORY {
+        world.put_disk(node, Disk::founding());
+        world.start_now(node);
+    }
+    world
+}
+
+#[test]
+fn three_such_disks_found_no_directory_while_the_controllers_are_silent_for_a_moment() {
+    let mut world = found_the_directory_again(ms(3_000));
+    for _ in 0..100 {
+        world.run_for(ms(50));
+        assert!(NodeId::DIRECTORY.iter().all(|&it| world.status(it).unwrap().leader.is_none()));
+    }
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+}
+
+#[test]
+fn a_late_landmark_stops_a_directory_that_has_since_got_further_in_another_history() {
+    let mut world = found_the_directory_again(ms(60_000));
+    world.let_the_directory_diverge();
+    world.run_for(ms(10_000));
+    for _ in 0..3 {
+        world.crash(world.status(GATEWAY).unwrap().leader.unwrap(), Death::Killed, ms(3_000));
+        world.run_for(ms(12_000));
+    }
+    assert!(world.status(GATEWAY).unwrap().leader.is_some());
+    world.run_for(ms(14_000));
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+}
+
 #[test]
 fn the_directory_restarts_without_a_controller_that_is_gone() {
     let mut world = stage();
