@@ -16,7 +16,7 @@ Each figure is the worst of three runs, and the two commits took turns. Every ru
 | Its share that settled within 2 s | 100% | 100% |
 | A whole run of all three, with loading and checking, in s | 108 | 140 |
 
-The sustained rate has not been searched for again, nor has anything run on separate machines. So **40,000 a second is not shown for this code.**
+Nothing has run on separate machines again, and **40,000 a second is not shown for this code.**
 These runs are an operator's. A member's add to another firm's bounded tally takes [one more round trip](bug-escrow-room.md), which they do not show.
 Nearly all of the cost was there at `b6814b1`, before the fixes of quotas, stalls and full disks: 216 / 239 ms and 2,350 µs in the first rows.
 
@@ -33,6 +33,16 @@ That was measured in the same way, but the host was busy: in some runs the cores
 | Its CPU in µs, and messages, for each transaction | 743; 20 | 885; 33 |
 
 Each commit fell behind at 28,000 in one run of three, and no run's check found anything wrong.
+
+The sustained rate was searched for with `--rate 24000 --find-rate --seconds 30`, on the same kind of machine. It has fallen by about a third.
+
+| The worst of three searches, and the others in brackets | `9ad5f53` | `4226b8c` |
+|---|---|---|
+| The sustained rate of `skewed`, a second | 31,461 (33,941; 34,308) | **20,843** (22,730; 28,849) |
+| At that rate: cold wait, p50 / p99, in ms | 129 / 185 | 356 / 442 |
+| At that rate: CPU in µs, and messages, for each transaction | 678; 20 | 992; 32 |
+
+The later fixes change only what follows a fault, a command, or a refusal by a member's bounded add.
 
 ## Availability
 
