@@ -8,6 +8,11 @@ import type { Request, Response } from "./http.js";
 
 /** With HTTP/2's own 64 KiB, a page of the feed would take many round trips. */
 const WINDOW_BYTES = 16 << 20;
+/**
+ * Node.js counts the unsent part of a body against a session's memory for good, and beyond its
+ * limit of 10 MB it drops every answer. So the limit is put out of reach.
+ */
+const SESSION_MEGABYTES = 2 ** 31 - 1;
 
 export class Connection {
   readonly #url: string;
@@ -25,7 +30,8 @@ export class Connection {
     this.#url = url;
     this.#silenceMs = silenceMs;
     const settings = { initialWindowSize: WINDOW_BYTES };
-    this.#session = connect(url, ca === undefined ? { settings } : { settings, ca });
+    const options = { settings, maxSessionMemory: SESSION_MEGABYTES };
+    this.#session = connect(url, ca === undefined ? options : { ...options, ca });
     this.#session.once(
       "connect",
       () => this.isClosed || this.#session.setLocalWindowSize(WINDOW_BYTES),
