@@ -1,7 +1,7 @@
 # Work ran five seconds ahead of what the directory would remember
 
 **Status.** Partly fixed. A group that is short of a replica, as this one was, no longer runs ahead at all. A whole one can, by two seconds at most,
-which matters only if [all three of its disks forget](bug-old-disk-beside-an-empty-one.md).
+which matters only if all three of its disks forget, or two do and get the override. [Never running ahead was tried](bug-old-disk-beside-an-empty-one.md#what-is-left), and failed fault tests.
 
 **Found by.** The check of the promises from outside.
 
@@ -19,7 +19,7 @@ spells, and does not stop it for good. The leader logs landmarks four times a se
 While a group is short of a replica, every vote and answer [waits for the directory's log](bug-old-disk-beside-an-empty-one.md).
 
 **Test.** `forgetting::work_does_not_run_far_ahead_of_a_directory_whose_disks_hang`, and
-`a_directory_with_very_slow_disks_still_lets_work_through`, in the simulator.
+`a_directory_with_very_slow_disks_still_lets_work_through`, in the simulator. What is left is `three_disks_that_all_forget_their_last_moment_are_noticed`, which is expected to fail.
 
 **Cost.** Availability. While the directory cannot log, as with hung disks or a long election, new requests wait after 1 s, and not
 after 5 s. If its syncs take 300 to 500 ms, some requests wait 0.2 to 0.9 s longer. At 600 ms, where its clock already falters, 16 of 60

@@ -106,6 +106,8 @@ These too were read by someone who had not changed them.
 | `cases/security/escrow_room_is_read_from_a_reservation.py`, in 7698bd5 | Deleted with [its fix](bug-escrow-room.md) | Checked and accepted by a second reader. Its successor in the simulator, `escrow_room::a_lane_reserves_room_only…`, is stricter: it sees every request for the room, and not only those that a probe meets |
 | The SDK's `constructs.test.js`: "a base's constructor cannot use a field that is not yet set" | The same program must fail to build, where it had to trap | Checked and accepted by a second reader. It [cannot run at all](bug-field-seen-before-it-is-set.md), and the error must be the one about an unset field. The trap is tested again by "a read of an unset reference…" |
 | The SDK's `constructs.test.js`: "a base's constructor may test a field that may be null", and "an object that is being made may use the fields that it has" | The first program must fail to build. In the second, `me` is declared with `= null`, since `this` is passed on before the constructor sets it | Checked and accepted by a second reader. Both leaned on [null for `undefined`](bug-null-for-undefined.md) |
+| `forgetting::so_does_a_directory_that_is_short_of_a_replica`, and `the_directorys_last_decision_is_remembered_though…`, which was `any_node_that_keeps_running_remembers_the_directorys_last_decision` | No longer expected to fail. The old name went to a new test, which it fits better | Stricter. Neither body changed |
+| `directory`: the simulated machine | It tells its subscriber that each landmark is on disk, at once | As its other writes are. No scene or judge changed |
 
 **Four of these limits are a recorded cost.** The tests in `together`, `gathering`, `lane` and `lane_neighbours` inject no fault, and were not wrong. They measure
 what [the wait for the third disk](bug-old-disk-beside-an-empty-one.md) costs, and that fix is kept. Only for `together`, and for `one_way`, has it been shown

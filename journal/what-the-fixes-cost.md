@@ -50,6 +50,7 @@ The later fixes change only what follows a fault, a command, or a refusal by a m
 - Two disks of one group that come back empty or old stop it, even if the third has everything.
 - A replica that restarts waits for the directory too, unless both its peers are sound and have a leader.
 - A controller that is short of a replica [waits for the directory's log](bug-old-disk-beside-an-empty-one.md) at every vote and seal.
+- A directory that is short of a replica [waits for the controllers' disks](bug-one-node-remembered-the-answer.md) at every command and decision.
 - A directory that has restarted [waits for the controllers' nodes](bug-directory-goes-on-before-it-is-told.md).
 - A lane whose batch is being sealed waits for the directory, if a controller is lost just then.
 - After an accepted loss, what was in doubt [stays held until its other participants are back](bug-doubt-decided-twice.md).
@@ -61,6 +62,6 @@ The later fixes change only what follows a fault, a command, or a refusal by a m
 
 ## Formats
 
-`FORMAT` went from 7 to 11, and `PROTOCOL` from 8 to 14. The log, its new note, the history's frames, manifests, checkpoints and the
+`FORMAT` went from 7 to 12, and `PROTOCOL` from 8 to 15. The log, its new note, the history's frames, manifests, checkpoints and the
 directory's log all changed, and nothing converts an older disk. Exports keep their format. The API gains the code `too_old`, the routes
 `/v1/catalog` and `/v1/modules`, and [headers that date a request](../docs/operating.md#late-requests). AssemblyScript programs that are built again [trap on overflow](bug-i32-wraps.md). Each bug's entry has its own costs.

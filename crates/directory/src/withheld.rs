@@ -1,20 +1,23 @@
 //! Answers to commands, and decisions, that two of the directory's disks could still forget unnoticed.
 //!
 //! Each leaves once all three disks have the entries on which it rests. If the third is late, it
-//! leaves once the controllers' nodes remember a landmark that covers them, as `told` will ask.
+//! leaves once every controller's node that is heard remembers a landmark that covers them, and a
+//! majority of one controller has that on its disks. After a start, `told` asks a majority of each.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hopwire_consensus::{Group, Landmark};
-use hopwire_model::{LogPosition, Moment, NodeId, Topology};
+use hopwire_model::{LogPosition, Moment, NodeId, REPLICAS, Topology};
 
 use crate::REQUEST_TIMEOUT;
 use crate::message::Reply;
 use crate::told::STRAGGLERS_AWAITED;
 
-/// A disk is better than a memory, which a power cut takes too.
+/// The third disk is better than any other, since no restart goes on without it.
 const THIRD_DISK_AWAITED: Duration = Duration::from_millis(100);
+/// Two polls. Objects are held while a decision waits, and it is often a death that has caused it.
+const AWAITED_FOR_A_DECISION: Duration = Duration::from_millis(600);
 /// Of a longer time between two turns, the rest was a pause, in which nobody could be heard.
 const LONGEST_TURN: Duration = Duration::from_millis(500);
 
@@ -33,6 +36,8 @@ struct Held {
 struct Memory {
     /// The highest of this replica's own history.
     remembered: LogPosition,
+    /// The same, of those that are on its disk.
+    kept: LogPosition,
     /// By [`Withheld::listened`]. Until it has spoken, the start of this process.
     heard_at: Duration,
 }
@@ -72,6 +77,13 @@ impl Withheld {
         }
     }
 
+    pub fn note_kept(&mut self, from: NodeId, landmark: Landmark, group: &Group) {
+        self.note_remembered(from, landmark, group);
+        if let Some(it) = self.memories.get_mut(&from) {
+            it.kept = it.kept.max(group.position_of(landmark).unwrap_or_default());
+        }
+    }
+
     /// What may be sent now.
     pub fn advance(&mut self, group: &Group, now: Moment) -> Vec<(NodeId, Reply)> {
         self.listened += now.since(self.last_turn).min(LONGEST_TURN);
@@ -81,30 +93,19 @@ impl Withheld {
         if self.replies.is_empty() {
             return Vec::new();
         }
-        let is_recent = |at: Duration| self.listened - at < STRAGGLERS_AWAITED;
-        let heard = self.memories.values().filter(|it| is_recent(it.heard_at));
-        // With no controller running, the operator must still be able to replace the third replica.
-        let by_all = heard.map(|it| it.remembered).min();
-        let by_one = self.memories.values().map(|it| it.remembered).max().unwrap_or_default();
-        let is_remembered = |it: &Held| {
-            // A node that talks and does not hear must not hold it for good. Nor may one that has
-            // just died hold a decision: see journal/bug-old-disk-beside-an-empty-one.md.
-            let is_one_enough = !is_recent(it.listened) || matches!(it.reply, Reply::Decisions(_));
-            by_all.is_none_or(|all| it.rests_on <= if is_one_enough { by_one } else { all })
-        };
         let is_late =
             |it: &Held| group.is_one_silent() || now.since(it.since) >= THIRD_DISK_AWAITED;
         let mut sends = Vec::new();
         for held in std::mem::take(&mut self.replies) {
             if held.rests_on.index <= group.on_all_disks()
-                || (is_late(&held) && is_remembered(&held))
+                || (is_late(&held) && self.is_remembered(&held))
             {
                 sends.push((held.to, held.reply));
             } else {
                 self.replies.push_back(held);
             }
         }
-        // These only hasten what the polls would do.
+        // If one of these is lost, the request is sent again, and is then held anew.
         let mut landmark = group.landmark();
         for held in self.replies.iter_mut().filter(|it| !it.has_asked && is_late(it)) {
             held.has_asked = true;
@@ -113,6 +114,29 @@ impl Withheld {
             }
         }
         sends
+    }
+
+    fn is_remembered(&self, held: &Held) -> bool {
+        let is_decision = matches!(held.reply, Reply::Decisions(_));
+        let patience = if is_decision { AWAITED_FOR_A_DECISION } else { STRAGGLERS_AWAITED };
+        let is_within = |span, at| self.listened - at < span;
+        let heard = |span| self.memories.values().filter(move |it| is_within(span, it.heard_at));
+        let remembers = |it: &Memory| held.rests_on <= it.remembered;
+        let keeps = |it: &Memory| held.rests_on <= it.kept;
+        if heard(STRAGGLERS_AWAITED).next().is_none() {
+            // With no controller running, the operator must still be able to replace the third replica.
+            return !is_decision;
+        }
+        if !is_within(STRAGGLERS_AWAITED, held.listened) {
+            // Nor may nodes that talk and do not hear, or cannot write, stop that for good.
+            return self.memories.values().any(|it| keeps(it) || (!is_decision && remembers(it)));
+        }
+        let is_in_a_majority = |node: &NodeId| {
+            let keepers = (0..REPLICAS).filter(|&seat| keeps(&self.memories[&node.sibling(seat)]));
+            keepers.count() > usize::from(REPLICAS / 2)
+        };
+        (!is_within(patience, held.listened) || heard(patience).all(remembers))
+            && (heard(STRAGGLERS_AWAITED).all(keeps) || self.memories.keys().any(is_in_a_majority))
     }
 
     /// Heartbeats wake it for the rest.

@@ -10,6 +10,7 @@ use std::cmp::Ordering::{Equal, Greater, Less};
 use hopwire_model::LogPosition;
 
 use super::Group;
+use crate::disk::UNKNOWN;
 use crate::fence::Life;
 use crate::library;
 use crate::lineage::{Descent, Landmark, Lineage, Opening};
@@ -96,6 +97,19 @@ impl Group {
             self.stop_for(landmark.position);
             self.needs_advance = true;
         }
+    }
+
+    /// Writes another group's landmark to this replica's own disk, which takes no leader and no peer.
+    /// A disk that is empty or old is left as it is, until its peers have told it what it lacks.
+    pub fn keep_landmark(&mut self, landmark: Landmark) {
+        if landmark > self.kept && self.extent().reach != UNKNOWN {
+            (self.kept, self.needs_advance) = (landmark, true);
+        }
+    }
+
+    /// The highest of those that is durable, from this life or an earlier one.
+    pub fn kept_landmark(&self) -> Landmark {
+        self.disk.kept()
     }
 
     /// Empty disks found a group anew only at the operator's word.

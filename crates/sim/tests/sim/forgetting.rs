@@ -167,6 +167,21 @@ fn the_override_loses_nothing_whatever_the_trusted_disk_has_forgotten() {
     }
 }
 
+/// Each of the two first hears from the other that it still awaits the directory.
+#[test]
+fn the_override_works_for_two_replicas_that_start_before_the_directory() {
+    let (mut world, [a, b, _]) = (stage(), GROUP.replicas());
+    let [own, ..] = open_cells(&mut world);
+    let nodes = world.topology().nodes();
+    stop(&mut world, nodes);
+    world.run_for(ms(1_000));
+    [a, b].into_iter().for_each(|node| world.start_with_override(node));
+    world.others(&GROUP.replicas()).into_iter().for_each(|node| world.start_now(node));
+    world.run_for(ms(15_000));
+    assert!(world.status(a).unwrap().leader.is_some(), "they still wait");
+    assert_eq!(history(&mut world, &own), ["open"]);
+}
+
 #[test]
 fn the_directory_remembers_how_far_a_controller_had_come_through_a_restart_of_everything() {
     let mut scene = Scene::old_beside_empty();
@@ -389,10 +404,9 @@ fn any_node_that_keeps_running_remembers_the_directorys_last_answer() {
     assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
 }
 
-/// See journal/bug-old-disk-beside-an-empty-one.md.
+/// It never hears of the decision itself. Those that did all restart.
 #[test]
-#[should_panic(expected = "it went on")]
-fn any_node_that_keeps_running_remembers_the_directorys_last_decision() {
+fn the_directorys_last_decision_is_remembered_though_all_that_heard_of_it_restart() {
     let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
     let survivor = ControllerId(1).replicas()[1];
     let [near, _, lost] = open_cells(&mut world);
@@ -414,6 +428,70 @@ fn any_node_that_keeps_running_remembers_the_directorys_last_decision() {
     world.empty_disk(a);
     world.put_disk(b, old);
     world.heal();
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+}
+
+/// The last node to be told is the only one that is there when the directory starts again.
+#[test]
+fn any_node_that_keeps_running_remembers_the_directorys_last_decision() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    let survivor = ControllerId(1).replicas()[1];
+    let [near, _, lost] = open_cells(&mut world);
+    stop(&mut world, [c]);
+    world.run_for(ms(1_500));
+    world.request(GATEWAY, append(&[&near, &lost], "decided"));
+    run_until_shown(&mut world, Sign::Seal, 1);
+    cut_off(&mut world, 2);
+    run_until_shown(&mut world, Sign::Referral, 1);
+    let old = world.copy_disk(b);
+    let deaf = Cut { until: world.now() + ms(400), holds_messages: false };
+    world.cut(&world.others(&[survivor]), &[survivor], deaf);
+    run_until_decided(&mut world);
+    let others = world.others(&[survivor]);
+    stop(&mut world, others);
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    // Nothing that is still on its way reaches it.
+    world.isolate(&[survivor], Cut { until: world.now() + ms(1_000), holds_messages: false });
+    world.run_for(ms(1_000));
+    NodeId::DIRECTORY.into_iter().for_each(|node| world.start_now(node));
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+}
+
+/// Stops the world as a decision leaves the directory.
+fn run_until_decided(world: &mut World) {
+    let deadline = world.now() + ms(4_000);
+    loop {
+        world.ambush = Some((Sign::Referral, 0));
+        let notice = world.run_until(deadline).expect("a decision");
+        if matches!(notice, Notice::Sprung { node, .. } if node.controller().is_none()) {
+            return;
+        }
+    }
+}
+
+/// For a while, only one node of each controller can write.
+#[test]
+fn a_decision_waits_until_a_majority_of_one_controller_has_it_on_disk() {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    let [near, _, lost] = open_cells(&mut world);
+    stop(&mut world, [c]);
+    world.run_for(ms(1_500));
+    let old = world.copy_disk(b);
+    world.request(GATEWAY, append(&[&near, &lost], "decided"));
+    run_until_shown(&mut world, Sign::Seal, 1);
+    cut_off(&mut world, 2);
+    run_until_shown(&mut world, Sign::Referral, 1);
+    let [[quick, slow @ ..], [other_quick, other_slow @ ..]] =
+        [0, 1].map(|it| ControllerId(it).replicas());
+    slow.into_iter().chain(other_slow).for_each(|node| world.stall_disk(node, ms(1_500)));
+    run_until_decided(&mut world);
+    let nodes = world.topology().nodes();
+    stop(&mut world, nodes);
+    world.run_for(ms(2_000));
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    world.others(&[quick, other_quick]).into_iter().for_each(|node| world.start_now(node));
     assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
 }
 
@@ -451,11 +529,88 @@ fn a_whole_directory_keeps_its_last_answer_through_a_power_cut_of_everything() {
     assert_revocation_is_not_lost(false, |_| true);
 }
 
-/// See journal/bug-old-disk-beside-an-empty-one.md.
 #[test]
-#[should_panic(expected = "a revocation was lost")]
 fn so_does_a_directory_that_is_short_of_a_replica() {
     assert_revocation_is_not_lost(true, |_| true);
+}
+
+/// The directory's third replica misses a revocation, and so do those that are `away`. Then only they
+/// start, with the directory, one of whose disks is empty and one old.
+fn assert_revocation_outlasts_the_absence_of(away: impl Fn(&NodeId) -> bool) {
+    let (mut world, [a, b, c]) = (stage(), NodeId::DIRECTORY);
+    let away = Vec::from_iter(world.others(&[a, b, c]).into_iter().filter(away));
+    world.record_token(a, 0, false);
+    world.run_for(ms(1_000));
+    stop(&mut world, away.iter().copied().chain([c]));
+    world.run_for(ms(4_000));
+    let old = world.copy_disk(b);
+    world.record_token(a, 0, true);
+    assert!(is_acknowledged_within(&mut world, 4_000));
+    let nodes = world.topology().nodes();
+    stop(&mut world, nodes);
+    world.run_for(ms(1_000));
+    world.empty_disk(a);
+    world.put_disk(b, old);
+    away.into_iter().chain([a, b, c]).for_each(|node| world.start_now(node));
+    // The world itself demands that no node takes the token.
+    world.run_for(ms(15_000));
+}
+
+/// See journal/bug-old-disk-beside-an-empty-one.md.
+#[test]
+#[should_panic(expected = "lacks the revocation")]
+fn so_does_one_that_starts_beside_only_a_controller_that_had_missed_the_answer() {
+    assert_revocation_outlasts_the_absence_of(|node| node.controller() == Some(GROUP));
+}
+
+/// See journal/bug-old-disk-beside-an-empty-one.md.
+#[test]
+#[should_panic(expected = "lacks the revocation")]
+fn so_does_one_that_answered_while_no_controller_ran() {
+    assert_revocation_outlasts_the_absence_of(|_| true);
+}
+
+/// A whole group acknowledges a payment, and every node dies at that instant. The `forgetful` seats
+/// come back without it. If one is left, it stays away, and the others are given the override.
+fn assert_whole_groups_last_moment_is_noticed(forgetful: &[usize]) {
+    // At every phase of the polls, one of which may tell the directory by chance.
+    for turn in 0..6 {
+        let mut world = stage();
+        let [own, ..] = open_cells(&mut world);
+        world.run_for(ms(1_000 + 45 * turn));
+        let forgetful = Vec::from_iter(forgetful.iter().map(|&seat| GROUP.replicas()[seat]));
+        let old = Vec::from_iter(forgetful.iter().map(|&node| (node, world.copy_disk(node))));
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&own], "last"))));
+        let nodes = world.topology().nodes();
+        stop(&mut world, nodes);
+        world.run_for(ms(1_000));
+        for (node, disk) in old {
+            world.put_disk(node, disk);
+            if forgetful.len() < 3 {
+                world.start_with_override(node)
+            } else {
+                world.start_now(node)
+            }
+        }
+        world.others(&GROUP.replicas()).into_iter().for_each(|node| world.start_now(node));
+        world.run_for(ms(15_000));
+        let goes_on = world.status(forgetful[0]).unwrap().leader.is_some();
+        assert!(!goes_on || history(&mut world, &own) == ["open", "last"], "a payment was lost");
+    }
+}
+
+/// See journal/bug-old-disk-beside-an-empty-one.md.
+#[test]
+#[should_panic(expected = "a payment was lost")]
+fn three_disks_that_all_forget_their_last_moment_are_noticed() {
+    assert_whole_groups_last_moment_is_noticed(&[0, 1, 2]);
+}
+
+/// See journal/bug-old-disk-beside-an-empty-one.md.
+#[test]
+#[should_panic(expected = "a payment was lost")]
+fn so_are_two_that_are_given_the_override_without_the_third() {
+    assert_whole_groups_last_moment_is_noticed(&[0, 1]);
 }
 
 /// Controller 1 has sealed, and controller 0 never got its seal and has the attempt aborted. The third
