@@ -244,3 +244,25 @@ fn a_laggard_that_has_missed_a_thousand_elections_catches_up_past_a_lost_entry()
     };
     assert!(takes_a_hole(elect_again_and_again, true), "it waits");
 }
+
+/// Seed 1205 drew the like, and was not done in 25 s. Offers, unlike appends, go one at a time.
+#[test]
+fn a_long_gap_is_filled_by_more_than_one_entry_at_a_time_however_small_appends_are() {
+    let mut world = World::settled(1, Tuning { append_bytes: 1, ..Tuning::default() });
+    let first = world.status(1).last.index + 1;
+    for _ in 0..101 {
+        world.propose(0);
+        world.run(20);
+    }
+    world.run(500);
+    world.crash(1);
+    let lost = first..first + 100;
+    let is_lost = |it: &LogWrite| it.entries.iter().any(|it| lost.contains(&it.position.index));
+    world.propose(0);
+    world.machine(1).disk.log = log_without(&mut world, 1, is_lost);
+    world.start(1);
+    assert!(world.status(1).gap.is_some());
+    world.run_until(20_000, |world| world.applied(1) == 102).unwrap();
+    let offers = world.status(1).counters.gaps_narrowed;
+    assert!((1..=25).contains(&offers), "it took {offers} offers");
+}
