@@ -185,6 +185,8 @@ impl Footprint {
         let mut claims = Vec::with_capacity(self.len());
         let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
         claims.extend(unpinned.map(|touched| touched.claim(commits, revision)));
+        let undone = self.objects.iter().filter(|touched| !commits && touched.need.at.is_none());
+        let forgone = undone.map(|touched| touched.claim(true, revision)).collect();
         let is_unmade = |touched: &&Touched| {
             !commits && touched.written.is_some() && touched.version.state.is_none()
         };
@@ -193,6 +195,7 @@ impl Footprint {
         let reads = self.objects.into_iter().map(|touched| (touched.need, touched.version));
         Finished {
             unmade,
+            forgone,
             verdict,
             claims,
             reads: reads.collect(),

@@ -3,7 +3,7 @@
 //! A batch may claim one object many times, each on what the one before left. It is validated claim
 //! by claim, and then holds the object once, as a single transaction would.
 
-use hopwire_model::{Claim, ObjectId, Version};
+use hopwire_model::{Claim, ObjectId, TallyClaim, Version};
 use smallvec::SmallVec;
 
 use super::escrow::Escrow;
@@ -43,6 +43,11 @@ impl<'a> Use<'a> {
 
     pub fn appends(self) -> bool {
         self.claims().any(Claim::appends)
+    }
+
+    /// Whether it relies on the value of a tally, and changes nothing.
+    pub fn only_asks(self) -> bool {
+        !self.appends() && self.claims().flat_map(|it| &it.tallies).any(TallyClaim::is_bounded)
     }
 
     /// How many entries it appends, if it shares the object.

@@ -70,6 +70,18 @@ impl Cache {
         self.slots.get(subject).is_some_and(|slot| slot.covers(need))
     }
 
+    /// Asks for `subject`, which is pinned, even if enough of it is held. Returns the message's number.
+    pub fn ask_afresh(&mut self, subject: &Subject) -> u64 {
+        let slot = self.slots.get_mut(subject).expect("it was pinned");
+        slot.wanted_after = self.number;
+        note_change(slot, subject, &mut self.changed);
+        self.number
+    }
+
+    pub fn is_granted_after(&self, subject: &Subject, number: u64) -> bool {
+        self.slots.get(subject).is_some_and(|slot| slot.granted_after >= number)
+    }
+
     /// Takes a replica's copy, unless the lane knows better.
     pub fn offer(&mut self, object: ObjectId, copy: Version, now: Moment) {
         let (owner, subject) = (self.topology.owner(&object), Subject::Object(object));

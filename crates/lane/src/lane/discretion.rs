@@ -3,7 +3,11 @@
 //! Others can see a reservation, by the votes that they lose to it, and it shows whether an amount
 //! fits. So a member gets one only when nothing of its own can spoil the transaction any more: its key
 //! and its objects are granted, and it is first in line on them. It stays there until the room is
-//! granted too. Before that, the object is reserved as for a read, whatever the run was told.
+//! granted too. Before that, the object is reserved as for a read.
+//!
+//! A refusal takes no room, so it reserves the range that it relies on at once. Of all else it reserves
+//! what its commit would have. Whether the lane has that range already depends on the room, so every
+//! transaction that has asked waits for one new grant of the object, whatever it was told.
 
 use foldhash::HashSet;
 use hopwire_model::{Moment, ObjectId, Subject, TallyClaim, Version};
@@ -24,28 +28,45 @@ pub fn asked_of_others(
 }
 
 impl Lane {
-    /// Takes others' room out of the `needs` of a run.
+    /// Takes others' room out of the `needs` of a run, which begin with those of its claims. Returns
+    /// the objects that it asked about.
     pub(super) fn withhold_room(
         &mut self,
         ticket: Ticket,
         run: &Finished,
         needs: &mut [(Subject, Reservation)],
         runner: &impl Runner,
-    ) {
+    ) -> Vec<Subject> {
         let member = self.member(ticket);
         let is_own =
             |object: &ObjectId, read: &Version| runner.is_own(&member.request, object, read);
         let asked: HashSet<_> = asked_of_others(run, is_own).collect();
         member.withheld.clear();
         if asked.is_empty() {
-            return;
+            return Vec::new();
         }
         let own = run.claims_with_reads().filter(|(claim, read)| is_own(&claim.object, read));
         member.moving.extend(own.map(|(claim, _)| claim.object.clone()));
-        for (subject, need) in needs {
+        let mut subjects = Vec::new();
+        for (place, (subject, need)) in needs.iter_mut().enumerate() {
             if subject.object().is_some_and(|object| asked.contains(object)) {
-                member.withheld.push((subject.clone(), std::mem::replace(need, Reservation::READ)));
+                subjects.push(subject.clone());
+                if !run.is_refusal() {
+                    let room = std::mem::replace(need, Reservation::READ);
+                    member.withheld.push((subject.clone(), room));
+                }
+            } else if let Some(claim) = run.forgone.get(place) {
+                *need = Reservation::of(claim);
             }
+        }
+        subjects
+    }
+
+    /// Only once for each object, or one that runs again in its turn would never be done.
+    pub(super) fn ask_afresh(&mut self, ticket: Ticket, asked: Vec<Subject>) {
+        let member = self.waiting.get_mut(&ticket).expect("it is waiting");
+        for subject in asked {
+            member.asked_in.entry(subject).or_insert_with_key(|it| self.cache.ask_afresh(it));
         }
     }
 

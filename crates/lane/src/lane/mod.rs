@@ -101,6 +101,8 @@ struct Member {
     needs: Vec<(Subject, Reservation)>,
     /// The room in others' tallies that this run needs too, until it is asked for.
     withheld: Vec<(Subject, Reservation)>,
+    /// For each object of others that it has asked about: the message whose grant it waits for.
+    asked_in: HashMap<Subject, u64>,
     /// What any of its runs touched. All of it stays reserved until one counts.
     pins: Vec<Subject>,
     /// Its reads at a cut, which never change.
@@ -189,6 +191,7 @@ impl Lane {
             joined: now,
             needs: Vec::new(),
             withheld: Vec::new(),
+            asked_in: HashMap::default(),
             pins,
             past,
             speculation,
@@ -368,9 +371,12 @@ impl Member {
     }
 
     fn lacking(&self, cache: &Cache) -> Option<&Subject> {
+        let is_fresh = |subject| {
+            self.asked_in.get(subject).is_none_or(|&number| cache.is_granted_after(subject, number))
+        };
         self.needs
             .iter()
-            .find(|(subject, need)| !cache.covers(subject, need))
+            .find(|(subject, need)| !cache.covers(subject, need) || !is_fresh(subject))
             .map(|(subject, _)| subject)
     }
 }

@@ -196,8 +196,9 @@ impl Lane {
         let need = |claim: &Claim| (Subject::Object(claim.object.clone()), Reservation::of(claim));
         let key = (self.waiting[&ticket].key.clone(), Reservation::Exclusive);
         let mut needs = Vec::from_iter(run.claims.iter().map(need).chain([key]));
-        self.withhold_room(ticket, run, &mut needs, runner);
+        let asked = self.withhold_room(ticket, run, &mut needs, runner);
         self.need(ticket, needs, now);
+        self.ask_afresh(ticket, asked);
         // An id made from the time is another in every run, so its grant would always come too late.
         if run.called_now {
             let waived: HashSet<_> = run.tried_to_create().chain(sought_by_time).collect();

@@ -448,9 +448,8 @@ fn whether_an_offer_fits_does_not_decide_whether_it_skips_its_vote_for_a_hot_boo
     assert_eq!(skips, [0, 0, 1], "refused, paid, and with no guarantor");
 }
 
-/// The firm's own refusals hold the book for reading, so only an offer that fits loses its vote.
+/// If the firm's own refusals held the book for reading, only an offer that fits would lose its vote.
 #[test]
-#[should_panic = "only what fits was dropped"]
 fn nor_does_a_timeout_tell_whether_an_offer_fits_while_its_book_is_held_for_reading() {
     Offers::new().demand_that_no_timeout_tells(|offers| {
         for account in 2..10 {
@@ -458,4 +457,169 @@ fn nor_does_a_timeout_tell_whether_an_offer_fits_while_its_book_is_held_for_read
             offers.market.world.run_for(ms(5));
         }
     });
+}
+
+impl Offers {
+    /// It is too small for any levy of these tests.
+    fn open_tiny_escrow(&mut self, controller: u16) -> String {
+        let world = &mut self.market.world;
+        let tiny = owned(world, controller, "escrow").next().unwrap();
+        settled(world.ask(GATEWAY, call(&tiny, "open", json!({"cap": 1, "firm": ""}), "tiny")));
+        await_drained(world);
+        tiny
+    }
+
+    /// It has no book, and no object of the firm's that another changes.
+    fn offer(&mut self, account: usize, levy: i64, escrows: &[&str]) -> Request {
+        self.sent += 1;
+        let (member, key) = (&self.market.member, self.sent.to_string());
+        let arguments = json!({
+            "order": format!("order:{key}@{member}"), "quantity": 1, "price": 10 * levy,
+            "broker": format!("account:{account}@{member}"), "escrows": escrows,
+        });
+        self.market.request_to(account, "offer", arguments, &key)
+    }
+
+    /// Whether each took more than one attempt.
+    fn lose_votes(&mut self, requests: Vec<(u64, Request)>) -> Vec<bool> {
+        self.settle_all(requests).into_iter().map(|(_, attempts)| attempts > 1).collect()
+    }
+
+    /// Sends each when its millisecond comes. Returns when each was answered, and its attempts.
+    fn settle_all(&mut self, requests: Vec<(u64, Request)>) -> Vec<(u64, u16)> {
+        let (world, mut tickets) = (&mut self.market.world, Vec::new());
+        let mut told = vec![None; requests.len()];
+        for now in 0..4_000 {
+            for (place, (_, request)) in requests.iter().enumerate().filter(|(_, it)| it.0 == now) {
+                tickets.push((world.request(GATEWAY, request.clone()), place));
+            }
+            for notice in world.run_for(ms(1)) {
+                let Notice::Answered(ticket, answer) = notice else { continue };
+                let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
+                let (_, place) = tickets.iter().find(|it| it.0 == Some(ticket)).unwrap();
+                told[*place] = Some((now, receipt.record.attempts));
+            }
+        }
+        told.into_iter().map(|it| it.expect("it is answered")).collect()
+    }
+}
+
+/// With a room of 100, one levy of 60 fits and two do not. The first offer is refused all the same,
+/// by a second guarantor, but relies on the room. So the second loses its vote if it fits.
+#[test]
+fn an_offer_that_is_too_much_loses_its_vote_wherever_one_that_fits_would() {
+    let mut losses = 0;
+    for (controller, lag_ms) in [0, OWN, RIVALS].into_iter().flat_map(|it| [(it, 20), (it, 60)]) {
+        let [fits, too_much] = [60, Offers::TOO_MUCH].map(|levy| {
+            let mut offers = Offers::new();
+            let (escrow, tiny) =
+                (offers.market.escrow.clone(), offers.open_tiny_escrow(controller));
+            let first = offers.offer(2, levy, &[&escrow, &tiny]);
+            let second = offers.offer(1, levy, &[&escrow]);
+            offers.lose_votes(vec![(0, first), (lag_ms, second)])[1]
+        });
+        assert!(too_much || !fits, "only what fits lost its vote: {controller}, {lag_ms} ms");
+        losses += usize::from(fits);
+    }
+    assert!(losses > 1, "only {losses} lost");
+}
+
+/// A statement reads the exact balance, so it meets any debit that is held. The firm could see that
+/// in time to spoil the offer.
+#[test]
+fn the_holds_on_a_firms_own_account_do_not_tell_whether_an_offer_fits() {
+    let mut met = 0;
+    for lag_ms in (0..8).map(|it| 20 * it) {
+        let [fits, too_much] = [60, Offers::TOO_MUCH].map(|levy| {
+            let mut offers = Offers::new();
+            let escrow = offers.market.escrow.clone();
+            let offer = offers.offer(1, levy, &[&escrow]);
+            let statement = offers.market.request_to(1, "statement", json!({}), "statement");
+            offers.lose_votes(vec![(0, offer), (lag_ms, statement)])[1]
+        });
+        assert_eq!(fits, too_much, "whether the statement lost its vote, {lag_ms} ms later");
+        met += usize::from(fits);
+    }
+    assert!(met > 1, "only {met} met the offer");
+}
+
+/// Its claims would write the book and the account, take the levy and create the order.
+#[test]
+fn a_refusal_applies_none_of_what_it_holds_whenever_a_leader_dies() {
+    for dying in [0, OWN, RIVALS] {
+        let mut offers = Offers::new();
+        let member = offers.market.member.clone();
+        let objects = [offers.book.clone(), format!("account:1@{member}")];
+        let look = |world: &mut World, object: &str| match world.ask(OTHER_GATEWAY, get(object)) {
+            Answer::Found { found: Found::Object(entry), .. } => entry,
+            other => panic!("{other:?}"),
+        };
+        let before = objects.each_ref().map(|it| look(&mut offers.market.world, it));
+        let mut refused = 0;
+        for after_ms in (60..460).step_by(20) {
+            let key = offers.send(1, Some(Offers::TOO_MUCH), 5_000);
+            let world = &mut offers.market.world;
+            let mut notices = world.run_for(ms(after_ms));
+            world.crash(leader(world, dying), Death::PowerCut, ms(100));
+            notices.extend(world.run_for(ms(6_000)));
+            await_drained(world);
+            if let [Notice::Answered(_, answer @ Answer::Settled { receipt, .. })] = &notices[..] {
+                assert!(!is_committed(answer) && receipt.record.appended.is_empty(), "{answer:?}");
+                refused += 1;
+            }
+            assert_eq!(objects.each_ref().map(|it| look(world, it)), before, "{after_ms} ms");
+            assert_eq!(look(world, &format!("order:{key}@{member}")), None);
+        }
+        assert!(refused > 10, "only {refused} were refused");
+        assert!(offers.settles(Offers::FITS, 5_000, |_| {}));
+        assert_eq!(balance(&mut offers.market.world, &offers.market.escrow), Offers::FITS);
+    }
+}
+
+/// The refusals give way, and so go through the lane. That must not draw the deposits in after them.
+#[test]
+fn deposits_with_room_meet_nobody_beside_a_stream_of_refusals() {
+    let mut offers = Offers::new();
+    let (member, tiny) = (offers.market.member.clone(), offers.open_tiny_escrow(0));
+    let large = owned(&offers.market.world, RIVALS, "escrow").next().unwrap();
+    let opening = call(&large, "open", json!({"cap": 5_000, "firm": ""}), "large");
+    settled(offers.market.world.ask(GATEWAY, opening));
+    await_drained(&mut offers.market.world);
+    let mut requests = Vec::new();
+    for number in 0..200 {
+        let (account, deposit) =
+            (format!("account:3@{member}"), json!({"escrow": large, "amount": 1}));
+        requests.push((10 * number, call(&account, "deposit", deposit, &number.to_string())));
+    }
+    for number in 0..40 {
+        requests.push((50 * number, offers.offer(1, 6_000, &[&large])));
+        requests.push((50 * number + 25, offers.offer(2, 60, &[&large, &tiny])));
+    }
+    let lost = offers.lose_votes(requests);
+    assert!(!lost[..200].contains(&true) && lost[200..].contains(&true), "{lost:?}");
+}
+
+/// All are refused by a second guarantor. The last would be answered a batch sooner if the lane took
+/// what it had reserved for the others to be enough.
+#[test]
+fn the_time_that_refusals_take_in_a_lane_does_not_tell_the_room() {
+    for (levies, gap_ms) in [([60, 60, 60, 60, 70], 20), ([70, 70, 70, 70, 60], 90)] {
+        let told = [99, 65, 50, 1].map(|room| {
+            let mut offers = Offers::new();
+            let (escrow, tiny) = (offers.market.escrow.clone(), offers.open_tiny_escrow(0));
+            let account = format!("account:9@{}", offers.market.member);
+            let filling = json!({"escrow": escrow, "amount": 100 - room});
+            settled(offers.market.world.ask(GATEWAY, call(&account, "deposit", filling, "fill")));
+            await_drained(&mut offers.market.world);
+            let requests = (0..).zip(levies).map(|(number, levy)| {
+                (gap_ms * number, offers.offer(1 + number as usize, levy, &[&escrow, &tiny]))
+            });
+            let requests = requests.collect();
+            offers.settle_all(requests)
+        });
+        assert_eq!(told[0][4].1, 2, "the last went through the lane");
+        for (one, other) in told.iter().flat_map(|it| it.iter().zip(&told[0])) {
+            assert!(one.0.abs_diff(other.0) < 10 && one.1 == other.1, "{told:?}");
+        }
+    }
 }

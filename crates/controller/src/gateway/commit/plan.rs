@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use hopwire_lane::Reservation;
-use hopwire_model::{AttemptId, Claim, ControllerId, NodeId, Record, Subject, Time, Verdict};
+use hopwire_model::{
+    AttemptId, Claim, ControllerId, NodeId, ObjectId, Record, Subject, Time, Verdict,
+};
 use hopwire_vm::{Finished, Invocation};
 
 use crate::context::Context;
@@ -22,6 +24,17 @@ impl Plan {
     pub fn is_query(&self) -> bool {
         matches!(self.finished.verdict, Verdict::Returned(_))
             && !self.finished.claims.iter().any(Claim::appends)
+    }
+
+    /// The objects that committing it appends to. A refusal's claims are only held.
+    pub fn appended(&self) -> Vec<ObjectId> {
+        if self.finished.is_refusal() { Vec::new() } else { Claim::appended(&self.finished.claims) }
+    }
+
+    fn origin(&self) -> Origin {
+        let holds_more =
+            !self.journey.discreet_on.is_empty() || self.finished.claims.iter().any(Claim::appends);
+        if self.finished.is_refusal() && holds_more { Origin::Refusal } else { Origin::Gateway }
     }
 
     fn is_discreet(&self, claim: &Claim) -> bool {
@@ -59,7 +72,7 @@ impl Plan {
             program: self.invocation.program,
             time: self.invocation.time,
             verdict: self.finished.verdict.clone(),
-            appended: Claim::appended(&self.finished.claims),
+            appended: self.appended(),
             attempt,
             attempts,
             hops: self.journey.hops(),
@@ -83,10 +96,11 @@ impl Plan {
         cx: &mut Context,
     ) -> Coordinator {
         let now_ms = self.finished.called_now.then(|| self.invocation.now.millisecond());
-        let adds =
-            self.finished.claims.iter().filter(|claim| self.is_discreet(claim) && claim.appends());
+        let origin = self.origin();
+        let may_add = |claim: &Claim| claim.appends() || origin == Origin::Refusal;
+        let adds = self.finished.claims.iter().filter(|it| self.is_discreet(it) && may_add(it));
         let discreet_at = BTreeSet::from_iter(adds.map(|claim| cx.topology.owner(&claim.object)));
-        let mut attempt = Attempt::new(record.attempt, Origin::Gateway, now_ms, cx.topology);
+        let mut attempt = Attempt::new(record.attempt, origin, now_ms, cx.topology);
         attempt.push(
             record,
             std::mem::take(&mut self.finished.claims),
