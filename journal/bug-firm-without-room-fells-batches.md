@@ -12,6 +12,7 @@ Each fall cost every other firm in the batch a round trip.
 **Fix.** The lane remembers a firm whose letters were refused twice within a second (`lane/src/lane/roomless.rs`). For another
 second, a batch takes only one of its transactions that add letters. If even its first was refused, none is taken for a second.
 The others are returned at once. A timer that repeats, and a delivery that other firms' letters wait behind, are not held back.
+Nor is [one that is alone in the lane](bug-lane-refuses-a-lone-post.md).
 
 At first every No that named no object counted. Now one for a request's age does not, and one for a key that is taken names the
 addressed object. One for a firm's share of a disk still counts, and rightly: that is as lasting, and fells batches in the same way.

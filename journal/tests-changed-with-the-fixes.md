@@ -118,3 +118,9 @@ that no such wait could meet the old number.
 | Test | Change | Why |
 |---|---|---|
 | `doubt.rs`, on processes: `leave_in_doubt` | The 40 payers start 7 ms apart, and not 2 | They covered 80 ms of a payment that now takes 250, so the kill kept finding none that was sealed, and the test set its scene again and again without judging one. Now they cover all of it. The faults, limits and assertions are the same, and a second reader accepted it. That the old test missed its scene was worked out from those figures: it was seen to run for many minutes, and never to fail |
+
+## One scene that needed a neighbour
+
+| Test | Change | Why |
+|---|---|---|
+| `a_firm_is_taken_to_lack_room_for_letters_only_by_noes_that_may_mean_that`, in `lane` | Another firm's transaction is in the lane when the last post comes | [A post that is alone is no longer held back](bug-lane-refuses-a-lone-post.md). The assertions are the same: it is returned after Noes that may mean room, and not after those for age |

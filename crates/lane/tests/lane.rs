@@ -321,6 +321,7 @@ fn a_firm_is_taken_to_lack_room_for_letters_only_by_noes_that_may_mean_that() {
         let losers = vec![(0, None), (1, None)];
         lane.handle_abort(Setback { losers, too_old, ..Setback::default() });
         assert_eq!(returned(&mut lane).len(), 2);
+        run(&mut lane, request(9, "neighbour", "cell:hot", at(1)), 0, at(1));
         post(&mut lane, 2);
         assert_eq!(returned(&mut lane) == [(2, Return::Refused)], is_barred);
     }
