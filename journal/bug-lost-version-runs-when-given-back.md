@@ -14,5 +14,5 @@ to deploy only the latest version, and to give back the rest. A deployment is st
 
 **Test.** `processes/lost_deployments.rs`: `a_version_that_is_given_back_is_not_put_in_force`.
 
-**Cost.** One more route, and one more command in the directory's log (format and protocol). A module that is given back counts as a past version, against which later ones are checked.
-Nor can the directory know when all that was lost is back. So unless a copy turns up, a kind that no program has is answered `unreachable` from then on, and not `unknown_kind`.
+**Cost.** One more route, and one more command in the directory's log (format and protocol). A module that is given back counts as a past version, against which later ones are checked, [if the current one passes](bug-given-back-module-blocks-deployments.md).
+Nor can the directory know when all that was lost is back, so [a read of a kind that no program has](bug-unknown-kinds-after-a-lost-deployment.md) is answered `unreachable` from then on.

@@ -28,6 +28,14 @@ paid those 50 to a neighbour on the same controller. Every disk that is left is 
 | Keep each half's claims on the other controllers too | The same for all but additions to a tally, and it would be a fourth copy of some commits, not a repair of none |
 | Undo the half that is left | Histories are only added to, and later commits have spent it. Undoing those loses more than the loss did |
 
+These are all the ways there are. A transaction is whole only if its lost half is there or its other half is not. The first takes a state that, as shown, no disk determines. The second takes away
+what was confirmed and is still saved, even if the whole cluster is put back to a cut before the loss. So one of three promises must break: right answers, confirmed data, or service.
+Without the flag it is service, and no half is ever made final. More copies move the point at which that choice comes, and do not remove it.
+
+**What is left untried** is only for the override. A commit that reached all three disks is applied at once, and the directory hears of it up to two seconds later. If two disks forget it within that time, and the third
+is excused, nothing shows the loss. If *every* commit also waited for the directory's log, as it does when a replica is missing, the two would be known to be old, and the group would wait for the third. That adds a round trip and a
+sync of the directory to each vote and seal, and makes one group's log the limit of the whole cluster's throughput. To remove the override would close it too, and leave [a group with a dead replica](bug-restart-beside-a-dead-replica.md) no way to restart.
+
 What can be done is to hide nothing. [The feed stops at each half, and lists them all on request](bug-feed-ends-at-an-accepted-loss.md), with what is left and what is
 missing, so that people can settle them.
 

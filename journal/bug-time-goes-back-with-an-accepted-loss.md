@@ -1,7 +1,6 @@
 # After a loss was accepted in the directory, cluster time could go back
 
-**Status.** Partly fixed. Time no longer goes back below any commit, vote or read. A time that was only told can come again if no controller could log
-in the seconds before, every node has restarted since, and the wall clocks are behind or over 3 days ahead of the last entry.
+**Status.** Fixed. Time does not go back below any commit, vote or read, nor below a time that `/v1/now` or `Hopwire-Time` has told.
 
 **Found by.** Not recorded.
 
@@ -16,18 +15,22 @@ which outlasts a restart. From an accepted loss until the next grant, the roster
 every controller have said that, each caught up and in touch with its leader. It starts no lower, and follows the middle wall clock [for 3 days beyond](bug-wall-clocks-fire-timers.md) (`Witness::cold_starting_time`).
 `hopwire status` names the controllers that it awaits. For one that is gone for good, the override has it start from the wall clocks.
 
-A time that was only told is in no log. So every controller now logs the time every 10 s, even while it is idle, and a node that has heard no ceiling since it
-started says 15 s more than its log has. One controller that was working is enough.
+A time that was only told is in no log. So every controller logs the time every 10 s, even while it is idle, and its nodes say 15 s more than that log has.
+Polls and bulletins spread the latest time that any controller has logged, and **no client is told a time more than 15 s beyond it** (`Subscriber::tellable`).
+`/v1/now` waits, and `Hopwire-Time` stands still. One controller that works is enough.
 
-**Why the rest is left.** Take two clusters with the same disks and wall clocks, on which every node has restarted. In one the directory ran on for an hour after all controllers
-had stopped, and told a client the time, and its clocks have been set back since. In the other it did not. Nothing that they can read differs, so no rule starts the first an hour on.
-The directory would have to date nothing while no controller logs. But an operator's request is dated too, so a token could not be revoked, nor a machine replaced, just when
-every controller is down. That would be worse.
+Nothing less would do. If the directory told the time for an hour with no controller running, and its disks were then lost, no disk would differ from those of a cluster
+in which it had not. At first that was taken to show that no fix is possible, since an operator's request must be dated while every controller is down. But that date is only the node's own business
+(`Request::Date`), so commands go on.
+
+**What this does not cover.** The override starts the time without the controllers that it excuses, and one of those may have been the only one to log it.
+And a token's dates are not a telling of the time: one that was issued or had expired while no controller logged is judged by the time that resumes, as after any outage with [wrong wall clocks](bug-wall-clocks-fire-timers.md).
 
 **Test.** The four `time_does_not_go_back_` tests in the simulator, and `after_an_accepted_loss_the_directory_waits_for_a_lost_controller_until_it_is_told_not_to`. For a time that was only told,
-`a_time_that_was_only_told_outlasts_an_accepted_loss_on_wall_clocks_that_are_behind` and `not_even_the_first_time_that_is_told_then_is_earlier`.
-What is left is `nor_is_it_if_every_controller_was_down_while_the_time_was_told`, which is expected to fail.
+`a_time_that_was_only_told_outlasts_an_accepted_loss_on_wall_clocks_that_are_behind`, `not_even_the_first_time_that_is_told_then_is_earlier`, the two `nor_is_it_if_every_controller_was_` tests,
+and `one_controller_is_enough_for_the_time_to_be_told`. In `node`: `no_answer_bears_a_time_that_no_controller_has_nearly_logged`.
 
-**Cost.** Polls and bulletins grow by up to nine bytes. The directory's checkpoint's format changed. After an accepted loss, two wall clocks
+**Cost.** Polls grow by up to 18 bytes, and bulletins by as much (`PROTOCOL` 15). The directory's checkpoint's format changed. After an accepted loss, two wall clocks
 that are ahead are followed, where it used to take three, and one controller without a leader keeps the whole cluster waiting.
-An idle controller logs an entry every 10 s. If controllers restart around an accepted loss, time may resume up to 15 s ahead, and timers fire that much early.
+An idle controller logs an entry every 10 s. After an accepted loss, time may resume up to 15 s ahead, and timers fire that much early.
+`/v1/now` is `unreachable` once every controller has been down for 5 to 15 s. It, and the answer `too_old`, wait for up to a second after a leap or a start of the whole cluster.

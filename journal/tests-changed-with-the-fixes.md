@@ -124,3 +124,11 @@ that no such wait could meet the old number.
 | Test | Change | Why |
 |---|---|---|
 | `a_firm_is_taken_to_lack_room_for_letters_only_by_noes_that_may_mean_that`, in `lane` | Another firm's transaction is in the lane when the last post comes | [A post that is alone is no longer held back](bug-lane-refuses-a-lone-post.md). The assertions are the same: it is returned after Noes that may mean room, and not after those for age |
+
+## The time that is told while no controller runs
+
+| Test | Change | Why |
+|---|---|---|
+| `forgetting::nor_is_it_if_every_controller_was_down_while_the_time_was_told` | No longer expected to fail. It asks for the time throughout the minute and judges the last that was told, where it asked once at the end | At the end [no time is told any more](bug-time-goes-back-with-an-accepted-loss.md). Without the fix it fails as before, with "time went back" |
+| `node`: the stand-in replica of `api/tests/late.rs` | It answers `Request::Date` where it answered `Request::Now` | That request was split in two. No assertion changed |
+| `lane::a_rush_over_hot_cells_on_three_controllers…` | It is played from 40 starting moments, the old one first. Each must settle everything in one order, within one more batch (200 ms), and half must meet the old limit | It injects no fault, and met its limit by luck. The last answers come 586 to 590 ms after the start, and it looked at 590. From 8 starts of those 40 it missed before the fix too, and from 10 with it. One more entry at the founding, seconds earlier, made the old start miss by under a millisecond |

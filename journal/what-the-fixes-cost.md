@@ -58,6 +58,7 @@ The later fixes change only what follows a fault, a command, or a refusal by a m
 - A line delivers one letter in about four round trips, so 1.2 a second on links of 100 ms. A busier line falls behind.
 - While the directory cannot log, new requests wait [after 1 s](bug-work-ahead-of-the-directorys-log.md), and not after 5 s.
 - A firm that has stored more on a controller than is still free there [is refused](bug-member-fills-the-disks.md), and its letters [wait for its quota](bug-letters-outlive-quotas.md).
+- `/v1/now` [needs one controller](bug-time-goes-back-with-an-accepted-loss.md) that has worked in the last 5 to 15 s.
 - Every node must be able to dial every other.
 
 ## Formats

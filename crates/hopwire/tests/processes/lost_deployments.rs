@@ -123,3 +123,22 @@ async fn a_version_that_is_given_back_is_not_put_in_force() {
     give_back(&compile(BELL)).expect_code(0);
     assert_nothing_is_lost(&cluster, &opened).await;
 }
+
+/// See journal/bug-unknown-kinds-after-a-lost-deployment.md.
+#[tokio::test]
+#[should_panic(expected = "GET /v1/kinds/drum/objects is told of a loss")]
+async fn a_kind_that_never_was_is_rejected_once_all_that_was_lost_is_back() {
+    let cluster = TestCluster::start_small().await;
+    let (second, opened) = lose_a_deployment(&cluster, false).await;
+    cluster.client.deploy(second).await.unwrap();
+    assert_nothing_is_lost(&cluster, &opened).await;
+    let (mut raw, token) = (Raw::connect(&cluster, "c0-a"), cluster.manifest().token);
+    for line in ["POST /v1/objects/drum:a/open", "GET /v1/kinds/drum/objects"] {
+        raw.write(format!(
+            "{line} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {token}\r\n\
+             idempotency-key: new\r\ncontent-length: 0\r\n\r\n"
+        ));
+        let refused = raw.read().body.to_string();
+        assert!(!refused.contains(LOST), "{line} is told of a loss");
+    }
+}

@@ -118,7 +118,7 @@ fn route<T: 'static>(
         if let Some(limit) = answer.extensions().get::<Limit>() {
             api.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
         }
-        answer.headers_mut().insert("hopwire-time", (api.replica.said().0 / 1_000_000).into());
+        answer.headers_mut().insert("hopwire-time", (api.replica.told().0 / 1_000_000).into());
         answer
     };
     let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");

@@ -128,6 +128,12 @@ pub async fn send(
     })?;
     api.metrics.count_send(&answer, clock::now().since(began));
     match answer {
+        Answer::Failed(Failure::TooOld) => {
+            // After a leap, the answer would bear a date that is too old again.
+            await_time_to_tell(&api, place, timeout.saturating_sub(clock::now().since(began)))
+                .await;
+            Err(Failure::TooOld.into())
+        }
         Answer::Failed(failure) if role == Role::Member => Err(privacy::discreet(&api, failure)),
         Answer::Settled { receipt, route } => {
             let (bytes, deadline) = (receipt.bytes(), Instant::now() + timeout);
@@ -148,13 +154,21 @@ fn withheld(problem: Problem) -> Problem {
 /// A client without the time could not date its doubt of a send, so none of its sends may run.
 /// The answer bears the time, as every answer does.
 async fn tell_the_time(api: &Api, place: Place, timeout: Duration) -> Problem {
-    if api.replica.said() == Time(0) {
-        match api.replica.ask_holding(Box::new(place), None, Request::Now { timeout }).await {
-            Answer::Now(_) => {}
-            _ => return Problem::instead_of(Answer::Failed(Failure::NoClock)),
-        }
+    let failure = await_time_to_tell(api, place, timeout).await;
+    Problem::instead_of(Answer::Failed(failure.unwrap_or(Failure::TooOld)))
+}
+
+/// Until this node has a time to tell that is not stale. Otherwise says why it has none.
+async fn await_time_to_tell(api: &Api, place: Place, timeout: Duration) -> Option<Failure> {
+    let said = api.replica.said();
+    if said > Time(0) && api.replica.told() >= said {
+        return None;
     }
-    Problem::instead_of(Answer::Failed(Failure::TooOld))
+    match api.replica.ask_holding(Box::new(place), None, Request::Now { timeout }).await {
+        Answer::Now(_) => None,
+        Answer::Failed(failure @ Failure::Unreachable(_)) => Some(failure),
+        _ => Some(Failure::NoClock),
+    }
 }
 
 impl Sending {

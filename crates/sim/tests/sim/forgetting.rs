@@ -874,13 +874,11 @@ fn a_time_that_was_only_told_outlasts_an_accepted_loss_on_wall_clocks_that_are_b
     assert_told_time_outlasts_an_accepted_loss(-300);
 }
 
-/// The time is told, and all nodes stop. They start on clocks that are behind, with an old directory.
-fn assert_told_time_outlasts(meanwhile: impl Fn(&mut World)) {
+/// The time is told, and nodes stop. They start on clocks that are behind, with an old directory.
+fn assert_told_time_outlasts(tell_and_stop: impl Fn(&mut World) -> Time) {
     let mut world = stage();
     let old = NodeId::DIRECTORY.map(|node| (node, world.copy_disk(node)));
-    meanwhile(&mut world);
-    let (before, nodes) = (time(&mut world), world.topology().nodes());
-    stop(&mut world, nodes);
+    let before = tell_and_stop(&mut world);
     world.run_for(ms(1_000));
     for (node, disk) in old {
         world.put_disk(node, disk);
@@ -904,19 +902,58 @@ fn assert_told_time_outlasts(meanwhile: impl Fn(&mut World)) {
 fn not_even_the_first_time_that_is_told_then_is_earlier() {
     // At every phase of the controllers' logging.
     for idle_s in (40..50).step_by(2) {
-        assert_told_time_outlasts(|world| _ = world.run_for(ms(1_000 * idle_s)));
+        assert_told_time_outlasts(|world| {
+            world.run_for(ms(1_000 * idle_s));
+            let (told, nodes) = (time(world), world.topology().nodes());
+            stop(world, nodes);
+            told
+        });
     }
 }
 
-/// See journal/bug-time-goes-back-with-an-accepted-loss.md.
+/// The last that is told to a client who keeps asking for a minute.
+fn last_time_told(world: &mut World) -> Time {
+    let told = (0..120).filter_map(|_| {
+        world.run_for(ms(500));
+        match world.ask(GATEWAY, Request::Now { timeout: ms(100) }) {
+            Answer::Now(cut) => Some(cut.time),
+            _ => None,
+        }
+    });
+    told.max().expect("it tells the time for a while")
+}
+
 #[test]
-#[should_panic(expected = "time went back")]
 fn nor_is_it_if_every_controller_was_down_while_the_time_was_told() {
     assert_told_time_outlasts(|world| {
-        let nodes = world.topology().nodes().filter(|node| node.controller().is_some());
-        stop(world, nodes);
-        world.run_for(ms(60_000));
+        let controllers = world.others(&NodeId::DIRECTORY);
+        stop(world, controllers);
+        let told = last_time_told(world);
+        stop(world, NodeId::DIRECTORY);
+        told
     });
+}
+
+/// They remember a ceiling, but not the last.
+#[test]
+fn nor_is_it_if_every_controller_was_only_paused() {
+    assert_told_time_outlasts(|world| {
+        world.others(&NodeId::DIRECTORY).into_iter().for_each(|node| world.pause(node, ms(75_000)));
+        let told = last_time_told(world);
+        stop(world, NodeId::DIRECTORY);
+        told
+    });
+}
+
+#[test]
+fn one_controller_is_enough_for_the_time_to_be_told() {
+    let mut world = stage();
+    let others = world.others(&NodeId::DIRECTORY).into_iter();
+    stop(&mut world, others.filter(|node| node.controller() != Some(GROUP)));
+    for _ in 0..120 {
+        world.run_for(ms(500));
+        time(&mut world);
+    }
 }
 
 /// The directory's last term was above that in which empty disks accept a loss.

@@ -38,13 +38,22 @@ fn a_rush_of_rewrites_on_a_cold_cell_loses_one_vote_each_until_the_cell_is_marke
     assert_eq!(world.coverage().times(Counter::BatchFell), 0);
 }
 
+/// The last answers come within 3 ms of the end of `rush`. One time in four, nine take another batch.
 #[test]
 fn a_rush_over_hot_cells_on_three_controllers_settles_in_one_order() {
-    let mut world = stage();
-    let cells = open_cells(&mut world);
-    assert_eq!(attempts(&rush(&mut world, 90, |key| append(&cells.each_ref(), key))).len(), 90);
-    let [first, second, third] = cells.map(|cell| history(&mut world, &cell));
-    assert!(first.len() == 91 && first == second && second == third);
+    const ROUNDS: u64 = 40;
+    let in_time = (0..ROUNDS).filter(|round| {
+        let mut world = stage();
+        let cells = open_cells(&mut world);
+        world.run_for(ms(37 * round));
+        let in_time = attempts(&rush(&mut world, 90, |key| append(&cells.each_ref(), key))).len();
+        assert_eq!(in_time + attempts(&world.run_for(ms(200))).len(), 90);
+        let [first, second, third] = cells.map(|cell| history(&mut world, &cell));
+        assert!(first.len() == 91 && first == second && second == third);
+        in_time == 90
+    });
+    let in_time = in_time.count() as u64;
+    assert!(in_time >= ROUNDS / 2, "only {in_time} were in time");
 }
 
 /// Only a timeout used to part them.

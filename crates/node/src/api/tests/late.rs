@@ -61,7 +61,7 @@ async fn asked_after(head: &str, is_connected_before: bool, is_paused: bool) -> 
                 inbox.catalog.send_replace(changed.clone());
                 Answer::Directory(Ok(()))
             }
-            Asked::Now { .. } => Answer::Now(HistoryId { time, ..Default::default() }),
+            Asked::Date { .. } => Answer::Now(HistoryId { time, ..Default::default() }),
             asked => return asked,
         });
     }
@@ -144,6 +144,20 @@ async fn a_send_with_the_date_0_is_told_the_time_and_does_not_run() {
         };
         assert!(answer.contains("too_old") && answer.contains("hopwire-time: 3600000"), "{answer}");
     }
+}
+
+#[tokio::test]
+async fn no_answer_bears_a_time_that_no_controller_has_nearly_logged() {
+    let (replica, inbox) = inbox::channel();
+    inbox.publish_time(Time(0) + 2 * HOUR, Time(0) + HOUR);
+    let listener = Listener::bind("127.0.0.1", 0, 8).unwrap();
+    let mut socket = std::net::TcpStream::connect(("127.0.0.1", listener.port())).unwrap();
+    let config = Arc::new(crate::config::tests::example());
+    tokio::spawn(serve(listener, None, Api::new(NodeId(3), config, replica, Arc::default())));
+    write!(socket, "{SEND}connection: close\r\ncontent-length: 0\r\n\r\n").unwrap();
+    let reading = tokio::task::spawn_blocking(|| std::io::read_to_string(socket).unwrap());
+    let answer = reading.await.unwrap();
+    assert!(answer.contains("hopwire-time: 3600000"), "{answer}");
 }
 
 #[tokio::test]
