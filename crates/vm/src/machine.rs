@@ -21,6 +21,8 @@ use crate::{
 #[derive(Default)]
 pub struct Machine {
     programs: BTreeMap<Digest, Loaded>,
+    /// Of the programs that may be dropped. Work that was accepted before that may yet start one.
+    modules: BTreeMap<Digest, Bytes>,
     fuel_burnt: u64,
 }
 
@@ -44,6 +46,30 @@ impl Machine {
         Ok(())
     }
 
+    /// For a machine that outlives deployments. Loading a version that is `in_force` drops the code and
+    /// memory of those that are not. They can still be run, and are then compiled again.
+    pub fn load_version(
+        &mut self,
+        program: Digest,
+        module: &Bytes,
+        in_force: impl Fn(Digest) -> bool,
+    ) -> Result<(), InvalidModule> {
+        self.load(program, module)?;
+        self.modules.insert(program, module.clone());
+        if in_force(program) {
+            self.programs.retain(|&it, _| in_force(it) || !self.modules.contains_key(&it));
+        }
+        Ok(())
+    }
+
+    fn restore_if_dropped(&mut self, program: Digest) {
+        if !self.has(program)
+            && let Some(module) = self.modules.get(&program).cloned()
+        {
+            self.load(program, &module).expect("it was loaded before");
+        }
+    }
+
     pub fn has(&self, program: Digest) -> bool {
         self.programs.contains_key(&program)
     }
@@ -58,13 +84,14 @@ impl Machine {
     /// may commit them must draw a new one for each call, of this or of [`Self::resume`].
     ///
     /// # Panics
-    /// If the invocation's program is not loaded.
+    /// If the invocation's program was never loaded.
     pub fn start(
         &mut self,
         invocation: &Invocation,
         revision: Revision,
         world: &mut impl World,
     ) -> Step {
+        self.restore_if_dropped(invocation.program);
         let loaded = self.programs.get_mut(&invocation.program).expect("the program is loaded");
         let need = Need { object: invocation.call.object.clone(), at: None };
         let transaction = Transaction::new(invocation, revision);
@@ -86,6 +113,7 @@ impl Machine {
         revision: Revision,
         world: &mut impl World,
     ) -> Result<Step, InvalidContinuation> {
+        self.restore_if_dropped(invocation.program);
         let loaded = (self.programs.get_mut(&invocation.program))
             .ok_or(InvalidContinuation::ProgramNotLoaded(invocation.program))?;
         if !continuation.could_come_from(invocation) {

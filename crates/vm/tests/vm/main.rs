@@ -6,3 +6,4 @@ mod ledger;
 mod letters;
 mod limits;
 mod objects;
+mod versions;
