@@ -52,7 +52,7 @@ pub struct Args {
     // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
     // 30 ms. See journal/the-main-job.md.
     /// One way, between regions
-    #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0ms", value_parser = hopwire_local::parse_span)]
     #[arg(conflicts_with = "url", help_heading = OWN)]
     pub link_delay: Duration,
     /// spread or homed

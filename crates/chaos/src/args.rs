@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long, default_value_t = 0.5, value_parser = parse_share, value_name = "SHARE")]
     pub(crate) generated: f64,
     /// How long a healed cluster may take to become ready and drop its holds
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = hopwire_local::parse_span)]
     pub(crate) settle: Duration,
     /// Fail with fewer commits than this [default: 10 for each second]
     #[arg(long)]
@@ -66,7 +66,7 @@ pub struct Args {
     // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
     // 30 ms. See journal/the-main-job.md.
     /// Added one way between regions, such as 30ms
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = hopwire_local::parse_span)]
     #[arg(help_heading = "A cluster of its own")]
     link_delay: Duration,
     /// `spread` puts a controller's replicas in three regions, `homed` in one

@@ -38,7 +38,7 @@ pub struct Args {
     allow_later: bool,
     /// How long receipts were kept. A key that was used again sooner is a finding [default: what
     /// the cluster says; 24h for an export]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = hopwire_node::config::parse_span)]
     retention: Option<Duration>,
     /// If the record is sound, write its digest at the cut to this new file
     #[arg(long, value_name = "FILE")]

@@ -24,7 +24,7 @@ pub struct Args {
     // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
     // 30 ms. See journal/the-main-job.md.
     /// Added one way between regions, such as 30ms [default: none]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = hopwire_node::config::parse_span)]
     link_delay: Option<Duration>,
     /// `spread` puts a controller's replicas in three regions, `homed` in one [default: spread]
     #[arg(long, value_parser = parse_placement)]

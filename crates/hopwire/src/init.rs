@@ -55,13 +55,13 @@ pub struct Args {
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
     /// How long an idempotency key is remembered [default: 1day]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = hopwire_node::config::parse_span)]
     receipt_retention: Option<Duration>,
     // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
     // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
     // 30 ms. See journal/the-main-job.md.
     /// For rehearsals: a delay added one way between regions
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = hopwire_node::config::parse_span)]
     link_delay: Duration,
     // Gains partitions on demand, with no firewall; there is no figure to measure. Off because an
     // operator's token could then cut the cluster apart. Turn it on for drills, and never with real

@@ -34,7 +34,7 @@ enum Action {
         #[arg(required = true)]
         names: Vec<String>,
         /// Such as 90days [default: never]
-        #[arg(long, value_parser = humantime::parse_duration)]
+        #[arg(long, value_parser = hopwire_node::config::parse_span)]
         expires_in: Option<Duration>,
         #[command(flatten)]
         shared: Shared,
@@ -48,7 +48,7 @@ enum Action {
     Expire {
         id: String,
         /// Such as 1h
-        #[arg(long = "in", default_value = "0s", value_parser = humantime::parse_duration)]
+        #[arg(long = "in", default_value = "0s", value_parser = hopwire_node::config::parse_span)]
         grace: Duration,
         #[command(flatten)]
         shared: Shared,

@@ -12,6 +12,7 @@ pub use cluster::{LocalCluster, Shape};
 pub use error::LocalError;
 pub use folder::ClusterFolder;
 pub use hopwire_model::Placement;
+pub use hopwire_node::config::parse_span;
 pub use manifest::{DevManifest, DevNode};
 pub use ports::PortPair;
 

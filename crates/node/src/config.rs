@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 pub const CONTROLLERS_MAX: u16 = 4096;
 const LINK_DELAY_MAX: Duration = Duration::from_secs(1);
+/// A million years, which any clock can still add.
+const SPAN_MAX: Duration = Duration::from_secs(1_000_000 * 31_557_600);
 const RECEIPT_RETENTION_MIN: Duration = Duration::from_secs(60);
 pub const RECEIPT_RETENTION_DEFAULT: Duration = hopwire_controller::Settings::RECEIPT_RETENTION;
 
@@ -317,18 +319,37 @@ pub(crate) mod as_text {
     }
 }
 
+/// Reads a duration as people write it, for a flag or a file.
+pub fn parse_span(text: &str) -> Result<Duration, String> {
+    // Term by term, since `humantime` panics at some sums that overflow.
+    let (mut rest, mut sum) = (text.trim(), Duration::ZERO);
+    loop {
+        let unit = rest.find(char::is_alphabetic).unwrap_or(rest.len());
+        let next = rest[unit..].find(|it: char| it.is_ascii_digit());
+        let term;
+        (term, rest) = rest.split_at(next.map_or(rest.len(), |next| unit + next));
+        let span = humantime::parse_duration(term).map_err(|error| error.to_string())?;
+        sum = sum.saturating_add(span);
+        if sum > SPAN_MAX {
+            return Err("give a span of at most a million years".into());
+        } else if rest.is_empty() {
+            return Ok(sum);
+        }
+    }
+}
+
 /// Stores a duration as people write it: `30ms`, `1day`.
 mod as_span {
     use std::time::Duration;
 
-    use serde::{Deserializer, Serializer};
+    use serde::{Deserialize, Deserializer, Serializer, de};
 
     pub fn serialize<S: Serializer>(span: &Duration, out: S) -> Result<S::Ok, S::Error> {
         out.collect_str(&humantime::format_duration(*span))
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
-        super::as_text::deserialize::<D, humantime::Duration>(input).map(Into::into)
+        super::parse_span(&String::deserialize(input)?).map_err(de::Error::custom)
     }
 }
 
