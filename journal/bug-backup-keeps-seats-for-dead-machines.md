@@ -14,4 +14,4 @@ a directory replica always lets in the machine that its own configuration names 
 
 **Test.** `the_directory_goes_on_from_backups_on_new_machines_after_a_second_loss`, on processes, and `directory_replicas_let_each_other_in_while_a_seat_is_kept_for_an_earlier_holder` in `node`.
 
-**Cost.** One more entry in the log after such a loss. A backup in which a directory seat has a move that still holds does not start on a new machine, as before. [The guide](../docs/operating.md#all-three-directory-machines-are-gone) gives new machines empty disks.
+**Cost.** One more entry in the log after such a loss. A backup in which a directory seat has a move that still holds [does not start on a new machine](bug-backup-after-a-replace.md), as before.
