@@ -10,7 +10,8 @@ interface, or if `Taxed` was generic. So was `instanceof Array` of an `Object`. 
 **Cause.** The compiler made the test a constant wherever it saw no way for it to hold. It overlooked the bases of classes that implement an
 interface, classes that it had not yet met, and `Object`.
 
-**Fix.** With an interface on either side, or an `Object` on the left, the test is made when the program runs. `instanceof String` fails to
+**Fix.** With an interface on either side, or an `Object` on the left, the test is made when the program runs,
+unless [no class is both](bug-sound-programs-did-not-build.md). `instanceof String` fails to
 build, and so does `instanceof Object` of a string, a function or a reference (`lib/instances.js`).
 
 **Test.** The tests with `instanceof` in their names, in `sdk/assemblyscript/test/constructs.test.js`.

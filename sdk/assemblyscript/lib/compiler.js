@@ -2,7 +2,7 @@
 //
 // The corrections reach into one version of the compiler, which package.json pins.
 // The tests need each of them: test/meaning, test/agreement.test.js, test/integers.test.js,
-// test/constructs.test.js, test/scopes.test.js, test/statements.test.js and test/build.test.js.
+// test/constructs.test.js, test/order.test.js, test/scopes.test.js, test/statements.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
 import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
@@ -13,11 +13,13 @@ import { keepValues } from "./conversions.js";
 import { countEnumsExactly } from "./enums.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
 import { correctFunctions } from "./functions.js";
+import { trapUsesOfUnsetGlobals } from "./globals.js";
 import { testInstancesWhenRunning } from "./instances.js";
 import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
 import { correctModules } from "./modules.js";
 import { bindNamesAsTypeScriptDoes } from "./names.js";
+import { runFilesAsTypeScriptDoes } from "./order.js";
 import { isProgram } from "./sources.js";
 import { followEveryJump, refuseThrowsThatDropCode } from "./statements.js";
 import { parseAsTypeScriptDoes } from "./syntax.js";
@@ -29,6 +31,7 @@ export function correctCompiler() {
   correctLibrary();
   parseAsTypeScriptDoes();
   correctModules();
+  runFilesAsTypeScriptDoes();
   bindNamesAsTypeScriptDoes();
   followEveryJump();
   refuseThrowsThatDropCode();
@@ -45,6 +48,8 @@ export function correctCompiler() {
   refuseConditionsThatAlwaysHold();
   makeAssertTestAsIfDoes();
   giveLazyGlobalsTheirOwnLocals();
+  // After that, which looks for the setting of a global at the end of the start function.
+  trapUsesOfUnsetGlobals();
   keepValues();
   // Before `findTargetsOnce`, so that it sees the targets as that has rewritten them.
   checkArithmetic();

@@ -1,6 +1,6 @@
 // The compiler took `instanceof` for false wherever it saw no way for it to be true, and it overlooked some. See compiler.js.
 
-import { BinaryOp, Class, Compiler, ReportMode, Type, TypeRef } from "assemblyscript";
+import { BinaryOp, Class, Compiler, ElementKind, ReportMode, Type, TypeRef } from "assemblyscript";
 import { complain } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
@@ -8,7 +8,7 @@ export function testInstancesWhenRunning() {
   // Only `instanceof` asks this. A class that joins an interface to another type may be one that is not yet resolved.
   const { hasSubclassAssignableTo } = Class.prototype;
   Class.prototype.hasSubclassAssignableTo = function (target) {
-    const mayBeJoined = (this.isInterface || target.isInterface) && this.type.isManaged && target.type.isManaged;
+    const mayBeJoined = (this.isInterface || target.isInterface) && this.type.isManaged && target.type.isManaged && mayBeBoth(this.prototype, target.prototype);
     return mayBeJoined || hasSubclassAssignableTo.call(this, target);
   };
   const { makeInstanceofClass, makeInstanceofType } = Compiler.prototype;
@@ -21,6 +21,14 @@ export function testInstancesWhenRunning() {
   };
 }
 
+/** Whether any class is declared to be both, whatever its type arguments. If none is, a generic function may count on a constant. */
+function mayBeBoth(one, other) {
+  const { elementsByName, objectInstance } = one.program;
+  const is = (type, wanted) => type === wanted || [type.basePrototype, ...(type.interfacePrototypes ?? [])].some((above) => above && is(above, wanted));
+  const isBoth = (type) => [one, other].every((wanted) => wanted === objectInstance.prototype || is(type, wanted));
+  return [...elementsByName.values()].some((each) => each.kind === ElementKind.ClassPrototype && isBoth(each));
+}
+
 /** `value instanceof Box`, for any `Box<T>`. */
 function testForGeneric(compiler, node, generic) {
   const { module, program } = compiler;
@@ -31,7 +39,7 @@ function testForGeneric(compiler, node, generic) {
   if (type.isReference && known?.extendsPrototype(generic)) {
     return type.isNullableReference ? module.binary(BinaryOp.NeI32, value, module.i32(0)) : module.maybeDropCondition(value, module.i32(1));
   }
-  const mayBe = type.getClass() && (known.isInterface || known === program.objectInstance || generic.extends(known.prototype));
+  const mayBe = type.getClass() && ((known.isInterface && mayBeBoth(known.prototype, generic)) || known === program.objectInstance || generic.extends(known.prototype));
   if (!mayBe) return module.maybeDropCondition(value, module.i32(0));
   const { index } = compiler.currentFlow.getTempLocal(type);
   const test = module.call(compiler.prepareAnyInstanceOf(generic), [module.local_get(index, TypeRef.I32)], TypeRef.I32);

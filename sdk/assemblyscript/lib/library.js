@@ -76,6 +76,9 @@ function trapAtHoles() {
   }
   replace("array", "load<T>(this.dataStart + (<usize>(--len) << alignof<T>()))", "this.__get(--len)");
   replace("array", "let element = load<T>(base);", "let element = this.__get(0);");
+  // Unlike its kin, TypeScript's `findIndex` does not skip what has been removed.
+  const findIndex = "findIndex(fn: (value: T, index: i32, array: Array<T>) => bool): i32 {\n    for (let i = 0, len = this.length_; i < ";
+  replace("array", `${findIndex}min(len, this.length_)`, `${findIndex}len`);
   // TypeScript's `flat` leaves holes out.
   replace("array", "return outArray;", "if (isReference<valueof<T>>()) for (let i = 0; i < size; i++) outArray[i]; return outArray;");
   // If the array shrank, the rest of the result was whatever the memory had held.

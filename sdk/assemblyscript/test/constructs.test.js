@@ -57,6 +57,10 @@ const AGREE = [
     `const item = pick(n), maybe: Item | null = n ? item : null; let any: Object = [n], at = n; if (n > 1) any = new Crate<string>();
     return [item instanceof Taxed, item instanceof Crate, item instanceof Shelf, item instanceof Never, item instanceof Object, maybe instanceof Taxed,
       maybe instanceof Crate, any instanceof Array, any instanceof Crate, any instanceof Taxed, pick(at++) instanceof Shelf, at == n + 1];`],
+  ["`instanceof` is a constant in a generic function if no class is both", `interface Item { price(): i32; } class Pen implements Item { price(): i32 { return 2; } }
+    interface Named {} class Rack implements Named { slots: i32 = 7; }
+    function size<T>(x: T): i32 { if (x instanceof Array) return x.length; if (x instanceof Rack) return x.slots; return 1; }`,
+    "return [size<Item>(new Pen()), size([n, n]), size(new Rack())];"],
   ["an enum counts on from a negative value, and up to the largest", "const enum Low { A = -2, B, C, D } enum Plain { A = -1, B } const enum High { A = 2147483646, B }",
     "return [Low.A, Low.B, Low.C, Low.D, Plain.B, High.B];"],
   ["a comma ends a conditional", "", "let a = 0, b = 0; n ? a++ : a--, b++; return [a, b];"],

@@ -34,7 +34,7 @@ for (const [type, uses] of [["Array", [...OF_BOTH, ...OF_ARRAYS]], ["StaticArray
 }
 
 for (const use of ["all.reduceRight((sum, box, at, same) => sum + (at == 2 ? see(same.pop()) + see(same.pop()) : see(box)), 0)",
-  "all.findLastIndex((box, at, same) => { same.length = 0; return see(box) < 0; })"]) {
+  ...["findIndex", "findLastIndex"].map((find) => `all.${find}((box, at, same) => { same.length = 0; return see(box) < 0; })`)]) {
   test(`\`${use}\` traps at an element that has been removed`, async () => {
     assert.equal((await asProgram(sourceOf("Array", use)))("run", 3), TRAP);
   });

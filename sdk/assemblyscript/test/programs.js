@@ -8,7 +8,7 @@ export const TRAP = "a trap";
 
 /** A function that calls an export, and gives its string or TRAP. Throws the compiler's errors. */
 export async function asProgram(source) {
-  const { error, stderr, binary } = await asc.compileString(source, { runtime: "stub", optimizeLevel: 3 });
+  const { error, stderr, binary } = await (typeof source === "string" ? asc.compileString(source, { runtime: "stub", optimizeLevel: 3 }) : compileFiles(source));
   if (error) throw new Error(stderr.toString() || error.stack);
   const module = new WebAssembly.Module(binary);
   const abort = () => {
@@ -24,6 +24,17 @@ export async function asProgram(source) {
       return TRAP;
     }
   };
+}
+
+/** From index.ts, as a program is built. `compileString` would run every file, imported or not. */
+async function compileFiles(files) {
+  let binary;
+  const result = await asc.main(["index.ts", "--runtime", "stub", "--optimizeLevel", "3", "--outFile", "binary"], {
+    readFile: (name) => files[name] ?? null,
+    writeFile: (name, content) => void (binary = content),
+    listFiles: () => [],
+  });
+  return { ...result, binary };
 }
 
 export function inNode(source) {

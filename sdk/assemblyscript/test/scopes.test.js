@@ -72,6 +72,12 @@ const REFUSED = [
 ];
 
 const BUILT = [
+  ...[[".", "a"], ["./", "a"], ["..", "sub/a"], ["../", "sub/a"]].map(([root, file]) => [`an import of the program's folder as "${root}"`, {
+    "index.ts": `import { charge } from "./${file}"; ${fee(2)} ${answering("charge()")}`,
+    [`${file}.ts`]: `import { fee } from "${root}"; import * as all from "${root}"; export { fee as other } from "${root}";
+      export function charge(): i32 { return fee() + all.fee(); }` }]),
+  ["an @object whose file is imported only for its type", { ...alone('import { Bank } from "./bank";', 'Ref.named<Bank>("a").get().fee()'),
+    "bank.ts": "const FEES = new Map<i32, i32>(); @object export class Bank { @message fee(): i32 { return FEES.size; } }" }],
   ["a package that two others share", RULES],
   ["a package that is linked, with its own packages", { "index.ts": RULES["index.ts"], "node_modules/fees/index.ts": fee(2), "node_modules/rules": { link: "../rules" },
     "rules/index.ts": 'export { fee as charge } from "./inner/";', "rules/inner/index.ts": 'export * from "old";', "rules/node_modules/old/index.ts": fee(1) }],
@@ -99,6 +105,25 @@ test("`export *` brings no name into its own file", async () => {
     "other.ts": "function parseInt(text: string): f64 { return 7; }",
   });
   assert.match(program("run"), /^12/);
+});
+
+test("`export *` does not hide a file's own default", async () => {
+  const other = "export default function other(): i32 { return 2; }";
+  for (const own of ["export default function own(): i32 { return 1; }", "function own(): i32 { return 1; } export { own as default };", 'export { fee as default } from "./fee";']) {
+    const program = await asProgram({
+      "index.ts": 'import fee from "./all"; import * as all from "./all"; export function run(): string { return [fee(), all.default()].join(); }',
+      "all.ts": `export * from "./other"; ${own}`, "other.ts": other, "fee.ts": fee(1),
+    });
+    assert.equal(program("run"), "1,1");
+  }
+});
+
+test('"." is the index of its folder, and not a file of the folder\'s name', async () => {
+  const program = await asProgram({
+    "index.ts": 'import { fee } from "./rules/a"; export function run(): string { return fee().toString(); }',
+    "rules/a.ts": 'export { fee } from ".";', "rules/index.ts": fee(1), "rules.ts": fee(2),
+  });
+  assert.equal(program("run"), "1");
 });
 
 test("imported files run first, wherever the import stands", async () => {

@@ -1,0 +1,56 @@
+// One rule: a global that is set when the program starts traps if it is used before then. See compiler.js.
+//
+// The compiler refuses such a use only if it compiles the use first. But it compiles a method that is reached through an
+// interface or a base class last of all, however early that runs, and the global was zero there.
+
+import binaryen from "binaryen";
+import { BinaryOp, CommonFlags, Compiler, ElementKind, Module, TypeRef } from "assemblyscript";
+import { isProgram } from "./sources.js";
+
+/** How many of them are set. They are set in the order in which their initializers finish compiling. */
+const SET_SO_FAR = "~globalsSet";
+
+/** For each module, from the name of such a global to what makes its check. */
+const checks = new WeakMap();
+
+export function trapUsesOfUnsetGlobals() {
+  for (const method of ["compileGlobal", "compileEnum"]) {
+    const compile = Compiler.prototype[method];
+    Compiler.prototype[method] = function (element) {
+      const isDue = !element.is(CommonFlags.Compiled) && isProgram(element.declaration);
+      const { length } = this.currentBody;
+      const isCompiled = compile.call(this, element);
+      if (isDue && isCompiled && this.currentBody.length > length) {
+        for (const global of element.kind === ElementKind.Enum ? element.members.values() : [element]) guard(this, global);
+      }
+      return isCompiled;
+    };
+  }
+  const { global_get, global_set } = Module.prototype;
+  Module.prototype.global_get = function (name, type) {
+    const [check, value] = [checks.get(this)?.get(name), global_get.call(this, name, type)];
+    return check ? this.block(null, [check(), value], type) : value;
+  };
+  Module.prototype.global_set = function (name, value) {
+    const [check, set] = [checks.get(this)?.get(name), global_set.call(this, name, value)];
+    return check ? this.block(null, [set, check()]) : set;
+  };
+}
+
+function guard(compiler, global) {
+  const { module } = compiler;
+  const compiled = module.getGlobal(global.internalName);
+  if (!compiled || !binaryen.getGlobalInfo(compiled).mutable || checks.get(module)?.has(global.internalName)) return;
+  if (!checks.has(module)) {
+    checks.set(module, new Map());
+    module.addGlobal(SET_SO_FAR, TypeRef.I32, true, module.i32(0));
+  }
+  const turn = checks.get(module).size + 1;
+  compiler.currentBody.push(module.global_set(SET_SO_FAR, module.i32(turn)));
+  checks.get(module).set(global.internalName, () => {
+    const { currentType } = compiler;
+    const trap = compiler.makeStaticAbort(compiler.ensureStaticString(`\`${global.name}\` is used before it is set`), global.identifierNode);
+    compiler.currentType = currentType;
+    return module.if(module.binary(BinaryOp.LtU32, module.global_get(SET_SO_FAR, TypeRef.I32), module.i32(turn)), trap);
+  });
+}

@@ -1,0 +1,120 @@
+// A program's files run in TypeScript's order, and nothing sees a global before it is set.
+
+import assert from "node:assert/strict";
+import test from "node:test";
+import ts from "typescript";
+import { TRAP, asProgram } from "./programs.js";
+
+/** What `run` gives in Node.js. Each file is translated knowing the others, as it must be to tell types from values. */
+function filesInNode(files) {
+  const options = { target: ts.ScriptTarget.ES2022, module: ts.ModuleKind.CommonJS, noLib: true, types: [] };
+  const [scripts, loaded] = [new Map(), new Map()];
+  const read = (name) => files[name.slice(1)];
+  const host = { ...ts.createCompilerHost(options), directoryExists: () => true, fileExists: (name) => read(name) !== undefined,
+    getSourceFile: (name, version) => ts.createSourceFile(name, read(name), version), writeFile: (name, text) => scripts.set(name, text) };
+  ts.createProgram(["/index.ts"], options, host).emit();
+  const load = (name) => {
+    if (!loaded.has(name)) new Function("exports", "require", scripts.get(`${name.slice(1)}.js`))(loaded.set(name, {}).get(name), load);
+    return loaded.get(name);
+  };
+  return load("./index").run();
+}
+
+const LOG = "export const log: string[] = [];";
+const RULES = `import { log } from "./log"; log.push("rules");
+  export interface Rule { fee(): i32; } export type Fee = i32; export const enum Kind { A, B } export enum Plain { A }
+  export class Plan { days: i32 = 1; } export const RATE = 2; export namespace Types { export interface Inner {} }`;
+
+/** The text of index.ts, before its `run`. Node.js says whether rules.ts runs. */
+const IMPORTS = [
+  'import { Rule, Fee, Plan } from "./rules"; function f(rule: Rule, plan: Plan, all: Array<Plan>): Fee { return plan.days; }',
+  'import { Rule } from "./rules"; class Own implements Rule { fee(): i32 { return 1; } }',
+  'import { RATE } from "./rules"; class Own { RATE: i32 = 1; } const own: Own = { RATE: 1 }; function f(RATE: i32): i32 { return RATE + own.RATE; }',
+  'import { Kind } from "./rules"; const kind = Kind.B;',
+  'import * as rules from "./rules"; let plan: rules.Plan | null = null;',
+  'import {} from "./rules";',
+  'export { Rule, Fee, Types } from "./rules";',
+  'import { Rule } from "./rules"; export { Rule };',
+  'import { Plan } from "./rules"; import "./other"; import "./rules"; let plan: Plan | null = null;',
+  'import "./rules";',
+  'export * from "./rules";',
+  'export { Rule, RATE } from "./rules";',
+  'import { RATE } from "./rules"; export { RATE as OTHER };',
+  'import { RATE as OTHER } from "./rules"; function f(rate: i32 = OTHER): void {}',
+  'import { RATE } from "./rules"; class Own { RATE: i32 = 1; } const own: Own = { RATE };',
+  'import { RATE } from "./rules"; function f(): string { return `${RATE}`; }',
+  'import { RATE } from "./rules"; namespace N { export class Own { static f(): void { const g = (): i32 => { switch (1) { case RATE: return 1; } return 0; }; } } }',
+  'import { RATE } from "./rules"; export default RATE;',
+  'import { Plain } from "./rules"; const kind = Plain.A;',
+  'import { Plan } from "./rules"; class Gold extends Plan {}',
+  'import { Plan } from "./rules"; function f(): void { new Plan(); }',
+  'import { Plan } from "./rules"; function f(any: Object): bool { return any instanceof Plan; }',
+  'import * as rules from "./rules"; function f(): void { new rules.Plan(); }',
+];
+
+for (const text of IMPORTS) {
+  test(`\`${text}\` runs the files that it does in Node.js`, async () => {
+    const files = { "index.ts": `import { log } from "./log"; ${text} export function run(): string { return log.join(); }`,
+      "log.ts": LOG, "rules.ts": RULES, "other.ts": 'import { log } from "./log"; log.push("other");' };
+    assert.equal((await asProgram(files))("run"), filesInNode(files));
+  });
+}
+
+const TARIFF = `export interface Tariff { fee(invoice: Invoice): i32; }
+  const PERCENT = [2, 3].reduce((sum: i32, part: i32) => sum + part, 0);
+  export class Gold implements Tariff { fee(invoice: Invoice): i32 { return invoice.amount * PERCENT / 100; } }`;
+const INVOICE = 'import { Invoice } from "./invoice";';
+
+for (const [where, tariff] of [["top", INVOICE + TARIFF], ["end", TARIFF + INVOICE]]) {
+  test(`an import of a type at the ${where} of a file closes no cycle`, async () => {
+    const program = await asProgram({
+      "index.ts": 'import { Gold } from "./tariff"; import { FEE } from "./invoice"; export function run(): string { new Gold(); return FEE.toString(); }',
+      "tariff.ts": tariff,
+      "invoice.ts": `import { Gold, Tariff } from "./tariff"; export class Invoice { amount: i32 = 1000; }
+        const usual: Tariff = new Gold(); export const FEE = usual.fee(new Invoice());`,
+    });
+    assert.equal(program("run"), "50");
+  });
+}
+
+test("an import of a type makes no constant be used before its declaration", async () => {
+  const program = await asProgram({
+    "index.ts": 'import { RATES } from "./a"; import { first } from "./b"; export function run(): string { return (first + RATES[0]).toString(); }',
+    "a.ts": 'export const RATES: i32[] = [5]; import { B } from "./b"; export class A { b: B | null = null; }',
+    "b.ts": 'import { RATES } from "./a"; export class B {} export const first = RATES[0];',
+  });
+  assert.equal(program("run"), "10");
+});
+
+test("code of a file that is imported only for a type builds only if the file has nothing to run", async () => {
+  const files = (rate) => ({
+    "index.ts": 'import { Plan } from "./plan"; export function run(): string { const plan: Plan = { days: 3 }; return plan.fee().toString(); }',
+    "plan.ts": `const RATE = ${rate}; export class Plan { days: i32 = 0; fee(): i32 { return this.days * RATE; } }`,
+  });
+  assert.equal((await asProgram(files("5")))("run"), "15");
+  await assert.rejects(asProgram(files('i32.parse("5")')), /before its file has run/);
+});
+
+/** What declares a global, and a use of it that gives 5. */
+const GLOBALS = [
+  ['const RATE = i32.parse("5");', "RATE"],
+  ['let rate = i32.parse("4");', "rate = 5"],
+  ['let rate = i32.parse("4");', "++rate"],
+  ['let rate = i32.parse("5");', "rate++"],
+  ['const RATE = i64.parse("5");', "i32(RATE)"],
+  ["class Plan { rate: i32 = 5; } const plan = new Plan();", "plan.rate"],
+  ['class Plan { static rate: i32 = max(i32.parse("5"), 1); }', "Plan.rate"],
+  ['namespace Plan { export const RATE = i32.parse("5"); }', "Plan.RATE"],
+  ['enum Rate { Usual = i32.parse("5") }', "Rate.Usual"],
+];
+
+for (const [declaration, use] of GLOBALS) {
+  for (const tariff of ["interface Tariff { fee(): i32; } class Gold implements", "class Tariff { fee(): i32 { return 1; } } class Gold extends"]) {
+    test(`\`${use}\` of \`${declaration}\` traps only before it is set, through ${tariff.split(" {")[0]}`, async () => {
+      const classes = `${tariff} Tariff { fee(): i32 { return ${use}; } } const usual: Tariff = new Gold();`;
+      const first = "const first = usual.fee(); export function run(): string { return first.toString(); }";
+      assert.equal((await asProgram(classes + declaration + first))("run"), "5");
+      await assert.rejects(asProgram(classes + first + declaration), (thrown) => thrown === TRAP);
+    });
+  }
+}
