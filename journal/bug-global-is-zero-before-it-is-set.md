@@ -11,7 +11,8 @@ run. It got 0, where TypeScript throws. A fee was left out, and the charge commi
 interface or a base class is compiled last, however early it runs.
 
 **Fix.** Every use of a global, a static field or an enum's member that is set when the program starts checks that it has been, and traps if
-not (`lib/globals.js`). One whose initializer is a constant has its value from the first, and is not checked.
+not (`lib/globals.js`). So does a use of the library's tables of symbols.
+One whose initializer is a constant has its value from the first, and is not checked.
 
 **Test.** The tests that "trap only before it is set", in `sdk/assemblyscript/test/order.test.js`.
 

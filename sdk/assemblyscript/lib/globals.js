@@ -17,7 +17,7 @@ export function trapUsesOfUnsetGlobals() {
   for (const method of ["compileGlobal", "compileEnum"]) {
     const compile = Compiler.prototype[method];
     Compiler.prototype[method] = function (element) {
-      const isDue = !element.is(CommonFlags.Compiled) && isProgram(element.declaration);
+      const isDue = !element.is(CommonFlags.Compiled) && mayBeSetLate(element.declaration);
       const { length } = this.currentBody;
       const isCompiled = compile.call(this, element);
       if (isDue && isCompiled && this.currentBody.length > length) {
@@ -35,6 +35,11 @@ export function trapUsesOfUnsetGlobals() {
     const [check, set] = [checks.get(this)?.get(name), global_set.call(this, name, value)];
     return check ? this.block(null, [set, check()]) : set;
   };
+}
+
+/** The library sets its tables of symbols where a use of them is first compiled, which may be last of all. */
+function mayBeSetLate(declaration) {
+  return isProgram(declaration) || declaration.range.source.normalizedPath === "~lib/symbol.ts";
 }
 
 function guard(compiler, global) {

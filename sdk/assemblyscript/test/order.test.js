@@ -118,3 +118,9 @@ for (const [declaration, use] of GLOBALS) {
     });
   }
 }
+
+test("the library's table of symbols traps before it is set", async () => {
+  const source = `interface Named { key(): symbol; } class Gold implements Named { key(): symbol { return Symbol.for("gold"); } }
+    const named: Named = new Gold(); const first = named.key();`;
+  await assert.rejects(asProgram(source), (thrown) => thrown === TRAP);
+});
