@@ -2,8 +2,10 @@
 
 use hopwire_check::probe;
 use hopwire_controller::{Answer, Counter, Found, Message, Request};
+use hopwire_lane::ProgramId;
 use hopwire_model::{Verdict, value};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use hopwire_sim::{Plan, await_drained};
 use serde_json::Value;
 
 use crate::lane_faults::in_flight;
@@ -52,6 +54,34 @@ fn a_second_run_may_change_what_the_first_only_read() {
         assert_eq!([payer, payee, donor].map(|cell| balance(&mut world, &cell)), [-50, 150, -100]);
         assert_eq!(world.coverage().times(way), 1);
     }
+}
+
+/// The first run pays, and is handed to a node that no longer leads. The second finds too little, and
+/// so is a query. But its key is still reserved, for longer than its gateway goes on trying.
+#[test]
+fn a_second_run_is_not_kept_out_by_what_was_reserved_for_the_first() {
+    let mut plan = Plan { link_delay: ms(5), ..Plan::ordinary(1, 3) };
+    plan.timing.give_up_after = ms(320);
+    let mut world = stage_planned(plan);
+    let all = open_cells(&mut world);
+    let host = ProgramId::named("probe").hosts(world.topology()).next().unwrap().0;
+    let [hosted, payer, payee] = [0, 1, 2].map(|step| &all[usize::from(host + step) % 3]);
+    world.crash(leader(&world, host), Death::Killed, ms(3_000));
+    world.run_for(ms(2_000));
+    settled(world.ask(GATEWAY, append(&[hosted], "learn of the stand-in")));
+    world.run_for(ms(5_000));
+    await_drained(&mut world);
+
+    let offer = || [format!("offer {payer} {payee} 80")];
+    world.request(GATEWAY, send(payer, probe::RUN, &offer(), "late"));
+    run_until_shown(&mut world, Sign::Hop, 1);
+    let cut = Cut { until: world.now() + ms(100), holds_messages: true };
+    world.cut(&[GATEWAY], &[1, 2].map(|step| leader(&world, (host + step) % 3)), cut);
+    settled(world.ask(OTHER_GATEWAY, send(payer, probe::RUN, &offer(), "rival")));
+    await_commit(&mut world);
+    assert_eq!([payer, payee].map(|cell| balance(&mut world, cell)), [-80, 80]);
+    let ways = [Counter::HandOverReturned, Counter::Bookmarked];
+    assert!(ways.iter().all(|&way| world.coverage().times(way) > 0), "the scene was missed");
 }
 
 #[test]
