@@ -43,7 +43,10 @@ class Node:
             time.sleep(0.01)
 
     def pause(self):
+        """Returns once every thread has stopped. One that is in a write or a sync finishes that first."""
         self.signal(signal.SIGSTOP)
+        while self.alive() and not self._has_stopped():
+            time.sleep(0.002)
 
     def resume(self):
         self.signal(signal.SIGCONT)
@@ -102,6 +105,13 @@ class Node:
             return Path(f"/proc/{self._pid}/stat").read_text().rpartition(") ")[2].startswith(("Z", "X"))
         except OSError:
             return True
+
+    def _has_stopped(self):
+        try:
+            threads = Path(f"/proc/{self._pid}/task").iterdir()
+            return all((thread / "stat").read_text().rpartition(") ")[2][0] in "TtZX" for thread in threads)
+        except OSError:  # A thread ended meanwhile.
+            return False
 
     def _threads(self):
         try:

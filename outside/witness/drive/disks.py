@@ -1,7 +1,6 @@
 """What can become of a node's disk while the node is down."""
 
 import shutil
-import time
 
 
 class Disks:
@@ -11,7 +10,6 @@ class Disks:
     def back_up(self, node):
         """Paused, a node's disk is what a crash at that moment would have left."""
         node.pause()
-        time.sleep(0.05)
         shutil.rmtree(self._backups / node.name, ignore_errors=True)
         shutil.copytree(node.disk, self._backups / node.name)
         node.resume()

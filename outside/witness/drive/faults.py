@@ -4,6 +4,7 @@ Each fault mends what it did. The next waits until every node is ready, so no gr
 disks at once. Faults are dealt from a shuffled deck, so a long run meets them all.
 """
 
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -313,7 +314,7 @@ class Faults:
     def killed(self, nodes):
         self._notes.append(f"killed {names(nodes)}")
         for node in nodes:  # They stop at one moment, with no time to notice each other's deaths.
-            node.pause()
+            node.signal(signal.SIGSTOP)
         for node in nodes:
             node.kill()
         yield
@@ -323,6 +324,8 @@ class Faults:
     @contextmanager
     def paused(self, nodes):
         self._notes.append(f"paused {names(nodes)}")
+        for node in nodes:  # At one moment, however long each then takes to stop.
+            node.signal(signal.SIGSTOP)
         for node in nodes:
             node.pause()
         yield
