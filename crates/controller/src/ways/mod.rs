@@ -286,7 +286,9 @@ impl Ways {
         let wary = if way.on_link > 1 || way.is_broken { KNOCKS_WARY } else { way.wary };
         let pause = if wary > 0 { suspect_after.min(prove_after) } else { prove_after };
         let proved = Way { proved: sent, wary, ..Way::default() };
-        if way.is_broken && now < way.avoid_until && way.on_bearer < 2 {
+        // The way round a long link is twice as long, so a sound bearer may have one more knock out.
+        let knocks_out_max = if now >= sent + self.margin() { 2 } else { 1 };
+        if way.is_broken && now < way.avoid_until && way.on_bearer <= knocks_out_max {
             let Way { bearer, on_bearer, avoid_until, .. } = way;
             self.ways[usize::from(from.0)] =
                 Way { bearer, on_bearer, avoid_until, is_broken: true, ..proved };
@@ -299,16 +301,23 @@ impl Ways {
     }
 
     fn handle_answer_borne(&mut self, from: NodeId, bearer: NodeId, sent: Moment, now: Moment) {
-        let [here, there, between] = [self.me, from, bearer].map(|node| self.topology.region(node));
-        let is_in_third_region = here != there && ![here, there].contains(&between);
+        let [here, there] = [self.me, from].map(|node| self.topology.region(node));
+        let is_apart = |node| here != there && ![here, there].contains(&self.topology.region(node));
+        let is_in_third_region = is_apart(bearer);
+        let is_better = is_in_third_region && self.bearer(from).is_some_and(|it| !is_apart(it));
         let (margin, way) = (self.margin(), &mut self.ways[usize::from(from.0)]);
-        if way.bearer == Some(bearer) && sent >= way.proved {
+        // A long link answers a knock or two more while a sound bearer brings its answer.
+        if way.bearer == Some(bearer) && sent + 2 * self.timing.suspect_after >= way.proved {
             way.on_bearer = 0;
         }
         // The link or a quicker bearer has answered first.
         if sent <= way.proved || way.borne.is_some_and(|(borne, _)| sent <= borne) {
             // One in the region of either end may fail whenever the link does.
             way.standby = way.standby.filter(|_| !is_in_third_region).or(Some(bearer));
+            // Such a one also wins any search that is made just as the link comes back.
+            if is_better && way.is_broken && !way.is_failing {
+                (way.bearer, way.on_bearer) = (Some(bearer), 0);
+            }
             return;
         }
         (way.standby, way.borne, way.in_vain) = (Some(bearer), Some((sent, now)), 0);
