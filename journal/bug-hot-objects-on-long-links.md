@@ -4,6 +4,9 @@
 behind if it is fed faster. While two regions are cut apart, about one request in 30,000 still outlasts a timeout of 5 s, in the worst arrangement
 of homed placement: one that crosses all three regions, and is run twice for a deployment or a missed time. The median there is 2 s.
 A program that calls `now()`, crosses the detour many times and meets a deployment is told `contended`, though nothing contends with it.
+Nor does it take `now()`. On a busy machine, beside a flapping link, the check from outside saw a deployment followed by `contended` for plain adds and tickets:
+36 and 50 probes within a second, in two runs. With a steady cut, 16 of 3,248 probes of busy objects took over 4 s, and none did without deployments.
+The cause is probably the same, but that is not shown: in the simulator such sends have only timed out after a deployment, and only with slow syncs.
 
 **Found by.** The check of the promises from outside.
 
@@ -47,6 +50,7 @@ For the later fixes, `votes_on_a_detour_have_time_for_their_syncs`, `no_program_
 The second times out in one seed of 28. `a_deployment_fails_no_program_that_calls_now_and_crosses_every_region` is expected to fail too, and
 needs no luck: sixty programs cross the detour six times each, miss their time, and still settle, but a deployment then fails the 29 that are under way.
 They are told `contended` though they share no object, since a vote that is refused for its version counts as contention.
+`a_deployment_on_a_detour_fails_no_plain_send` is expected to fail as well: with syncs of about 100 ms, sends that never call `now()` fail only if there is a deployment.
 
 **Cost.** A lane's reply has one more reason, so the protocol changed. On links of 100 ms a request may be told `contended` only
 after 3 s, or 6 s beside a detour, and never later than its timeout. A dead node beyond a detour is suspected 300 ms later.

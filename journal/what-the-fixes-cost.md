@@ -46,8 +46,8 @@ The later fixes change only what follows a fault, a command, or a refusal by a m
 
 ## Availability
 
-- Without the directory's majority, service stops at once, and not after 5 s.
-- Two disks of one group that come back empty or old stop it, even if the third has everything.
+- Without the directory's majority, service [stops at once](bug-short-loss-of-the-directory.md), and not after 5 s.
+- Two disks of one group that come back empty or old [stop it](bug-complete-leader-cannot-fill-two-followers.md), even if the third has everything.
 - A replica that restarts waits for the directory too, unless both its peers are sound and have a leader.
 - A controller that is short of a replica [waits for the directory's log](bug-old-disk-beside-an-empty-one.md) at every vote and seal.
 - A directory that is short of a replica [waits for the controllers' disks](bug-one-node-remembered-the-answer.md) at every command and decision.

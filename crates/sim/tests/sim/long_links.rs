@@ -267,6 +267,39 @@ fn a_deployment_fails_no_program_that_calls_now_and_crosses_every_region() {
     assert!(failed.is_empty(), "a deployment cost {} requests: {failed:?}", failed.len());
 }
 
+/// Fifty sends a second to busy cells, none of which calls `now()`. Returns those that failed.
+fn plain_sends_on_a_detour(sync_ms: u64, is_redeployed: bool) -> Vec<Answer> {
+    let mut world = stage_far(Placement::Spread, 100);
+    let (cells, all, mut failed) = (open(&mut world, 0, 2), world.others(&[]), Vec::new());
+    cut_two_regions_apart(&mut world, 2);
+    all.iter().for_each(|&node| world.slow_disk(node, ms(sync_ms), FOR_GOOD));
+    for turn in 0..1_500 {
+        let request = append(&[&cells[turn % 5], &cells[5]], &turn.to_string());
+        world.request(all[turn % all.len()], request);
+        if is_redeployed && turn == 900 {
+            let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
+            world.request(GATEWAY, Request::Command(deploy, FOUNDER));
+        }
+        failed.extend(world.run_for(ms(20)).into_iter().filter_map(|notice| match notice {
+            Notice::Answered(_, answer @ Answer::Failed(_)) if turn > 600 => Some(answer),
+            _ => None,
+        }));
+    }
+    failed
+}
+
+/// Open: see journal/bug-hot-objects-on-long-links.md.
+#[test]
+#[should_panic(expected = "a deployment cost")]
+fn a_deployment_on_a_detour_fails_no_plain_send() {
+    // Which of them shows it changes with every message that is added.
+    for sync_ms in (60..=140).step_by(10) {
+        let failed = plain_sends_on_a_detour(sync_ms, true);
+        let is_to_blame = !failed.is_empty() && plain_sends_on_a_detour(sync_ms, false).is_empty();
+        assert!(!is_to_blame, "a deployment cost {} requests: {failed:?}", failed.len());
+    }
+}
+
 /// Nothing else comes from the lane's node meanwhile, so only a ping shows that it lives.
 #[test]
 fn a_quiet_lane_beyond_a_detour_is_not_taken_for_dead() {

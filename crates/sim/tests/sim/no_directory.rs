@@ -53,6 +53,20 @@ fn a_send_is_clearly_aborted_and_service_is_back_with_the_majority() {
     }
 }
 
+/// Open: see journal/bug-short-loss-of-the-directory.md.
+#[test]
+#[should_panic(expected = "it did not carry on: Failed(NoClock)")]
+fn the_cluster_carries_on_through_a_loss_of_three_seconds() {
+    for leave in absences() {
+        let mut world = stage();
+        let [cell, ..] = open_cells(&mut world);
+        let back = world.now() + ms(3_000);
+        leave(&mut world, 3_000);
+        let answer = world.ask(gateway(), append(&[&cell], "meanwhile"));
+        assert!(is_committed(&answer) && world.now() < back, "it did not carry on: {answer:?}");
+    }
+}
+
 #[test]
 fn a_loss_of_a_second_only_delays() {
     for leave in absences() {
