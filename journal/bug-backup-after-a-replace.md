@@ -6,6 +6,7 @@
 
 **How it showed.** `dir-a` was replaced in the ordinary way, and the directory was backed up. Its three machines were lost, and three new ones accepted that loss on the backups.
 They never elected a leader, so the whole cluster was down: `dir-b` and `dir-c` dialled the dead `dir-a`, and turned the new one away. No answer was wrong, and no disk was harmed.
+Another tester saw the same stall when only one seat had moved since the backup, and the other two machines were unchanged.
 
 **Cause.** The backup has the move three times: in its log, in its cached catalog and in its saved seating. A move outranks the configuration, and that is what keeps a replaced machine out.
 An accepted loss voids only the moves in the other nodes' copies, and only once there is a leader.
