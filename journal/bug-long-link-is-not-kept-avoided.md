@@ -2,6 +2,9 @@
 
 **Status.** Partly fixed. A link that fails for only about 300 ms at a time can do so between two knocks. After 10 s of that it is used again,
 and its next failure loses messages, which cost time.
+And busy objects can still stall beside a flapping link that is avoided. When the check was run again with the fix, on a busy machine, no detour ended early.
+In two spells 1 and 0 of about 4,300 probes failed, but in the third 638 of 4,120 failed or were slow, all but one on hot or shared objects. Its cause is not known.
+One lead: in the simulator, a jitter of 1 ms, which reorders a link's messages, fails most sends to a busy cell on such a detour. A change of way reorders them too.
 
 **Found by.** The check of the promises from outside.
 
@@ -19,6 +22,6 @@ And while a link is only being avoided, a node in the third region that brings a
 
 **Test.** In `crates/sim/tests/sim/broken_links.rs`: `a_long_link_that_flaps_stays_avoided` (12 detours ended, and now none),
 `a_long_link_that_flaps_stays_avoided_though_its_bearers_are_late` (50, and now none) and `a_long_link_that_flaps_is_gone_round_through_the_third_region`.
-`a_long_link_that_fails_between_two_knocks_stays_avoided` is expected to fail.
+`a_long_link_that_fails_between_two_knocks_stays_avoided` is expected to fail, and so is `long_links::busy_cells_on_a_detour_bear_messages_that_overtake_each_other`.
 
 **Cost.** While a long link is avoided, a bearer that dies in silence is given up one knock later, which is up to half a second. A slow bearer is kept more readily.

@@ -268,11 +268,12 @@ fn a_deployment_fails_no_program_that_calls_now_and_crosses_every_region() {
 }
 
 /// Fifty sends a second to busy cells, none of which calls `now()`. Returns those that failed.
-fn plain_sends_on_a_detour(sync_ms: u64, is_redeployed: bool) -> Vec<Answer> {
+fn plain_sends_on_a_detour(sync_ms: u64, jitter_ms: u64, is_redeployed: bool) -> Vec<Answer> {
     let mut world = stage_far(Placement::Spread, 100);
     let (cells, all, mut failed) = (open(&mut world, 0, 2), world.others(&[]), Vec::new());
     cut_two_regions_apart(&mut world, 2);
     all.iter().for_each(|&node| world.slow_disk(node, ms(sync_ms), FOR_GOOD));
+    world.network.weather.jitter = ms(jitter_ms);
     for turn in 0..1_500 {
         let request = append(&[&cells[turn % 5], &cells[5]], &turn.to_string());
         world.request(all[turn % all.len()], request);
@@ -294,10 +295,19 @@ fn plain_sends_on_a_detour(sync_ms: u64, is_redeployed: bool) -> Vec<Answer> {
 fn a_deployment_on_a_detour_fails_no_plain_send() {
     // Which of them shows it changes with every message that is added.
     for sync_ms in (60..=140).step_by(10) {
-        let failed = plain_sends_on_a_detour(sync_ms, true);
-        let is_to_blame = !failed.is_empty() && plain_sends_on_a_detour(sync_ms, false).is_empty();
+        let failed = plain_sends_on_a_detour(sync_ms, 0, true);
+        let is_to_blame =
+            !failed.is_empty() && plain_sends_on_a_detour(sync_ms, 0, false).is_empty();
         assert!(!is_to_blame, "a deployment cost {} requests: {failed:?}", failed.len());
     }
+}
+
+/// Open: see journal/bug-long-link-is-not-kept-avoided.md.
+#[test]
+#[should_panic(expected = "jitter cost")]
+fn busy_cells_on_a_detour_bear_messages_that_overtake_each_other() {
+    let failed = plain_sends_on_a_detour(0, 10, false).len();
+    assert!(failed < 9, "jitter cost {failed} of 900 requests");
 }
 
 /// Nothing else comes from the lane's node meanwhile, so only a ping shows that it lives.
