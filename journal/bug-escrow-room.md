@@ -1,11 +1,12 @@
 # A firm learns the room in a rival's escrow
 
-**Status.** Partly fixed. Every way that has been shown for one firm alone is closed: a lost key, an emptied account, a timeout, the holds on
-its own objects, and the time that its refusals take. **With an accomplice, room can still be held for nothing.** And a program must
+**Status.** Partly fixed. These ways are closed: a lost key, an emptied account, a timeout, the holds on
+its own objects, and the time that its refusals take. **One firm alone can still learn the exact room, for nothing.** And a program must
 help, by asking last and saving before it refuses, which one in Rust cannot do.
 
 **Found by.** The developers, who admitted it in [Free questions](free-questions.md). A tester of recent fixes found the way by a timeout.
-The developer who closed that found the two by way of a second guarantor.
+The developer who closed that found the two by way of a second guarantor. A tester of the fix for the escrow's room found the ways by a broker
+and by a bystander's escrow, which need no accomplice. Both were there before that fix.
 
 **How it showed.** A member finds the exact room in a rival's escrow, and pays nothing.
 
@@ -39,7 +40,15 @@ And a refusal that has asked about another's room goes the way that its commit w
 - An SDK keeps changed fields to itself until the handler returns, so the host could not know of the book. Tallyhall now
   calls `Ref.saveAll()` before it refuses. It must be deployed again.
 
-**What is left.** Of two such escrows, one may refuse while the other holds. Whichever is asked first is exposed, so no order
+**What is left.** One firm alone can name any bystander's escrow as a second guarantor, and a book on each of the two controllers. It is a
+controller that is asked last, not an escrow, so both are asked together. The firm's free refusals keep the bystander's book and the rival's
+escrow held for reading. So the offer always loses at the bystander's controller, and a timeout keeps it out of the lane. At the rival's, a refusal gives way to
+the readers and holds nothing, while an offer that fits holds the book there. Another free offer, which reads that book, shows which.
+That found the exact room twice of twice. Asking every controller first for all but the room might close it. That is a change of protocol, and has not been tried.
+
+It can also name a broker on the book's controller. A refusal's plain add to the broker passes for a bounded one, so only an offer that fits holds the book at once.
+
+Of two such escrows, one may refuse while the other holds. Whichever is asked first is exposed, so no order
 closes that, and a firm with an accomplice who fills its own escrow at the right moment still gets room held for nothing. A refusal
 now loses to that hold whatever its amount. But an offer that fits passes where a refusal would not, and the accomplice can spoil that one too.
 Only holds that are the same whatever the answer would close this, which means whole objects.
@@ -65,7 +74,8 @@ grant in its turn, as a commit does, would hold up a hot book for a round trip e
 `the_holds_on_a_firms_own_account_do_not_tell_whether_an_offer_fits`, `an_offer_that_is_too_much_loses_its_vote_wherever_one_that_fits_would`
 and `the_time_that_refusals_take_in_a_lane_does_not_tell_the_room`. Two guard the fix itself:
 `a_refusal_applies_none_of_what_it_holds_whenever_a_leader_dies` and `deposits_with_room_meet_nobody_beside_a_stream_of_refusals`.
-For what is left, `nor_is_room_held_for_an_offer_that_another_guarantor_is_about_to_refuse` is expected to fail.
+For what is left, `nor_is_room_held_for_an_offer_that_another_guarantor_is_about_to_refuse` is expected to fail, and so is the case
+`security/escrow_room_is_read_with_a_bystanders_escrow`.
 
 **Cost.** One more round trip for such a transaction, refused or not, unless it is on one controller. In a lane it takes one more, and
 a commit two unless the lane has the room already. Its other
