@@ -132,3 +132,24 @@ that no such wait could meet the old number.
 | `forgetting::nor_is_it_if_every_controller_was_down_while_the_time_was_told` | No longer expected to fail. It asks for the time throughout the minute and judges the last that was told, where it asked once at the end | At the end [no time is told any more](bug-time-goes-back-with-an-accepted-loss.md). Without the fix it fails as before, with "time went back" |
 | `node`: the stand-in replica of `api/tests/late.rs` | It answers `Request::Date` where it answered `Request::Now` | That request was split in two. No assertion changed |
 | `lane::a_rush_over_hot_cells_on_three_controllers…` | It is played from 40 starting moments, the old one first. Each must settle everything in one order, within one more batch (200 ms), and half must meet the old limit | It injects no fault, and met its limit by luck. The last answers come 586 to 590 ms after the start, and it looked at 590. From 8 starts of those 40 it missed before the fix too, and from 10 with it. One more entry at the founding, seconds earlier, made the old start miss by under a millisecond |
+
+## The last reading
+
+Someone who had written none of them compared every test, judge and harness that changed from f842873 to 8af1ca0 with its old form, and three older changes too.
+They were only read, except where a row tells of a run.
+
+| Test | Verdict |
+|---|---|
+| `lane::a_rush_over_hot_cells_on_three_controllers…` | Accepted, though **easier for any one start**, which may now take 200 ms more. The old test fails today, by under a millisecond, so it cannot be put back. It was wrong: of 120 starts, 22 miss its limit just before 679700a, and 22 after. The order is now judged 40 times. Half must meet the old limit where four in five do, so a change that only made the extra batch twice as common could pass |
+| `forgetting::nor_is_it_if_every_controller_was_down…` | As strict about time going back, since it judges the highest time that was told. But the old one also demanded that the time be told after a minute without controllers. The fix gives that up, as its entry records. **Mended** for what remains, which nothing demanded any more: `a_node_knows_the_date_after_a_minute_without_any_controller` |
+| `forgetting::not_even_the_first_time…` | The same steps, of which two moved out of the shared function |
+| `lane`: `a_firm_is_taken_to_lack_room…` | Accepted. The old scene had asserted [the bug](bug-lane-refuses-a-lone-post.md). Both outcomes are still demanded, and two tests of `lane_neighbours` have the lone post |
+| `cases/storage/a_later_accepted_loss_leaves_no_leader.py` | It was not wrong, and was deleted with its fix, as [cases are](../cases/README.md). Run again, it shows its bug at f842873, and passed three times of three at 9113aa3. Its two successors in `forgetting` also demand a commit and the whole history. They do not run on processes, and ask one node for its leader where it asked all whether they were ready |
+| `World::let_the_directory_diverge` | Accepted. Only one new test calls it, once. It forgets what the directory had written until then, and what follows is judged as ever. No storm and no older test is touched. That the directory can diverge there is [an open limit](bug-founding-disks-found-it-again.md) |
+| The simulator's assumptions: `Unarbitrated` and `Unopposed` | New reports, which are passed over as `Doubting` is. Every commit and abort is still held to one outcome |
+| No longer expected to fail: two of `forgetting`, `escrow_room::nor_does_a_timeout_tell…`, `node`'s `nor_is_one_that_was_replaced…`, and the SDK's `assert` with a sum | Stricter. Only the SDK's body changed, and it demands more |
+| `node`'s stand-in in `late.rs`, `directory`'s simulated machine, `lane`'s `Adder`, the SDK's `asProgram`, the pinned digests | As strict. They follow new requests, fields and `FORMAT` 12 |
+| `outside/witness`: `Node.pause`, in 7d45c63 | As strict. It waits for the stop, and nodes that are to stop together are still signalled together |
+| The merge of `outside/`, in 3b4deb7 | As strict. The older workload has the same judges, and the same faults in the same order. CI gives it the same seed and time. A record without final histories still fails, now under O1. `kill` only waits longer for a process to go |
+| The checker's feed, in cf14a0c | Stricter. Every old demand is kept, and each of the five flaws of the deleted case has a test, though on the reference's record and not a real one. The simulator now hides from the checker the transactions that it sends itself under lapsed keys, and only if they wrote nothing. The old checker ignored those too |
+| The storms' new faults, from 7e7e8bd to 131ca88 | No judge became easier, and more paths must be reached. But in one seed of ten that demands progress, a full disk **takes the place** of the older lasting faults. After a full disk, healing has 4.2 s more. And some seeds that once failed draw other storms again: the scripted tests that `seeds.rs` names for them all exist |

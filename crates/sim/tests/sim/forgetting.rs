@@ -945,6 +945,17 @@ fn nor_is_it_if_every_controller_was_only_paused() {
     });
 }
 
+/// No client is told the time by then, but an operator's command must still be dated.
+#[test]
+fn a_node_knows_the_date_after_a_minute_without_any_controller() {
+    let mut world = stage();
+    let (before, controllers) = (time(&mut world), world.others(&NodeId::DIRECTORY));
+    stop(&mut world, controllers);
+    world.run_for(ms(60_000));
+    let answer = world.ask(GATEWAY, Request::Date { timeout: ms(1_000) });
+    assert!(matches!(answer, Answer::Now(cut) if cut.time > before + ms(59_000)), "{answer:?}");
+}
+
 #[test]
 fn one_controller_is_enough_for_the_time_to_be_told() {
     let mut world = stage();
