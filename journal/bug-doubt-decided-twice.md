@@ -1,6 +1,6 @@
 # After an accepted loss, the directory decided a doubt a second time
 
-**Status.** Fixed.
+**Status.** Fixed. The fix made [another bug](bug-lost-vote-counts-as-no.md).
 
 **Found by.** A tester of the operator's tools.
 

@@ -1,6 +1,6 @@
 # Restoring a controller's backup aborted payments that were in it
 
-**Status.** Partly fixed. It can still happen if another participant has aborted over 8,192 doubts since the backup.
+**Status.** Partly fixed. It can still happen to a vote that the backup has without its seal, or if another participant has aborted over 8,192 doubts since the backup.
 
 **Found by.** A tester of the operator's tools.
 
@@ -14,7 +14,10 @@ a referral could also commit what had been aborted.
 **Fix.** A controller that accepts a loss [heeds the directory no more](bug-doubt-decided-twice.md) about the votes that it had open. A seal shows that every vote
 was Yes, so only a participant that doubted can have caused an abort. Each controller now keeps the last 8,192 attempts that it aborted after a doubt or a seal
 (`owner/dissent.rs`), and of any other that it has forgotten it says `Unopposed`. The restored seal commits if all the others say that, or are sealed.
-One that may have lost its own vote does not say it.
+One that may have lost its own vote does not say it, [unless the directory has lost the attempt too](bug-lost-vote-counts-as-no.md).
+
+At first a controller kept one span of time for all its losses, and so after a second it disowned every attempt since the first. A tester of the fix for doubts after a loss
+found that. It now keeps a span for each, and merges the oldest two beyond 64.
 
 | Other way | Why not |
 |---|---|
@@ -23,10 +26,14 @@ One that may have lost its own vote does not say it.
 | Keep every doubt for ever | They are in each checkpoint, which must be bounded |
 
 **What is left.** Beyond those 8,192 the other participant cannot say, and the seal is aborted as before. So it is if both are restored, and the other has over 8,192 later
-votes from its backup's last seconds. [The feed lists the halves](../docs/audit.md#after-a-loss). A vote that the backup has without its seal was not acknowledged
-by then, and [may be left half done](bug-override-leaves-transactions-half-done.md).
+votes from its backup's last seconds. [The feed lists the halves](../docs/audit.md#after-a-loss).
+
+The same tester showed that a vote can be acknowledged without its seal. The controller is stopped under load, the directory upholds another's seal, and only then are the disks copied.
+Once restored, the vote doubts and aborts: 2 to 21 of 60 payees lacked a payment. `Unopposed` cannot commit it, since it is also said of an attempt that was withdrawn, and gives no identifier.
+The others would have to keep the commits that recovery decided. The log does not mark those, so that takes a new ruling, which is untried.
 
 **Test.** `a_restored_seal_commits_though_the_other_participant_has_forgotten_it` and the three after it, in the simulator.
-`a_commit_is_known_to_be_unopposed_however_many_doubts_follow` shows what is left.
+Also `a_second_loss_disowns_nothing_from_between_the_two`.
+`a_commit_is_known_to_be_unopposed_however_many_doubts_follow` and `a_restored_vote_commits_if_it_was_acknowledged_without_its_seal` show what is left.
 
 **Cost.** After a restore, its open votes stay held until the other participants are up. A checkpoint grows by up to 16,384 attempts' identifiers, about 300 KB.

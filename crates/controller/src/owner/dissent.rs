@@ -14,14 +14,15 @@ use crate::timing::FUTURE_SLACK;
 
 /// They are in every checkpoint.
 const ATTEMPTS_MAX: usize = 8_192;
+const LOSSES_MAX: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Dissent {
     aborted: BTreeSet<AttemptId>,
     /// Earlier ones have been dropped from those.
     complete_from: Time,
-    /// The times of the attempts whose votes its own accepted losses may have taken.
-    lost: Range<Time>,
+    /// The times of the attempts whose votes its own accepted losses may have taken, oldest loss first.
+    lost: Vec<Range<Time>>,
     /// The latest of those whose Yes it still had.
     spared: BTreeSet<AttemptId>,
 }
@@ -37,8 +38,11 @@ impl Dissent {
     }
 
     pub fn note_loss(&mut self, closed: Time, spared: impl Iterator<Item = AttemptId>) {
-        let start = if self.lost.is_empty() { closed } else { closed.min(self.lost.start) };
-        self.lost = start..Time::MAX;
+        self.lost.push(closed..Time::MAX);
+        if self.lost.len() > LOSSES_MAX {
+            let (oldest, next) = (self.lost.remove(0), &mut self.lost[0]);
+            *next = oldest.start.min(next.start)..oldest.end.max(next.end);
+        }
         self.spared.extend(spared);
         while self.spared.len() > ATTEMPTS_MAX {
             self.spared.pop_first();
@@ -47,16 +51,31 @@ impl Dissent {
 
     /// The first time to pass after a loss is the end of what was lost.
     pub fn note_passed(&mut self, time: Time) {
-        if self.lost.end == Time::MAX {
-            self.lost.end = time + FUTURE_SLACK;
+        for lost in self.lost.iter_mut().filter(|lost| lost.end == Time::MAX) {
+            lost.end = time + FUTURE_SLACK;
         }
     }
 
     /// Whether it is sure that it neither doubted and then aborted this attempt, nor lost its vote.
     pub fn is_ruled_out(&self, attempt: AttemptId) -> bool {
-        attempt.time >= self.complete_from
-            && !self.aborted.contains(&attempt)
-            && (!self.lost.contains(&attempt.time) || self.spared.contains(&attempt))
+        !self.may_have_noted(attempt) && !self.may_have_lost(attempt)
+    }
+
+    /// Whether nothing but its own loss keeps it from being sure of that.
+    pub fn is_unsure_for_a_loss(&self, attempt: AttemptId) -> bool {
+        !self.may_have_noted(attempt) && self.may_have_lost(attempt)
+    }
+
+    pub fn has_had_a_loss_since(&self, attempt: AttemptId) -> bool {
+        self.lost.iter().any(|lost| attempt.time < lost.end)
+    }
+
+    fn may_have_noted(&self, attempt: AttemptId) -> bool {
+        attempt.time < self.complete_from || self.aborted.contains(&attempt)
+    }
+
+    fn may_have_lost(&self, attempt: AttemptId) -> bool {
+        self.lost.iter().any(|lost| lost.contains(&attempt.time)) && !self.spared.contains(&attempt)
     }
 }
 
@@ -92,5 +111,16 @@ mod tests {
         [20, 40].into_iter().for_each(|it| dissent.note_passed(at(it).time));
         let said = [9, 10, 11, 20, 30].map(|it| dissent.is_ruled_out(at(it)));
         assert_eq!(said, [true, false, true, false, true]);
+    }
+
+    #[test]
+    fn only_the_oldest_losses_are_merged() {
+        let mut dissent = Dissent::default();
+        for loss in 1..=LOSSES_MAX as u64 + 1 {
+            dissent.note_loss(at(100 * loss).time, [].into_iter());
+            dissent.note_passed(at(100 * loss + 10).time);
+        }
+        let said = [99, 100, 150, 210, 250, 300].map(|it| dissent.is_ruled_out(at(it)));
+        assert_eq!(said, [true, false, false, false, true, false]);
     }
 }

@@ -1,5 +1,6 @@
 //! An attempt keeps its one outcome through an accepted loss, if the disks that are left can show it.
 
+use hopwire_check::probe;
 use hopwire_controller::Counter;
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
@@ -158,4 +159,121 @@ fn a_restored_seal_aborts_if_a_doubt_had_aborted_it() {
         world.run_for(ms(10_000));
         assert_ends_with(&mut world, &cells, &["open"]);
     }
+}
+
+/// From before the stage had any attempt but the opening of its cells.
+fn early_backups() -> [[Disk; 3]; 2] {
+    let mut world = stage();
+    open_cells(&mut world);
+    [NodeId::DIRECTORY, replicas(1)].map(|nodes| back_up(&world, nodes))
+}
+
+#[test]
+fn a_seal_commits_though_the_directory_and_a_participant_that_was_read_have_lost_it() {
+    // The directory or controller 1 comes late, or neither. Controller 2 is written to, or takes no part.
+    for (late, written) in [(None, 1), (Some(0), 1), (Some(1), 1), (Some(1), 2)] {
+        let mut world = stage();
+        let [one, read, other] = open_cells(&mut world);
+        let written = &[&one, &other][..written];
+        let appends = written.iter().map(|cell| format!("append {cell}"));
+        let steps = Vec::from_iter(appends.chain([format!("read {read}")]));
+        settled(world.ask(GATEWAY, send(&one, probe::RUN, &steps, "acknowledged")));
+        let (intact, lost) = ([replicas(0), replicas(2)], [NodeId::DIRECTORY, replicas(1)]);
+        intact.into_iter().for_each(|nodes| stop(&mut world, nodes));
+        for (nodes, disks) in lost.into_iter().zip(early_backups()) {
+            restore(&mut world, nodes, disks);
+        }
+        let prompt = (0..2).filter(|&group| Some(group) != late).map(|group| lost[group]);
+        prompt.chain(intact).for_each(|nodes| start(&mut world, nodes));
+        world.run_for(ms(20_000));
+        let cells = [one.clone(), written[written.len() - 1].clone()];
+        assert_ends_with(&mut world, &cells, &["open", "acknowledged"]);
+    }
+}
+
+#[test]
+fn a_second_loss_disowns_nothing_from_between_the_two() {
+    let lose_nothing = |world: &mut World| {
+        stop(world, replicas(1));
+        restore(world, replicas(1), back_up(world, replicas(1)));
+        start(world, replicas(1));
+        world.run_for(ms(10_000));
+    };
+    let mut world = stage();
+    lose_nothing(&mut world);
+    let [one, other, _] = open_cells(&mut world);
+    history(&mut world, &other);
+    world.run_for(ms(10_000));
+    settled(world.ask(GATEWAY, append(&[&one, &other], "acknowledged")));
+    let backup = back_up(&world, replicas(0));
+    world.run_for(ms(30_000));
+    lose_nothing(&mut world);
+    restore(&mut world, replicas(0), backup);
+    assert_ends_with(&mut world, &[one, other], &["open", "acknowledged"]);
+}
+
+/// See journal/bug-restore-aborts-a-sealed-vote.md.
+#[test]
+#[should_panic(expected = "an attempt has one outcome")]
+fn a_restored_vote_commits_if_it_was_acknowledged_without_its_seal() {
+    let (mut world, cells) = half_sealed();
+    let notices = world.run_for(ms(5_000));
+    assert!(matches!(&notices[..], [Notice::Answered(_, a)] if is_committed(a)), "{notices:?}");
+    let backup = back_up(&world, replicas(1));
+    assert_ends_with(&mut world, &cells, &["open", "doubted"]);
+    world.run_for(ms(30_000));
+    restore(&mut world, replicas(1), backup);
+    world.heal();
+    world.run_for(ms(15_000));
+    assert_eq!(history(&mut world, &cells[1]), ["open", "doubted"]);
+}
+
+/// Controller 0 goes down with a seal, and controller 1 aborts. Then that and the directory lose it all.
+fn abort_and_lose_it(step_on_controller_1: &str) {
+    let mut world = stage();
+    let [sealed, unsealed, _] = open_cells(&mut world);
+    let steps = [format!("append {sealed}"), format!("{step_on_controller_1} {unsealed}")];
+    world.request(GATEWAY, send(&sealed, probe::RUN, &steps, "aborted"));
+    run_until_shown(&mut world, Sign::Seal, 1);
+    stop(&mut world, replicas(1));
+    world.run_for(ms(200));
+    stop(&mut world, replicas(0));
+    world.crash(GATEWAY, Death::PowerCut, ms(1_000));
+    start(&mut world, replicas(1));
+    world.run_for(ms(10_000));
+    assert_eq!(pending(&world, 1), 0);
+    for (nodes, disks) in [NodeId::DIRECTORY, replicas(1)].into_iter().zip(early_backups()) {
+        restore(&mut world, nodes, disks);
+    }
+    assert_ends_with(&mut world, &[sealed, unsealed], &["open"]);
+}
+
+#[test]
+fn a_seal_aborts_if_the_other_participant_has_lost_its_half() {
+    abort_and_lose_it("append");
+}
+
+/// The disks that are left are as if it had been acknowledged. See journal/bug-lost-vote-counts-as-no.md.
+#[test]
+#[should_panic(expected = "an attempt has one outcome")]
+fn an_abort_stands_though_every_disk_that_had_it_is_lost() {
+    abort_and_lose_it("read");
+}
+
+/// See journal/bug-lost-vote-counts-as-no.md.
+#[test]
+#[should_panic(expected = "an acknowledged transaction is gone")]
+fn a_restored_seal_commits_though_a_restored_participant_was_only_read() {
+    let mut world = stage();
+    let [written, read, _] = open_cells(&mut world);
+    let steps = [format!("append {written}"), format!("read {read}")];
+    settled(world.ask(GATEWAY, send(&written, probe::RUN, &steps, "acknowledged")));
+    let ([_, earlier], later) = (early_backups(), back_up(&world, replicas(0)));
+    world.run_for(ms(30_000));
+    restore(&mut world, replicas(0), later);
+    restore(&mut world, replicas(1), earlier);
+    world.heal();
+    world.run_for(ms(15_000));
+    let keys = history(&mut world, &written);
+    assert_eq!(keys, ["open", "acknowledged"], "an acknowledged transaction is gone");
 }
