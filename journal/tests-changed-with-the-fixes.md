@@ -153,3 +153,9 @@ They were only read, except where a row tells of a run.
 | The merge of `outside/`, in 3b4deb7 | As strict. The older workload has the same judges, and the same faults in the same order. CI gives it the same seed and time. A record without final histories still fails, now under O1. `kill` only waits longer for a process to go |
 | The checker's feed, in cf14a0c | Stricter. Every old demand is kept, and each of the five flaws of the deleted case has a test, though on the reference's record and not a real one. The simulator now hides from the checker the transactions that it sends itself under lapsed keys, and only if they wrote nothing. The old checker ignored those too |
 | The storms' new faults, from 7e7e8bd to 131ca88 | No judge became easier, and more paths must be reached. But in one seed of ten that demands progress, a full disk **takes the place** of the older lasting faults. After a full disk, healing has 4.2 s more. And some seeds that once failed draw other storms again: the scripted tests that `seeds.rs` names for them all exist |
+
+## One judge that contradicted a promise
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's `demand_new_work` | A post that the full room is seen to turn away may end `too_old`, if it came within a second of its gateway's seeing a leap | It was already excused if it ended `contended`. But just after a leap the promise is `too_old`, and `retention::nor_are_those_that_come_within_a_second_after_the_leap` demands that of this very scene, so no system could pass both. Seed 8800001036 of `storms_that_fill_the_room_for_letters_keep_every_promise` met it. Nothing that had to commit is excused |

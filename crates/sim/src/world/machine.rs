@@ -54,6 +54,10 @@ pub struct Process {
     pub saving_until: Option<Duration>,
     pub next_turn: Duration,
     restless_turns: u32,
+    /// How far the last time that it told was beyond the world's.
+    pub time_ahead: Option<Duration>,
+    /// When that last grew by a leap.
+    pub saw_leap_at: Option<Duration>,
 }
 
 pub enum Input {
@@ -141,6 +145,8 @@ impl Process {
             saving_until: None,
             next_turn: Duration::MAX,
             restless_turns: 0,
+            time_ahead: None,
+            saw_leap_at: None,
         }
     }
 

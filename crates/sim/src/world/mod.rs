@@ -250,6 +250,11 @@ impl World {
         self.topology().nodes().filter_map(told).max().unwrap_or_default()
     }
 
+    /// When this node's time last leapt.
+    pub(crate) fn leap_seen_at(&self, node: NodeId) -> Option<Duration> {
+        self.process(node)?.saw_leap_at
+    }
+
     pub fn footprint(&self, node: NodeId) -> Option<Footprint> {
         Some(self.process(node)?.replica.footprint())
     }
