@@ -159,3 +159,9 @@ They were only read, except where a row tells of a run.
 | Test | Change | Why |
 |---|---|---|
 | The simulator's `demand_new_work` | A post that the full room is seen to turn away may end `too_old`, if it came within a second of its gateway's seeing a leap | It was already excused if it ended `contended`. But just after a leap the promise is `too_old`, and `retention::nor_are_those_that_come_within_a_second_after_the_leap` demands that of this very scene, so no system could pass both. Seed 8800001036 of `storms_that_fill_the_room_for_letters_keep_every_promise` met it. Nothing that had to commit is excused |
+
+## One judge that took work for spinning
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's judge of a node that spins | A turn is not in vain if it leaves more programs gathering copies than it found | At seed 9910000530 a replica worked off a burst, a different program in each turn. Each began a gathering, whose own piece took its place in the backlog, so that did not shrink. Such a turn is only not counted. The count is not reset, and gatherings cannot grow in every turn for ever, so an endless spin still fails |

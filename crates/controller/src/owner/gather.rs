@@ -131,6 +131,10 @@ impl Gathering {
 }
 
 impl<S: Store> Owner<S> {
+    pub fn gatherings(&self) -> usize {
+        self.gatherings.open.len()
+    }
+
     pub(super) fn tick_gatherings(&mut self, cx: &mut Context) -> StoreResult<()> {
         let mut ended = Vec::new();
         for (&serial, gathering) in &mut self.gatherings.open {

@@ -187,11 +187,15 @@ impl Process {
         }
         // With what has just arrived, or a steady stream of programs would hide the progress.
         let (backlog, unbatched) = (self.replica.backlog(), self.replica.unbatched());
+        let gatherings = self.replica.gatherings();
         self.replica.advance(now, wall)?;
         let is_restless = self.replica.next_wakeup() <= now;
         // Working off a long backlog takes many turns, and is not spinning. Nor is working
         // off a lane's queue, in which each that joins a batch adds the next to the backlog.
-        let is_in_vain = self.replica.backlog() >= backlog && self.replica.unbatched() >= unbatched;
+        // Nor is running a program as far as a gathering, whose own piece takes its place there.
+        let is_in_vain = self.replica.backlog() >= backlog
+            && self.replica.unbatched() >= unbatched
+            && self.replica.gatherings() <= gatherings;
         self.restless_turns =
             if is_restless { self.restless_turns + u32::from(is_in_vain) } else { 0 };
         assert!(self.restless_turns < RESTLESS_TURNS_MAX, "{me} spins");
