@@ -165,3 +165,11 @@ They were only read, except where a row tells of a run.
 | Test | Change | Why |
 |---|---|---|
 | The simulator's judge of a node that spins | A turn is not in vain if it leaves more programs gathering copies than it found | At seed 9910000530 a replica worked off a burst, a different program in each turn. Each began a gathering, whose own piece took its place in the backlog, so that did not shrink. Such a turn is only not counted. The count is not reset, and gatherings cannot grow in every turn for ever, so an endless spin still fails |
+
+A second reader checked both judges, and found that both had been wrong.
+
+- **New work.** The old judge excused `too_old` only if time leapt during the call, which contradicts the promise and the scripted test.
+  Seed 8800001036 no longer drew the scene, so this rests on reading. The successor excused a second after any leap of over 1 s, which is more than
+  is promised. It now takes only a jump of over half a minute, or an eighth of the retention. A gateway that was changed to say `too_old` for `contended` with no leap fails it.
+- **Spinning.** At seed 9910000530 the old judge fails while the backlog falls from 341 to 296 and the gatherings grow from 69 to 129.
+  A replica that was changed to want a turn at once for as long as it has a gathering fails the successor, at that same seed.

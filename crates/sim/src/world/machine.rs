@@ -56,7 +56,7 @@ pub struct Process {
     restless_turns: u32,
     /// How far the last time that it told was beyond the world's.
     pub time_ahead: Option<Duration>,
-    /// When that last grew by a leap.
+    /// When that last grew by enough to make sends too old.
     pub saw_leap_at: Option<Duration>,
 }
 

@@ -250,7 +250,7 @@ impl World {
         self.topology().nodes().filter_map(told).max().unwrap_or_default()
     }
 
-    /// When this node's time last leapt.
+    /// When this node's time last leapt far enough to make sends too old.
     pub(crate) fn leap_seen_at(&self, node: NodeId) -> Option<Duration> {
         self.process(node)?.saw_leap_at
     }
