@@ -8,7 +8,7 @@
 
 **Cause.** The AssemblyScript compiler runs an imported file when it reaches the import.
 
-**Fix.** `lib/order.js` moves a file's imports, and its exports `from` another, to its top, in their order.
+**Fix.** `lib/modules.js` moves a file's imports, and its exports `from` another, to its top, in their order.
 
 **Test.** "imported files run first, wherever the import stands", in `sdk/assemblyscript/test/scopes.test.js`.
 

@@ -173,3 +173,13 @@ A second reader checked both judges, and found that both had been wrong.
   is promised. It now takes only a jump of over half a minute, or an eighth of the retention. A gateway that was changed to say `too_old` for `contended` with no leap fails it.
 - **Spinning.** At seed 9910000530 the old judge fails while the backlog falls from 341 to 296 and the gatherings grow from 69 to 129.
   A replica that was changed to want a turn at once for as long as it has a gathering fails the successor, at that same seed.
+
+## Imports that give only types
+
+All are in `sdk/assemblyscript/test/order.test.js`, and came with a fix that [was undone](bug-import-of-a-type-runs-its-file.md).
+
+| Test | Change | Why |
+|---|---|---|
+| Nine forms of import that TypeScript drops, both of "closes no cycle", and "makes no constant be used before its declaration" | Expected to fail. No assertion changed | The bug is open again. New tests require that such a cycle is right or traps |
+| "code of a file that is imported only for a type builds only if the file has nothing to run" | It requires the right value where it required a refusal | The file runs |
+| "`Rate.Usual` … traps only before it is set", twice | Replaced by "an enum's members must be known when building" | Such a member [no longer builds](bug-enum-is-worked-out-too-early.md) |

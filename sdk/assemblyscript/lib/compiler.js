@@ -19,7 +19,6 @@ import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
 import { correctModules } from "./modules.js";
 import { bindNamesAsTypeScriptDoes } from "./names.js";
-import { runFilesAsTypeScriptDoes } from "./order.js";
 import { isProgram } from "./sources.js";
 import { followEveryJump, refuseThrowsThatDropCode } from "./statements.js";
 import { parseAsTypeScriptDoes } from "./syntax.js";
@@ -31,7 +30,6 @@ export function correctCompiler() {
   correctLibrary();
   parseAsTypeScriptDoes();
   correctModules();
-  runFilesAsTypeScriptDoes();
   bindNamesAsTypeScriptDoes();
   followEveryJump();
   refuseThrowsThatDropCode();

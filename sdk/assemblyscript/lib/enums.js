@@ -7,7 +7,10 @@ import { isProgram } from "./sources.js";
 
 const LEAST = -(2 ** 31);
 
-/** The member after the largest i32 was the least. And in a `const enum`, the one after -1 crashed the build. */
+/**
+ * The member after the largest i32 was the least. In a `const enum`, the one after -1 crashed the build.
+ * And one that is no constant was worked out where its first use was compiled, which may be before the enum.
+ */
 export function countEnumsExactly() {
   const { setConstantIntegerValue } = EnumValue.prototype;
   EnumValue.prototype.setConstantIntegerValue = function (value, type) {
@@ -20,7 +23,10 @@ export function countEnumsExactly() {
     const isDue = !element.is(CommonFlags.Compiled) && isProgram(element.declaration);
     const isCompiled = compileEnum.call(this, element);
     for (const member of (isDue && element.members?.values()) || []) {
-      if (member.kind === ElementKind.EnumValue && !member.valueNode && member.isImmutable && valueOf(this, member) === LEAST) {
+      if (member.kind !== ElementKind.EnumValue) continue;
+      if (!member.isImmutable) {
+        complain(this, member.identifierNode, `\`${member.name}\` is not known when building, as a member of an enum must be; make it a \`const\` outside the enum`);
+      } else if (!member.valueNode && valueOf(this, member) === LEAST) {
         complain(this, member.identifierNode, `\`${member.name}\` would be 2147483648, which does not fit in an i32; give it a value`);
       }
     }

@@ -4,8 +4,8 @@
 // interface or a base class last of all, however early that runs, and the global was zero there.
 
 import binaryen from "binaryen";
-import { BinaryOp, CommonFlags, Compiler, ElementKind, Module, TypeRef } from "assemblyscript";
-import { isProgram } from "./sources.js";
+import { BinaryOp, CommonFlags, Compiler, DecoratorFlags, Module, TypeRef } from "assemblyscript";
+import { importsIn, isProgram } from "./sources.js";
 
 /** How many of them are set. They are set in the order in which their initializers finish compiling. */
 const SET_SO_FAR = "~globalsSet";
@@ -14,18 +14,17 @@ const SET_SO_FAR = "~globalsSet";
 const checks = new WeakMap();
 
 export function trapUsesOfUnsetGlobals() {
-  for (const method of ["compileGlobal", "compileEnum"]) {
-    const compile = Compiler.prototype[method];
-    Compiler.prototype[method] = function (element) {
-      const isDue = !element.is(CommonFlags.Compiled) && mayBeSetLate(element.declaration);
-      const { length } = this.currentBody;
-      const isCompiled = compile.call(this, element);
-      if (isDue && isCompiled && this.currentBody.length > length) {
-        for (const global of element.kind === ElementKind.Enum ? element.members.values() : [element]) guard(this, global);
-      }
-      return isCompiled;
-    };
-  }
+  const { compileGlobal } = Compiler.prototype;
+  Compiler.prototype.compileGlobal = function (global) {
+    const isDue = !global.is(CommonFlags.Compiled) && mayBeSetLate(global.declaration);
+    const { length } = this.currentBody;
+    const isCompiled = compileGlobal.call(this, global);
+    const compiled = isDue && isCompiled && this.module.getGlobal(global.internalName);
+    if (!compiled) return isCompiled;
+    const isSetAtStart = this.currentBody.length > length && binaryen.getGlobalInfo(compiled).mutable;
+    if (isSetAtStart || mayBeSeenUnfinished(global)) guard(this, global);
+    return isCompiled;
+  };
   const { global_get, global_set } = Module.prototype;
   Module.prototype.global_get = function (name, type) {
     const [check, value] = [checks.get(this)?.get(name), global_get.call(this, name, type)];
@@ -42,10 +41,26 @@ function mayBeSetLate(declaration) {
   return isProgram(declaration) || declaration.range.source.normalizedPath === "~lib/symbol.ts";
 }
 
+/**
+ * In a cycle of imports, a file's code can be reached before the file has run, even where TypeScript sees no cycle.
+ * `const PARTS: i32[] = []` would then be empty, though the next line fills it.
+ */
+function mayBeSeenUnfinished(global) {
+  const { file, program, type } = global;
+  const mayChange = !global.is(CommonFlags.Const) || (type.getClass() && type.getClass() !== program.stringInstance);
+  return mayChange && !global.hasDecorator(DecoratorFlags.Lazy) && isInCycle(file);
+}
+
+function isInCycle(file) {
+  const { filesByName } = file.program;
+  const importedBy = ({ source }) => importsIn(source).flatMap(({ internalPath }) => filesByName.get(internalPath) ?? filesByName.get(`${internalPath}/index`) ?? []);
+  const reached = new Set(importedBy(file));
+  for (const each of reached) for (const next of importedBy(each)) reached.add(next);
+  return reached.has(file);
+}
+
 function guard(compiler, global) {
   const { module } = compiler;
-  const compiled = module.getGlobal(global.internalName);
-  if (!compiled || !binaryen.getGlobalInfo(compiled).mutable || checks.get(module)?.has(global.internalName)) return;
   if (!checks.has(module)) {
     checks.set(module, new Map());
     module.addGlobal(SET_SO_FAR, TypeRef.I32, true, module.i32(0));

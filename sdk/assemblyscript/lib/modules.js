@@ -1,14 +1,25 @@
-// Corrections to what a program's files give one another. See compiler.js.
+// Corrections to what a program's files give one another, and to the order in which they run. See compiler.js.
 
-import { File, Node, Program } from "assemblyscript";
+import { Compiler, File, Node, Program } from "assemblyscript";
 import { complain } from "./expressions.js";
 import { importsIn, isProgramFile } from "./sources.js";
 
 export function correctModules() {
+  runImportsFirst();
   nameIndexesOfFolders();
   keepStarredNamesOutOfScope();
   passOnNoDefaults();
   refuseNamesExportedTwice();
+}
+
+/** An imported file ran when its import was reached. */
+function runImportsFirst() {
+  const { compileFile } = Compiler.prototype;
+  Compiler.prototype.compileFile = function (file) {
+    const { source } = file;
+    if (isProgramFile(source.normalizedPath)) source.statements = [...new Set([...importsIn(source), ...source.statements])];
+    return compileFile.call(this, file);
+  };
 }
 
 /** `"."` and `".."` crashed the build if they meant the program's folder, and elsewhere were taken for a file of the folder's name. */

@@ -116,7 +116,7 @@ function letCallbacksSeeBlocks() {
  * For each name in a file: the local declaration that it means, if any, the nearest enum or namespace around it that declares it,
  * and whether it is in a field's or a parameter's initializer.
  */
-export function meaningsIn(source) {
+function meaningsIn(source) {
   const meanings = new Map();
   const visit = (node, outer, isInInitializer, around) => {
     const homes = HOMES.includes(node.kind) ? [{ node, names: namesIn(node) }, ...around] : around;

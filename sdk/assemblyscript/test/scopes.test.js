@@ -78,6 +78,9 @@ const BUILT = [
       export function charge(): i32 { return fee() + all.fee(); }` }]),
   ["an @object whose file is imported only for its type", { ...alone('import { Bank } from "./bank";', 'Ref.named<Bank>("a").get().fee()'),
     "bank.ts": "const FEES = new Map<i32, i32>(); @object export class Bank { @message fee(): i32 { return FEES.size; } }" }],
+  ["a top-level arrow function that takes a `Ref`, whose file has a global to set", {
+    ...alone('import { Bank } from "./bank"; const fee = (bank: Ref<Bank>): i32 => bank.get().rate;', 'fee(Ref.named<Bank>("a"))'),
+    "bank.ts": "const SEEN = new Map<i32, i32>(); @object export class Bank { rate: i32 = 5; @create open(): void {} }" }],
   ["a package that two others share", RULES],
   ["a package that is linked, with its own packages", { "index.ts": RULES["index.ts"], "node_modules/fees/index.ts": fee(2), "node_modules/rules": { link: "../rules" },
     "rules/index.ts": 'export { fee as charge } from "./inner/";', "rules/inner/index.ts": 'export * from "old";', "rules/node_modules/old/index.ts": fee(1) }],
