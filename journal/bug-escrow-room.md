@@ -1,7 +1,7 @@
 # A firm learns the room in a rival's escrow
 
 **Status.** Partly fixed. These ways are closed: a lost key, an emptied account, a timeout, the holds on
-its own objects, and the time that its refusals take. **One firm alone can still learn the exact room, for nothing.** And a program must
+its own objects, the time that its refusals take, and a broker beside the book. **One firm alone can still learn the exact room, for nothing.** And a program must
 help, by asking last and saving before it refuses, which one in Rust cannot do.
 
 **Found by.** The developers, who admitted it in [Free questions](free-questions.md). A tester of recent fixes found the way by a timeout.
@@ -36,6 +36,8 @@ And a refusal that has asked about another's room goes the way that its commit w
 - It claims all that it had changed when it refused, but for that room (`owner/hop.rs`). Leaders judge and hold those claims as any others.
   The attempt is marked `Origin::Refusal`, so its commit leaves a receipt, and is as an abort to its objects. In a lane it reserves the same.
 - It is asked last too, and loses its vote there to any other hold or reservation (`owner/desk/mod.rs`). Adds that come later share with it.
+- What it has asked about is judged by the claims that it has forgone (`asked_of_others`). Its own have lost their deltas, so a plain add
+  to a broker passed for a bounded one. The refusal then asked the broker's controller last, and only an offer that fitted held a book there at once.
 - In a lane, whatever has asked waits for one new grant of the object, whether or not it needs one.
 - An SDK keeps changed fields to itself until the handler returns, so the host could not know of the book. Tallyhall now
   calls `Ref.saveAll()` before it refuses. It must be deployed again.
@@ -45,8 +47,6 @@ controller that is asked last, not an escrow, so both are asked together. The fi
 escrow held for reading. So the offer always loses at the bystander's controller, and a timeout keeps it out of the lane. At the rival's, a refusal gives way to
 the readers and holds nothing, while an offer that fits holds the book there. Another free offer, which reads that book, shows which.
 That found the exact room twice of twice. Asking every controller first for all but the room might close it. That is a change of protocol, and has not been tried.
-
-It can also name a broker on the book's controller. A refusal's plain add to the broker passes for a bounded one, so only an offer that fits holds the book at once.
 
 Of two such escrows, one may refuse while the other holds. Whichever is asked first is exposed, so no order
 closes that, and a firm with an accomplice who fills its own escrow at the right moment still gets room held for nothing. A refusal
@@ -71,7 +71,8 @@ grant in its turn, as a commit does, would hold up a hot book for a round trip e
 `how_well_a_deposit_fits_a_hot_escrow_does_not_decide_whether_it_gets_a_vote` and
 `whether_an_offer_fits_does_not_decide_whether_it_skips_its_vote_for_a_hot_book`. For refusals,
 `nor_does_a_timeout_tell_whether_an_offer_fits_while_its_book_is_held_for_reading`,
-`the_holds_on_a_firms_own_account_do_not_tell_whether_an_offer_fits`, `an_offer_that_is_too_much_loses_its_vote_wherever_one_that_fits_would`
+`the_holds_on_a_firms_own_account_do_not_tell_whether_an_offer_fits`, `an_offer_that_is_too_much_loses_its_vote_wherever_one_that_fits_would`,
+`a_broker_beside_the_book_does_not_make_a_refusal_hold_it_later`
 and `the_time_that_refusals_take_in_a_lane_does_not_tell_the_room`. Two guard the fix itself:
 `a_refusal_applies_none_of_what_it_holds_whenever_a_leader_dies` and `deposits_with_room_meet_nobody_beside_a_stream_of_refusals`.
 For what is left, `nor_is_room_held_for_an_offer_that_another_guarantor_is_about_to_refuse` is expected to fail, and so is the case

@@ -17,11 +17,17 @@ use super::{Lane, Runner, Ticket};
 use crate::Reservation;
 
 /// The objects that are not its payer's, and whose tallies decided what `run` did.
+///
+/// A refusal is judged by what it has forgone. Its own claims have lost their deltas, and without
+/// its delta a plain add looks bounded.
 pub fn asked_of_others(
     run: &Finished,
     is_own: impl Fn(&ObjectId, &Version) -> bool,
 ) -> impl Iterator<Item = &ObjectId> {
-    let asked = run.claims_with_reads().filter(move |(claim, read)| {
+    let claims = run.claims_with_reads().enumerate();
+    let whole =
+        claims.map(|(place, (claim, read))| (run.forgone.get(place).unwrap_or(claim), read));
+    let asked = whole.filter(move |(claim, read)| {
         claim.tallies.iter().any(TallyClaim::is_bounded) && !is_own(&claim.object, read)
     });
     asked.map(|(claim, _)| &claim.object)

@@ -623,3 +623,41 @@ fn the_time_that_refusals_take_in_a_lane_does_not_tell_the_room() {
         }
     }
 }
+
+/// The commission is a plain add to another's account. If a refusal took that for a question about
+/// room, it would ask the book's controller last, and never if the firm had spoiled it by then.
+#[test]
+fn a_broker_beside_the_book_does_not_make_a_refusal_hold_it_later() {
+    let [fits, too_much] = [60, Offers::TOO_MUCH].map(|levy| {
+        let Offers { mut market, book, .. } = Offers::new();
+        let topology = market.world.topology();
+        let owner = |name: &String| topology.owner(&format!("firm:f@{name}").parse().unwrap());
+        let broker = (0..).map(|number| format!("f{number}")).find(|it| owner(it).0 == 0).unwrap();
+        let firm = format!("firm:{broker}@{broker}");
+        let rates = json!({"commissionBasisPoints": 1_000, "levyBasisPoints": 1_000});
+        for (object, message, arguments) in [
+            (&*firm, "open", json!({"name": broker, "rulebook": "rulebook:r"})),
+            (&firm, "openAccounts", json!({"first": 0, "count": 1, "balance": 0})),
+            ("rulebook:r", "amend", rates),
+        ] {
+            let key = format!("broker-{message}");
+            settled(market.world.ask(GATEWAY, call(object, message, arguments, &key)));
+        }
+        await_drained(&mut market.world);
+        let offer = json!({
+            "order": format!("order:o@{}", market.member), "quantity": 1, "price": 10 * levy,
+            "broker": format!("account:0@{broker}"), "books": [book], "escrows": [market.escrow],
+        });
+        let offer = market.request_to(1, "offer", offer, "offer");
+        market.world.request(GATEWAY, offer);
+        let held_after_ms = (0..1_000_u64).find(|_| {
+            market.world.run_for(ms(1));
+            pending(&market.world, 0) > 0
+        });
+        market.world.run_for(ms(2_500));
+        let paid = balance(&mut market.world, &format!("account:0@{broker}"));
+        assert_eq!(paid, if levy == Offers::TOO_MUCH { 0 } else { levy });
+        held_after_ms.expect("the book is held")
+    });
+    assert!(fits.abs_diff(too_much) < 10, "held after {fits} ms if it fits, or else {too_much}");
+}
