@@ -16,7 +16,7 @@ Lastly, a send saw no jump if the first time that it was given already had the l
 
 **Fix.** It says `contended` only if the send's age by cluster time is what its own monotonic clock has seen pass.
 Wherever a send would end `contended`, it ends `too_old` if time has jumped by more than half of the grace since a second before it came.
-The gateway remembers that time for all its sends (`gateway/lately.rs`), so it does not matter what ended the try. A gateway without the time never says `contended`.
+The gateway remembers that time for all its sends (`gateway/lately.rs`), so it does not matter what ended the try. A gateway without the time never says `contended`, [unless it has been told of the leap](bug-unreachable-during-a-leap.md).
 
 **Test.** `retention::nor_are_those_that_had_met_a_conflict_before_the_leap`, `nor_are_those_that_a_lane_returns_after_the_leap`,
 `nor_are_those_that_come_within_a_second_after_the_leap` and `nor_at_a_gateway_that_has_not_heard_of_the_leap`, in the simulator.

@@ -8,7 +8,6 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | Strangers' first kilobytes are not rationed. [A ration of their own was tried](bug-strangers-delay-connections.md), and made newcomers wait | [The second](a-second-hostile-review.md) |
 | A forged export that is within its bounds can still take several hundred MB to audit | [An export can attack its auditor](bug-export-attacks-its-auditor.md) |
 | With links of 100 ms on a busy machine, light callers once got `overloaded` with no flood, and `contended` beside a one-way fault | [Checked from outside](../docs/checked-from-outside.md) |
-| A send that has used up its patience, for want of room for its letters, may be told `unreachable` instead of `contended` if time leaps at that moment and its gateway cannot tell it. One fresh seed showed it, and the storm failed. Nothing was applied | The simulator, in `storms_that_fill_the_room_for_letters_keep_every_promise` |
 | In a lane, a speculating offer that fits joins its book's queue, and a refusal does not. Those behind it may see which, and so learn [the room in a rival's escrow](bug-escrow-room.md) | A tester of the fix for the escrow's room |
 | The override logs no loss, since it is meant to have none. If it does lose [a controller's last two seconds](bug-override-leaves-transactions-half-done.md), that controller later says `Unopposed` of a vote or a doubt that it lost. A seal elsewhere heeds that only after an accepted loss, there or in the directory, and might then commit a half, or what was aborted | [A restored seal](bug-restore-aborts-a-sealed-vote.md), by a tester of its fix |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
