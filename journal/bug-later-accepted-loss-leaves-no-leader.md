@@ -15,7 +15,7 @@ from after the earlier acceptance, and so of a later term. The acceptance had en
 Waiting longer for the nodes would not do, since the only one that remembers may be heard at any time.
 
 A replica that has been restarted since, without the flag, gives nothing up: it cannot tell that its own disk is current. If such a landmark comes then, the group may stop as
-it does for any loss that was not accepted, and the guide's remedy applies.
+it does for any loss that was not accepted, and the guide's remedy applies. [What was heard before the time was told again is now logged](bug-accepted-loss-stops-again.md).
 
 **Test.** `sim/forgetting.rs`: `a_later_loss_is_accepted_although_the_other_nodes_are_heard_late` and `so_it_is_if_the_only_node_that_remembers…`.
 `consensus`: `a_landmark_that_comes_late_stops_nothing_even_if_its_term_is_used_again`.

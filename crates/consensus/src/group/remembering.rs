@@ -84,9 +84,32 @@ impl Group {
     /// so that its own landmarks supersede it.
     pub fn handle_landmark_from_before_loss(&mut self, landmark: Landmark) {
         self.handle_landmark(landmark);
-        if landmark == self.remembered && self.given_up.is_some_and(|it| it < landmark) {
+        let Some(given_up) = self.given_up.filter(|_| landmark <= self.remembered) else { return };
+        if given_up < landmark {
             (self.given_up, self.needs_advance) = (Some(landmark), true);
         }
+        let is_own = self.lineage.mark_of(landmark.position.term) == Some(landmark.mark);
+        if (self.accepts_loss || self.is_recovering)
+            && !is_own
+            && !self.to_accept.contains(&landmark)
+        {
+            self.to_accept.push(landmark);
+            self.needs_advance = true;
+        }
+    }
+
+    /// Whether the owner has yet to serve after an accepted loss. Until it does, the later term accepts
+    /// the loss again, so that the log shows what was given up. Afterwards that would undo its recovery.
+    pub fn set_recovering(&mut self, is_recovering: bool) {
+        self.is_recovering = is_recovering;
+    }
+
+    /// Whether this life has given up a landmark for which the next would stop, and can still log that.
+    fn must_accept_again(&self, lineage: &Lineage) -> bool {
+        let is_unaccepted = |&it: &Landmark| {
+            lineage.lacks_landmark(it) && !lineage.has_accepted_loss_of(it.position)
+        };
+        self.is_recovering && self.given_up.is_some() && self.to_accept.iter().any(is_unaccepted)
     }
 
     /// Only the highest is kept. But a lower one is of another history too, if this one has overtaken it.
@@ -105,6 +128,11 @@ impl Group {
         if landmark > self.kept && self.extent().reach != UNKNOWN {
             (self.kept, self.needs_advance) = (landmark, true);
         }
+    }
+
+    /// The same, with the next write that there is anyway.
+    pub fn carry_landmark(&mut self, landmark: Landmark) {
+        self.disk.carry(landmark);
     }
 
     /// The highest of those that is durable, from this life or an earlier one.
@@ -147,6 +175,9 @@ impl Group {
                 (Less, true) => {}
                 (Less | Equal, false) => self.stop_for(remembered.position),
             }
+        }
+        if self.leadership.as_ref().is_some_and(|it| self.must_accept_again(&it.lineage)) {
+            self.step_down(self.raft.term);
         }
         // The term that accepts a loss must come after every term that was lost.
         let is_behind = self.raft.term < remembered.position.term;
@@ -227,7 +258,8 @@ impl Group {
 
     /// Marks the entry with which the library has just opened this replica's term.
     pub(super) fn open_term(&mut self) -> Lineage {
-        let opening = Opening { mark: self.fences.life(), accepts_loss: self.accepts_loss };
+        let accepts_loss = self.accepts_loss || self.must_accept_again(&self.lineage_of_log());
+        let opening = Opening { mark: self.fences.life(), accepts_loss };
         library::fill_opening_entry(&mut self.raft, opening.encode());
         self.backing.keep_only(self.raft.raft_log.committed);
         let lineage = self.lineage_of_log();

@@ -1008,6 +1008,133 @@ fn so_it_is_if_the_only_node_that_remembers_is_heard_once_the_cluster_serves() {
     assert_later_loss_is_accepted(|node| node == GROUP.replicas()[2]);
 }
 
+fn restart_everything(world: &mut World) {
+    let nodes = world.topology().nodes();
+    stop(world, nodes);
+    world.run_for(ms(1_000));
+    world.topology().nodes().for_each(|node| world.start_now(node));
+}
+
+/// The other nodes are down, and keep a landmark of a later term than the directory has accepted in.
+fn accept_a_later_loss_alone() -> (World, String) {
+    let (mut world, [a, _, c]) = (stage(), NodeId::DIRECTORY);
+    let [cell, ..] = open_cells(&mut world);
+    for times in [2, 1] {
+        world.run_for(ms(1_000));
+        stop(&mut world, NodeId::DIRECTORY);
+        world.run_for(ms(1_000));
+        for node in NodeId::DIRECTORY {
+            world.put_disk(node, Disk::default());
+            (0..times).for_each(|_| world.accept_loss(node));
+            world.start_now(node);
+        }
+        world.run_for(ms(15_000));
+        if times == 2 {
+            stop(&mut world, [c]);
+            world.record_token(a, 0, false);
+            assert!(is_acknowledged_within(&mut world, 8_000));
+            let others = world.others(&NodeId::DIRECTORY);
+            stop(&mut world, others);
+        }
+    }
+    (world, cell)
+}
+
+#[track_caller]
+fn assert_serves(world: &mut World, cell: &str, key: &str) {
+    world.run_for(ms(30_000));
+    assert!(world.status(GATEWAY).unwrap().leader.is_some(), "the directory has no leader");
+    settled(world.ask(GATEWAY, append(&[&cell.to_owned()], key)));
+}
+
+#[test]
+fn a_landmark_that_was_given_up_late_stops_no_later_restart_even_if_a_backup_brings_it_back() {
+    let (mut world, cell) = accept_a_later_loss_alone();
+    let [restored, ..] = GROUP.replicas();
+    let backup = world.copy_disk(restored);
+    world.others(&NodeId::DIRECTORY).into_iter().for_each(|node| world.start_now(node));
+    assert_serves(&mut world, &cell, "accepted");
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "restarted");
+    stop(&mut world, [restored]);
+    world.put_disk(restored, backup);
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "restored");
+}
+
+#[test]
+fn nor_does_one_on_a_node_that_is_away_until_the_directory_has_restarted() {
+    let (mut world, cell) = accept_a_later_loss_alone();
+    let present = world.others(&NodeId::DIRECTORY).into_iter();
+    present.filter(|&node| node != GROUP.replicas()[2]).for_each(|node| world.start_now(node));
+    world.run_for(ms(30_000));
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "restarted");
+}
+
+/// See journal/bug-accepted-loss-stops-again.md.
+#[test]
+#[should_panic(expected = "the directory has no leader")]
+fn nor_does_one_that_no_node_has_told_before_the_directory_restarts() {
+    let (mut world, cell) = accept_a_later_loss_alone();
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "restarted");
+}
+
+/// Everything stops after `meanwhile`, and the directory's disks are put back as they were before.
+fn assert_three_old_directory_disks_are_noticed(meanwhile: impl Fn(&mut World, &str)) {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let old = NodeId::DIRECTORY.map(|node| (node, world.copy_disk(node)));
+    meanwhile(&mut world, &cell);
+    let nodes = world.topology().nodes();
+    stop(&mut world, nodes);
+    let real = NodeId::DIRECTORY.map(|node| (node, world.copy_disk(node)));
+    old.into_iter().for_each(|(node, disk)| world.put_disk(node, disk));
+    restart_everything(&mut world);
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+
+    stop(&mut world, NodeId::DIRECTORY);
+    real.into_iter().for_each(|(node, disk)| world.put_disk(node, disk));
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "real");
+}
+
+#[test]
+fn three_old_directory_disks_are_noticed_after_a_restart_of_everything_if_they_lack_a_command() {
+    assert_three_old_directory_disks_are_noticed(|world, _| {
+        world.record_token(GATEWAY, 0, false);
+        assert!(is_acknowledged_within(world, 4_000));
+        world.run_for(ms(12_000));
+    });
+}
+
+#[test]
+fn so_they_are_if_they_lack_only_the_time_of_a_payment() {
+    assert_three_old_directory_disks_are_noticed(|world, cell| {
+        world.run_for(ms(2_000));
+        settled(world.ask(GATEWAY, append(&[&cell.to_owned()], "paid")));
+    });
+}
+
+#[test]
+fn so_they_are_if_the_cluster_was_idle() {
+    assert_three_old_directory_disks_are_noticed(|world, _| {
+        world.run_for(ms(12_000));
+    });
+}
+
+/// See journal/bug-old-directory-goes-unnoticed.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn so_they_are_if_no_controller_has_written_since_the_answer() {
+    assert_three_old_directory_disks_are_noticed(|world, _| {
+        world.others(&NodeId::DIRECTORY).into_iter().for_each(|node| world.pause(node, ms(1_000)));
+        world.record_token(GATEWAY, 0, false);
+        assert!(is_acknowledged_within(world, 900));
+    });
+}
+
 /// If it resumed behind, expired tokens would work, and the leap would cut short every span that was set meanwhile.
 #[test]
 fn a_cluster_with_right_clocks_comes_back_from_an_outage_on_time() {
