@@ -169,6 +169,27 @@ fn a_bookmark_whose_gateway_dies_is_not_committed() {
     assert_eq!(world.coverage().times(Counter::BookmarkInquired), 1);
 }
 
+/// One gift holds the cell for longer than a bookmark is kept, and is over by the time that the
+/// query's gateway knows it to have lapsed. By then the gateway would usually stop trying.
+#[test]
+fn a_query_whose_only_bookmark_has_lapsed_is_tried_again() {
+    let mut plan = Plan::ordinary(1, 3);
+    (plan.timing.withdraw_after, plan.timing.inquire_after) = (ms(250), ms(500));
+    plan.timing.give_up_after = ms(500);
+    let mut world = stage_planned(plan);
+    let [cell, other, donor] = open_cells(&mut world);
+    let gift = send(&donor, probe::RUN, &[format!("force {donor} {cell} 100")], "gift");
+    world.request(OTHER_GATEWAY, gift);
+    while pending(&world, 0) == 0 {
+        assert!(world.run_for(ms(1)).is_empty());
+    }
+    world.crash(OTHER_GATEWAY, Death::PowerCut, FOR_GOOD);
+    let answer =
+        world.ask(GATEWAY, send(&other, probe::RUN, &[format!("balance {cell}")], "query"));
+    assert!(is_committed(&answer), "{answer:?}");
+    assert_eq!(world.coverage().times(Counter::Bookmarked), 2, "the scene was missed");
+}
+
 /// A delivery whose target has gone still changes its letter, but goes nowhere near the tally.
 #[test]
 fn a_second_run_need_not_touch_the_object_that_sent_it_to_the_lane() {

@@ -132,6 +132,15 @@ impl Commit {
         matches!(self.bookmark, Some(Bookmark::NoQuery))
     }
 
+    /// For an attempt that was aborted: whether it was a bookmark that was placed, and then ran out
+    /// of time, here or at its owner.
+    pub fn has_lapsed(&self) -> bool {
+        matches!(
+            self.bookmark,
+            Some(Bookmark::Reading { .. } | Bookmark::Closing { .. } | Bookmark::Withdrawn(None))
+        )
+    }
+
     /// What stopped a bookmark's run.
     pub fn obstacle(&self) -> Option<Failure> {
         let Some(Bookmark::Withdrawn(failure)) = &self.bookmark else { return None };
