@@ -124,6 +124,30 @@ fn a_flood_on_one_cell_is_shed_and_another_hot_cell_is_not() {
     assert_eq!(history(&mut world, &other).len(), 41);
 }
 
+/// On short links each is answered so soon that the next follows it as closely as in a flood.
+#[test]
+fn sends_that_come_one_at_a_time_after_a_flood_are_not_throttled() {
+    let mut plan = Plan::ordinary(1, 3);
+    (plan.limits.lane.capacity, plan.link_delay) = (200_000, ms(0));
+    let mut world = stage_planned(plan);
+    let [cell, ..] = open_cells(&mut world);
+    let mut answered = 0;
+    for number in 0..1_000 {
+        world.request(OTHER_GATEWAY, append(&[&cell], &format!("flood-{number}")));
+        answered += world.run_for(ms(1) / 20).len();
+    }
+    answered += world.run_for(ms(100)).len();
+    assert_eq!(answered, 1_000);
+    assert!(world.coverage().times(Counter::Throttled) > 0, "a flood is still throttled");
+
+    let handed_over = world.coverage().times(Counter::HandedOver);
+    for number in 0..20 {
+        let answer = world.ask(OTHER_GATEWAY, append(&[&cell], &format!("alone-{number}")));
+        assert!(is_committed(&answer), "send {number}: {answer:?}");
+    }
+    assert_eq!(world.coverage().times(Counter::HandedOver), handed_over + 20);
+}
+
 /// The timeouts end them at every stage: on the way to the lane, in it, and in the vote.
 #[test]
 fn transactions_whose_clients_stop_waiting_leave_no_reservation_behind() {
