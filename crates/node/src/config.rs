@@ -10,13 +10,12 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
+pub use hopwire_model::parse_span;
 use hopwire_model::{Digest, NodeId, Placement, Topology};
 use serde::{Deserialize, Serialize};
 
 pub const CONTROLLERS_MAX: u16 = 4096;
 const LINK_DELAY_MAX: Duration = Duration::from_secs(1);
-/// A million years, which any clock can still add.
-const SPAN_MAX: Duration = Duration::from_secs(1_000_000 * 31_557_600);
 const RECEIPT_RETENTION_MIN: Duration = Duration::from_secs(60);
 pub const RECEIPT_RETENTION_DEFAULT: Duration = hopwire_controller::Settings::RECEIPT_RETENTION;
 
@@ -316,25 +315,6 @@ pub(crate) mod as_text {
         input: D,
     ) -> Result<T, D::Error> {
         String::deserialize(input)?.parse().map_err(de::Error::custom)
-    }
-}
-
-/// Reads a duration as people write it, for a flag or a file.
-pub fn parse_span(text: &str) -> Result<Duration, String> {
-    // Term by term, since `humantime` panics at some sums that overflow.
-    let (mut rest, mut sum) = (text.trim(), Duration::ZERO);
-    loop {
-        let unit = rest.find(char::is_alphabetic).unwrap_or(rest.len());
-        let next = rest[unit..].find(|it: char| it.is_ascii_digit());
-        let term;
-        (term, rest) = rest.split_at(next.map_or(rest.len(), |next| unit + next));
-        let span = humantime::parse_duration(term).map_err(|error| error.to_string())?;
-        sum = sum.saturating_add(span);
-        if sum > SPAN_MAX {
-            return Err("give a span of at most a million years".into());
-        } else if rest.is_empty() {
-            return Ok(sum);
-        }
     }
 }
 

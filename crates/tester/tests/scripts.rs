@@ -100,3 +100,20 @@ fn steps_that_no_test_would_play_are_an_error() {
     assert_eq!(error.line.number, 2);
     Script::parse("# Nothing yet").unwrap();
 }
+
+#[test]
+fn a_wait_that_no_clock_could_count_is_an_error() {
+    for span in ["18446744073709551615s1000ms", "18446744073709551615s", "999999years2years"] {
+        assert_eq!(Script::parse(&format!("test it\nwait {span}")).expect_err(span).line.number, 2);
+    }
+}
+
+#[test]
+fn a_wait_past_the_end_of_time_does_not_panic() {
+    let steps = "wait 9000years
+        send mailer:a tell to=mailer:a number=7
+        send mailer:a remind time=1893456002000
+        wait 9000years
+        send account:a pay to=account:b amount=30";
+    play(steps).unwrap();
+}
