@@ -18,6 +18,6 @@ Nor is such a file refused. To refuse all that have anything to run would refuse
 from the ones that touch anything outside needs an analysis of every function that they call.
 
 **Test.** The tests marked `TODO` in `sdk/assemblyscript/test/order.test.js`, which are expected to fail. They compare each form of import
-with TypeScript and Node.js.
+with TypeScript and Node.js. Beside each stands one that must pass, and allows only the fault that is known.
 
 **Cost.** Keep shared types in files that run nothing, or whose top-level code touches only their own globals.

@@ -183,3 +183,19 @@ All are in `sdk/assemblyscript/test/order.test.js`, and came with a fix that [wa
 | Nine forms of import that TypeScript drops, both of "closes no cycle", and "makes no constant be used before its declaration" | Expected to fail. No assertion changed | The bug is open again. New tests require that such a cycle is right or traps |
 | "code of a file that is imported only for a type builds only if the file has nothing to run" | It requires the right value where it required a refusal | The file runs |
 | "`Rate.Usual` … traps only before it is set", twice | Replaced by "an enum's members must be known when building" | Such a member [no longer builds](bug-enum-is-worked-out-too-early.md) |
+
+## After the last reading
+
+Someone who had written none of them read what changed from 8af1ca0 to e1f77a4, and again every line of a test, judge or harness that was removed or altered since f842873.
+They were only read, except where a row tells of a run. The two mendings are that reader's own, and only add demands.
+
+| Test | Verdict |
+|---|---|
+| `order.test.js`: the twelve that became expected to fail | Accepted, since the bug is open again. All twelve were run, and fail. But that mark hides any failure, and only the two of a cycle had a test beside them. **Mended:** each of the nine imports must build, and differ from Node.js at most in running that file first. The constant must be right, or not build |
+| The same: "code of a file that is imported only for a type…" | As strict. The refusal went with the fix that was undone, and it demands the value that TypeScript gives |
+| The same: `Rate.Usual` | As strict about wrong values: its successor refuses that very expression when building, and two more. That such a sound program builds is given up, as [its entry](bug-enum-is-worked-out-too-early.md) records |
+| `demand_new_work`, in af51112 | Stricter with a retention of over 8 s. But storms also draw 3 s and 6 s, where a jump of 375 or 750 ms now excused `too_old`, and it had taken 1 s. **Mended:** it takes at least 1 s again |
+| `forgetting::a_node_knows_the_date_after_a_minute…`, in a7e89d1 | Accepted. It is the old demand, of the request that now dates commands, and it also bounds the date from below. Run with `Request::Now` in its place, the scene fails, so it tells the two apart |
+| The pinned digest of a checkpoint, in 8f3bd20 | As strict. One span of lost votes became a list, within `FORMAT` 12, which no release has |
+| All else from 8f3bd20 on, but for the two judges above | Tests were only added |
+| `constructs.test.js`: the writes through a setter | Stricter. It has two more forms. This row was missing |

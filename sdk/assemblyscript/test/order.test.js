@@ -59,10 +59,22 @@ const IMPORTS_OF_VALUES = [
   'import * as rules from "./rules"; function f(): void { new rules.Plan(); }',
 ];
 
+function importing(text) {
+  return { "index.ts": `import { log } from "./log"; ${text} export function run(): string { return log.join(); }`,
+    "log.ts": LOG, "rules.ts": RULES, "other.ts": 'import { log } from "./log"; log.push("other");' };
+}
+
+// A test that is expected to fail hides any other failure, such as that of the build.
+for (const text of IMPORTS_OF_TYPES) {
+  test(`\`${text}\` differs from Node.js at most in running that file first`, async () => {
+    const ran = (await asProgram(importing(text)))("run");
+    assert.ok([text, `import "./rules"; ${text}`].some((it) => ran === filesInNode(importing(it))), ran);
+  });
+}
+
 for (const text of [...IMPORTS_OF_TYPES, ...IMPORTS_OF_VALUES]) {
   test(`\`${text}\` runs the files that it does in Node.js`, IMPORTS_OF_TYPES.includes(text) ? TODO : {}, async () => {
-    const files = { "index.ts": `import { log } from "./log"; ${text} export function run(): string { return log.join(); }`,
-      "log.ts": LOG, "rules.ts": RULES, "other.ts": 'import { log } from "./log"; log.push("other");' };
+    const files = importing(text);
     assert.equal((await asProgram(files))("run"), filesInNode(files));
   });
 }
@@ -110,14 +122,19 @@ for (const [declaration, use] of CHANGED) {
   });
 }
 
-test("an import of a type makes no constant be used before its declaration", TODO, async () => {
+async function sumOfRates() {
   const program = await asProgram({
     "index.ts": 'import { RATES } from "./a"; import { first } from "./b"; export function run(): string { return (first + RATES[0]).toString(); }',
     "a.ts": 'export const RATES: i32[] = [5]; import { B } from "./b"; export class A { b: B | null = null; }',
     "b.ts": 'import { RATES } from "./a"; export class B {} export const first = RATES[0];',
   });
-  assert.equal(program("run"), "10");
-});
+  return program("run");
+}
+
+test("an import of a type makes no constant be used before its declaration", TODO, async () => assert.equal(await sumOfRates(), "10"));
+
+test("such a constant is right, or the program does not build", () =>
+  sumOfRates().then((sum) => assert.equal(sum, "10"), (thrown) => assert.match(thrown.message, /used before its declaration/)));
 
 test("code of a file that is imported only for a type sees that file's constants", async () => {
   const files = (rate) => ({
