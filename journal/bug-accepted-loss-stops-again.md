@@ -18,11 +18,13 @@ on a node that is away or in a backup. A node also [overwrites what it keeps](bu
 
 - If it is restarted without the flag before the other nodes have been heard. It cannot tell itself from a backup that was taken then, for which it must stop.
 - If only a minority of a controller, or one that the override excused, knew of that term, and it is first heard once the time is told. That is given up in memory, and overwritten on that node, but a backup of it can bring it back.
+  Nor is it given up at all if that node stays away until the directory has restarted.
   To accept again by then would stop the time, and let [a late copy revive a token](bug-late-copy-revives-a-token.md).
 
 The way out of both is to accept the loss once more, while the other nodes run. That gives up nothing that the directory's disks have.
 
 **Test.** `sim/forgetting.rs`: `a_landmark_that_was_given_up_late_stops_no_later_restart…` and `nor_does_one_on_a_node_that_is_away…`.
-`nor_does_one_that_no_node_has_told_before_the_directory_restarts` is expected to fail.
+`nor_does_one_that_no_node_has_told_before_the_directory_restarts` is expected to fail. So are `nor_does_that_term_if_a_backup_brings_it_back`,
+`nor_does_that_term_if_its_node_is_away_until_the_directory_has_restarted` and `nor_does_a_term_that_only_a_controller_knew_which_the_override_excused`.
 
 **Cost.** One more election and renewal of the catalog, before the cluster serves.

@@ -1,6 +1,6 @@
 # Three disks from before the first start founded the directory again, and it never noticed
 
-**Status.** Fixed. If every controller is silent for over 3 s, it serves until one is heard, which belongs to
+**Status.** Partly fixed. If every controller is silent for over 3 s, it serves until one is heard, which belongs to
 [the limits of landmarks](bug-old-disk-beside-an-empty-one.md).
 
 **Found by.** A tester of the operator's tools.
@@ -15,5 +15,6 @@ so a true one that came late was dropped once the new history had got further.
 holds every landmark against its own history, and not only the highest (`check_lower_landmark`).
 
 **Test.** `forgetting::three_such_disks_found_no_directory…` and `a_late_landmark_stops_a_directory…`, in the simulator.
+`nor_do_they_if_the_controllers_are_silent_for_longer` is expected to fail.
 
 **Cost.** A first start takes up to 3 s longer if a controller is not yet running.

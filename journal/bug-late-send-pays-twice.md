@@ -1,6 +1,6 @@
 # A send that arrived late paid twice
 
-**Status.** Fixed. A send without a date that a *proxy* holds has the same bytes as a new one, so nothing can mend that.
+**Status.** Partly fixed. A send without a date that a *proxy* holds has the same bytes as a new one, so nothing can mend that.
 
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the code for time who had written none of it showed it on real processes.
@@ -35,6 +35,7 @@ A caller that itself resends after the retention makes a new request, as before.
 `sends_that_a_leap_overtakes_are_told_that_they_are_too_old_and_not_contended` in the simulator,
 `a_send_is_dated_before_the_pause_unless_its_client_gives_a_date` and the others of `api/tests/late.rs` and `lookout.rs` in the node, and
 `a_send_bears_the_time_last_told_and_is_dated_again_if_that_is_too_old` and `no_time_that_is_told_later_makes_a_doubt_younger` in each client.
+`retention::so_does_one_without_a_date` shows what is left, and is expected to fail.
 
 **Cost.** Once any key has expired, a client that is new or was idle for 30 s needs one more exchange, and a plain send
 can get `too_old` for up to a second after a node starts or wakes, or time leaps. A send in doubt stays `unknown` if time has leapt by the retention

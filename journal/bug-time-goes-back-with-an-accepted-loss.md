@@ -1,6 +1,7 @@
 # After a loss was accepted in the directory, cluster time could go back
 
-**Status.** Fixed. Time does not go back below any commit, vote or read, nor below a time that `/v1/now` or `Hopwire-Time` has told.
+**Status.** Partly fixed. Time does not go back below any commit, vote or read, nor below a time that `/v1/now` or `Hopwire-Time` has told,
+unless the override excuses the only controller that had logged it, and the wall clocks are behind.
 
 **Found by.** Not recorded.
 
@@ -24,11 +25,13 @@ in which it had not. At first that was taken to show that no fix is possible, si
 (`Request::Date`), so commands go on.
 
 **What this does not cover.** The override starts the time without the controllers that it excuses, and one of those may have been the only one to log it.
+No disk that is present then has that time, so only the wall clocks can keep it from going back, or a wait for that controller, which is what the override gives up.
 And a token's dates are not a telling of the time: one that was issued or had expired while no controller logged is judged by the time that resumes, as after any outage with [wrong wall clocks](bug-wall-clocks-fire-timers.md).
 
 **Test.** The four `time_does_not_go_back_` tests in the simulator, and `after_an_accepted_loss_the_directory_waits_for_a_lost_controller_until_it_is_told_not_to`. For a time that was only told,
 `a_time_that_was_only_told_outlasts_an_accepted_loss_on_wall_clocks_that_are_behind`, `not_even_the_first_time_that_is_told_then_is_earlier`, the two `nor_is_it_if_every_controller_was_` tests,
 and `one_controller_is_enough_for_the_time_to_be_told`. In `node`: `no_answer_bears_a_time_that_no_controller_has_nearly_logged`.
+`nor_is_it_if_the_override_excuses_the_only_controller_that_logged_it` is expected to fail.
 
 **Cost.** Polls grow by up to 18 bytes, and bulletins by as much (`PROTOCOL` 15). The directory's checkpoint's format changed. After an accepted loss, two wall clocks
 that are ahead are followed, where it used to take three, and one controller without a leader keeps the whole cluster waiting.

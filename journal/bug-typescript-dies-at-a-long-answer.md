@@ -1,6 +1,6 @@
 # The TypeScript client ran out of memory at a long transaction
 
-**Status.** Fixed, but for a transaction of over 512 MB of JSON, which no string of Node.js can hold. The client then throws, and the Python one can read past it.
+**Status.** Partly fixed. It is fixed but for a transaction of over 512 MB of JSON, which no string of Node.js can hold. The client then throws, and the Python one can read past it.
 
 **Found by.** A tester of the fix that sends a long transaction of the feed in pieces.
 

@@ -956,6 +956,29 @@ fn a_node_knows_the_date_after_a_minute_without_any_controller() {
     assert!(matches!(answer, Answer::Now(cut) if cut.time > before + ms(59_000)), "{answer:?}");
 }
 
+/// See journal/bug-time-goes-back-with-an-accepted-loss.md.
+#[test]
+#[should_panic(expected = "time went back")]
+fn nor_is_it_if_the_override_excuses_the_only_controller_that_logged_it() {
+    let mut world = stage();
+    let old = NodeId::DIRECTORY.map(|node| (node, world.copy_disk(node)));
+    let rest = world.others(&[NodeId::DIRECTORY, GROUP.replicas()].concat());
+    stop(&mut world, rest.clone());
+    world.run_for(ms(120_000));
+    let (before, nodes) = (time(&mut world), world.topology().nodes());
+    stop(&mut world, nodes);
+    world.run_for(ms(1_000));
+    world.topology().nodes().for_each(|node| world.set_wall_error(node, -300_000_000_000));
+    for (node, disk) in old {
+        world.put_disk(node, disk);
+        world.accept_loss(node);
+        world.start_with_override(node);
+    }
+    rest.into_iter().for_each(|node| world.start_now(node));
+    world.run_for(ms(30_000));
+    assert!(time(&mut world) > before, "time went back");
+}
+
 #[test]
 fn one_controller_is_enough_for_the_time_to_be_told() {
     let mut world = stage();
@@ -1077,6 +1100,90 @@ fn nor_does_one_on_a_node_that_is_away_until_the_directory_has_restarted() {
 #[should_panic(expected = "the directory has no leader")]
 fn nor_does_one_that_no_node_has_told_before_the_directory_restarts() {
     let (mut world, cell) = accept_a_later_loss_alone();
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "restarted");
+}
+
+/// After one accepted loss, only the nodes that `know` hear of the directory's later terms, and stop.
+/// Then it accepts another loss on empty disks, and serves with the rest.
+fn accept_a_later_loss_without(know: &[NodeId], has_override: bool) -> (World, String) {
+    let (mut world, [a, _, c]) = (stage(), NodeId::DIRECTORY);
+    let [_, cell, _] = open_cells(&mut world);
+    let rest = world.others(&[&NodeId::DIRECTORY, know].concat());
+    let accept_on_empty_disks = |world: &mut World| {
+        stop(world, NodeId::DIRECTORY);
+        world.run_for(ms(1_000));
+        for node in NodeId::DIRECTORY {
+            world.put_disk(node, Disk::default());
+            world.accept_loss(node);
+            if has_override { world.start_with_override(node) } else { world.start_now(node) }
+        }
+    };
+    accept_on_empty_disks(&mut world);
+    world.run_for(ms(30_000));
+    settled(world.ask(GATEWAY, append(&[&cell], "first")));
+    let healed_at = world.now() + ms(115_000);
+    world.isolate(&rest, Cut { until: healed_at, holds_messages: false });
+    for _ in 0..8 {
+        world.crash(world.status(a).unwrap().leader.unwrap(), Death::Killed, ms(3_000));
+        world.run_for(ms(12_000));
+    }
+    // Short of a replica, it has its landmark put on their disks.
+    stop(&mut world, [c]);
+    world.run_for(ms(5_000));
+    world.record_token(a, 0, false);
+    assert!(is_acknowledged_within(&mut world, 8_000));
+    stop(&mut world, know.iter().copied().chain(NodeId::DIRECTORY));
+    world.run_for(healed_at - world.now());
+    // Empty disks use the same terms again.
+    world.let_the_directory_diverge();
+    accept_on_empty_disks(&mut world);
+    world.run_for(ms(30_000));
+    settled(world.ask(GATEWAY, append(&[&cell], "second")));
+    (world, cell)
+}
+
+/// Returns a backup of the only node that knew, from before it was heard.
+fn hear_a_later_term_once_the_time_is_told() -> (World, String, Disk) {
+    let (mut world, cell) = accept_a_later_loss_without(&[GROUP.replicas()[2]], false);
+    let backup = world.copy_disk(GROUP.replicas()[2]);
+    world.start_now(GROUP.replicas()[2]);
+    assert_serves(&mut world, &cell, "heard");
+    (world, cell, backup)
+}
+
+#[test]
+fn a_term_that_only_one_node_knew_stops_no_restart_once_that_node_has_been_heard() {
+    let (mut world, cell, _) = hear_a_later_term_once_the_time_is_told();
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "restarted");
+}
+
+/// See journal/bug-accepted-loss-stops-again.md.
+#[test]
+#[should_panic(expected = "the directory has no leader")]
+fn nor_does_that_term_if_a_backup_brings_it_back() {
+    let (mut world, cell, backup) = hear_a_later_term_once_the_time_is_told();
+    stop(&mut world, [GROUP.replicas()[2]]);
+    world.put_disk(GROUP.replicas()[2], backup);
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "restored");
+}
+
+/// See journal/bug-accepted-loss-stops-again.md.
+#[test]
+#[should_panic(expected = "the directory has no leader")]
+fn nor_does_that_term_if_its_node_is_away_until_the_directory_has_restarted() {
+    let (mut world, cell) = accept_a_later_loss_without(&[GROUP.replicas()[2]], false);
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "restarted");
+}
+
+/// See journal/bug-accepted-loss-stops-again.md.
+#[test]
+#[should_panic(expected = "the directory has no leader")]
+fn nor_does_a_term_that_only_a_controller_knew_which_the_override_excused() {
+    let (mut world, cell) = accept_a_later_loss_without(&GROUP.replicas(), true);
     restart_everything(&mut world);
     assert_serves(&mut world, &cell, "restarted");
 }
@@ -1226,6 +1333,15 @@ fn three_such_disks_found_no_directory_while_the_controllers_are_silent_for_a_mo
         world.run_for(ms(50));
         assert!(NodeId::DIRECTORY.iter().all(|&it| world.status(it).unwrap().leader.is_none()));
     }
+    assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
+}
+
+/// See journal/bug-founding-disks-found-it-again.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn nor_do_they_if_the_controllers_are_silent_for_longer() {
+    let mut world = found_the_directory_again(ms(60_000));
+    world.let_the_directory_diverge();
     assert_stops_and_says_so(&mut world, NodeId::DIRECTORY);
 }
 
