@@ -1,6 +1,6 @@
 # A late command undid a later one
 
-**Status.** Fixed for `hopwire`, the Rust client, and whoever gives `Hopwire-Seen`. Without that header, a node guards against
+**Status.** Partly fixed. It is fixed for `hopwire`, the Rust client, and whoever gives `Hopwire-Seen`. Without that header, a node guards against
 its own pause or wait, from a quarter of a second, or about a second if its clock stood still. It cannot know of a proxy.
 
 **Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
@@ -25,6 +25,7 @@ that overtakes the command (`a_late_copy_of_a_rejected_deployment_changes_nothin
 `a_command_goes_by_the_catalog_of_before_the_pause_unless_its_client_names_one` and
 `a_command_that_waited_for_the_directory_goes_by_the_catalog_of_its_arrival` in the node, and
 `every_try_of_a_command_names_the_version_that_was_read_before_the_first` in the client.
+`nor_does_one_that_names_no_version`, on processes, shows what is left, and is expected to fail.
 
 **Cost.** One more request for each such command, or two more waits for the directory without the header. Repeating a command raises the
 catalog's version, though not that of the last deployment. The catalog has two more fields (format and protocol).
