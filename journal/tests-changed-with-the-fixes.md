@@ -199,3 +199,11 @@ They were only read, except where a row tells of a run. The two mendings are tha
 | The pinned digest of a checkpoint, in 8f3bd20 | As strict. One span of lost votes became a list, within `FORMAT` 12, which no release has |
 | All else from 8f3bd20 on, but for the two judges above | Tests were only added |
 | `constructs.test.js`: the writes through a setter | Stricter. It has two more forms. This row was missing |
+
+## A leap that outlasts the wait for a drained cluster
+
+Seed 43002643 failed with "after 10s of calm, dir-c is not ready". The calm was none. Every wall clock had been set 7 hours ahead in the storm's last second, and the leap
+that follows 15 s later was under way. dir-c had made it first, and truly said for 5.5 s that it was no help to the other two, whose leases still ran. The cluster served throughout.
+
+`await_drained` keeps its 10 s for everything else. Only a directory node that is not ready then, though its log is, gets one lease more, and only if cluster time is seen to leap in it.
+`a_witness_that_leaps_first_is_not_ready_until_the_others_have_and_stops_nothing` keeps the scene. Not yet checked by a second reader.

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use hopwire_clock::LEASE;
 use hopwire_controller::{Counter, Status};
-use hopwire_model::NodeId;
+use hopwire_model::{NodeId, Time};
 
 use crate::chance::ms;
 use crate::memory;
+use crate::simulation::LEAP_MIN;
 use crate::world::{Notice, World};
 
 /// Covers a witness's silence after a restart, or the most patient client.
@@ -18,6 +20,8 @@ const DELIVERY_WITHIN: Duration = ms(5_000);
 /// Enough for over a thousand letters, at a few a second.
 const DELIVERIES_END_WITHIN: Duration = ms(300_000);
 const LOOK_EVERY: Duration = ms(250);
+
+type Fault = fn(&World, &Status) -> Option<&'static str>;
 
 /// Runs for as long as letters keep arriving. They are load that outlasts the clients, and those of
 /// a generated program may all want the same objects. Only a delivery puts off the deadline, and
@@ -52,13 +56,28 @@ pub fn await_service(world: &mut World, on_notice: impl FnMut(Notice, &mut World
 
 /// Runs until nothing is left of past transactions but their histories, alike on all replicas.
 pub fn await_drained(world: &mut World) {
-    let complaint = |world: &mut World| {
-        complain(world, out_of_service)
-            .or_else(|| complain(world, undrained))
-            .or_else(|| world.topology().nodes().find_map(|node| memory::leftover(world, node)))
-            .or_else(|| world.laggard().map(|node| format!("{node} lacks what was once applied")))
-    };
-    await_no_complaint(world, DRAINED_WITHIN, |_, _| {}, complaint);
+    let left = |world: &mut World| what_is_left(world, out_of_service);
+    let Some(complaint) = lasting_complaint(world, DRAINED_WITHIN, |_, _| {}, left) else { return };
+    // A leap is the last of a fault of wall clocks. A witness that makes it first is no help to the
+    // others until their leases have run out too, and says so. Nothing else is excused.
+    let (began, by_cluster) = (world.now(), world.cluster_time());
+    let was_a_leap = by_cluster > Time(0)
+        && what_is_left(world, out_of_service_but_as_a_witness).is_none()
+        && lasting_complaint(world, LEASE, |_, _| {}, left).is_none()
+        && world.cluster_time() > by_cluster + (world.now() - began) + LEAP_MIN;
+    assert!(was_a_leap, "after {DRAINED_WITHIN:?} of calm, {complaint}");
+}
+
+fn what_is_left(world: &mut World, fault: Fault) -> Option<String> {
+    complain(world, fault)
+        .or_else(|| complain(world, undrained))
+        .or_else(|| world.topology().nodes().find_map(|node| memory::leftover(world, node)))
+        .or_else(|| world.laggard().map(|node| format!("{node} lacks what was once applied")))
+}
+
+fn out_of_service_but_as_a_witness(world: &World, status: &Status) -> Option<&'static str> {
+    let is_excused = status.node.controller().is_none() && status.consensus.ready;
+    out_of_service(world, &Status { ready: status.ready || is_excused, ..status.clone() })
 }
 
 fn unwell(world: &World, status: &Status) -> Option<&'static str> {
@@ -96,7 +115,7 @@ fn first<const N: usize>(faults: [(bool, &'static str); N]) -> Option<&'static s
     faults.into_iter().find_map(|(applies, fault)| applies.then_some(fault))
 }
 
-fn complain(world: &World, fault: fn(&World, &Status) -> Option<&'static str>) -> Option<String> {
+fn complain(world: &World, fault: Fault) -> Option<String> {
     world.topology().nodes().find_map(|node: NodeId| match world.status(node) {
         Some(status) => fault(world, &status).map(|fault| format!("{node} {fault}: {status:?}")),
         None => Some(format!("{node} is down")),
@@ -106,16 +125,29 @@ fn complain(world: &World, fault: fn(&World, &Status) -> Option<&'static str>) -
 fn await_no_complaint(
     world: &mut World,
     within: Duration,
-    mut on_notice: impl FnMut(Notice, &mut World),
+    on_notice: impl FnMut(Notice, &mut World),
     complaint: impl Fn(&mut World) -> Option<String>,
 ) {
+    if let Some(complaint) = lasting_complaint(world, within, on_notice, complaint) {
+        panic!("after {within:?} of calm, {complaint}");
+    }
+}
+
+fn lasting_complaint(
+    world: &mut World,
+    within: Duration,
+    mut on_notice: impl FnMut(Notice, &mut World),
+    complaint: impl Fn(&mut World) -> Option<String>,
+) -> Option<String> {
     let deadline = world.now() + within;
     loop {
         let look_at = world.now() + LOOK_EVERY;
         while let Some(notice) = world.run_until(look_at) {
             on_notice(notice, world);
         }
-        let Some(complaint) = complaint(world) else { return };
-        assert!(world.now() < deadline, "after {within:?} of calm, {complaint}");
+        let complaint = complaint(world)?;
+        if world.now() >= deadline {
+            return Some(complaint);
+        }
     }
 }
