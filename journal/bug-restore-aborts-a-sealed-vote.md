@@ -14,7 +14,7 @@ a referral could also commit what had been aborted.
 **Fix.** A controller that accepts a loss [heeds the directory no more](bug-doubt-decided-twice.md) about the votes that it had open. A seal shows that every vote
 was Yes, so only a participant that doubted can have caused an abort. Each controller now keeps the last 8,192 attempts that it aborted after a doubt or a seal
 (`owner/dissent.rs`), and of any other that it has forgotten it says `Unopposed`. The restored seal commits if all the others say that, or are sealed.
-One that may have lost its own vote does not say it, [unless the directory has lost the attempt too](bug-lost-vote-counts-as-no.md).
+One that may have lost its own vote [says `Lost` instead](bug-lost-vote-counts-as-no.md).
 
 At first a controller kept one span of time for all its losses, and so after a second it disowned every attempt since the first. A tester of the fix for doubts after a loss
 found that. It now keeps a span for each, and merges the oldest two beyond 64.

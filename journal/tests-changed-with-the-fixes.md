@@ -147,6 +147,9 @@ They were only read, except where a row tells of a run.
 | `cases/storage/a_later_accepted_loss_leaves_no_leader.py` | It was not wrong, and was deleted with its fix, as [cases are](../cases/README.md). Run again, it shows its bug at f842873, and passed three times of three at 9113aa3. Its two successors in `forgetting` also demand a commit and the whole history. They do not run on processes, and ask one node for its leader where it asked all whether they were ready |
 | `World::let_the_directory_diverge` | Accepted. Only one new test calls it, once. It forgets what the directory had written until then, and what follows is judged as ever. No storm and no older test is touched. That the directory can diverge there is [an open limit](bug-founding-disks-found-it-again.md) |
 | The simulator's assumptions: `Unarbitrated` and `Unopposed` | New reports, which are passed over as `Doubting` is. Every commit and abort is still held to one outcome |
+| The simulator's assumptions: `Lost` | A new report, which claims no outcome | A lost vote was reported as an abort, which it is not. Every outcome that follows is still compared |
+| `doubt_after_a_loss::a_restored_seal_commits_though_a_restored_participant_was_only_read` | No longer expected to fail | It is [fixed](bug-lost-vote-counts-as-no.md) |
+| `hopwire-controller`: `rulings_and_checkpoints_are_encoded_as_their_format_says` | One more table in the checkpoint, and its digest | `FORMAT` 12 is not yet released. The new table is pinned too |
 | No longer expected to fail: two of `forgetting`, `escrow_room::nor_does_a_timeout_tell…`, `node`'s `nor_is_one_that_was_replaced…`, and the SDK's `assert` with a sum | Stricter. Only the SDK's body changed, and it demands more |
 | `node`'s stand-in in `late.rs`, `directory`'s simulated machine, `lane`'s `Adder`, the SDK's `asProgram`, the pinned digests | As strict. They follow new requests, fields and `FORMAT` 12 |
 | `outside/witness`: `Node.pause`, in 7d45c63 | As strict. It waits for the stop, and nodes that are to stop together are still signalled together |

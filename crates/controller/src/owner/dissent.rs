@@ -4,10 +4,10 @@
 //! Yes is sealed, then every vote was Yes, and only a doubt can have aborted the attempt. Doubts are rare.
 //! So each controller keeps those that it aborted, and can say of any other attempt that it did not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hopwire_model::{AttemptId, Time};
+use hopwire_model::{AttemptId, HistoryId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::timing::FUTURE_SLACK;
@@ -23,8 +23,10 @@ pub struct Dissent {
     complete_from: Time,
     /// The times of the attempts whose votes its own accepted losses may have taken, oldest loss first.
     lost: Vec<Range<Time>>,
-    /// The latest of those whose Yes it still had.
+    /// The latest of those whose Yes it still had, or that it has committed since.
     spared: BTreeSet<AttemptId>,
+    /// The latest commits of what was in doubt at an accepted loss.
+    recovered: BTreeMap<AttemptId, HistoryId>,
 }
 
 impl Dissent {
@@ -35,6 +37,26 @@ impl Dissent {
         {
             self.complete_from = self.complete_from.max(oldest.time.next());
         }
+    }
+
+    /// A span of lost votes ends a little after the loss, so it has some that were cast since.
+    pub fn note_commit(&mut self, attempt: AttemptId) {
+        if self.may_have_lost(attempt) && self.spared.len() < ATTEMPTS_MAX {
+            self.spared.insert(attempt);
+        }
+    }
+
+    /// The outcome itself may be dropped at once, by the mark of a participant's lost history. But that
+    /// participant may be in doubt again, and without a seal it would take `Unopposed` for a No.
+    pub fn note_recovered(&mut self, attempt: AttemptId, id: HistoryId) {
+        self.recovered.insert(attempt, id);
+        if self.recovered.len() > ATTEMPTS_MAX {
+            self.recovered.pop_first();
+        }
+    }
+
+    pub fn recovered(&self, attempt: AttemptId) -> Option<HistoryId> {
+        self.recovered.get(&attempt).copied()
     }
 
     pub fn note_loss(&mut self, closed: Time, spared: impl Iterator<Item = AttemptId>) {
@@ -63,7 +85,9 @@ impl Dissent {
 
     /// Whether nothing but its own loss keeps it from being sure of that.
     pub fn is_unsure_for_a_loss(&self, attempt: AttemptId) -> bool {
-        !self.may_have_noted(attempt) && self.may_have_lost(attempt)
+        !self.may_have_noted(attempt)
+            && self.may_have_lost(attempt)
+            && self.recovered(attempt).is_none()
     }
 
     pub fn has_had_a_loss_since(&self, attempt: AttemptId) -> bool {
@@ -111,6 +135,14 @@ mod tests {
         [20, 40].into_iter().for_each(|it| dissent.note_passed(at(it).time));
         let said = [9, 10, 11, 20, 30].map(|it| dissent.is_ruled_out(at(it)));
         assert_eq!(said, [true, false, true, false, true]);
+    }
+
+    #[test]
+    fn a_vote_that_is_committed_after_a_loss_is_not_lost() {
+        let mut dissent = Dissent::default();
+        dissent.note_loss(at(10).time, [].into_iter());
+        dissent.note_commit(at(20));
+        assert_eq!([19, 20].map(|it| dissent.is_ruled_out(at(it))), [false, true]);
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! An attempt keeps its one outcome through an accepted loss, if the disks that are left can show it.
 
+use std::slice;
+
 use hopwire_check::probe;
-use hopwire_controller::Counter;
+use hopwire_controller::{Counter, Request};
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Disk, await_service};
@@ -260,9 +262,7 @@ fn an_abort_stands_though_every_disk_that_had_it_is_lost() {
     abort_and_lose_it("read");
 }
 
-/// See journal/bug-lost-vote-counts-as-no.md.
 #[test]
-#[should_panic(expected = "an acknowledged transaction is gone")]
 fn a_restored_seal_commits_though_a_restored_participant_was_only_read() {
     let mut world = stage();
     let [written, read, _] = open_cells(&mut world);
@@ -276,4 +276,158 @@ fn a_restored_seal_commits_though_a_restored_participant_was_only_read() {
     world.run_for(ms(15_000));
     let keys = history(&mut world, &written);
     assert_eq!(keys, ["open", "acknowledged"], "an acknowledged transaction is gone");
+}
+
+/// Appends to `written`, the first of which has the receipt, and only reads `read`.
+fn append_and_read(written: &[String], read: &str, key: &str) -> Request {
+    let appends = written.iter().map(|cell| format!("append {cell}"));
+    send(&written[0], probe::RUN, &Vec::from_iter(appends.chain([format!("read {read}")])), key)
+}
+
+/// One that writes on controllers 0 and 2, and reads on controller 1. They all go down with only its seals.
+fn acknowledged_by_three() -> (World, [String; 2]) {
+    let mut world = stage();
+    let [one, read, other] = open_cells(&mut world);
+    let written = [one, other];
+    settled(world.ask(GATEWAY, append_and_read(&written, &read, "acknowledged")));
+    (0..3).for_each(|controller| stop(&mut world, replicas(controller)));
+    world.run_for(ms(1_000));
+    (world, written)
+}
+
+#[test]
+fn an_intact_seal_waits_for_the_directory_though_it_hears_first_of_a_lost_vote() {
+    let (mut world, written) = acknowledged_by_three();
+    let [_, earlier] = early_backups();
+    restore(&mut world, replicas(1), earlier);
+    world.lose_all(Sign::Referral);
+    (0..3).for_each(|controller| start(&mut world, replicas(controller)));
+    world.run_for(ms(20_000));
+    assert_ends_with(&mut world, &written, &["open", "acknowledged"]);
+}
+
+#[test]
+fn one_of_three_that_is_late_to_hear_of_the_directorys_loss_does_not_abort() {
+    for late in [0, 2] {
+        let (mut world, written) = acknowledged_by_three();
+        world.lose_all(Sign::Referral);
+        [0, 2].into_iter().for_each(|controller| start(&mut world, replicas(controller)));
+        world.run_for(ms(10_000));
+        let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+        world.cut(&NodeId::DIRECTORY, &[leader(&world, late)], cut);
+        for (nodes, disks) in [NodeId::DIRECTORY, replicas(1)].into_iter().zip(early_backups()) {
+            restore(&mut world, nodes, disks);
+            start(&mut world, nodes);
+        }
+        world.run_for(ms(20_000));
+        assert_ends_with(&mut world, &written, &["open", "acknowledged"]);
+    }
+}
+
+/// Each of the two that were written to is intact, or restored with its seal, or with its vote alone.
+#[test]
+fn any_seal_that_is_left_commits_beside_a_lost_vote() {
+    let (unsealed, sealed, intact) = (Some(0), Some(1), None);
+    let pairs = [
+        [sealed, sealed],
+        [sealed, unsealed],
+        [unsealed, sealed],
+        [sealed, intact],
+        [intact, sealed],
+    ];
+    for (kept, is_directory_lost) in pairs.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        println!("{kept:?}, and the directory is lost: {is_directory_lost}");
+        let mut world = stage();
+        let [one, read, other] = open_cells(&mut world);
+        let (written, groups) = ([one, other], [replicas(0), replicas(2)]);
+        world.request(GATEWAY, append_and_read(&written, &read, "acknowledged"));
+        run_until_shown(&mut world, Sign::Seal, 1);
+        let with_votes = groups.map(|nodes| back_up(&world, nodes));
+        run_until_shown(&mut world, Sign::Acknowledgement, 1);
+        let backups = [with_votes, groups.map(|nodes| back_up(&world, nodes))];
+        world.run_for(ms(30_000));
+        let [directory, earlier] = early_backups();
+        restore(&mut world, replicas(1), earlier);
+        if is_directory_lost {
+            restore(&mut world, NodeId::DIRECTORY, directory);
+        }
+        for (place, backup) in kept.into_iter().enumerate() {
+            if let Some(backup) = backup {
+                restore(&mut world, groups[place], backups[backup][place].clone());
+            }
+        }
+        assert_ends_with(&mut world, &written, &["open", "acknowledged"]);
+    }
+}
+
+#[test]
+fn a_coordinator_that_is_sealing_takes_no_lost_vote_for_an_abort() {
+    let mut world = stage();
+    let [one, read, other] = open_cells(&mut world);
+    let (written, earlier) = ([one, other], back_up(&world, replicas(1)));
+    world.request(GATEWAY, append_and_read(&written, &read, "sealed"));
+    run_until_shown(&mut world, Sign::Seal, 1);
+    restore(&mut world, replicas(1), earlier);
+    world.run_for(ms(200));
+    stop(&mut world, replicas(2));
+    world.lose_all(Sign::Referral);
+    start(&mut world, replicas(1));
+    world.run_for(ms(4_000));
+    assert_eq!(pending(&world, 0), 1, "the directory may have upheld a seal");
+    assert_ends_with(&mut world, &written, &["open", "sealed"]);
+}
+
+#[test]
+fn a_doubt_that_was_heard_and_then_lost_does_not_hold_a_seal_for_ever() {
+    let mut world = stage();
+    let [written, read, _] = open_cells(&mut world);
+    world.request(GATEWAY, append_and_read(slice::from_ref(&written), &read, "doubted"));
+    run_until_shown(&mut world, Sign::Seal, 1);
+    world.lose_all(Sign::Referral);
+    stop(&mut world, replicas(1));
+    world.run_for(ms(200));
+    world.crash(GATEWAY, Death::PowerCut, ms(1_000));
+    start(&mut world, replicas(1));
+    world.run_for(ms(10_000));
+    assert_eq!([0, 1].map(|controller| pending(&world, controller)), [1; 2]);
+    for (nodes, disks) in [NodeId::DIRECTORY, replicas(1)].into_iter().zip(early_backups()) {
+        restore(&mut world, nodes, disks);
+    }
+    assert_ends_with(&mut world, &[written.clone(), written], &["open", "doubted"]);
+}
+
+/// Controller 0 is backed up with a seal, and controller 1, which was only read, doubts and aborts.
+/// Then both are restored, the second from before its vote.
+fn abort_and_restore_both(is_settled_between: bool) {
+    let mut world = stage();
+    let [written, read, _] = open_cells(&mut world);
+    world.request(GATEWAY, append_and_read(slice::from_ref(&written), &read, "aborted"));
+    run_until_shown(&mut world, Sign::Seal, 1);
+    stop(&mut world, replicas(1));
+    world.run_for(ms(200));
+    stop(&mut world, replicas(0));
+    world.crash(GATEWAY, Death::PowerCut, ms(1_000));
+    let ([_, earlier], later) = (early_backups(), back_up(&world, replicas(0)));
+    start(&mut world, replicas(1));
+    world.run_for(ms(10_000));
+    assert_eq!(pending(&world, 1), 0);
+    if is_settled_between {
+        start(&mut world, replicas(0));
+    }
+    world.run_for(ms(30_000));
+    restore(&mut world, replicas(0), later);
+    restore(&mut world, replicas(1), earlier);
+    assert_ends_with(&mut world, &[written.clone(), written], &["open"]);
+}
+
+#[test]
+fn a_restored_seal_beside_a_lost_vote_aborts_if_the_directory_still_has_the_abort() {
+    abort_and_restore_both(false);
+}
+
+/// The disks that are left are as if it had been acknowledged. See journal/bug-lost-vote-counts-as-no.md.
+#[test]
+#[should_panic(expected = "an attempt has one outcome")]
+fn an_abort_stands_though_both_participants_have_lost_it_and_the_directory_has_dropped_it() {
+    abort_and_restore_both(true);
 }
