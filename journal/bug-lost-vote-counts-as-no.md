@@ -39,6 +39,7 @@ Three more faults came to light:
 
 The second column needs only a power cut or a backup under load. The first needs a doubt at just that time as well. So the seal commits, as it could before the earlier fix.
 The first fix aborted in the second row, and so was right in the rare past and wrong in the common one.
+A directory that [kept its settled decisions](bug-restore-aborts-a-sealed-vote.md) would tell that row's two pasts apart. That was tried, and passes its test, but changes runs that have no loss.
 
 **Test.** In the simulator's `doubt_after_a_loss.rs`: `a_seal_commits_though_the_directory_and_a_participant_that_was_read_have_lost_it`, `a_seal_aborts_if_the_other_participant_has_lost_its_half`,
 and `a_restored_seal_commits_though_a_restored_participant_was_only_read` with the six after it. `an_abort_stands_though_every_disk_that_had_it_is_lost` and

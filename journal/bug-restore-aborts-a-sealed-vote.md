@@ -30,7 +30,12 @@ votes from its backup's last seconds. [The feed lists the halves](../docs/audit.
 
 The same tester showed that a vote can be acknowledged without its seal. The controller is stopped under load, the directory upholds another's seal, and only then are the disks copied.
 Once restored, the vote doubts and aborts: 2 to 21 of 60 payees lacked a payment. `Unopposed` cannot commit it, since it is also said of an attempt that was withdrawn, and gives no identifier.
-The others would have to keep the commits that recovery decided. The log does not mark those, so that takes a new ruling, which is untried.
+No rule of recovery can mend that from what the disks keep. In one past the directory upheld the other's seal, and in another the coordinator withdrew. Both leave an open vote in the backup,
+and nothing at a participant that was only read, or in the directory. So something more must be kept in every run, before any loss is known.
+
+That was tried, and is not merged. The directory kept its last 8,192 decisions after every participant had settled them, and told them only to a restored one. A restored vote took `Unopposed` for no answer, and
+[one participant asked the directory for all](bug-lost-vote-counts-as-no.md). The test below of a vote without its seal then passed, and so did the rest of its file. But it changes every referral, and each checkpoint of the directory,
+in clusters that never lose anything, and it has not been through the storms. Nor does it help if the directory is lost too, or beyond those 8,192.
 
 **Test.** `a_restored_seal_commits_though_the_other_participant_has_forgotten_it` and the three after it, in the simulator.
 Also `a_second_loss_disowns_nothing_from_between_the_two`.
