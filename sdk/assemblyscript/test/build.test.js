@@ -181,3 +181,18 @@ test("`refuse` ends a way through a constructor, unless it is the program's own"
   await buildSource(source);
   await assert.rejects(buildSource(`function refuse(code: string): void {} ${source}`), /before a new Plan has/);
 });
+
+test("a field that is changed back after `Ref.saveAll()` is put again, though an earlier version stored its object", async () => {
+  const module = new WebAssembly.Module(await buildSource(`@object class Purse {
+    isOpen: bool = false;
+    isAdded: bool = false;
+    @message look(): void { this.isOpen = true; Ref.saveAll(); this.isOpen = false; }
+  }`));
+  const [FALSE, TRUE] = [1, 2];
+  const puts = [];
+  const bytes = (at, length) => new Uint8Array(exports.memory.buffer, at, length);
+  const host = { fields: (_, at) => bytes(at, 1).fill(FALSE).length, put: (_, at, length) => puts.push([...bytes(at, length)]) };
+  const { exports } = new WebAssembly.Instance(module, { hopwire: new Proxy(host, { get: (_, name) => host[name] ?? (() => 0) }) });
+  exports["purse.look"]();
+  assert.deepEqual(puts, [[TRUE, FALSE], [FALSE, FALSE]]);
+});

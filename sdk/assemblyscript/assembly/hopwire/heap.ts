@@ -148,5 +148,7 @@ function save(held: Held): void {
   encode(held);
   const asRead = held.asRead;
   if (asRead && asRead.equals(Wire.start(), Wire.written())) return;
+  // Nor are they as read, so a change back must be put too.
+  held.asRead = null;
   host.put(held.handle, Wire.start(), Wire.written());
 }
