@@ -214,9 +214,7 @@ fn a_second_loss_disowns_nothing_from_between_the_two() {
     assert_ends_with(&mut world, &[one, other], &["open", "acknowledged"]);
 }
 
-/// See journal/bug-restore-aborts-a-sealed-vote.md.
 #[test]
-#[should_panic(expected = "an attempt has one outcome")]
 fn a_restored_vote_commits_if_it_was_acknowledged_without_its_seal() {
     let (mut world, cells) = half_sealed();
     let notices = world.run_for(ms(5_000));
@@ -425,9 +423,7 @@ fn a_restored_seal_beside_a_lost_vote_aborts_if_the_directory_still_has_the_abor
     abort_and_restore_both(false);
 }
 
-/// The disks that are left are as if it had been acknowledged. See journal/bug-lost-vote-counts-as-no.md.
 #[test]
-#[should_panic(expected = "an attempt has one outcome")]
 fn an_abort_stands_though_both_participants_have_lost_it_and_the_directory_has_dropped_it() {
     abort_and_restore_both(true);
 }
