@@ -11,6 +11,7 @@ controller was restored from a backup. The first had lost nothing, yet aborted 2
 
 A first fix had the second say `Unopposed`, if the directory had lost the attempt too. That left a No where the directory had lost nothing, so a seal that was restored too was aborted.
 And an intact seal was aborted if it heard that answer before it heard from the directory, or of the directory's loss.
+A tester of the operator's tools showed that on real processes, where restoring the one controller that had only been read was enough.
 
 **Fix.** A controller that may have lost its vote, and knows of no abort after a doubt, has an answer of its own: `Lost`. It may have sealed or doubted, so that is neither a Yes nor a No (`owner/recover.rs`).
 
@@ -39,11 +40,10 @@ Three more faults came to light:
 
 The second column needs only a power cut or a backup under load. The first needs a doubt at just that time as well. So the seal commits, as it could before the earlier fix.
 The first fix aborted in the second row, and so was right in the rare past and wrong in the common one.
-A directory that [kept its settled decisions](bug-restore-aborts-a-sealed-vote.md) would tell that row's two pasts apart. That was tried, and passes its test, but changes runs that have no loss.
+The directory now [keeps its last 8,192 settled decisions](bug-restore-aborts-a-sealed-vote.md), which tells that row's two pasts apart. So the second row is left only beyond those, or if the participants aborted without the directory.
 
 **Test.** In the simulator's `doubt_after_a_loss.rs`: `a_seal_commits_though_the_directory_and_a_participant_that_was_read_have_lost_it`, `a_seal_aborts_if_the_other_participant_has_lost_its_half`,
-and `a_restored_seal_commits_though_a_restored_participant_was_only_read` with the six after it. `an_abort_stands_though_every_disk_that_had_it_is_lost` and
-`an_abort_stands_though_both_participants_have_lost_it_and_the_directory_has_dropped_it` show what is left.
+and `a_restored_seal_commits_though_a_restored_participant_was_only_read` with the seven after it. `an_abort_stands_though_every_disk_that_had_it_is_lost` shows what is left.
 
 **Cost.** A controller that has accepted a loss answers about the votes that it may have lost one resend later. What is in doubt beside a lost vote stays held until the directory is up too.
 Where two restored controllers are in doubt beside a third that has lost its half, they commit theirs, and used to abort. After a loss a checkpoint grows by up to 8,192 commits, about 300 KB.

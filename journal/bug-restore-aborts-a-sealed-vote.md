@@ -1,6 +1,6 @@
 # Restoring a controller's backup aborted payments that were in it
 
-**Status.** Partly fixed. It can still happen to a vote that the backup has without its seal, or if another participant has aborted over 8,192 doubts since the backup.
+**Status.** Partly fixed. It can still happen after over 8,192 doubts since the backup, or to a vote that the backup has without its seal if the directory is lost too.
 
 **Found by.** A tester of the operator's tools.
 
@@ -33,12 +33,12 @@ Once restored, the vote doubts and aborts: 2 to 21 of 60 payees lacked a payment
 No rule of recovery can mend that from what the disks keep. In one past the directory upheld the other's seal, and in another the coordinator withdrew. Both leave an open vote in the backup,
 and nothing at a participant that was only read, or in the directory. So something more must be kept in every run, before any loss is known.
 
-That was tried, and is not merged. The directory kept its last 8,192 decisions after every participant had settled them, and told them only to a restored one. A restored vote took `Unopposed` for no answer, and
-[one participant asked the directory for all](bug-lost-vote-counts-as-no.md). The test below of a vote without its seal then passed, and so did the rest of its file. But it changes every referral, and each checkpoint of the directory,
-in clusters that never lose anything, and it has not been through the storms. Nor does it help if the directory is lost too, or beyond those 8,192.
+So the directory now keeps its last 8,192 decisions after every participant has settled them, and tells them only to a restored one (`directory/src/arbiter.rs`). A restored vote takes `Unopposed` for no answer, and
+[one participant asks the directory for all](bug-lost-vote-counts-as-no.md). That does not help if the directory is lost too, or beyond those 8,192: the two pasts then look alike again.
 
 **Test.** `a_restored_seal_commits_though_the_other_participant_has_forgotten_it` and the three after it, in the simulator.
-Also `a_second_loss_disowns_nothing_from_between_the_two`.
-`a_commit_is_known_to_be_unopposed_however_many_doubts_follow` and `a_restored_vote_commits_if_it_was_acknowledged_without_its_seal` show what is left.
+Also `a_second_loss_disowns_nothing_from_between_the_two` and `a_restored_vote_commits_if_it_was_acknowledged_without_its_seal`.
+`a_commit_is_known_to_be_unopposed_however_many_doubts_follow` and `it_does_so_too_if_the_directory_has_lost_that_decision` show what is left.
 
 **Cost.** After a restore, its open votes stay held until the other participants are up. A checkpoint grows by up to 16,384 attempts' identifiers, about 300 KB.
+The directory's grows by up to 8,192 decisions, about as much, in any cluster. A referral is one byte longer.

@@ -149,6 +149,7 @@ They were only read, except where a row tells of a run.
 | The simulator's assumptions: `Unarbitrated` and `Unopposed` | New reports, which are passed over as `Doubting` is. Every commit and abort is still held to one outcome |
 | The simulator's assumptions: `Lost` | A new report, which claims no outcome | A lost vote was reported as an abort, which it is not. Every outcome that follows is still compared |
 | `doubt_after_a_loss::a_restored_seal_commits_though_a_restored_participant_was_only_read` | No longer expected to fail | It is [fixed](bug-lost-vote-counts-as-no.md) |
+| `doubt_after_a_loss::a_restored_vote_commits_if_it_was_acknowledged_without_its_seal`, and `an_abort_stands_though_both_participants…` | No longer expected to fail | They are [fixed](bug-restore-aborts-a-sealed-vote.md). The digest of the directory's checkpoint is renewed for it |
 | `hopwire-controller`: `rulings_and_checkpoints_are_encoded_as_their_format_says` | One more table in the checkpoint, and its digest | `FORMAT` 12 is not yet released. The new table is pinned too |
 | No longer expected to fail: two of `forgetting`, `escrow_room::nor_does_a_timeout_tell…`, `node`'s `nor_is_one_that_was_replaced…`, and the SDK's `assert` with a sum | Stricter. Only the SDK's body changed, and it demands more |
 | `node`'s stand-in in `late.rs`, `directory`'s simulated machine, `lane`'s `Adder`, the SDK's `asProgram`, the pinned digests | As strict. They follow new requests, fields and `FORMAT` 12 |

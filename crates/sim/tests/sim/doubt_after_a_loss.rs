@@ -214,8 +214,7 @@ fn a_second_loss_disowns_nothing_from_between_the_two() {
     assert_ends_with(&mut world, &[one, other], &["open", "acknowledged"]);
 }
 
-#[test]
-fn a_restored_vote_commits_if_it_was_acknowledged_without_its_seal() {
+fn restore_a_vote_without_its_seal(old_directory: Option<[Disk; 3]>) {
     let (mut world, cells) = half_sealed();
     let notices = world.run_for(ms(5_000));
     assert!(matches!(&notices[..], [Notice::Answered(_, a)] if is_committed(a)), "{notices:?}");
@@ -223,9 +222,24 @@ fn a_restored_vote_commits_if_it_was_acknowledged_without_its_seal() {
     assert_ends_with(&mut world, &cells, &["open", "doubted"]);
     world.run_for(ms(30_000));
     restore(&mut world, replicas(1), backup);
+    if let Some(disks) = old_directory {
+        restore(&mut world, NodeId::DIRECTORY, disks);
+    }
     world.heal();
     world.run_for(ms(15_000));
     assert_eq!(history(&mut world, &cells[1]), ["open", "doubted"]);
+}
+
+#[test]
+fn a_restored_vote_commits_if_it_was_acknowledged_without_its_seal() {
+    restore_a_vote_without_its_seal(None);
+}
+
+/// See journal/bug-restore-aborts-a-sealed-vote.md.
+#[test]
+#[should_panic(expected = "an attempt has one outcome")]
+fn it_does_so_too_if_the_directory_has_lost_that_decision() {
+    restore_a_vote_without_its_seal(Some(back_up(&stage(), NodeId::DIRECTORY)));
 }
 
 /// Controller 0 goes down with a seal, and controller 1 aborts. Then that and the directory lose it all.
