@@ -2,7 +2,7 @@
 //
 // The corrections reach into one version of the compiler, which package.json pins.
 // The tests need each of them: test/meaning, test/agreement.test.js, test/integers.test.js,
-// test/constructs.test.js, test/order.test.js, test/scopes.test.js, test/statements.test.js and test/build.test.js.
+// test/constructs.test.js, test/order.test.js, test/scopes.test.js, test/statements.test.js, test/text.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
 import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
@@ -13,18 +13,16 @@ import { keepValues } from "./conversions.js";
 import { countEnumsExactly } from "./enums.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
 import { correctFunctions } from "./functions.js";
-import { trapUsesOfUnsetGlobals } from "./globals.js";
-import { testInstancesWhenRunning } from "./instances.js";
+import { knowLiteralsOfLaterFiles, trapUsesOfUnsetGlobals } from "./globals.js";
+import { takeTypeofWhenRunning, testInstancesWhenRunning } from "./instances.js";
 import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
 import { correctModules } from "./modules.js";
 import { bindNamesAsTypeScriptDoes } from "./names.js";
 import { isProgram } from "./sources.js";
 import { followEveryJump, refuseThrowsThatDropCode } from "./statements.js";
+import { SIZE_OFFSET, checkIndexesOfStrings } from "./strings.js";
 import { parseAsTypeScriptDoes } from "./syntax.js";
-
-/** A string's size in bytes is the word before it. */
-const SIZE_OFFSET = 4;
 
 export function correctCompiler() {
   correctLibrary();
@@ -41,6 +39,7 @@ export function correctCompiler() {
   trapReadsOfUnsetFields();
   correctFunctions();
   testInstancesWhenRunning();
+  takeTypeofWhenRunning();
   allowNullIds();
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();
@@ -48,12 +47,14 @@ export function correctCompiler() {
   giveLazyGlobalsTheirOwnLocals();
   // After that, which looks for the setting of a global at the end of the start function.
   trapUsesOfUnsetGlobals();
+  knowLiteralsOfLaterFiles();
   keepValues();
   // Before `findTargetsOnce`, so that it sees the targets as that has rewritten them.
   checkArithmetic();
   findTargetsOnce();
   keepOperandsWhole();
   refuseWideningTooLate();
+  checkIndexesOfStrings();
 }
 
 /** The null reference and the null timer are at address zero, which is no mistake. */
@@ -124,7 +125,7 @@ function makeAssertTestAsIfDoes() {
 }
 
 /**
- * Whether this is a template or a sum, such as `"twice: " + all[at]`, of literals, variables and elements of arrays, all numbers
+ * Whether this is a template or a sum, such as `"twice: " + all[at]`, of literals, variables and elements of arrays or strings, all numbers
  * or strings. It has no effects, and in TypeScript it cannot throw, so it must not trap if the test holds.
  */
 function onlyQuotesElements(compiler, message) {
@@ -133,7 +134,7 @@ function onlyQuotesElements(compiler, message) {
   const isVariable = (node) => node.kind === NodeKind.Identifier || (node.kind === NodeKind.PropertyAccess &&
     node.expression.kind === NodeKind.This && flow.sourceFunction.signature.thisType?.getClass()?.getMember(node.property.text)?.isField);
   const isElement = (node) => node.kind === NodeKind.ElementAccess && isVariable(node.expression) &&
-    typeOf(node.expression)?.getClass()?.prototype === program.arrayPrototype && isSimple(node.elementExpression);
+    [program.arrayPrototype, program.stringInstance.prototype].includes(typeOf(node.expression)?.getClass()?.prototype) && isSimple(node.elementExpression);
   const isText = (type) => type?.isValue || type === program.stringInstance.type;
   const isLiteral = (node) => node.isLiteralKind(LiteralKind.Integer) || node.isLiteralKind(LiteralKind.String);
   const isTerm = (node) => isLiteral(node) || ((isVariable(node) || isElement(node)) && isText(typeOf(node)));

@@ -73,7 +73,7 @@ export function keepOperandsWhole() {
 }
 
 /** A namespace, a class or `super` cannot be kept in a local, and a number is better left to take its type. */
-function isValue(compiler, given) {
+export function isValue(compiler, given) {
   const node = withoutParentheses(given);
   if (node.kind === NodeKind.Super || node.isNumericLiteral) return false;
   if (![NodeKind.Identifier, NodeKind.PropertyAccess].includes(node.kind)) return true;

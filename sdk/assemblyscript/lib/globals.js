@@ -4,7 +4,7 @@
 // interface or a base class last of all, however early that runs, and the global was zero there.
 
 import binaryen from "binaryen";
-import { BinaryOp, CommonFlags, Compiler, DecoratorFlags, Module, TypeRef } from "assemblyscript";
+import { BinaryOp, CommonFlags, Compiler, DecoratorFlags, LiteralKind, Module, NodeKind, TypeRef } from "assemblyscript";
 import { importsIn, isProgram } from "./sources.js";
 
 /** How many of them are set. They are set in the order in which their initializers finish compiling. */
@@ -47,8 +47,24 @@ function mayBeSetLate(declaration) {
  */
 function mayBeSeenUnfinished(global) {
   const { file, program, type } = global;
-  const mayChange = !global.is(CommonFlags.Const) || (type.getClass() && type.getClass() !== program.stringInstance);
+  const mayChange = !isConstant(global) || (type.getClass() && type.getClass() !== program.stringInstance);
   return mayChange && !global.hasDecorator(DecoratorFlags.Lazy) && isInCycle(file);
+}
+
+function isConstant(global) {
+  return global.is(CommonFlags.Const) || global.is(CommonFlags.Static | CommonFlags.Readonly);
+}
+
+/** An arrow function's body is compiled where it stands. In a cycle of imports, that may be before the file of a constant that it uses. */
+export function knowLiteralsOfLaterFiles() {
+  const { compileGlobalLazy } = Compiler.prototype;
+  Compiler.prototype.compileGlobalLazy = function (global, node) {
+    const { sourceFunction } = this.currentFlow;
+    const value = global.initializerNode;
+    const isLiteral = value && (value.isNumericLiteral || value.isLiteralKind(LiteralKind.String) || [NodeKind.True, NodeKind.False].includes(value.kind));
+    const isFromOutside = sourceFunction.file !== global.file && sourceFunction !== sourceFunction.file.startFunction;
+    return isLiteral && isFromOutside && isConstant(global) && isProgram(value) ? this.compileGlobal(global) : compileGlobalLazy.call(this, global, node);
+  };
 }
 
 function isInCycle(file) {

@@ -6,7 +6,7 @@
 import { readFileSync, realpathSync, statSync } from "node:fs";
 import path from "node:path";
 import { SourceError } from "./declarations.js";
-import { importsIn, isProgramFile } from "./sources.js";
+import { importsIn, isProgramFile, withLineFeeds } from "./sources.js";
 
 /** A transform for `asc`. It must come before any that adds imports. */
 export class ImportTransform {
@@ -50,7 +50,7 @@ export class ImportTransform {
 
 function mistakeOf(source, file, files) {
   if (!isProgramFile(source.normalizedPath)) return `is ${file}, but the compiler's library has that name too; install it under another name`;
-  if ((files.get(source) ?? file) !== file || readFileSync(file, "utf8") !== source.text) {
+  if ((files.get(source) ?? file) !== file || withLineFeeds(readFileSync(file, "utf8")) !== source.text) {
     return `is ${file}, but the compiler would take another file of that name; keep one copy of each package, or install one under another name`;
   }
   const isTaken = [...files].some(([other, its]) => its === file && other !== source);

@@ -1,7 +1,7 @@
 // The compiler took `instanceof` for false wherever it saw no way for it to be true, and it overlooked some. See compiler.js.
 
-import { BinaryOp, Class, Compiler, ElementKind, ReportMode, Type, TypeRef } from "assemblyscript";
-import { complain } from "./expressions.js";
+import { BinaryOp, Class, Compiler, ElementKind, NodeKind, ReportMode, Type, TypeRef } from "assemblyscript";
+import { complain, isValue, withoutParentheses } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
 export function testInstancesWhenRunning() {
@@ -18,6 +18,31 @@ export function testInstancesWhenRunning() {
   Compiler.prototype.makeInstanceofType = function (node, type) {
     if (isProgram(node)) refuseWhatHasNoClass(this, node, type);
     return makeInstanceofType.call(this, node, type);
+  };
+}
+
+/** `typeof` went by the declared type, so a null was a "string". */
+export function takeTypeofWhenRunning() {
+  const { compileTypeof } = Compiler.prototype;
+  Compiler.prototype.compileTypeof = function (node, ...rest) {
+    const operand = withoutParentheses(node.operand);
+    if (!isProgram(node) || operand.kind === NodeKind.Null || !isValue(this, operand)) return compileTypeof.call(this, { ...node, operand }, ...rest);
+    const { module, program } = this;
+    const value = this.compileExpression(operand, Type.auto);
+    const type = this.currentType;
+    if (type.getClass() === program.objectInstance) complain(this, node, "`typeof` cannot tell what an Object holds; give it a narrower type");
+    const name = this.ensureStaticString(
+      type.getSignature() ? "function"
+      : type.getClass() === program.stringInstance ? "string"
+      : type.isReference ? "object"
+      : type === Type.bool ? "boolean"
+      : type === Type.void ? "undefined"
+      : "number");
+    const result = type.isNullableReference
+      ? module.if(value, name, this.ensureStaticString("object"))
+      : module.block(null, [module.maybeDrop(value), name], TypeRef.I32);
+    this.currentType = program.stringInstance.type;
+    return result;
   };
 }
 

@@ -43,6 +43,9 @@ function correctCollections() {
   // Beyond 48 elements, a sort did not keep equal ones in order. A merge has the second run
   // reversed, and went on into it from the wrong end once the first was used up.
   replace("util/sort", "if (comparator(a, b) < 0) {\n      store<T>(ptr + (<usize>k", "if (i > m || comparator(a, b) < 0) {\n      store<T>(ptr + (<usize>k");
+  // It goes by the declared type.
+  begin("array", "static isArray<U>(value: U): bool {", `if (isManaged<U>() && !isFunction<U>()) {
+    if (idof<U>() == idof<Object>()) ERROR("Array.isArray cannot tell what an Object holds; use instanceof Array"); }`);
   // The only element of an i64[] was cut to 32 bits when it was joined.
   replace("util/string", "itoa64(<i32>value, 10)", "itoa64(<i64>value, 10)");
   // The difference of two i32s may not fit in one.

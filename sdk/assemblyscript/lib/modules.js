@@ -1,6 +1,6 @@
 // Corrections to what a program's files give one another, and to the order in which they run. See compiler.js.
 
-import { Compiler, File, Node, Program } from "assemblyscript";
+import { CommonFlags, Compiler, ElementKind, File, Node, NodeKind, Program } from "assemblyscript";
 import { complain } from "./expressions.js";
 import { importsIn, isProgramFile } from "./sources.js";
 
@@ -10,6 +10,7 @@ export function correctModules() {
   keepStarredNamesOutOfScope();
   passOnNoDefaults();
   refuseNamesExportedTwice();
+  refuseDefaultsThatMayChange();
 }
 
 /** An imported file ran when its import was reached. */
@@ -68,6 +69,17 @@ function refuseNamesExportedTwice() {
     for (const file of this.filesByName.values()) {
       if (file.exportsStar && isProgramFile(file.source.normalizedPath)) checkExports(file);
     }
+  };
+}
+
+/** `export default rate` gave the variable, as `export { rate as default }` does, and not its value then. */
+function refuseDefaultsThatMayChange() {
+  const { compileTopLevelStatement } = Compiler.prototype;
+  Compiler.prototype.compileTopLevelStatement = function (node, ...rest) {
+    const isDefault = node.kind === NodeKind.Export && node.members?.some((each) => each.exportedName.range.start < each.localName.range.start);
+    const given = isDefault && this.program.filesByName.get(node.range.source.internalPath).lookupExport("default");
+    if (given?.kind === ElementKind.Global && !given.is(CommonFlags.Const)) complain(this, node, "a default export must not change; declare it with `const`");
+    return compileTopLevelStatement.call(this, node, ...rest);
   };
 }
 

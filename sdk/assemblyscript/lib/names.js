@@ -13,6 +13,7 @@ const HOMES = [NodeKind.EnumDeclaration, NodeKind.NamespaceDeclaration];
 export function bindNamesAsTypeScriptDoes() {
   letCallbacksSeeBlocks();
   refuseMergedNamespaces();
+  refuseVarsThatHideGlobals();
   refuseDefaultsOfAnotherScope();
   const meanings = new WeakMap();
   const meaningOf = (node) => {
@@ -76,6 +77,19 @@ function refuseMergedNamespaces() {
   };
 }
 
+/** Outside functions, a `var` in a block or a `for` was a new variable, and not the one of its file. */
+function refuseVarsThatHideGlobals() {
+  const { compileVariableStatement } = Compiler.prototype;
+  Compiler.prototype.compileVariableStatement = function (node) {
+    const { sourceFunction } = this.currentFlow;
+    const { file } = sourceFunction;
+    const hides = (each) => isVar(each) && file.lookup(each.name.text);
+    const hiding = sourceFunction === file.startFunction && isProgram(node) && node.declarations.find(hides);
+    if (hiding) complain(this, hiding.name, `\`${hiding.name.text}\` is declared outside this block too; drop the \`var\`, or write \`let\``);
+    return compileVariableStatement.call(this, node);
+  };
+}
+
 /** A class without a constructor is given a copy of its base's, whose defaults were then looked up from the wrong class. */
 function refuseDefaultsOfAnotherScope() {
   const declarer = (type) => (type.prototype.constructorPrototype || !type.base ? type : declarer(type.base));
@@ -116,7 +130,7 @@ function letCallbacksSeeBlocks() {
  * For each name in a file: the local declaration that it means, if any, the nearest enum or namespace around it that declares it,
  * and whether it is in a field's or a parameter's initializer.
  */
-function meaningsIn(source) {
+export function meaningsIn(source) {
   const meanings = new Map();
   const visit = (node, outer, isInInitializer, around) => {
     const homes = HOMES.includes(node.kind) ? [{ node, names: namesIn(node) }, ...around] : around;

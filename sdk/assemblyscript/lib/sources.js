@@ -22,6 +22,11 @@ export function isProgram(node) {
   return isProgramFile(node.range.source.normalizedPath);
 }
 
+/** A file's text as the compiler is given it. */
+export function withLineFeeds(text) {
+  return text.replace(/\r\n?/g, "\n");
+}
+
 /** The nodes that lie directly inside one. */
 export function childrenOf(node) {
   return Object.values(node).flat().filter((child) => child?.range && child.kind !== NodeKind.Source);

@@ -2,14 +2,26 @@
 
 import { AssertionKind, Node, NodeKind, Parser, Range, Token, Tokenizer } from "assemblyscript";
 import { UPDATES, complain } from "./expressions.js";
-import { isProgram, isProgramFile } from "./sources.js";
+import { isProgram, isProgramFile, withLineFeeds } from "./sources.js";
 
 export function parseAsTypeScriptDoes() {
+  knowEveryLineEnd();
   endExpressionsAtLineBreaks();
   separateStatements();
   endConditionalsAtCommas();
   unwrapTargets();
   refuseHolesInLiterals();
+}
+
+/** A template kept the CR of a CRLF, and only LF ended a `//` comment. */
+function knowEveryLineEnd() {
+  const { parseFile } = Parser.prototype;
+  Parser.prototype.parseFile = function (text, ...rest) {
+    this.onComment = (_, comment, range) => {
+      if (/^\/\/.*[\u2028\u2029]\s*\S/.test(comment)) complain(this, { range }, "this comment holds U+2028 or U+2029; end its line as usual");
+    };
+    return parseFile.call(this, text && withLineFeeds(text), ...rest);
+  };
 }
 
 /** `++`, `--` or `!` at the start of a line was taken for the end of the line before. */

@@ -196,3 +196,17 @@ test("a field that is changed back after `Ref.saveAll()` is put again, though an
   exports["purse.look"]();
   assert.deepEqual(puts, [[TRUE, FALSE], [FALSE, FALSE]]);
 });
+
+test("a `send` of the program's own posts no letter, and hides the built-in one only in its scope", async () => {
+  const own = "(to: Ref<A>): A { return to.get(); }";
+  for (const [outside, body, posts] of [
+    ["", "const send = (to: Ref<A>): A => to.get(); send(to).hear();", false],
+    [`function get${own} function via(sendAt: (to: Ref<A>) => A, to: Ref<A>): void { sendAt(to).hear(); }`, "via(get, to);", false],
+    [`namespace N { function send${own} export function via(to: Ref<A>): void { send(to).hear(); } }`, "N.via(to);", false],
+    [`export default function send${own}`, "send(to).hear();", false],
+    ["class B { send(send: bool): void {} }", "{ const send = 1; } send(to).hear();", true],
+  ]) {
+    const module = await buildSource(`${outside} @object class A { @message hear(): void {} @message tell(to: Ref<A>): void { ${body} } }`);
+    assert.equal(WebAssembly.Module.imports(new WebAssembly.Module(module)).some(({ name }) => name === "send"), posts, outside + body);
+  }
+});

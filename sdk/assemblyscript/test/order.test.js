@@ -122,6 +122,26 @@ for (const [declaration, use] of CHANGED) {
   });
 }
 
+test("in a cycle of imports, a `static readonly` number is a constant", async () => {
+  const program = await asProgram({
+    "index.ts": `import "./other"; class Plan { static readonly RATE: i32 = 50; } enum Fee { Gold = Plan.RATE }
+      export function run(): string { const due: i64 = Plan.RATE * 2, rate = Plan.RATE; return \`\${due} \${i32(Fee.Gold)} \${[1].map<i32>((n: i32) => n * rate)[0]}\`; }`,
+    "other.ts": 'import "./index";',
+  });
+  assert.equal(program("run"), "100 50 50");
+});
+
+test("in a cycle of imports, an arrow function may use a literal constant of a file that has yet to run", async () => {
+  const files = (rate, use) => ({
+    "index.ts": `export ${rate}; import { usual } from "./plan"; export function run(): string { return usual().toString(); }`,
+    "plan.ts": `import { RATE } from "./index"; ${use}`,
+  });
+  const arrow = "export const usual = (): i64 => i64(RATE) + 1;";
+  for (const rate of ["const RATE = 50", "const RATE: i64 = 50"]) assert.equal((await asProgram(files(rate, arrow)))("run"), "51");
+  await assert.rejects(asProgram(files("let RATE = 50", arrow)), /before its declaration/);
+  await assert.rejects(asProgram(files("const RATE = 50", `const early = RATE; ${arrow}`)), /before its declaration/);
+});
+
 async function sumOfRates() {
   const program = await asProgram({
     "index.ts": 'import { RATES } from "./a"; import { first } from "./b"; export function run(): string { return (first + RATES[0]).toString(); }',

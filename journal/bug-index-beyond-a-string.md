@@ -1,0 +1,18 @@
+# An index beyond a string's end gave "" or -1
+
+**Status.** Fixed.
+
+**Found by.** A tester of the clients and SDKs.
+
+**How it showed.** With `code = "G"`, both `"0123456789".includes(code[1])` and `code.charCodeAt(1) <= 57` were true, and a wrong fee was committed.
+In TypeScript both are false. A sender chooses the string.
+
+**Cause.** The compiler's library has no `undefined` or integer NaN, and gave `""` and -1 in their place.
+
+**Fix.** In a program, `[]`, `charCodeAt` and `codePointAt` trap beyond the end, as an array's `[]` does. So that scanners such as
+`while (text.charCodeAt(at) == SPACE)` still work, one that is compared at once gives TypeScript's answer, and so does `[]` as a condition (`lib/strings.js`).
+
+**Test.** `sdk/assemblyscript/test/text.test.js`.
+
+**Cost.** A few instructions for each use. A program that keeps what is beyond the end in a variable now traps, even if it only compares it later: test the
+length first, or use `charAt`. A deployed module keeps its old behaviour until it is built and deployed again.
