@@ -211,3 +211,8 @@ that follows 15 s later was under way. dir-c had made it first, and truly said f
 
 `await_drained` keeps its 10 s for everything else. Only a directory node that is not ready then, though its log is, gets one lease more, and only if cluster time is seen to leap in it.
 `a_witness_that_leaps_first_is_not_ready_until_the_others_have_and_stops_nothing` keeps the scene. Not yet checked by a second reader.
+
+## A client that hangs up
+
+O15, in `outside/cells/judge/timing.py`, demanded an answer to sends on which the check's own client hangs up within 300 ms. They ask for 60 s, so only a fault of over 61 s showed it (seed 11010).
+They are now left out, and every call that waits for its answer is judged as before. Whoever ran the check proposed this, and a second reader accepted it.

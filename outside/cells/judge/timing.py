@@ -114,6 +114,7 @@ def judge_phases(record, answers, check, verbose):
                 if c["t0"] + c["ms"] / 1000 + 1.5 < end
                 and c["t0"] > begin + 0.5
                 and c["who"] != "flooder"
+                and "hang_up" not in c
                 and not phase.get("mending")
             ],
             lambda c: c["status"] > 0 and c["t1"] - c["t0"] < c["ms"] / 1000 + 1.5,
