@@ -195,6 +195,26 @@ fn the_directory_remembers_how_far_a_controller_had_come_through_a_restart_of_ev
     scene.assert_heals_once_real_disk_is_back(0);
 }
 
+/// See journal/bug-old-controller-beside-a-lost-directory.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn old_disks_are_noticed_though_the_directory_has_lost_its_own() {
+    let mut scene = Scene::new();
+    scene.forget(0, Forgets::TheLatest);
+    scene.forget(1, Forgets::TheLatest);
+    let nodes = scene.world.topology().nodes();
+    stop(&mut scene.world, nodes);
+    // No landmark is still on its way.
+    scene.world.run_for(ms(10_000));
+    for node in NodeId::DIRECTORY {
+        scene.world.empty_disk(node);
+        scene.world.accept_loss(node);
+    }
+    scene.world.heal();
+    scene.world.run_for(ms(20_000));
+    assert_stops_and_says_so(&mut scene.world, GROUP.replicas());
+}
+
 /// The directory can still tell the time, for five seconds, but it saves nothing of what it hears.
 #[test]
 fn work_does_not_run_far_ahead_of_a_directory_whose_disks_hang() {
