@@ -17,6 +17,8 @@ on a node that is away or in a backup. A node also [overwrites what it keeps](bu
 **What is left.** The directory can still stop, and say so, for a landmark of a later term than it has accepted in:
 
 - If it is restarted without the flag before the other nodes have been heard. It cannot tell itself from a backup that was taken then, for which it must stop.
+  One replica's restart is enough, if it then leads: it has given up nothing, so it does not accept again. The nodes overwrite their landmark, so all may serve, even across a power cut.
+  But each write of a controller carries that landmark. A tester of the operator's tools restored a controller's backup from between the two losses after a later power cut, and the directory stopped then. It did not if it kept running through the restore.
 - If only a minority of a controller, or one that the override excused, knew of that term, and it is first heard once the time is told. That is given up in memory, and overwritten on that node, but a backup of it can bring it back.
   Nor is it given up at all if that node stays away until the directory has restarted.
   To accept again by then would stop the time, and let [a late copy revive a token](bug-late-copy-revives-a-token.md).

@@ -162,6 +162,7 @@ pub struct Peers<M> {
     spare_frame: Vec<u8>,
     notices: mpsc::UnboundedReceiver<Notice<M>>,
     notifier: Notices<M>,
+    newest_greeting: CatalogVersion,
 }
 
 impl<M: PeerMessage> Peers<M> {
@@ -203,6 +204,7 @@ impl<M: PeerMessage> Peers<M> {
             spare_frame: Vec::new(),
             notices,
             notifier,
+            newest_greeting: CatalogVersion::default(),
         })
     }
 
@@ -302,6 +304,11 @@ impl<M: PeerMessage> Peers<M> {
         self.network.keeps_calling.set(true);
     }
 
+    /// The highest version of a catalog that a caller has named, even one that then hung up.
+    pub fn newest_greeting(&self) -> CatalogVersion {
+        self.newest_greeting
+    }
+
     /// Says which catalog the last [`Self::relocate`] was from.
     pub fn date_addresses(&mut self, version: CatalogVersion) {
         let Network { me, config, seated_in, .. } = &*self.network;
@@ -348,6 +355,7 @@ impl<M: PeerMessage> Peers<M> {
                 // The seat may have moved during the handshake.
                 let FarEnd { address, seated_in, .. } = &connection.far_end;
                 self.network.check_seat(node, address, *seated_in).ok()?;
+                self.newest_greeting = self.newest_greeting.max(*seated_in);
                 self.link(node).add(connection);
                 self.flush_soon(node);
             }

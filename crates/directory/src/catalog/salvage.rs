@@ -50,17 +50,18 @@ impl Catalog {
         self.listing.renewed_in.0 > 0
     }
 
-    /// The machine that has the seat by an accepted loss, although an earlier catalog had moved it.
+    /// The machine that has the seat by an accepted loss, whatever the configuration or an earlier move says.
     pub fn holder_after_voided_move(&self, node: NodeId) -> Option<u64> {
         let &(_, holder) = self.listing.void_moves.get(&node)?;
         self.address(node).is_none().then_some(holder)
     }
 
-    /// Whether a seat whose move was voided is kept for another machine than the one that has it.
+    /// Whether, after an accepted loss, a seat that has no move is not kept for the machine that has it.
     pub(crate) fn has_stale_holder(&self, holders: Holders) -> bool {
-        NodeId::DIRECTORY.into_iter().zip(holders).any(|(seat, present)| {
-            self.holder_after_voided_move(seat).zip(present).is_some_and(|(kept, it)| kept != it)
-        })
+        let is_stale = |(seat, present): (NodeId, Option<u64>)| {
+            present.is_some() && self.address(seat).is_none() && self.machine_in(seat) != present
+        };
+        self.has_accepted_loss() && NodeId::DIRECTORY.into_iter().zip(holders).any(is_stale)
     }
 
     pub(super) fn give_back(&mut self, program: Program) -> Result<(), Rejection> {
@@ -101,7 +102,7 @@ impl Catalog {
     /// The catalog is renewed above `deployment` first, if it might use that version again.
     pub(crate) fn note_lost(&mut self, deployment: CatalogVersion, mark: u32) {
         if !self.accounts_for(deployment) {
-            self.renew_above(Some(Edition { version: deployment, renewed_in: deployment }), mark);
+            self.renew_above(Some(Edition::of_renewal(deployment)), mark);
             self.listing.version.0 += 1;
             self.listing.lost.insert(deployment, self.listing.version);
         }
@@ -144,7 +145,9 @@ impl Catalog {
                 self.salvage_listing(*copy, next);
             }
         }
-        self.listing.give_voided_seats_to(holders);
+        if self.has_accepted_loss() {
+            self.listing.give_seats_to(holders);
+        }
         has_changed |= self.listing != before;
         if has_changed {
             self.listing.version = next;
@@ -201,11 +204,12 @@ impl Listing {
         }
     }
 
-    /// Those that had them at an earlier loss may be gone too.
-    fn give_voided_seats_to(&mut self, holders: Holders) {
+    /// Even a seat that never moved, since the machine that the nodes' configuration names may only have
+    /// been cut off. So may those that had the seats at an earlier loss.
+    fn give_seats_to(&mut self, holders: Holders) {
         for (seat, present) in NodeId::DIRECTORY.into_iter().zip(holders) {
-            if let Some(((_, kept), present)) = self.void_moves.get_mut(&seat).zip(present) {
-                *kept = present;
+            if let Some(present) = present {
+                self.void_moves.entry(seat).or_default().1 = present;
             }
         }
     }
@@ -299,6 +303,25 @@ mod tests {
         assert!(third.salvage(Remnant::Programs(Vec::new()), holders));
         assert_eq!(kept(&third), [1, 5, 6].map(Some));
         assert!(!third.has_stale_holder(holders) && second.remnant(&third).is_none());
+    }
+
+    #[test]
+    fn an_accepted_loss_keeps_even_a_seat_that_never_moved_for_its_holder() {
+        let (mut catalog, holders) = (Catalog::default(), [Some(1), Some(2), None]);
+        let seated = |it: &Catalog| NodeId::DIRECTORY.map(|seat| it.machine_in(seat));
+        assert!(!catalog.has_stale_holder(holders));
+        assert!(!catalog.salvage(Remnant::Programs(Vec::new()), holders));
+        catalog.renew(4_097);
+        for holders in [holders, [1, 2, 3].map(Some)] {
+            assert!(catalog.has_stale_holder(holders));
+            assert!(catalog.salvage(Remnant::Programs(Vec::new()), holders));
+            assert!(seated(&catalog) == holders && !catalog.has_stale_holder(holders));
+        }
+
+        let (node, address) = (NodeId(0), Address { peer: "next".into(), url: "url".into() });
+        catalog.apply(Change::Relocate { node, address }, catalog.version()).unwrap();
+        assert_eq!(seated(&catalog), [machine_at("next"), 2, 3].map(Some));
+        assert!(!catalog.has_stale_holder([1, 2, 3].map(Some)));
     }
 
     #[test]

@@ -231,6 +231,46 @@ async fn the_directory_goes_on_from_backups_on_new_machines_after_a_second_loss(
     }
 }
 
+/// The nodes keep the seats for the machines of two earlier losses, in a catalog whose version empty
+/// disks do not reach. So they take the machines that their configuration now names for replaced ones.
+#[tokio::test]
+async fn a_later_loss_goes_on_though_every_node_was_given_the_new_addresses_first() {
+    let cluster = TestCluster::start_small().await;
+    let payer = cluster.open_account(0, "payer", 100).await;
+    for _ in 0..2 {
+        accept_loss(&cluster, &DIRECTORY);
+        cluster.wait_ready().await.unwrap();
+        for name in replicas(0) {
+            let client = cluster.client_of(&name).with_patience(PATIENCE);
+            client.issue_tokens("member", &["firm"], None).await.unwrap();
+        }
+    }
+    cluster.kill_all();
+
+    let new = DIRECTORY.map(|_| PortPair::reserve_any().unwrap());
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.nodes.extend(DIRECTORY.into_iter().zip(&new).map(|(it, at)| (it.into(), at.address())));
+    let path = cluster.folder().path().join("changed.toml");
+    config.save(&path).unwrap();
+    let _machines = DIRECTORY.map(|name| {
+        let mut node = cluster.hopwire(["node", "--name", name, ACCEPT, "--config"]);
+        let disk = cluster.folder().path().join(format!("last-{name}"));
+        Background::start(node.arg(&path).arg("--data-dir").arg(disk))
+    });
+    let use_it = |command: &mut Vec<String>| {
+        let flag = command.iter().position(|word| word == "--config").unwrap();
+        command[flag + 1] = path.display().to_string();
+    };
+    for name in cluster.names().into_iter().filter(|it| !it.starts_with("dir")) {
+        cluster.restart_with(&name, use_it).unwrap();
+    }
+    for ports in &new {
+        until_ready(ports).await;
+    }
+    let payee = cluster.open_account(0, "payee", 0).await;
+    cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
+}
+
 #[tokio::test]
 async fn a_controller_goes_on_after_all_its_manifests_are_lost() {
     let (cluster, group) = (two_controllers().await, replicas(0));
