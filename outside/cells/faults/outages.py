@@ -27,9 +27,10 @@ def lane_node(nemesis):
 
 @fault
 def two_groups(nemesis):
+    groups = nemesis.cluster.groups
     nodes = [
         nemesis.group(name)[nemesis.random.random() < 0.25]
-        for name in nemesis.random.sample(nemesis.cluster.groups, nemesis.random.randint(2, 4))
+        for name in nemesis.random.sample(groups, nemesis.random.randint(2, min(4, len(groups))))
     ]
     nemesis.phase("F1", ", ".join(nemesis.harm([node]) for node in nodes), down=nodes, grace=4)
     nemesis.hold()
