@@ -29,7 +29,7 @@ would have begun only after a member's first lost key.
   transaction has its key and its firm's objects, and is first in line on them. It stays first until the room is granted, so the
   firm's next transaction cannot get in between (`lane/src/lane/discretion.rs`).
 - A transaction that has asked about another's room never skips its vote because of what it claims, on any object (`owner/hop.rs`).
-  It goes to the lane only after a conflict that it has really met.
+  It goes to the lane only after a conflict that it has really met, or [a time that it has missed by being asked last](bug-dated-add-starves.md).
 
 And a refusal that has asked about another's room goes the way that its commit would have.
 

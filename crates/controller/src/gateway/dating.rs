@@ -70,6 +70,11 @@ impl Dating {
         self.misses <= MISSES_EXCUSED
     }
 
+    /// Whether its last miss asked for more than the first prepare may be ahead of its date.
+    pub fn needs_more_than_a_vote_allows(&self) -> bool {
+        self.lead.is_some_and(|lead| lead > LEAD_MAX)
+    }
+
     pub fn note_commit(&self, call: &Call, cx: &mut Context) {
         if let Some(called) = self.called_at
             && let Some(fresh) = cx.fresh_time()

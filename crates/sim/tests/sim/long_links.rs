@@ -84,7 +84,7 @@ fn mix(
     failed
 }
 
-fn cut_two_regions_apart(world: &mut World, spared: u8) {
+pub fn cut_two_regions_apart(world: &mut World, spared: u8) {
     let topology = world.topology();
     let region = |it| Vec::from_iter(topology.nodes().filter(|&n| topology.region(n).0 == it));
     let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
