@@ -1,8 +1,8 @@
 // Beyond a string's end, `[]` gave "", and `charCodeAt` and `codePointAt` gave -1. TypeScript has `undefined` and NaN. See compiler.js.
 //
-// In a comparison, and for `[]` in a condition, the answer is now TypeScript's. Anywhere else it traps.
+// In a comparison, in a `switch` among literals, and for `[]` in a condition, the answer is now TypeScript's. Anywhere else it traps.
 
-import { BinaryOp, Compiler, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
+import { BinaryOp, Compiler, LiteralKind, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { withoutParentheses } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
@@ -34,7 +34,7 @@ export function checkIndexesOfStrings() {
       ? module.unary(UnaryOp.EqzI32, module.load(4, false, module.binary(BinaryOp.SubI32, kept(), module.i32(SIZE_OFFSET)), TypeRef.I32))
       : module.binary(BinaryOp.LtI32, kept(), module.i32(0));
     const steps = [module.local_set(index, value, false)];
-    if (!spared.get(node.range)?.(isBeyond)) steps.push(module.if(isBeyond(), this.makeStaticAbort(this.ensureStaticString("Index out of range"), node)));
+    if (!spared.get(node.range)?.(isBeyond)) steps.push(module.if(isBeyond(), outOfRange(this, node)));
     this.currentType = type;
     return module.block(null, [...steps, kept()], TypeRef.I32);
   };
@@ -44,14 +44,37 @@ export function checkIndexesOfStrings() {
   Compiler.prototype.compileBinaryExpression = function (node, ...rest) {
     if (!COMPARISONS.includes(node.operator) || !isProgram(node)) return compileBinaryExpression.call(this, node, ...rest);
     const operands = [node.left, node.right].map(withoutParentheses);
-    // `undefined` equals itself and null. So only one operand is spared, and none beside what may be null.
+    // `undefined` equals itself and null. So it traps if both are beyond an end, or beside what may be null.
     const mayBeNull = (each) => each.kind === NodeKind.Null || this.resolver.resolveExpression(each, this.currentFlow, Type.auto, ReportMode.Swallow)?.isNullableReference;
-    let isBeyond;
-    const tell = (test) => !isBeyond && !operands.some(mayBeNull) && (isBeyond = test);
+    const tests = [];
+    const tell = (test) => tests.length < 2 && !operands.some(mayBeNull) && tests.push(test);
     const result = sparing(operands, tell, () => compileBinaryExpression.call(this, node, ...rest));
-    if (!isBeyond) return result;
+    const [one, other] = tests;
+    if (!one) return result;
+    const { module, currentType: type } = this;
+    const isBeyond = other ? module.if(one(), module.if(other(), outOfRange(this, node), module.i32(1)), other()) : one();
+    this.currentType = type;
     // `select` works out its condition last.
-    const { module } = this;
-    return module.select(module.i32(Number(UNEQUAL.includes(node.operator))), result, isBeyond(), TypeRef.I32);
+    return module.select(module.i32(Number(UNEQUAL.includes(node.operator))), result, isBeyond, TypeRef.I32);
   };
+  // Here "" and -1 do as `undefined` and NaN would.
+  const letter = (node) => [withoutParentheses(node)].filter(({ kind }) => kind === NodeKind.ElementAccess);
+  for (const [method, harmless] of [
+    ["compileUnaryPrefixExpression", (node) => (node.operator === Token.Exclamation ? letter(node.operand) : [])],
+    ["compileBinaryExpression", (node) => (node.operator === Token.Bar_Bar ? letter(node.left) : [])],
+    ["compileSwitchStatement", (node) => (node.cases.every(({ label }) => !label || isNeverBeyond(label)) ? [withoutParentheses(node.condition)] : [])],
+  ]) {
+    const compile = Compiler.prototype[method];
+    Compiler.prototype[method] = function (node, ...rest) {
+      return sparing(harmless(node), () => true, () => compile.call(this, node, ...rest));
+    };
+  }
+}
+
+function isNeverBeyond(label) {
+  return label.isLiteralKind(LiteralKind.String) ? label.value !== "" : label.isLiteralKind(LiteralKind.Integer) && Number(label.range.toString()) < 2 ** 31;
+}
+
+function outOfRange(compiler, node) {
+  return compiler.makeStaticAbort(compiler.ensureStaticString("Index out of range"), node);
 }

@@ -64,3 +64,20 @@ test("an `assert` that holds may quote what is beyond a string's end", async () 
   const program = await asProgram(`${CODE} export function run(n: i32): string { assert(n == code.length, "left: " + code[n]); return "ok"; }`);
   assert.equal(program("run", 2), "ok");
 });
+
+test("either of two letters that are compared may be beyond its string's end", async () => {
+  const declarations = `${CODE} const long = "G5x";`;
+  const pairs = [["long[next(n)]", "code[n]"], ["long.charCodeAt(n)", "code.charCodeAt(next(n))"], ["long.codePointAt(n)", "code.charCodeAt(n)"]];
+  const values = ["==", "!=", "<", ">="].flatMap((operator) => pairs.flatMap(([a, b]) => [`${a} ${operator} ${b}`, `${b} ${operator} ${a}`]));
+  await agree(declarations, [...values, "steps"], [0, 1, 2]);
+});
+
+test("what is beyond a string's end may follow `!`, precede `||`, or be switched among literals", async () => {
+  const choice = (name, value, label) => `function ${name}(n: i32): i32 { switch (${value}) { case ${label}: return 1; default: return 2; } }`;
+  const declarations = CODE + choice("letter", "code[n]", '"G"') + choice("unit", "code.charCodeAt(n)", "0x47") +
+    choice("empty", "code[n]", '""') + choice("negative", "code.charCodeAt(n)", "-1");
+  await agree(declarations, ["!code[n]", "!!(code[n])", 'code[n] || "x"', "letter(n)", "unit(n)"], [-1, 0, 1, 2]);
+  const values = ["empty(n)", "negative(n)", "!code.charCodeAt(n)", "code.charCodeAt(n) || 7", '"" || code[n]', 'code[n] && "x"'];
+  const program = await asProgram(sourceOf(declarations, values));
+  values.forEach((value, at) => assert.equal(program(`case${at}`, 2), TRAP, value));
+});
