@@ -142,6 +142,16 @@ test("in a cycle of imports, an arrow function may use a literal constant of a f
   await assert.rejects(asProgram(files("const RATE = 50", `const early = RATE; ${arrow}`)), /before its declaration/);
 });
 
+for (const rate of ["let RATE = 50", "const RATE = 5 * 10"]) {
+  test(`in a cycle of imports, an arrow function may use \`${rate}\` of a file that has yet to run`, { todo: "journal/bug-arrow-function-in-a-cycle.md" }, async () => {
+    const program = await asProgram({
+      "index.ts": `export ${rate}; import { usual } from "./plan"; export function run(): string { return usual().toString(); }`,
+      "plan.ts": 'import { RATE } from "./index"; export const usual = (): i32 => RATE;',
+    });
+    assert.equal(program("run"), "50");
+  });
+}
+
 async function sumOfRates() {
   const program = await asProgram({
     "index.ts": 'import { RATES } from "./a"; import { first } from "./b"; export function run(): string { return (first + RATES[0]).toString(); }',
