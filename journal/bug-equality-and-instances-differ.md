@@ -1,6 +1,6 @@
 # `==`, `instanceof` and `typeof` differ from TypeScript in a few corners
 
-**Status.** Open.
+**Status.** Partly fixed. The table's first and last rows are fixed, and the other three are open.
 
 **Found by.** A tester of the clients and SDKs, and a tester of the fixes to the SDK's compiler.
 
@@ -16,10 +16,12 @@
 
 **Cause.** Each has its own, in the table.
 
-**Fix.** None has been tried. A literal would need a class of its own, a function would have to be allocated each time, and `slice` and its kin would have to
+**Fix.** A string that is held as an `Object` fails to build, and `typeof` of a class is `"function"` (`lib/instances.js`).
+
+None has been tried for the rest. A literal would need a class of its own, a function would have to be allocated each time, and `slice` and its kin would have to
 call a constructor that is known only when running. The build cannot tell where a literal, a function or an array came from, so to refuse
 these would refuse sound uses of `instanceof`, `==` and `slice` too.
 
-**Test.** The tests marked `todo` in `sdk/assemblyscript/test/identity.test.js`, which are expected to fail.
+**Test.** `sdk/assemblyscript/test/identity.test.js`. Those marked `todo` are expected to fail.
 
-**Cost.** Hold strings as `string`. Make with `new` what `instanceof` will test. Do not tell functions apart by `==`. Keep an array in a field, and do not extend `Array`.
+**Cost.** A sound program that held a string as an `Object` must hold it as a `string`. Make with `new` what `instanceof` will test. Do not tell functions apart by `==`. Keep an array in a field, and do not extend `Array`.

@@ -14,7 +14,7 @@ import { countEnumsExactly } from "./enums.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
 import { correctFunctions } from "./functions.js";
 import { knowLiteralsOfLaterFiles, trapUsesOfUnsetGlobals } from "./globals.js";
-import { takeTypeofWhenRunning, testInstancesWhenRunning } from "./instances.js";
+import { refuseStringsAsObjects, takeTypeofWhenRunning, testInstancesWhenRunning } from "./instances.js";
 import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
 import { correctModules } from "./modules.js";
@@ -40,6 +40,7 @@ export function correctCompiler() {
   correctFunctions();
   testInstancesWhenRunning();
   takeTypeofWhenRunning();
+  refuseStringsAsObjects();
   allowNullIds();
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();

@@ -1,6 +1,6 @@
 // The compiler took `instanceof` for false wherever it saw no way for it to be true, and it overlooked some. See compiler.js.
 
-import { BinaryOp, Class, Compiler, ElementKind, NodeKind, ReportMode, Type, TypeRef } from "assemblyscript";
+import { BinaryOp, Class, Compiler, ElementKind, NodeKind, ReportMode, Signature, Type, TypeRef } from "assemblyscript";
 import { complain, isValue, withoutParentheses } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
@@ -21,11 +21,27 @@ export function testInstancesWhenRunning() {
   };
 }
 
-/** `typeof` went by the declared type, so a null was a "string". */
+/** Held as `Object`, equal strings were compared and hashed by their addresses. */
+export function refuseStringsAsObjects() {
+  const hidesString = (from, to) => from.getClass()?.internalName === "~lib/string/String" && to.getClass() === from.getClass().program.objectInstance;
+  const { convertExpression } = Compiler.prototype;
+  Compiler.prototype.convertExpression = function (value, from, to, isExplicit, node) {
+    if (hidesString(from, to) && isProgram(node)) complain(this, node, "a string cannot be held as an Object; keep it as a `string`");
+    return convertExpression.call(this, value, from, to, isExplicit, node);
+  };
+  const { isAssignableTo } = Signature.prototype;
+  Signature.prototype.isAssignableTo = function (target, ...rest) {
+    return !hidesString(this.returnType, target.returnType) && isAssignableTo.call(this, target, ...rest);
+  };
+}
+
+/** `typeof` went by the declared type, so a null was a "string". And a class was an "object". */
 export function takeTypeofWhenRunning() {
   const { compileTypeof } = Compiler.prototype;
   Compiler.prototype.compileTypeof = function (node, ...rest) {
     const operand = withoutParentheses(node.operand);
+    const isClass = !isValue(this, operand) && this.resolver.lookupExpression(operand, this.currentFlow, Type.auto, ReportMode.Swallow)?.kind === ElementKind.ClassPrototype;
+    if (isClass) return this.ensureStaticString("function");
     if (!isProgram(node) || operand.kind === NodeKind.Null || !isValue(this, operand)) return compileTypeof.call(this, { ...node, operand }, ...rest);
     const { module, program } = this;
     const value = this.compileExpression(operand, Type.auto);
