@@ -16,6 +16,7 @@ use crate::{Call, Caller, Digest, ObjectId, Plain, ReceiptKey, Role, SLOTS, Time
 pub const KIND: &str = "letter";
 const PREFIX: &str = "letter:";
 const DELIVER: &str = "deliver";
+const DISMISS: &str = "dismiss";
 /// No token can be issued for a name with a space in it.
 const COURIER: &str = "the courier";
 
@@ -81,6 +82,11 @@ pub fn delivery(letter: &ObjectId) -> Call {
         caller: Caller { role: Role::Operator, name: COURIER.into() },
         key: letter.as_str().into(),
     }
+}
+
+/// The request that ends a letter without running it, since a history that was lost had delivered it.
+pub fn dismissal(letter: &ObjectId) -> Call {
+    Call { message: DISMISS.into(), ..delivery(letter) }
 }
 
 /// How a letter is shown. It has no messages, so no client can send it one.

@@ -69,10 +69,14 @@ fn waiting(plain: Option<&[u8]>) -> Option<Letter> {
     Letter::decode(plain?).filter(|letter| letter.refusal.is_none())
 }
 
+fn is_dismissal(call: &Call) -> bool {
+    *call == letter::dismissal(&call.object)
+}
+
 /// Takes up the letter that a transaction is addressed to, and says whom it is for.
 pub(crate) fn unseal(transaction: &mut Transaction) -> Result<Need, Refusal> {
     let Invocation { call, time, .. } = &transaction.invocation;
-    if *call != letter::delivery(&call.object) {
+    if *call != letter::delivery(&call.object) && !is_dismissal(call) {
         return Err(Refusal::NotCourier);
     }
     let touched = transaction.footprint.get(ADDRESSED)?;
@@ -93,6 +97,9 @@ pub(crate) fn hand_over(
 ) -> Result<(), Refusal> {
     let inserted = transaction.footprint.insert(target, version);
     transaction.footprint.swap(ADDRESSED, DELIVERED);
+    if is_dismissal(&transaction.invocation.call) {
+        return Err(Refusal::AlreadyDelivered);
+    }
     transaction.enclosed = Some(enclosed_call(transaction, schema)?);
     inserted.map(drop)
 }

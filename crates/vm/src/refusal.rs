@@ -29,6 +29,10 @@ pub(crate) enum Refusal {
     NotCourier,
     #[error("the letter's time has not come")]
     NotDue,
+    #[error(
+        "the letter was delivered before a loss was accepted; the feed lists what is left of that"
+    )]
+    AlreadyDelivered,
     #[error("{0} does not exist")]
     NotFound(ObjectId),
     #[error("{0} already exists")]
@@ -101,6 +105,7 @@ impl Refusal {
             Self::BadArguments => "bad_arguments",
             Self::NotExposed | Self::ForeignHome | Self::NotCourier => "forbidden",
             Self::NotDue => "not_due",
+            Self::AlreadyDelivered => "already_delivered",
             Self::NotFound(_) => "not_found",
             Self::AlreadyExists(_) => "already_exists",
             Self::Destroyed(_) => "destroyed",

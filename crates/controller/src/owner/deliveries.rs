@@ -31,6 +31,8 @@ pub enum Obstacle {
     /// A vote that could send an earlier letter on its line has no outcome yet.
     EarlierVote,
     UnknownProgram,
+    /// It may have been delivered in a history that is lost.
+    Inquest,
     Failed(Failure),
     TimedOut,
 }
@@ -125,6 +127,9 @@ impl Obstacle {
                 "a transaction that may have sent an earlier one is in doubt".into()
             }
             Self::UnknownProgram => "this node has yet to hear of the program that sent it".into(),
+            Self::Inquest => {
+                "after a loss, every controller is being searched for an earlier delivery".into()
+            }
             Self::TimedOut => "its delivery is slow, and is being given longer".into(),
             Self::Failed(Failure::Contended(object)) => format!("{object} is contended"),
             Self::Failed(Failure::Unreachable(controller)) => {

@@ -94,6 +94,11 @@ impl Dissent {
         self.lost.iter().any(|lost| attempt.time < lost.end)
     }
 
+    /// Nothing that an accepted loss has taken is later than this. It is `MAX` until that is known.
+    pub fn lost_until(&self) -> Option<Time> {
+        self.lost.iter().map(|lost| lost.end).max()
+    }
+
     fn may_have_noted(&self, attempt: AttemptId) -> bool {
         attempt.time < self.complete_from || self.aborted.contains(&attempt)
     }

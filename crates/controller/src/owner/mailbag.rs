@@ -49,6 +49,13 @@ pub struct Shares {
     total: usize,
 }
 
+impl Waiting {
+    /// It is not delivered before this.
+    pub fn earliest(&self) -> Time {
+        self.due.map_or(self.sent.time, |due| due.max(self.sent.time))
+    }
+}
+
 impl Poster {
     /// Nobody in particular: for what is done on behalf of several.
     pub const SHARED: Self = Self([0; 8]);

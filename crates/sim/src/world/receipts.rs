@@ -32,6 +32,15 @@ impl World {
         self.settlements.keys.get(&key)
     }
 
+    /// For a scene that has put a backup on all of a controller's disks. Its receipts are noted afresh
+    /// from those, since a key whose receipt was lost is not promised to stay settled.
+    pub fn forget_receipts_of(&mut self, controller: ControllerId) {
+        let topology = self.topology();
+        let is_kept = |it: &Settlement| topology.owner(&it.first.record.call.object) != controller;
+        self.settlements.keys.retain(|_, settlement| is_kept(settlement));
+        self.settlements.seen.remove(&Some(controller));
+    }
+
     /// Notes the records that `node` is the first to apply. Panics if a key has run twice too soon.
     pub(super) fn note_settlements(&mut self, node: NodeId) {
         let Some(process) = &self.machines[usize::from(node.0)].process else { return };

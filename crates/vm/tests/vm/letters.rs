@@ -68,6 +68,20 @@ fn only_the_courier_delivers_and_not_before_the_time() {
 }
 
 #[test]
+fn a_dismissal_ends_a_letter_without_running_it_and_only_the_courier_makes_one() {
+    let mut ledger = mailers();
+    let letter = only_letter(&ledger.send(A, "tell", json!({"to": B, "number": 1})));
+    let dismissal = Invocation { call: letter::dismissal(&letter), ..delivery(&letter, NOW) };
+    let mut forged = dismissal.clone();
+    forged.call.caller.name = "operator".into();
+    assert_eq!(outcome(&commit(&mut ledger, &forged)), Err("forbidden"));
+    assert_eq!(outcome(&commit(&mut ledger, &dismissal)), Ok(json!("already_delivered")));
+    assert_eq!(ledger.fields(letter.as_str())["refused"], "already_delivered");
+    assert_eq!(outcome(&commit(&mut ledger, &delivery(&letter, NOW))), Err("not_found"));
+    assert_eq!(ledger.fields(B)["heard"], json!([]));
+}
+
+#[test]
 fn a_cancelled_timer_cannot_be_delivered() {
     let mut ledger = mailers();
     let letter = only_letter(&ledger.send(A, "remind", json!({"time": 0})));
