@@ -1,6 +1,6 @@
 # Restoring a controller's backup delivered its letters a second time
 
-**Status.** Open. A partial fix was built, and is not merged.
+**Status.** Partly fixed. A letter whose delivery changed an object on another controller is not run again. [One that left no such trace is](#what-is-left).
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,14 +8,24 @@
 
 **Cause.** A letter lives with its sender, and its only guard against a second delivery was that the first destroys it. The restore undid that.
 
-**Fix.** None yet. This was tried, on the branch `letters-after-a-loss`. Every entry that a delivery appends names the letter as its request, so the courier holds each letter whose turn had come before an accepted loss,
-and searches every controller's history. A letter that is found gets the message `dismiss`, which runs no handler and which the audit can replay. That passed in the simulator, but adds a kind of record, and came too late to be checked for this release.
+**Fix.** Every entry that a delivery appends names the letter as its request, and those on other controllers are still there. So the courier holds each letter whose turn had come before the end of an accepted loss, and reads every
+controller's history from the first such turn to that end (`controller/src/owner/inquest.rs`). An entry under the letter's id whose transaction has no record left shows a lost delivery. One that has a record is a client's, which may choose any key.
 
-**Test.** `letters_after_a_loss::a_timer_that_left_a_trace_on_another_controller_is_not_delivered_again`, in the simulator, is expected to fail.
+Such a letter gets the message `dismiss` in place of `deliver`. The VM then runs no handler, and writes the refusal `already_delivered` in the letter. The finding is in the call, so the audit replays it as it does any commit.
+The first delivery stays [half done](bug-override-leaves-transactions-half-done.md), and the feed lists it: here the account has its 100, and the restored escrow still shows them. A controller that has accepted no loss does none of this.
 
-**Cost.** None.
+| Other ways | Why not |
+|---|---|
+| Look only at the target's history | A handler need not change its target. In this report the target was the escrow itself |
+| Let each participant refuse a delivery whose key it has seen | A second run may touch other objects than the first, and every vote would have to read history |
+| Hold all such letters until the operator releases them | It would close what is left too, but takes a new command, and an operator who can tell which to release. It was not built |
 
-## What that would leave
+**Test.** `sim/tests/sim/letters_after_a_loss.rs`, and `a_dismissal_ends_a_letter_without_running_it_and_only_the_courier_makes_one` in the VM's tests.
+
+**Cost.** After an accepted loss, the letters in question, and those behind them in their lines, wait until every controller has been read: for as long as one is down or has damage there that cannot be repaired, and longer the
+older the backup is. A new leader begins the search again. Letters of the first second or so after the loss wait with them. The feed may show the message `dismiss`. No message between nodes and no layout on disk has changed.
+
+## What is left
 
 - A timer that was cancelled after the backup fires. What the cancelling transaction left elsewhere does not name the timer.
 - A letter whose delivery changed nothing on an intact controller runs again. That is right for the objects that were restored with it. But the letters that it sends get new ids, so their targets hear twice.

@@ -1,7 +1,7 @@
 //! A controller is restored from a backup in which letters were still waiting.
 
 use hopwire_check::probe;
-use hopwire_controller::{Answer, Found, Query, Rank, Reader, Request};
+use hopwire_controller::{Answer, Found, Letters, Query, Rank, Reader, Request};
 use hopwire_model::letter::Letter;
 use hopwire_model::{ControllerId, ObjectId};
 use hopwire_sim::world::{Death, World};
@@ -53,9 +53,7 @@ fn refusal_in(world: &mut World, letter: &ObjectId) -> Option<String> {
     Some(Letter::decode(&entry?.version.state?.plain)?.refusal?.0.into())
 }
 
-/// See journal/bug-restore-delivers-letters-again.md.
 #[test]
-#[should_panic(expected = "left: [5, 3]")]
 fn a_timer_that_left_a_trace_on_another_controller_is_not_delivered_again() {
     let mut world = stage();
     let [own, far, third] = open_cells(&mut world);
@@ -92,6 +90,27 @@ fn letters_that_left_no_trace_are_delivered_once_and_in_order() {
     assert_eq!(history(&mut world, &own)[1..], [local.as_str()]);
     assert_eq!(history(&mut world, &far)[1..], [line[0].as_str()]);
     assert_eq!(history(&mut world, &third)[1..], [line[1].as_str(), later.as_str()]);
+}
+
+#[test]
+fn a_letter_in_question_waits_for_every_controller_and_later_ones_do_not() {
+    let mut world = stage();
+    let [own, far, _] = open_cells(&mut world);
+    post(&mut world, &own, format!("{own} 5000 append {far}"));
+    let backup = back_up(&mut world);
+    world.run_for(ms(10_000));
+    stop(&mut world, ControllerId(1));
+    restore(&mut world, &backup);
+    world.run_for(ms(20_000));
+    let later = post(&mut world, &own, format!("{own} now append {own}"));
+    world.run_for(ms(1_000));
+    assert_eq!(history(&mut world, &own)[1..], [later.as_str()]);
+    let Letters { oldest_blocked, .. } = world.status(leader(&world, 0)).unwrap().letters;
+    assert!(matches!(&oldest_blocked[..], [it] if it.reason.contains("after a loss")));
+
+    world.crash(leader(&world, 0), Death::Killed, ms(1_000));
+    settle(&mut world);
+    assert_eq!(history(&mut world, &far).len(), 2);
 }
 
 #[test]
