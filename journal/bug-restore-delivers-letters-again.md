@@ -8,8 +8,9 @@
 
 **Cause.** A letter lives with its sender, and its only guard against a second delivery was that the first destroys it. The restore undid that.
 
-**Fix.** None yet. This was tried, on the branch `letters-after-a-loss`. Every entry that a delivery appends names the letter as its request, so the courier holds each letter whose turn had come before an accepted loss,
+**Fix.** None yet. This was tried, in `11ab0795`, which the history keeps without its code. Every entry that a delivery appends names the letter as its request, so the courier holds each letter whose turn had come before an accepted loss,
 and searches every controller's history. A letter that is found gets the message `dismiss`, which runs no handler and which the audit can replay. That passed in the simulator, but adds a kind of record, and came too late to be checked for this release.
+In the report's case it refunds 100. The restored escrow then still shows its 100, as [a half](bug-override-leaves-transactions-half-done.md) to be settled. Seeds and a tester's attack are still owed to it.
 
 **Test.** `letters_after_a_loss::a_timer_that_left_a_trace_on_another_controller_is_not_delivered_again`, in the simulator, is expected to fail.
 

@@ -10,4 +10,8 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | With links of 100 ms on a busy machine, light callers once got `overloaded` with no flood, and `contended` beside a one-way fault | [Checked from outside](../docs/checked-from-outside.md) |
 | In a lane, a speculating offer that fits joins its book's queue, and a refusal does not. Those behind it may see which, and so learn [the room in a rival's escrow](bug-escrow-room.md) | A tester of the fix for the escrow's room |
 | The override logs no loss, since it is meant to have none. If it does lose [a controller's last two seconds](bug-override-leaves-transactions-half-done.md), that controller later says `Unopposed` of a vote or a doubt that it lost. A seal elsewhere heeds that only after an accepted loss, there or in the directory, and might then commit a half, or what was aborted | [A restored seal](bug-restore-aborts-a-sealed-vote.md), by a tester of its fix |
+| When all three replicas of a controller take 240 ms or more to sync, many sends get `overloaded`. That was seen in the simulator, and its cause was not sought | The fix for a dated send that was held back |
+| In AssemblyScript, a function that a file calls at its top level, in a cycle of imports, may read a literal constant of a file that is yet to run. TypeScript would throw | A tester of the fix for constants in a cycle |
+| In the 6 s in which a leap is only due, a send that had met a conflict may be told `contended` when the directory is lost, and not `unreachable` | A tester of the fix for sends that give up in a leap |
+| A refusal claims the letters that it would have sent, so a firm with its full share of letters may be told `contended` in place of its refusal | A tester of the core |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
