@@ -42,6 +42,8 @@ use crate::message::Message;
 use crate::replica::Output;
 use crate::timing::Timing;
 
+/// The first search for a bearer goes with this unanswered knock.
+const KNOCKS_TO_FIRST_SEARCH: u32 = 2;
 /// After so many, with no bearer either, a node is avoided.
 const KNOCKS_UNANSWERED_MAX: u32 = 3;
 /// From then on, a bearer is sought only at every so many knocks.
@@ -215,9 +217,16 @@ impl Ways {
         self.doubt(node, now);
     }
 
+    /// The third replica of the group of both ends is fit only once a search has had no answer. Its
+    /// loss would take a replica and also the way between the other two, and so the majority.
     fn fit_to_bear(&self, to: NodeId, region: u8) -> impl Iterator<Item = NodeId> {
+        let is_hard_to_reach = self.way(to).in_vain > KNOCKS_TO_FIRST_SEARCH;
+        let is_third_replica = move |node: NodeId| {
+            [self.me, to].iter().all(|end| end.controller() == node.controller())
+        };
         self.topology.nodes().filter(move |&node| {
             self.topology.region(node).0 == region
+                && (is_hard_to_reach || !is_third_replica(node))
                 && ![self.me, to].contains(&node)
                 && self.way(node).on_link < 2
                 && self.way(node).bearer.is_none()
