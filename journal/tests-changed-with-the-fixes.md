@@ -210,7 +210,18 @@ Seed 43002643 failed with "after 10s of calm, dir-c is not ready". The calm was 
 that follows 15 s later was under way. dir-c had made it first, and truly said for 5.5 s that it was no help to the other two, whose leases still ran. The cluster served throughout.
 
 `await_drained` keeps its 10 s for everything else. Only a directory node that is not ready then, though its log is, gets one lease more, and only if cluster time is seen to leap in it.
-`a_witness_that_leaps_first_is_not_ready_until_the_others_have_and_stops_nothing` keeps the scene. Not yet checked by a second reader.
+`a_witness_that_leaps_first_is_not_ready_until_the_others_have_and_stops_nothing` keeps the scene.
+
+## The second reading of those three
+
+Someone who had written none of them read the two mendings of 8edd5dd, and the change to `await_drained`.
+
+| Test | Verdict |
+|---|---|
+| `demand_new_work`: a jump excuses `too_old` only if it is of 1 s or more | Accepted, and only stricter. It changes the retentions of 3 s and 6 s alone. No cluster can be given less than 60 s, so it demands nothing that a user was not promised |
+| `order.test.js`: the ten tests beside those that are expected to fail | Accepted, and only stricter. The old ones keep their files and assertions. The new ones were run, and pass. The last accepts no trap, and no error of the build but the known one |
+| `await_drained`: the old test | It was wrong, and the system was not. In the trace, clocks are set ahead at 30.3 s, and the wait ends at 51.47 s. By then dir-c shows the new time, and the leases of the other two run to 51.53 s and 51.60 s. That is the leap after 21 s that [is promised](../docs/operating.md#time), and `/readyz` must not invite the restart of another witness meanwhile |
+| `await_drained`: its successor | Not quite as strict. It excused any directory node that was not ready, so also one that was stuck in silence until a leap freed it. **Mended:** the node must itself show a time over 1 s beyond the cluster's. Seed 43002643 still passes. The mending is that reader's own, and only adds a demand |
 
 ## A client that hangs up
 

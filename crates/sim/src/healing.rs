@@ -76,7 +76,8 @@ fn what_is_left(world: &mut World, fault: Fault) -> Option<String> {
 }
 
 fn out_of_service_but_as_a_witness(world: &World, status: &Status) -> Option<&'static str> {
-    let is_excused = status.node.controller().is_none() && status.consensus.ready;
+    let has_leapt = |shown| shown > world.cluster_time() + LEAP_MIN;
+    let is_excused = status.consensus.ready && world.shown_time(status.node).is_some_and(has_leapt);
     out_of_service(world, &Status { ready: status.ready || is_excused, ..status.clone() })
 }
 

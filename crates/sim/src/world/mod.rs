@@ -250,6 +250,11 @@ impl World {
         self.topology().nodes().filter_map(told).max().unwrap_or_default()
     }
 
+    /// The time that this node shows as a witness.
+    pub(crate) fn shown_time(&self, node: NodeId) -> Option<Time> {
+        self.process(node)?.replica.shown_time(self.machine(node).clocks.monotonic(self.now))
+    }
+
     /// When this node's time last leapt far enough to make sends too old.
     pub(crate) fn leap_seen_at(&self, node: NodeId) -> Option<Duration> {
         self.process(node)?.saw_leap_at
