@@ -15,7 +15,8 @@ the same payments. 3 to 6 of 60 payers had paid what the payee never got, though
 
 The participants settle those attempts by asking each other. That left one case open, a seal beside a doubt, and an old decision may still be on its way to either.
 So each controller logs that it heeds no decision about those attempts any more, and says so when asked. Once every participant has said that,
-none has heeded one or ever will, and one seal commits (`owner/recover.rs`). An ordinary answer would not do: it may come from a replica that lags.
+none will heed one, and one seal commits (`owner/recover.rs`). An ordinary answer would not do: it may come from a replica that lags.
+A restored one may have heeded one already, so [the lowest now decides for all, and asks a directory that still has the attempt](bug-restored-doubt-counts-as-unanimous.md).
 
 **Test.** `a_directory_that_has_lost_a_decision_does_not_make_another` and `a_seal_beside_a_doubt_commits_once_the_directory_decides_neither`, in the simulator.
 The models in `spec` have no accepted loss, and so do not cover these rules.

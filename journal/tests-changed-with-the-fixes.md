@@ -147,10 +147,6 @@ They were only read, except where a row tells of a run.
 | `cases/storage/a_later_accepted_loss_leaves_no_leader.py` | It was not wrong, and was deleted with its fix, as [cases are](../cases/README.md). Run again, it shows its bug at f842873, and passed three times of three at 9113aa3. Its two successors in `forgetting` also demand a commit and the whole history. They do not run on processes, and ask one node for its leader where it asked all whether they were ready |
 | `World::let_the_directory_diverge` | Accepted. Only one new test calls it, once. It forgets what the directory had written until then, and what follows is judged as ever. No storm and no older test is touched. That the directory can diverge there is [an open limit](bug-founding-disks-found-it-again.md) |
 | The simulator's assumptions: `Unarbitrated` and `Unopposed` | New reports, which are passed over as `Doubting` is. Every commit and abort is still held to one outcome |
-| The simulator's assumptions: `Lost` | A new report, which claims no outcome | A lost vote was reported as an abort, which it is not. Every outcome that follows is still compared |
-| `doubt_after_a_loss::a_restored_seal_commits_though_a_restored_participant_was_only_read` | No longer expected to fail | It is [fixed](bug-lost-vote-counts-as-no.md) |
-| `doubt_after_a_loss::a_restored_vote_commits_if_it_was_acknowledged_without_its_seal`, and `an_abort_stands_though_both_participants…` | No longer expected to fail | They are [fixed](bug-restore-aborts-a-sealed-vote.md). The digest of the directory's checkpoint is renewed for it |
-| `hopwire-controller`: `rulings_and_checkpoints_are_encoded_as_their_format_says` | One more table in the checkpoint, and its digest | `FORMAT` 12 is not yet released. The new table is pinned too |
 | No longer expected to fail: two of `forgetting`, `escrow_room::nor_does_a_timeout_tell…`, `node`'s `nor_is_one_that_was_replaced…`, and the SDK's `assert` with a sum | Stricter. Only the SDK's body changed, and it demands more |
 | `node`'s stand-in in `late.rs`, `directory`'s simulated machine, `lane`'s `Adder`, the SDK's `asProgram`, the pinned digests | As strict. They follow new requests, fields and `FORMAT` 12 |
 | `outside/witness`: `Node.pause`, in 7d45c63 | As strict. It waits for the stop, and nodes that are to stop together are still signalled together |
@@ -227,3 +223,16 @@ Someone who had written none of them read the two mendings of 8edd5dd, and the c
 
 O15, in `outside/cells/judge/timing.py`, demanded an answer to sends on which the check's own client hangs up within 300 ms. They ask for 60 s, so only a fault of over 61 s showed it (seed 11010).
 They are now left out, and every call that waits for its answer is judged as before. Whoever ran the check proposed this, and a second reader accepted it.
+
+## Lost votes
+
+A tester of the fix for lost votes read these changes, of 0cb2ab62 and d06ab0d0, and accepted them as strict.
+
+| Test | Change, and why |
+|---|---|
+| The simulator's assumptions: `Lost` | A new report, which claims no outcome. A lost vote was reported as an abort, which it is not. Every outcome that follows is still compared |
+| `doubt_after_a_loss::a_restored_seal_commits_though_a_restored_participant_was_only_read` | No longer expected to fail. It is [fixed](bug-lost-vote-counts-as-no.md) |
+| `doubt_after_a_loss::a_restored_vote_commits_if_it_was_acknowledged_without_its_seal`, and `an_abort_stands_though_both_participants…` | No longer expected to fail. They are [fixed](bug-restore-aborts-a-sealed-vote.md). The digest of the directory's checkpoint is renewed for it |
+| `hopwire-controller`: `rulings_and_checkpoints_are_encoded_as_their_format_says` | One more table in the checkpoint, and its digest. `FORMAT` 12 is not yet released. The new table is pinned too |
+
+Since then `assert_ends_with`, in `doubt_after_a_loss.rs`, demands of all three controllers that they hold nothing, where it looked at two. That only adds a demand.

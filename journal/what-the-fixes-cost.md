@@ -53,7 +53,7 @@ The later fixes change only what follows a fault, a command, or a refusal by a m
 - A directory that is short of a replica [waits for the controllers' disks](bug-one-node-remembered-the-answer.md) at every command and decision.
 - A directory that has restarted [waits for the controllers' nodes](bug-directory-goes-on-before-it-is-told.md).
 - A lane whose batch is being sealed waits for the directory, if a controller is lost just then.
-- After an accepted loss, what was in doubt [stays held until its other participants are back](bug-doubt-decided-twice.md). If one of them has lost its vote, it [waits for the directory too](bug-lost-vote-counts-as-no.md).
+- After an accepted loss, what was in doubt [stays held until its other participants are back](bug-doubt-decided-twice.md). If one of them has lost its vote, it [waits for the directory too](bug-lost-vote-counts-as-no.md). So it does [if one is restored and any doubts](bug-restored-doubt-counts-as-unanimous.md).
 - After a long pause of every machine, timers are late until the operator runs `hopwire leap`.
 - A line delivers one letter in about four round trips, so 1.2 a second on links of 100 ms. A busier line falls behind.
 - Where only a group's third replica can bear the link between the other two, that detour is found [at least 300 ms later](bug-third-replica-bears-its-groups-link.md).

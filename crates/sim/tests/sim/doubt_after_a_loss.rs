@@ -47,12 +47,12 @@ fn half_sealed() -> (World, [String; 2]) {
 }
 
 #[track_caller]
-fn assert_ends_with(world: &mut World, cells: &[String; 2], keys: &[&str]) {
+fn assert_ends_with<const N: usize>(world: &mut World, cells: &[String; N], keys: &[&str]) {
     world.heal();
     world.run_for(ms(15_000));
     await_service(world, |_, _| {});
-    assert_eq!([0, 1].map(|controller| pending(world, controller)), [0; 2]);
-    assert_eq!(cells.each_ref().map(|cell| history(world, cell)), [keys; 2]);
+    assert_eq!([0, 1, 2].map(|controller| pending(world, controller)), [0; 3]);
+    assert_eq!(cells.each_ref().map(|cell| history(world, cell)), [keys; N]);
 }
 
 #[test]
@@ -440,4 +440,64 @@ fn a_restored_seal_beside_a_lost_vote_aborts_if_the_directory_still_has_the_abor
 #[test]
 fn an_abort_stands_though_both_participants_have_lost_it_and_the_directory_has_dropped_it() {
     abort_and_restore_both(true);
+}
+
+/// One controller is backed up with its vote as the other two go down. It seals, and the directory upholds that.
+/// Once it is restored all three doubt, and they hear each other long before they hear the directory.
+#[test]
+fn doubts_are_not_unanimous_if_one_is_restored_from_before_its_seal() {
+    for restored in 0..3 {
+        let mut world = stage();
+        let mut cells = open_cells(&mut world);
+        cells.swap(0, restored.into());
+        world.request(GATEWAY, append(&cells.each_ref(), "acknowledged"));
+        run_until_shown(&mut world, Sign::Seal, 1);
+        let backup = back_up(&world, replicas(restored));
+        (0..3).filter(|&it| it != restored).for_each(|it| stop(&mut world, replicas(it)));
+        let notices = world.run_for(ms(5_000));
+        assert!(matches!(&notices[..], [Notice::Answered(_, a)] if is_committed(a)), "{notices:?}");
+        restore(&mut world, replicas(restored), backup);
+        world.lose_all(Sign::Referral);
+        (0..3).for_each(|controller| start(&mut world, replicas(controller)));
+        world.run_for(ms(20_000));
+        assert_ends_with(&mut world, &cells, &["open", "acknowledged"]);
+    }
+}
+
+#[test]
+fn a_restored_seal_beside_a_restored_doubt_aborts_if_the_directory_still_has_the_abort() {
+    let (mut world, cells) = half_sealed();
+    stop(&mut world, replicas(0));
+    world.crash(GATEWAY, Death::PowerCut, ms(1_000));
+    let backups = [0, 1].map(|controller| back_up(&world, replicas(controller)));
+    start(&mut world, replicas(1));
+    world.run_for(ms(10_000));
+    assert_ends_with(&mut world, &cells, &["open"]);
+    world.run_for(ms(30_000));
+    for (controller, disks) in (0..).zip(backups) {
+        restore(&mut world, replicas(controller), disks);
+    }
+    assert_ends_with(&mut world, &cells, &["open"]);
+}
+
+/// They used to abort by themselves, and now wait for the directory, or for the lowest of them.
+#[test]
+fn doubts_alone_hold_nothing_for_ever_whichever_groups_accept_a_loss() {
+    let groups = [replicas(0), replicas(1), NodeId::DIRECTORY];
+    for losses in 1..1 << groups.len() {
+        println!("losses: {losses:03b}");
+        let mut world = stage();
+        let [one, other, _] = open_cells(&mut world);
+        world.request(GATEWAY, append(&[&one, &other], "doubted"));
+        run_until_shown(&mut world, Sign::Seal, 1);
+        world.crash(GATEWAY, Death::PowerCut, ms(1_000));
+        groups.into_iter().for_each(|nodes| stop(&mut world, nodes));
+        world.run_for(ms(1_000));
+        for place in (0..groups.len()).filter(|place| losses >> place & 1 == 1) {
+            let disks = back_up(&world, groups[place]);
+            restore(&mut world, groups[place], disks);
+        }
+        assert_ends_with(&mut world, &[one, other], &["open"]);
+        assert!(world.coverage().times(Counter::Doubted) >= 2);
+    }
 }
