@@ -501,3 +501,26 @@ fn doubts_alone_hold_nothing_for_ever_whichever_groups_accept_a_loss() {
         assert!(world.coverage().times(Counter::Doubted) >= 2);
     }
 }
+
+/// The coordinator stands still from its first seals until the restore, and then sends them again.
+#[test]
+fn a_restored_vote_takes_no_seal_since_it_may_have_been_doubted() {
+    for thawed_after in (0..=2_000).step_by(250) {
+        println!("thawed after {thawed_after} ms");
+        let (mut world, cells) = half_sealed();
+        world.freeze(GATEWAY, ms(10_000 + thawed_after));
+        world.isolate(&[GATEWAY], Cut { until: world.now() + ms(9_000), holds_messages: false });
+        stop(&mut world, replicas(0));
+        let backup = back_up(&world, replicas(1));
+        start(&mut world, replicas(1));
+        world.run_for(ms(7_000));
+        assert_eq!(pending(&world, 1), 0);
+        restore(&mut world, replicas(1), backup);
+        world.run_for(ms(3_000));
+        start(&mut world, replicas(1));
+        world.run_for(ms(5_000));
+        // It would send the transaction again, as a new attempt.
+        world.crash(GATEWAY, Death::PowerCut, ms(1_000));
+        assert_ends_with(&mut world, &cells, &["open"]);
+    }
+}
