@@ -24,3 +24,6 @@ On real processes, 15 of 15 commit with the dead follower, where 1 of 8 did, and
 
 **Cost.** While the fault lasts, each such transaction loses one vote before it goes to the lane. It takes about 2.5 s on links of 100 ms, or 1.5 s with those syncs.
 Some go to the lane that a second vote would have settled, and a full lane may answer them `contended`. No change of format or protocol.
+
+With no fault too, on links of 100 ms, heavy programs go there. A tester of this fix had 8 members each loop 1.2 million times before adding to one tally. In two runs 100 and 117 settled, where 150 and 148 had,
+and 68 tries got `contended`, where up to 3 had. Light programs, or 3 members, lost nothing. Counting only the vote's own time helped little, and was left out.

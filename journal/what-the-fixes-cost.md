@@ -57,6 +57,7 @@ The later fixes change only what follows a fault, a command, or a refusal by a m
 - After a long pause of every machine, timers are late until the operator runs `hopwire leap`.
 - A line delivers one letter in about four round trips, so 1.2 a second on links of 100 ms. A busier line falls behind.
 - Where only a group's third replica can bear the link between the other two, that detour is found [at least 300 ms later](bug-third-replica-bears-its-groups-link.md).
+- On links of 100 ms, heavy programs that call `now()` and add to another firm's tally [go through the lane](bug-dated-add-starves.md), and up to a third fewer settle.
 - While the directory cannot log, new requests wait [after 1 s](bug-work-ahead-of-the-directorys-log.md), and not after 5 s.
 - A firm that has stored more on a controller than is still free there [is refused](bug-member-fills-the-disks.md), and its letters [wait for its quota](bug-letters-outlive-quotas.md).
 - `/v1/now` [needs one controller](bug-time-goes-back-with-an-accepted-loss.md) that has worked in the last 5 to 15 s.
