@@ -389,6 +389,16 @@ fn nor_does_it_if_votes_are_to_be_waited_for_only_briefly() {
     }
 }
 
+/// The wait is enough for a whole group and its two syncs, but not for the directory's two as well.
+#[test]
+fn nor_does_it_if_the_syncs_take_up_the_rest_of_that_wait() {
+    let timing = Timing { withdraw_after: ms(270), inquire_after: ms(280), ..Timing::default() };
+    for payee in 0..3 {
+        let plan = Plan { timing, sync_delay: ms(25), ..Plan::ordinary(1, 3) };
+        all_pay_beside_a_dead_follower(plan, payee);
+    }
+}
+
 /// A batch's vote and seal then take a second or more, and the next is dated while they last.
 #[test]
 fn a_dead_follower_costs_no_request_for_a_hot_object() {
