@@ -1,6 +1,6 @@
 # Three directory machines that had been given up were let back in, and reads were stale
 
-**Status.** Fixed.
+**Status.** Partly fixed. [A node that missed the new directory](bug-node-stays-with-the-old-directory.md) can still read stale, and [hung machines still stall a later loss](bug-hung-directory-machines-stall-a-later-loss.md).
 
 **Found by.** A tester of the operator's tools.
 
@@ -17,9 +17,11 @@ The old witnesses answered its questions until their lease ended, and their lowe
 
 The first rule alone stalled a later loss on empty disks, if every node was given the new addresses first. A node takes the configured machine for a replaced one unless that names a newer catalog than its own,
 and the directory learned how new that must be only from a poll. It now learns it from the greeting of a node that dials it, and renews its catalog above that. It does so only between accepting a loss and telling the time,
-so machines that were given up while they served cannot.
+or [while a majority of every controller polls it](bug-node-heard-an-abandoned-directory.md), so machines that were given up cannot.
 
 A node that is cut off together with the old machines has heard of none of this. So the guide now says to turn them off first.
+At first this fix made that case worse: nothing stopped the old directory any more, and [the node read stale without end](bug-node-stays-with-the-old-directory.md).
+It also made [a node that had heard an abandoned attempt](bug-node-heard-an-abandoned-directory.md) turn the real directory away.
 
 **Test.** `an_accepted_loss_keeps_even_a_seat_that_never_moved_for_its_holder` and `nor_does_that_of_a_witness_from_before_an_accepted_loss`, in `directory`.
 `a_later_loss_goes_on_though_every_node_was_given_the_new_addresses_first`, on processes.

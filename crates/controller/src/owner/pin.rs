@@ -49,7 +49,10 @@ impl<S: Store> Owner<S> {
         stay: Stay,
         cx: &mut Context,
     ) -> StoreResult<()> {
-        if cx.now > stay.began + read.patience {
+        // Until this node has heard of that loss, it lets in the machines that were given up.
+        let has_missed_a_loss =
+            self.ledger.deployment().is_a_loss_after(cx.directory.catalog().version());
+        if has_missed_a_loss || cx.now > stay.began + read.patience {
             return Ok(());
         }
         let obstacle = match &read.query {
