@@ -90,6 +90,10 @@ impl Dissent {
             && self.recovered(attempt).is_none()
     }
 
+    pub fn has_an_open_loss(&self) -> bool {
+        self.lost.last().is_some_and(|lost| lost.end == Time::MAX)
+    }
+
     pub fn has_had_a_loss_since(&self, attempt: AttemptId) -> bool {
         self.lost.iter().any(|lost| attempt.time < lost.end)
     }

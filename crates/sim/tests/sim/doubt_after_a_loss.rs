@@ -93,6 +93,30 @@ fn a_seal_beside_a_doubt_commits_once_the_directory_decides_neither() {
     assert_eq!(pending(&world, 0), 0, "the directory decides later attempts");
 }
 
+#[test]
+fn a_loss_casts_no_doubt_on_votes_of_seconds_later_though_nobody_reads() {
+    let mut world = stage();
+    let [one, other, _] = open_cells(&mut world);
+    for nodes in [NodeId::DIRECTORY, replicas(0), replicas(1)] {
+        let disks = back_up(&world, nodes);
+        restore(&mut world, nodes, disks);
+    }
+    world.heal();
+    world.run_for(ms(1_000));
+    // Commits raise the floors too, but end no loss's span.
+    for round in 0..8 {
+        for cell in [&one, &other] {
+            while !is_committed(&world.ask(GATEWAY, append(&[cell], &format!("alone-{round}")))) {
+                world.run_for(ms(100));
+            }
+        }
+        world.run_for(ms(250));
+    }
+    let began = world.now();
+    settled(world.ask(GATEWAY, append(&[&one, &other], "together")));
+    assert!(world.now() - began < ms(500), "it took {:?}", world.now() - began);
+}
+
 /// Stops the world as a client is told of a commit, of which the disks have only the seals.
 fn just_acknowledged() -> (World, [String; 2]) {
     let mut world = stage();
