@@ -1,6 +1,6 @@
 # A node that alone heard an abandoned directory turned the real one away
 
-**Status.** Fixed.
+**Status.** Partly fixed. A whole controller that heard it, and that the override then excused, still does.
 
 **Found by.** A tester of the fix for [directory machines that came back](bug-old-directory-machines-come-back.md).
 
@@ -11,6 +11,9 @@
 **Fix.** A directory that has accepted a loss also does so once a majority of every controller has gone on polling it, with its own catalog, for three seconds.
 One round of polls would not do. Machines that were given up may get a burst of old ones when they come back, and would then outrank their successors.
 
-**Test.** `only_a_directory_that_stays_in_use_after_a_loss_renews_above_a_late_greeting`, in `directory`.
+**What is left.** A tester of this fix let the abandoned attempt reach one whole controller, which the second attempt excused. The renewal then waits for that controller's polls, and they wait for the renewal.
+No mend was tried. Start its nodes with the `cluster.toml` that they had.
+
+**Test.** `only_a_directory_that_stays_in_use_after_a_loss_renews_above_a_late_greeting`, in `directory`. The case `storage/excused_controller_heard_an_abandoned_directory` is expected to fail.
 
 **Cost.** Such a node waits three seconds, and for as long as any controller lacks a majority.

@@ -23,6 +23,4 @@ A leader logs the leap even if nothing is written.
 **Test.** `missed_loss.rs` in the simulator, and `only_a_logged_loss_shows_that_a_catalog_is_of_a_directory_that_was_given_up` in `directory`.
 `a_node_that_has_missed_a_loss_reads_nothing_stale_before_it_has_its_controllers_log` is expected to fail.
 
-**Cost.** Nothing before a loss is accepted. After one, an idle controller logs one more entry, and a replica serves no read until it has the new catalog. Two more follow, by reading:
-- If a later loss takes every copy of that catalog, the entry counts as a lost deployment, and programs are withheld until they are deployed again. Before, that needed a transaction in between.
-- A controller that the override excused at a later loss, and whose nodes have all lost their copies of the catalog, may have logged a higher version than the directory has. It could commit nothing then, and now it is not ready either. Accept the loss once more, while it runs.
+**Cost.** Nothing before a loss is accepted. After one, an idle controller logs one more entry, and a replica serves no read until it has the new catalog. That entry [has made a lesser bug](bug-idle-losses-count-as-deployments.md).
