@@ -236,3 +236,11 @@ A tester of the fix for lost votes read these changes, of 0cb2ab62 and d06ab0d0,
 | `hopwire-controller`: `rulings_and_checkpoints_are_encoded_as_their_format_says` | One more table in the checkpoint, and its digest. `FORMAT` 12 is not yet released. The new table is pinned too |
 
 Since then `assert_ends_with`, in `doubt_after_a_loss.rs`, demands of all three controllers that they hold nothing, where it looked at two. That only adds a demand.
+
+## A page that is cut short by its size
+
+Seed 46009106 failed with "an unpinned read sees all that was acknowledged before it". The read's cut was above the entry that it seemed to miss. Its page had stopped before the entry that would
+have taken it past 1 MiB, as pages have since f3b2b29, and as [the promises allow](../docs/promises.md). The judge still excused only a page that had itself reached 1 MiB.
+
+It now excuses a page only if it is not empty and the very next entry would reach that size (`check/src/checker/reads.rs`). Every entry that is on the page is compared as before.
+`a_page_may_stop_only_before_an_entry_that_does_not_fit` keeps the case.
