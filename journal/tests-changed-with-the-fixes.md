@@ -244,3 +244,4 @@ have taken it past 1 MiB, as pages have since f3b2b29, and as [the promises allo
 
 It now excuses a page only if it is not empty and the very next entry would reach that size (`check/src/checker/reads.rs`). Every entry that is on the page is compared as before.
 `a_page_may_stop_only_before_an_entry_that_does_not_fit` keeps the case.
+The seed passes. A second reader accepted it: the old judge was wrong, and this one never excuses a stop where the system had room. It counts only text, so it could still blame a page within a few hundred bytes of the limit.
