@@ -26,6 +26,7 @@ in which it had not. At first that was taken to show that no fix is possible, si
 
 **What this does not cover.** The override starts the time without the controllers that it excuses, and one of those may have been the only one to log it.
 No disk that is present then has that time, so only the wall clocks can keep it from going back, or a wait for that controller, which is what the override gives up.
+Even right wall clocks are behind while an earlier accepted loss has left cluster time ahead, and going back [can then lose data](bug-excused-controller-aborts-what-it-acknowledged.md).
 And a token's dates are not a telling of the time: one that was issued or had expired while no controller logged is judged by the time that resumes, as after any outage with [wrong wall clocks](bug-wall-clocks-fire-timers.md).
 
 **Test.** The four `time_does_not_go_back_` tests in the simulator, and `after_an_accepted_loss_the_directory_waits_for_a_lost_controller_until_it_is_told_not_to`. For a time that was only told,
