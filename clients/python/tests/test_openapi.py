@@ -142,6 +142,7 @@ def operate(api: Api) -> None:
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
     api.expect(200, "GET /v1/catalog")
     api.expect(200, "PUT /v1/time/leap", {"to": "2020-01-01T00:00:00Z"})
+    api.expect(200, "PUT /v1/closed", {"closed": False})
     api.expect(200, "PUT /v1/quotas", {"connections": 1000})
     api.expect(200, "PUT /v1/quotas/{member}", {"fuel_per_second": 1})
     token = api.issue("auditor")["id"]

@@ -89,7 +89,9 @@ impl Case<'_> {
         let Some(module) = self.programs.module(record.program) else { return Ok(None) };
         let Record { call, program, time, .. } = record;
         let now = self.transaction.id.time;
-        let invocation = Invocation { call: call.clone(), program: *program, time: *time, now };
+        let eras = self.programs.eras.as_of(*time);
+        let invocation =
+            Invocation { call: call.clone(), program: *program, time: *time, now, eras };
         let mut world = JustBefore { case: self, failure: None };
         let step = MACHINE.with_borrow_mut(|machine| {
             machine.load(*program, module).expect("it was inspected");

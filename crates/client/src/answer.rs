@@ -62,6 +62,9 @@ pub struct Cluster {
     /// Of the answering node's copy, which may be behind.
     #[serde(default)]
     pub catalog_version: u64,
+    /// By that copy: it was halted or restored, and has not been opened since.
+    #[serde(default)]
+    pub closed: bool,
     /// Every node, up or not.
     pub nodes: Vec<Node>,
     /// Everything else.

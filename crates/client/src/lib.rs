@@ -25,6 +25,7 @@ pub use budget::ResendBudget;
 pub use client::{Client, Response};
 pub use error::Error;
 pub use http::Method;
+pub use operate::Era;
 pub use outcome::{Committed, Outcome, Problem, Refused};
 pub use quotas::{QuotaList, Quotas};
 pub use read::Page;

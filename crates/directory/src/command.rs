@@ -25,6 +25,8 @@ pub enum Command {
     Curtail(Credential),
     /// Keeps a version that the directory has lost, for the record that names it. It is not put in force.
     GiveBack { module: Bytes },
+    /// Closes the cluster, or opens it.
+    SetClosed(bool),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -38,6 +40,7 @@ pub(crate) enum Change {
     AllowLeap(Time),
     Curtail(Credential),
     GiveBack(Program),
+    SetClosed(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,6 +82,7 @@ impl Command {
             Self::Curtail(credential) => Ok(Change::Curtail(credential)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
             Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
+            Self::SetClosed(closed) => Ok(Change::SetClosed(closed)),
             Self::Relocate { node, address } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
                 if usize::from(node.0) >= topology.nodes().len() {

@@ -88,7 +88,8 @@ impl Target for Modules {
         for (kind, message) in messages(&schema).take(MESSAGES_RUN_MAX) {
             let object = format!("{}:a", kind.name);
             let Some(call) = call(&object, message, &example(&schema, message)) else { continue };
-            let invocation = Invocation { call, program, time: Time(1), now: Time(1) };
+            let invocation =
+                Invocation { call, program, time: Time(1), now: Time(1), eras: Default::default() };
             let first = if message.creates { Version::default() } else { living() };
             let mut step = machine.start(&invocation, REVISION, &mut Visit(1, first));
             for _ in 0..HOPS_MAX {
@@ -158,8 +159,13 @@ impl Continuations {
     pub fn new() -> Self {
         let steps = ["append cell:b", "offer cell:a cell:c 5", "destroy cell:c cell:d"];
         let call = probe_call("cell:a", "run", &steps);
-        let invocation =
-            Invocation { call, program: Digest::of(probe::MODULE), time: Time(1), now: Time(1) };
+        let invocation = Invocation {
+            call,
+            program: Digest::of(probe::MODULE),
+            time: Time(1),
+            now: Time(1),
+            eras: Default::default(),
+        };
         let mut machine = Machine::new();
         machine.load(invocation.program, probe::MODULE).unwrap();
         let undisturbed = machine.start(&invocation, REVISION, &mut Visit(HOPS_MAX, living()));

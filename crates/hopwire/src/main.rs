@@ -7,6 +7,7 @@ mod audit;
 mod build;
 mod cargo;
 mod certify;
+mod closing;
 mod completions;
 mod connection;
 mod demo;
@@ -92,6 +93,10 @@ enum Command {
     Node(node::Args),
     /// Put this machine in the seat of a dead node, and run it
     Replace(replace::Args),
+    /// Close the cluster: no send runs and no letter is delivered, until `hopwire open`
+    Halt(closing::Args),
+    /// Open a cluster that was halted or restored
+    Open(closing::Args),
     /// Let the cluster's time leap to its wall clocks, when `hopwire status` asks for it
     Leap(leap::Args),
     /// Do harm to a cluster under load, and check what its clients saw against every promise
@@ -139,6 +144,8 @@ fn main() -> ExitCode {
         Command::Certify(args) => certify::run(args),
         Command::Node(args) => node::run(args),
         Command::Replace(args) => replace::run(args),
+        Command::Halt(args) => block_on(closing::halt(args)),
+        Command::Open(args) => block_on(closing::open(args)),
         Command::Leap(args) => block_on(leap::run(args)),
         Command::Chaos(args) => hopwire_chaos::run(args),
         Command::Explain(args) => explain::run(args),

@@ -3,6 +3,7 @@
 mod access;
 mod activity;
 mod catalog;
+mod closing;
 mod cluster;
 mod crowd;
 mod door;

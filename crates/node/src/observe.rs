@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use hopwire_controller::{Ticket, trace};
-use hopwire_model::{Call, Moment, NodeId, Time};
+use hopwire_model::{Call, Eras, Moment, NodeId, Time};
 use tokio::sync::mpsc;
 
 pub use self::glance::{Gatherings, Glance, Hot, Wanted};
@@ -108,9 +108,10 @@ impl Observer {
         is_sampled
     }
 
-    pub fn handle_trace(&mut self, ticket: Ticket, story: &trace::Trace) {
+    pub fn handle_trace(&mut self, ticket: Ticket, story: &trace::Trace, eras: &Eras) {
         let Some(sampled) = self.sampled.remove(&ticket) else { return };
-        let trace = Arc::new(Trace::assemble(self.me, self.config.topology(), sampled, story));
+        let trace =
+            Arc::new(Trace::assemble(self.me, self.config.topology(), eras, sampled, story));
         for span in &trace.spans {
             let seconds = span.end_us.saturating_sub(span.start_us) as f64 / 1e6;
             self.metrics.step_seconds.get_or_create(&[("step", span.step.name())]).observe(seconds);

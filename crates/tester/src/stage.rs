@@ -96,7 +96,13 @@ impl Stage {
 
     pub fn transact(&mut self, call: Call) -> Verdict {
         let time = self.latest.time;
-        let finished = self.run(&Invocation { call, program: self.program, time, now: time });
+        let finished = self.run(&Invocation {
+            call,
+            program: self.program,
+            time,
+            now: time,
+            eras: Default::default(),
+        });
         self.commit(&finished.claims);
         finished.verdict
     }

@@ -70,7 +70,13 @@ impl Bench {
             caller: Caller { role: Role::Operator, name: "operator".into() },
             key: "key".into(),
         };
-        Ok(Invocation { call, program: Digest::of(FIXTURE), time: Time(1), now: Time(1) })
+        Ok(Invocation {
+            call,
+            program: Digest::of(FIXTURE),
+            time: Time(1),
+            now: Time(1),
+            eras: Default::default(),
+        })
     }
 
     /// Hops after every `reads` reads, through the wire's encoding, and notes each hop's size.

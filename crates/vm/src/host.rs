@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_model::{Call, HistoryId, ObjectId, Revision, Role, Schema};
+use hopwire_model::{Call, ObjectId, PublicId, Revision, Role, Schema};
 use wasmi::errors::LinkerError;
 use wasmi::{Engine, Error, Linker, Memory, StoreLimits};
 
@@ -204,14 +204,18 @@ fn parse_need(
     if schema.kind(object.program_kind()).is_none() {
         return Err(Refusal::ForeignKind(object));
     }
-    let at: Option<HistoryId> = match at_length {
-        0 => None,
-        _ => Some(window.parse(at, at_length).ok_or(Refusal::InvalidIdentifier)?),
-    };
-    match at {
-        Some(at) if at.time > transaction.invocation.time => Err(Refusal::FutureIdentifier(at)),
-        _ => Ok(Need { object, at }),
+    if at_length == 0 {
+        return Ok(Need { object, at: None });
     }
+    let Invocation { time, eras, .. } = &transaction.invocation;
+    let at: Option<PublicId> = window.parse(at, at_length);
+    // Records from before there were eras must be replayed with the verdicts that they got.
+    let at = at.filter(|at| !at.has_tag() || !eras.is_empty()).ok_or(Refusal::InvalidIdentifier)?;
+    if at.unchecked().time > *time {
+        return Err(Refusal::FutureIdentifier(at));
+    }
+    let at = eras.resolve(at).map_err(|why| Refusal::AbandonedHistory(Box::new(why)))?;
+    Ok(Need { object, at: Some(at) })
 }
 
 fn id(caller: Caller, handle: Handle, address: u32, room: u32) -> Result<u32, Error> {

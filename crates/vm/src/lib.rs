@@ -24,7 +24,7 @@ mod read_ahead;
 mod refusal;
 mod tally;
 
-use hopwire_model::{Call, Claim, Digest, HistoryId, ObjectId, Time, Verdict, Version};
+use hopwire_model::{Call, Claim, Digest, Eras, HistoryId, ObjectId, Time, Verdict, Version};
 use serde::{Deserialize, Serialize};
 
 pub use continuation::{Continuation, InvalidContinuation};
@@ -41,6 +41,8 @@ pub struct Invocation {
     pub time: Time,
     /// What `now()` answers, to the millisecond. It may be changed until the program has asked.
     pub now: Time,
+    /// They say which identifiers name this cluster's past.
+    pub eras: Eras,
 }
 
 /// An object that a program wants to read.

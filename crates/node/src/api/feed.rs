@@ -17,7 +17,7 @@ use hopwire_model::encoding::decode;
 use hopwire_model::schema::Named;
 use hopwire_model::value::{Encoded, Reader};
 use hopwire_model::{
-    Caller, Change, Entry, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict,
+    Caller, Change, Entry, Eras, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict,
 };
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
@@ -123,7 +123,7 @@ struct AppendView<'a> {
     responses((status = 200, body = FeedPage, description = "Empty if nothing has happened")),
 )]
 pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Reply {
-    let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
+    let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
     let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
     let share = limit * TRANSACTION_BYTES / u32::from(reading.api.config.topology().controllers);
     let wanted_of_each = Scan::Stretch { after, bytes: share.max(SHARE_BYTES_MIN) };
@@ -132,7 +132,7 @@ pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Rep
     let merged = move || merge(pages, limit as usize);
     let (mut transactions, mut next) = reading.render(scan::PAGE_BYTES, merged).await?;
     if !wanted.broken {
-        next = stop_before_broken(&mut transactions)?.unwrap_or(next);
+        next = stop_before_broken(&mut transactions, &reading.eras().await?)?.unwrap_or(next);
     }
     let (catalog, place) = (catalog_for(&reading, &transactions).await?, reading.place());
     let contents = Arc::new(Contents {
@@ -169,10 +169,11 @@ impl Contents {
         let (shown, is_all) = (&self.transactions[..count], count == self.transactions.len());
         let broken = shown.iter().filter(|it| record_if_whole(it).is_none());
         let broken = broken.map(|it| broken_view(it, &self.catalog));
+        let next = if is_all { self.next } else { shown[count - 1].id };
         FeedPage {
             transactions: shown.iter().filter_map(|it| view(it, &self.catalog)).collect(),
             broken: self.lists_broken.then(|| broken.collect()),
-            next: if is_all { self.next } else { shown[count - 1].id }.to_string(),
+            next: self.catalog.eras().publish(next).to_string(),
             caught_up: is_all && self.caught_up,
         }
     }
@@ -275,11 +276,14 @@ fn merge(pages: Vec<Found>, limit: usize) -> Result<(Vec<Transaction>, HistoryId
 }
 
 /// Where the page now ends, if it had one that is not whole. It is an error if that is the first.
-fn stop_before_broken(page: &mut Vec<Transaction>) -> Result<Option<HistoryId>, Problem> {
+fn stop_before_broken(
+    page: &mut Vec<Transaction>,
+    eras: &Eras,
+) -> Result<Option<HistoryId>, Problem> {
     let Some(place) = page.iter().position(|it| record_if_whole(it).is_none()) else {
         return Ok(None);
     };
-    let id = page[place].id;
+    let id = eras.publish(page[place].id);
     page.truncate(place);
     page.last().map(|last| Some(last.id)).ok_or_else(|| {
         Code::UnsoundRecord.because(format_args!(
@@ -326,7 +330,7 @@ fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Option<TransactionV
         Verdict::Refused { code, .. } => ("refused", None, Some(code.as_str())),
     };
     Some(TransactionView {
-        history_id: found.id.to_string(),
+        history_id: catalog.eras().publish(found.id).to_string(),
         object: call.object.as_str(),
         message: &call.message,
         arguments: message.map(|message| message.show_arguments(&call.arguments)),
@@ -344,7 +348,7 @@ fn broken_view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> BrokenView<'
     let record = found.records.first();
     let of_entry = || found.entries.first().map(|(_, entry)| entry.request.as_str());
     BrokenView {
-        history_id: found.id.to_string(),
+        history_id: catalog.eras().publish(found.id).to_string(),
         request: record.map(|it| it.call.key.as_str()).or_else(of_entry).unwrap_or_default(),
         missing: record.map(|it| missing(it, &found.entries).map(ObjectId::as_str).collect()),
         entries: appends(found, catalog),

@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
 use hopwire_directory::CatalogVersion;
 use hopwire_model::json::{self, Misshapen};
-use hopwire_model::{HistoryId, ObjectId, RequestKey, Time};
+use hopwire_model::{ObjectId, PublicId, RequestKey, Time};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
@@ -56,7 +56,7 @@ pub fn object_id(text: &str) -> Result<ObjectId, Problem> {
     text.parse().map_err(|error| Code::InvalidId.because(error))
 }
 
-pub fn cut(text: Option<&str>) -> Result<Option<HistoryId>, Problem> {
+pub fn cut(text: Option<&str>) -> Result<Option<PublicId>, Problem> {
     text.map(str::parse).transpose().map_err(|error| Code::InvalidHistoryId.because(error))
 }
 

@@ -12,7 +12,7 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
-use super::{activity, catalog, cluster, feed, quotas, read, scan, send, tokens};
+use super::{activity, catalog, closing, cluster, feed, quotas, read, scan, send, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -25,7 +25,7 @@ use super::{activity, catalog, cluster, feed, quotas, read, scan, send, tokens};
         feed::feed, scan::kind, scan::stretch, cluster::controllers,
         catalog::modules, catalog::module, catalog::give_back,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
-        cluster::allow_leap, cluster::cut, activity::activity,
+        cluster::allow_leap, cluster::cut, activity::activity, closing::set, closing::eras,
     ),
     security(("token" = [])),
     modifiers(&TrueOfEveryRoute),

@@ -20,6 +20,7 @@ pub enum Code {
     InvalidId,
     InvalidHistoryId,
     FutureIdentifier,
+    AbandonedHistory,
     InvalidKey,
     InvalidParameter,
     IncompleteBody,
@@ -43,6 +44,7 @@ pub enum Code {
     TooOld,
     Unreachable,
     NotReady,
+    Closed,
     Undecided,
     UnsoundRecord,
 }
@@ -127,7 +129,7 @@ impl Code {
         match self {
             InvalidId | InvalidHistoryId | FutureIdentifier | InvalidKey | InvalidParameter
             | IncompleteBody | MalformedJson | InvalidArguments | InvalidModule
-            | IncompatibleProgram | InvalidAddress => StatusCode::BAD_REQUEST,
+            | IncompatibleProgram | InvalidAddress | AbandonedHistory => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
             Forbidden => StatusCode::FORBIDDEN,
             NotFound | UnknownRoute | UnknownKind | UnknownMessage | UnknownNode => {
@@ -136,7 +138,7 @@ impl Code {
             KeyReused | Overtaken => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Contended | Overloaded | TooOld => StatusCode::TOO_MANY_REQUESTS,
-            Unreachable | NotReady => StatusCode::SERVICE_UNAVAILABLE,
+            Unreachable | NotReady | Closed => StatusCode::SERVICE_UNAVAILABLE,
             UnsoundRecord => StatusCode::INTERNAL_SERVER_ERROR,
             Undecided => StatusCode::GATEWAY_TIMEOUT,
         }
@@ -222,6 +224,7 @@ impl From<Failure> for Problem {
             Failure::DiskFull(group) | Failure::OverDiskShare(group) => {
                 Limit::DiskSpace.met(&failure).at(*group)
             }
+            Failure::Closed => Code::Closed.because(failure),
             Failure::TooOld => Code::TooOld.because(failure),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),

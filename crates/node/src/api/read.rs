@@ -105,7 +105,7 @@ pub async fn object(
 ) -> Reply {
     let object = input::object_id(&id)?;
     let query = Query::Object(object.clone());
-    let (at, found) = reading.peek(query.clone(), input::cut(at.as_deref())?).await?;
+    let (at, found) = reading.peek(query.clone(), reading.cut(at.as_deref()).await?).await?;
     privacy::check_owner_can_be_told(&reading, &object)?;
     let lacking = if let Found::TooLarge { bytes, .. } = found { Some(bytes) } else { None };
     let mut entry = match first_entry(found) {
@@ -128,9 +128,9 @@ pub async fn object(
         let view = ObjectView {
             id: object.as_str(),
             seq: entry.seq.0,
-            history_id: entry.history_id.to_string(),
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
             fields: fields(&catalog, &object, &entry),
-            at: at.to_string(),
+            at: catalog.eras().publish(at).to_string(),
         };
         ok_in(place, &view)
     };
@@ -151,7 +151,7 @@ pub async fn history(
     let object = input::object_id(&id)?;
     let after = Seq(page.after.unwrap_or(0));
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
-    let at = input::cut(page.at.as_deref())?;
+    let at = reading.cut(page.at.as_deref()).await?;
     let (at, entries) = match reading.caller.role {
         Role::Member => privacy::own_history(&mut reading, &object, (after, limit), at).await?,
         Role::Operator | Role::Auditor => {
@@ -163,7 +163,7 @@ pub async fn history(
     let work = move || {
         let views = entries.iter().map(|entry| EntryView {
             seq: entry.seq.0,
-            history_id: entry.history_id.to_string(),
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
             request: &entry.request,
             change: entry.change,
             fields: fields(&catalog, &object, entry),
@@ -171,7 +171,7 @@ pub async fn history(
         });
         let page = |count| HistoryView {
             entries: views.clone().take(count).collect(),
-            at: at.to_string(),
+            at: catalog.eras().publish(at).to_string(),
         };
         rendered_in(place, pages::render_entries(entries.len(), page))
     };
@@ -199,8 +199,10 @@ pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, St
     let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &key));
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
     let found = receipt.ok_or_else(|| Code::NotFound.because(unsettled))?;
-    let place = reading.place();
-    reading.render(found.bytes(), move || send::settled(&found, &[], caller.role, place)).await
+    let (place, eras) = (reading.place(), reading.eras().await?);
+    reading
+        .render(found.bytes(), move || send::settled(&found, &eras, &[], caller.role, place))
+        .await
 }
 
 /// The controller that owns an object, whether or not the object exists.
@@ -220,7 +222,8 @@ pub async fn owner(reading: Reading, InPath(id): InPath<String>) -> Reply {
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
 pub async fn now(reading: Reading) -> Reply {
-    let history_id = reading.now().await?.to_string();
+    let now = reading.now().await?;
+    let history_id = reading.eras().await?.publish(now).to_string();
     ok_in(reading.place(), &Now { history_id })
 }
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use hopwire_controller::{Answer, Found, Query, Rank, Reader, Request};
-use hopwire_directory::Catalog;
-use hopwire_model::{Caller, HistoryId};
+use hopwire_directory::{Catalog, CatalogVersion};
+use hopwire_model::{Caller, Eras, HistoryId};
 use http::request::Parts;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
@@ -66,6 +66,21 @@ impl Reading {
             Answer::Now(cut) => Ok(cut),
             other => Err(Problem::instead_of(other)),
         }
+    }
+
+    /// The place in this cluster's past that a caller's history identifier names.
+    pub async fn cut(&self, text: Option<&str>) -> Result<Option<HistoryId>, Problem> {
+        let Some(given) = input::cut(text)? else { return Ok(None) };
+        let resolved = self.eras().await?.resolve(given);
+        resolved.map(Some).map_err(|why| Code::AbandonedHistory.because(why))
+    }
+
+    /// Any catalog has them, but that of a node which has yet to hear from the directory.
+    pub async fn eras(&self) -> Result<Eras, Problem> {
+        if self.api.replica.catalog().version() == CatalogVersion::default() {
+            self.confirm().await?;
+        }
+        Ok(self.api.replica.catalog().eras().clone())
     }
 
     /// For a route that makes no read, and so would not have the witnesses vouch for the catalog.

@@ -16,7 +16,7 @@ use super::input::InPath;
 use super::lookout::Arrival;
 use super::problem::{Code, Limit, Problem};
 use super::{
-    Api, Reply, Shared, activity, catalog, cluster, feed, openapi, quotas, read, scan,
+    Api, Reply, Shared, activity, catalog, closing, cluster, feed, openapi, quotas, read, scan,
     security_log, send, tokens,
 };
 use crate::console;
@@ -47,11 +47,13 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/controllers/{controller}/stretch", Auditors, scan::stretch),
         route(Method::GET, "/v1/modules", Auditors, catalog::modules),
         route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
+        route(Method::GET, "/v1/eras", Auditors, closing::eras),
         route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
         route(Method::POST, "/v1/modules", Operators, catalog::give_back),
         route(Method::PUT, "/v1/members/{name}", Operators, catalog::relocate),
         route(Method::PUT, "/v1/time/leap", Operators, cluster::allow_leap),
+        route(Method::PUT, "/v1/closed", Operators, closing::set),
         route(Method::GET, "/v1/tokens", Operators, tokens::list),
         route(Method::POST, "/v1/tokens", Operators, tokens::issue),
         route(Method::PUT, "/v1/tokens/{id}/expiry", Operators, tokens::expire),

@@ -97,13 +97,17 @@ pub async fn kind(
         let objects = ids.iter().zip(&entries).map(|(id, entry)| Listed {
             id: id.as_str(),
             seq: entry.seq.0,
-            history_id: entry.history_id.to_string(),
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
             fields: read::fields(&catalog, id, entry),
         });
         let page = |count: usize| {
             let next = if count < ids.len() { Some(&ids[count - 1]) } else { next.as_ref() };
             let objects = objects.clone().take(count).collect();
-            List { objects, next: next.map(ObjectId::as_str), at: at.to_string() }
+            List {
+                objects,
+                next: next.map(ObjectId::as_str),
+                at: catalog.eras().publish(at).to_string(),
+            }
         };
         rendered_in(place, pages::render_entries(ids.len(), page))
     };
@@ -146,7 +150,7 @@ pub async fn stretch(
         );
     }
     let controller = ControllerId(controller);
-    let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
+    let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
     let at = begin(&mut reading, after, wanted.at.as_deref()).await?;
     let found = ask(&reading, controller, Scan::Stretch { after, bytes: u32::MAX }, at).await?;
     let (replica, stretch) = stretch_in(found);
@@ -174,7 +178,7 @@ pub async fn begin(
     after: HistoryId,
     given: Option<&str>,
 ) -> Result<HistoryId, Problem> {
-    let at = match input::cut(given)? {
+    let at = match reading.cut(given).await? {
         Some(given) => given,
         None => reading.now().await?,
     };

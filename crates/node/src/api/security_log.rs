@@ -86,6 +86,8 @@ impl Changes {
                 let to = humantime::format_rfc3339_seconds(UNIX_EPOCH + to.since(Time(0)));
                 vec![format!("allowed the cluster's time to leap up to {to}")]
             }
+            Command::SetClosed(true) => vec!["closed the cluster".into()],
+            Command::SetClosed(false) => vec!["opened the cluster".into()],
             Command::SetQuotas { member, settings } => {
                 let member = member.as_deref().unwrap_or("all members");
                 let settings = serde_json::to_string(settings).expect("they are plain data");

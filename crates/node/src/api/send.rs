@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hopwire_controller::{Answer, Failure, NamedCall, Receipt, Request};
 use hopwire_model::json::Literal;
 use hopwire_model::value::{Encoded, Reader};
-use hopwire_model::{Caller, HistoryId, NodeId, ObjectId, RequestKey, Role, Time, Verdict};
+use hopwire_model::{Caller, Eras, NodeId, ObjectId, PublicId, RequestKey, Role, Time, Verdict};
 use http::StatusCode;
 use serde::{Serialize, Serializer};
 use tokio::time::Instant;
@@ -53,7 +53,7 @@ struct Run<'a> {
     /// Its place in the serial order. Comparing two as strings gives their order.
     #[serde(serialize_with = "as_text::serialize")]
     #[schema(value_type = String)]
-    history_id: HistoryId,
+    history_id: PublicId,
     hops: u16,
     attempts: u16,
     /// An earlier send of this key settled it, and this one changed nothing.
@@ -138,7 +138,8 @@ pub async fn send(
         Answer::Settled { receipt, route } => {
             let (bytes, deadline) = (receipt.bytes(), Instant::now() + timeout);
             place.make_room_for_answer(bytes).map_err(withheld)?;
-            let work = move || settled(&receipt, &route, role, place);
+            let eras = api.replica.catalog().eras().clone();
+            let work = move || settled(&receipt, &eras, &route, role, place);
             api.renderers.run(&caller, bytes, deadline, (), work).await.flatten().map_err(withheld)
         }
         other => Err(Problem::instead_of(other)),
@@ -203,12 +204,13 @@ impl Sending {
 /// `route` is empty if this send ran nothing.
 pub fn settled(
     Receipt { history_id, record }: &Receipt,
+    eras: &Eras,
     route: &[NodeId],
     role: Role,
     place: Place,
 ) -> Reply {
     let run = Run {
-        history_id: *history_id,
+        history_id: eras.publish(*history_id),
         hops: record.hops,
         attempts: record.attempts,
         from_receipt: route.is_empty(),

@@ -23,7 +23,9 @@ fn spans(events: Vec<(u64, Event)>, ended: u64) -> Vec<String> {
     let story = trace::Trace { began: Moment(0), events, ended, answer };
     let topology = Topology { controllers: 3, placement: Placement::Spread };
     let sampled = Sampled { call: call(), parent: None, wall: Time(0) };
-    let spans = Trace::assemble(NodeId(3), topology, sampled, &story).spans.into_iter();
+    let spans = Trace::assemble(NodeId(3), topology, &Default::default(), sampled, &story)
+        .spans
+        .into_iter();
     let mark = |failed| if failed { "!" } else { "" };
     spans.map(|s| format!("{}{} {}-{}", s.name, mark(s.failed), s.start_us, s.end_us)).collect()
 }

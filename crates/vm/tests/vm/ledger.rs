@@ -38,7 +38,7 @@ pub fn invocation(object: &str, message: &str, arguments: Value) -> Invocation {
         caller: Caller { role: Role::Operator, name: "olga".into() },
         key: "key".into(),
     };
-    Invocation { call, program: Digest::of(FIXTURE), time: NOW, now: NOW }
+    Invocation { call, program: Digest::of(FIXTURE), time: NOW, now: NOW, eras: Default::default() }
 }
 
 /// The result as JSON, or the refusal's code.

@@ -60,7 +60,13 @@ impl Hall {
     }
 
     pub fn run_at(&mut self, call: Call, now: Time) -> Finished {
-        let invocation = Invocation { call, program: self.program, time: Time(0), now };
+        let invocation = Invocation {
+            call,
+            program: self.program,
+            time: Time(0),
+            now,
+            eras: Default::default(),
+        };
         self.serial += 1;
         let revision = Revision::new(Time(0), self.serial);
         let Step::Finished(finished) = self.machine.start(&invocation, revision, &mut self.objects)

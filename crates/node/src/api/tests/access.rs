@@ -33,6 +33,8 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("PUT /v1/members/{name}", OPERATORS),
     ("GET /v1/catalog", OPERATORS),
     ("PUT /v1/time/leap", OPERATORS),
+    ("PUT /v1/closed", OPERATORS),
+    ("GET /v1/eras", AUDITORS),
     ("GET /v1/tokens", OPERATORS),
     ("POST /v1/tokens", OPERATORS),
     ("PUT /v1/tokens/{id}/expiry", OPERATORS),
