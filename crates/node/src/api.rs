@@ -13,6 +13,7 @@ mod founding;
 mod inflow;
 mod input;
 mod lookout;
+mod naming;
 mod openapi;
 mod pages;
 mod places;

@@ -7,11 +7,12 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
 use hopwire_directory::CatalogVersion;
 use hopwire_model::json::{self, Misshapen};
-use hopwire_model::{ObjectId, PublicId, RequestKey, Time};
+use hopwire_model::{ObjectId, PublicId, RequestKey, Time, key};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
+use serde_json::Value as Json;
 
 use super::Api;
 use super::lookout::Note;
@@ -19,6 +20,8 @@ use super::places::Place;
 use super::problem::{Code, Problem};
 
 pub const JSON_BYTES_MAX: usize = json::BODY_BYTES_MAX;
+pub const KEY_HEADER: &str = "idempotency-key";
+pub const BLANKS: [char; 2] = [' ', '\t'];
 const KEY_BYTES_MAX: usize = 128;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
@@ -33,6 +36,12 @@ pub struct InPath<T>(pub T);
 pub struct Timeout;
 
 pub struct InQuery<T>(pub T);
+
+pub struct Key {
+    pub bare: RequestKey,
+    /// As the client wrote it, which is how the answer names it.
+    pub spelled: RequestKey,
+}
 
 impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
     type Rejection = Problem;
@@ -60,29 +69,42 @@ pub fn cut(text: Option<&str>) -> Result<Option<PublicId>, Problem> {
     text.map(str::parse).transpose().map_err(|error| Code::InvalidHistoryId.because(error))
 }
 
-pub fn idempotency_key(headers: &HeaderMap) -> Result<RequestKey, Problem> {
-    let mut values = headers.get_all("idempotency-key").iter();
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Key, Problem> {
+    let value = only(headers, KEY_HEADER, Code::InvalidKey)?;
+    let key = key(value.and_then(|value| value.to_str().ok()).unwrap_or_default())?;
+    if key.bare.is_empty() { Err(invalid_key()) } else { Ok(key) }
+}
+
+/// Of two, one proxy would pass on the first, and another join them into a third value.
+fn only<'a>(
+    headers: &'a HeaderMap,
+    name: &'static str,
+    code: Code,
+) -> Result<Option<&'a HeaderValue>, Problem> {
+    let mut values = headers.get_all(name).iter();
     match (values.next(), values.next()) {
-        // One proxy would pass on the first, and another join them into a third key.
-        (_, Some(_)) => {
-            Err(Code::InvalidKey.because("send the `Idempotency-Key` header only once"))
-        }
-        (value, None) => key(value.and_then(|value| value.to_str().ok()).unwrap_or_default()),
+        (value, None) => Ok(value),
+        _ => Err(code.because(format_args!("send the `{name}` header only once"))),
     }
 }
 
 /// Blanks at either end are no part of a key. HTTP/1.1 drops them before we can see them, so to
 /// keep or refuse them in HTTP/2 or in a path would give a resend another answer than its first.
-pub fn key(text: &str) -> Result<RequestKey, Problem> {
-    let text = text.trim_matches([' ', '\t']);
+pub fn key(text: &str) -> Result<Key, Problem> {
+    let text = text.trim_matches(BLANKS);
     let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
-    if is_printable && (1..=KEY_BYTES_MAX).contains(&text.len()) {
-        return Ok(text.into());
+    let bare = key::bare(text);
+    if is_printable && !text.is_empty() && bare.len() <= KEY_BYTES_MAX {
+        return Ok(Key { bare, spelled: text.into() });
     }
-    Err(Code::InvalidKey.because(format_args!(
+    Err(invalid_key())
+}
+
+fn invalid_key() -> Problem {
+    Code::InvalidKey.because(format_args!(
         "an `Idempotency-Key` of 1 to {KEY_BYTES_MAX} printable ASCII characters is required; \
          choose a new one for each request, and keep it for resends"
-    )))
+    ))
 }
 
 pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
@@ -132,21 +154,25 @@ pub fn seen(headers: &HeaderMap) -> Result<Option<CatalogVersion>, Problem> {
 fn number(headers: &HeaderMap, name: &'static str) -> Result<Option<u64>, Problem> {
     let invalid = || Code::InvalidParameter.because(format_args!("`{name}` must be an integer"));
     let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
-    headers.get(name).map(|value| parse(value).ok_or_else(invalid)).transpose()
+    only(headers, name, Code::InvalidParameter)?
+        .map(|value| parse(value).ok_or_else(invalid))
+        .transpose()
+}
+
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    T::deserialize(parse_any_json(bytes)?).map_err(|error| Code::InvalidArguments.because(error))
 }
 
 /// An empty body is `null`. What it returns can take a few megabytes that no place accounts for,
-/// so a member's must not be kept across an `await`. For any JSON at all ask for a
-/// [`hopwire_model::json::Literal`]: a `Value` can hold more than [`json::check_shape`] has seen.
-pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+/// so a member's must not be kept across an `await`.
+pub fn parse_any_json(bytes: &[u8]) -> Result<Json, Problem> {
     json::check_shape(bytes).map_err(|misshapen| match misshapen {
         Misshapen::TooDeep => Code::MalformedJson.because(misshapen),
         Misshapen::TooLong | Misshapen::TooManyValues => Code::TooLarge.because(misshapen),
     })?;
-    let parsed = serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes });
-    parsed.map_err(|error| match error.is_data() {
-        true => Code::InvalidArguments.because(error),
-        false => Code::MalformedJson.because(format_args!("the body is not JSON: {error}")),
+    json::parse(if bytes.is_empty() { b"null" } else { bytes }).map_err(|error| {
+        let fault = if error.is_data() { "ambiguous" } else { "not JSON" };
+        Code::MalformedJson.because(format_args!("the body is {fault}: {error}"))
     })
 }
 

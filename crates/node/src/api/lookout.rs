@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use hopwire_directory::CatalogVersion;
 use hopwire_model::{Moment, Time};
 
 use crate::clock;
@@ -19,40 +18,16 @@ const TICK: Duration = Duration::from_millis(100);
 const LISTENER_LAG: usize = 1;
 /// A client's kernel may hold more for a socket that was full, and needs some round trips to send it.
 const CONNECTION_LAG: usize = 10;
-/// Between two ticks, by this machine's clock.
-const STOP_MIN: Duration = Duration::from_millis(250);
 /// Between two ticks, in cluster time, of which the node hears four times a second.
 const JUMP_MIN: Duration = Duration::from_secs(2);
-/// By so much the time that a node has heard of may be behind.
-const HEARD_WITHIN: Duration = Duration::from_millis(750);
 
 /// What the node knew at one tick.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Note {
     /// Cluster time had reached this.
     pub time: Time,
-    pub version: CatalogVersion,
     at: Moment,
-    stops: u64,
     jumps: u64,
-}
-
-/// What the node knew when it began on a command.
-#[derive(Clone, Copy, Debug)]
-pub struct Arrival {
-    version: CatalogVersion,
-    at: Moment,
-}
-
-impl Arrival {
-    pub fn now(replica: &ReplicaHandle) -> Self {
-        Self { version: replica.catalog().version(), at: clock::now() }
-    }
-
-    /// Its version, if the command has been here for so long that its sender may have given up.
-    pub fn version_if_held(&self, now: Moment) -> Option<CatalogVersion> {
-        (now.since(self.at) >= STOP_MIN).then_some(self.version)
-    }
 }
 
 #[derive(Default)]
@@ -73,7 +48,7 @@ impl Lookout {
     /// Call it on the thread that reads the sockets.
     pub fn start(self: &Arc<Self>, replica: ReplicaHandle) -> Watch {
         let lookout = self.clone();
-        let note = move || lookout.note(replica.said(), replica.catalog().version(), clock::now());
+        let note = move || lookout.note(replica.said(), clock::now());
         note();
         tokio::spawn(async move {
             loop {
@@ -84,20 +59,11 @@ impl Lookout {
         self.watch(LISTENER_LAG, Note::default())
     }
 
-    /// Whether the node may have stood still since `note`. `fresh` is a time that was just asked for.
-    pub fn has_stood_still(&self, note: Note, fresh: Time, now: Moment) -> bool {
+    fn note(&self, time: Time, at: Moment) {
         let last = self.ago(0);
-        last.stops > note.stops
-            || now.since(last.at) >= STOP_MIN
-            || fresh.since(note.time) > now.since(note.at) + HEARD_WITHIN
-    }
-
-    fn note(&self, time: Time, version: CatalogVersion, at: Moment) {
-        let last = self.ago(0);
-        let stops = last.stops + u64::from(at.since(last.at) >= STOP_MIN);
         let jumps = last.jumps + u64::from(time.since(last.time) >= JUMP_MIN);
         let mut notes = lock(&self.notes);
-        notes.push_front(Note { time, version, at, stops, jumps });
+        notes.push_front(Note { time, at, jumps });
         notes.truncate(CONNECTION_LAG + 1);
     }
 
@@ -162,7 +128,7 @@ mod tests {
         fn run(&mut self, ticks: usize) {
             for _ in 0..ticks {
                 (self.time, self.now) = (self.time + TICK, self.now + TICK);
-                self.lookout.note(self.time, CatalogVersion(0), self.now);
+                self.lookout.note(self.time, self.now);
             }
         }
 
@@ -182,11 +148,9 @@ mod tests {
         for ticks in [2, 100] {
             machine.run(ticks);
             assert!(machine.age_of_read(&watch) > HOUR);
-            assert!(machine.lookout.has_stood_still(watch.note(), machine.time, machine.now));
         }
         watch.found_empty();
         assert!(machine.age_of_read(&watch) <= 10 * TICK);
-        assert!(!machine.lookout.has_stood_still(watch.note(), machine.time, machine.now));
     }
 
     #[test]
@@ -196,17 +160,5 @@ mod tests {
         idle.found_empty();
         machine.run(1_000);
         assert!([idle, busy].iter().all(|watch| machine.age_of_read(watch) <= 10 * TICK));
-    }
-
-    #[test]
-    fn a_short_pause_shows_on_a_clock_that_ran() {
-        let mut machine = Machine::default();
-        machine.run(20);
-        let note = machine.lookout.ago(1);
-        (machine.time, machine.now) = (machine.time + STOP_MIN, machine.now + STOP_MIN);
-        for ticks in [0, 5] {
-            machine.run(ticks);
-            assert!(machine.lookout.has_stood_still(note, machine.time, machine.now));
-        }
     }
 }

@@ -107,11 +107,13 @@ impl IntoParams for DoubtAfter {
 
 impl IntoParams for Seen {
     fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
-        number_header(
+        let mut header = number_header(
             "Hopwire-Seen",
-            "The `version` from `/v1/catalog`, the same for every try. With it, a copy that \
-             arrives late cannot undo a later change",
-        )
+            "The `version` from `/v1/catalog`, the same for every try, so that a copy that \
+             arrives late cannot undo a later change. Without it the answer is 428",
+        );
+        header[0].required = Required::True;
+        header
     }
 }
 

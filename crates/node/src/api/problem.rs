@@ -38,6 +38,7 @@ pub enum Code {
     UnknownNode,
     KeyReused,
     Overtaken,
+    SeenRequired,
     TooLarge,
     Contended,
     Overloaded,
@@ -71,7 +72,7 @@ pub enum Limit {
 }
 
 /// The body of every answer but a success or a program's refusal.
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Problem {
     outcome: Outcome,
     code: Code,
@@ -86,6 +87,12 @@ pub struct Problem {
     controller: Option<Option<u16>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     limit: Option<Limit>,
+    /// The object that the request was about, if it was about one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<Box<str>>,
+    /// The request's idempotency key, as it was spelled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<Box<str>>,
     #[serde(skip)]
     retry_after_seconds: u16,
 }
@@ -110,6 +117,8 @@ impl Code {
             object: None,
             controller: None,
             limit: None,
+            id: None,
+            key: None,
             retry_after_seconds: 1,
         }
     }
@@ -136,6 +145,7 @@ impl Code {
                 StatusCode::NOT_FOUND
             }
             KeyReused | Overtaken => StatusCode::CONFLICT,
+            SeenRequired => StatusCode::PRECONDITION_REQUIRED,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Contended | Overloaded | TooOld => StatusCode::TOO_MANY_REQUESTS,
             Unreachable | NotReady | Closed => StatusCode::SERVICE_UNAVAILABLE,
@@ -178,10 +188,6 @@ impl Problem {
         self.code == Code::Unauthorized
     }
 
-    pub fn is_overtaken(&self) -> bool {
-        self.code == Code::Overtaken
-    }
-
     pub fn is_undecided(&self) -> bool {
         self.code == Code::Undecided
     }
@@ -192,6 +198,10 @@ impl Problem {
 
     pub fn about(self, object: impl Display) -> Self {
         Self { object: Some(object.to_string()), ..self }
+    }
+
+    pub fn answering(self, id: &str, key: Option<&str>) -> Self {
+        Self { id: Some(id.into()), key: key.map(Into::into), ..self }
     }
 
     /// `None` is the directory.
@@ -265,6 +275,8 @@ impl IntoResponse for Problem {
         } else if self.code == Code::Unauthorized {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
+        // For `naming`, which knows what was asked.
+        response.extensions_mut().insert(self);
         response
     }
 }

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use hopwire_controller::{Failure, Found, Query, entry_bytes};
 use hopwire_directory::Catalog;
+use hopwire_model::key::quoted;
 use hopwire_model::schema::Named;
 use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Role, Seq};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::input::{self, InPath, InQuery, Timeout};
+use super::input::{self, InPath, InQuery, Key, Timeout};
 use super::problem::{Code, Problem};
 use super::reading::Reading;
 use super::send::{self, Committed, Refused};
@@ -58,6 +59,7 @@ struct ObjectView<'a> {
 
 #[derive(Serialize, ToSchema)]
 struct HistoryView<'a> {
+    id: &'a str,
     entries: Vec<EntryView<'a>>,
     /// The cut that was read. Give it with the next page.
     at: String,
@@ -82,6 +84,7 @@ struct EntryView<'a> {
 
 #[derive(Serialize, ToSchema)]
 struct Owner {
+    id: String,
     controller: u16,
 }
 
@@ -170,6 +173,7 @@ pub async fn history(
             hash: entry.hash.to_string(),
         });
         let page = |count| HistoryView {
+            id: object.as_str(),
             entries: views.clone().take(count).collect(),
             at: catalog.eras().publish(at).to_string(),
         };
@@ -190,18 +194,26 @@ pub async fn history(
 )]
 pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, String)>) -> Reply {
     let object = input::object_id(&id)?;
-    let key = input::key(&key)?;
+    let Key { bare, spelled } = input::key(&key)?;
     let caller = reading.caller.clone();
-    let query =
-        Query::Receipt { key: ReceiptKey::new(&object, &caller, &key), object: object.clone() };
-    let (_, found) = reading.read(query, None).await?;
-    let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
-    let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &key));
+    let mut look_under = async |key: &str, at| {
+        let key = ReceiptKey::new(&object, &caller, key);
+        let (at, found) = reading.read(Query::Receipt { key, object: object.clone() }, at).await?;
+        let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
+        Ok::<_, Problem>((at, receipt))
+    };
+    let receipt = match look_under(&bare, None).await? {
+        (at, None) => look_under(&quoted(&bare), Some(at)).await?.1,
+        (_, found) => found,
+    };
+    let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &bare));
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
     let found = receipt.ok_or_else(|| Code::NotFound.because(unsettled))?;
     let (place, eras) = (reading.place(), reading.eras().await?);
     reading
-        .render(found.bytes(), move || send::settled(&found, &eras, &[], caller.role, place))
+        .render(found.bytes(), move || {
+            send::settled(&found, &spelled, &eras, &[], caller.role, place)
+        })
         .await
 }
 
@@ -213,7 +225,7 @@ pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, St
 pub async fn owner(reading: Reading, InPath(id): InPath<String>) -> Reply {
     let controller = reading.api.config.topology().owner(&input::object_id(&id)?).0;
     reading.confirm().await?;
-    ok_in(reading.place(), &Owner { controller })
+    ok_in(reading.place(), &Owner { id, controller })
 }
 
 /// A cut that covers everything acknowledged before the call.

@@ -9,11 +9,12 @@ use axum::handler::Handler;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, on};
 use http::Method;
+use http::request::Parts;
 use tracing::Instrument;
 
 use super::access::{self, Authorized, Rule};
 use super::input::InPath;
-use super::lookout::Arrival;
+use super::naming::Addressed;
 use super::problem::{Code, Limit, Problem};
 use super::{
     Api, Reply, Shared, activity, catalog, closing, cluster, feed, openapi, quotas, read, scan,
@@ -96,9 +97,7 @@ fn route<T: 'static>(
         let (mut parts, body) = request.into_parts();
         // One that nobody will read would pile up while the request waits.
         let body = Some(body).filter(|_| ![Method::GET, Method::HEAD].contains(&parts.method));
-        if rule == Rule::Operators {
-            parts.extensions.insert(Arrival::now(&api.replica));
-        }
+        let addressed = Addressed::of(&parts);
         let mut answer = match rule.enforce(&api, &mut parts).await {
             Ok(()) => {
                 let span = (rule == Rule::Operators).then(|| security_log::span(&api, &parts));
@@ -121,7 +120,7 @@ fn route<T: 'static>(
             api.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
         }
         answer.headers_mut().insert("hopwire-time", (api.replica.told().0 / 1_000_000).into());
-        answer
+        addressed.name(answer)
     };
     let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");
     Route { method, path, guarded: on(filter, guard) }
@@ -138,8 +137,10 @@ async fn send_to_reserved_name(
     send::send(api, caller, InPath((id, message)), request).await
 }
 
-async fn unknown_route() -> Problem {
-    Code::UnknownRoute.because("no such method and path here; /openapi.json lists them")
+async fn unknown_route(head: Parts) -> Response {
+    let problem =
+        Code::UnknownRoute.because("no such method and path here; /openapi.json lists them");
+    Addressed::of(&head).name(problem.into_response())
 }
 
 fn stopping() -> Response {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use axum::extract::{Request as HttpRequest, State};
 use bytes::Bytes;
 use hopwire_controller::{Answer, Failure, NamedCall, Receipt, Request};
-use hopwire_model::json::Literal;
 use hopwire_model::value::{Encoded, Reader};
 use hopwire_model::{Caller, Eras, NodeId, ObjectId, PublicId, RequestKey, Role, Time, Verdict};
 use http::StatusCode;
@@ -15,7 +14,7 @@ use utoipa::ToSchema;
 
 use super::access::{Authorized, token_hash};
 use super::door::Pass;
-use super::input::{self, InPath};
+use super::input::{self, InPath, Key};
 use super::places::Place;
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, json_response, privacy, render};
@@ -50,6 +49,10 @@ pub struct Refused<'a> {
 
 #[derive(Serialize, ToSchema)]
 struct Run<'a> {
+    /// The object that it was sent to.
+    id: &'a str,
+    /// Its idempotency key, as this request spelled it.
+    key: &'a str,
     /// Its place in the serial order. Comparing two as strings gives their order.
     #[serde(serialize_with = "as_text::serialize")]
     #[schema(value_type = String)]
@@ -81,7 +84,7 @@ struct Sending {
     params(
         ("id" = String, Path, example = "account:acme-17"),
         ("message" = String, Path, example = "pay"),
-        ("Idempotency-Key" = String, Header, description = "New for each request; kept for resends"),
+        ("Idempotency-Key" = String, Header, description = "New for each request; kept for resends. It is the same key in quotes or without"),
         input::Timeout,
         input::SentAfter,
         input::DoubtAfter,
@@ -114,7 +117,7 @@ pub async fn send(
     let asks_for_a_date = input::asks_for_a_date(request.headers());
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = input::body(request.into_body(), input::JSON_BYTES_MAX, Some(&place)).await?;
-    let (object, key, timeout) = (input::object_id(&id)?, key?, timeout?);
+    let (object, Key { bare: key, spelled }, timeout) = (input::object_id(&id)?, key?, timeout?);
     let (sent_after, doubt_after) = (sent_after?, doubt_after?);
     let sending = Sending { object, message, body, key, origin, sent_after, doubt_after };
     let role = caller.role;
@@ -139,7 +142,7 @@ pub async fn send(
             let (bytes, deadline) = (receipt.bytes(), Instant::now() + timeout);
             place.make_room_for_answer(bytes).map_err(withheld)?;
             let eras = api.replica.catalog().eras().clone();
-            let work = move || settled(&receipt, &eras, &route, role, place);
+            let work = move || settled(&receipt, &spelled, &eras, &route, role, place);
             api.renderers.run(&caller, bytes, deadline, (), work).await.flatten().map_err(withheld)
         }
         other => Err(Problem::instead_of(other)),
@@ -188,7 +191,7 @@ impl Sending {
         let body = Bytes::from(body);
         let mut call = NamedCall::new(object, &message, body.clone(), caller.clone(), key);
         (call.sent_after, call.doubt_after) = (sent_after, doubt_after);
-        call.encode_ahead(&input::parse_json::<Literal>(&body)?.0, &api.replica.catalog());
+        call.encode_ahead(&input::parse_any_json(&body)?, &api.replica.catalog());
         loop {
             let Pass { rank, timeout } = pass;
             let request = Request::Send { call: call.clone(), rank, timeout };
@@ -204,12 +207,15 @@ impl Sending {
 /// `route` is empty if this send ran nothing.
 pub fn settled(
     Receipt { history_id, record }: &Receipt,
+    key: &str,
     eras: &Eras,
     route: &[NodeId],
     role: Role,
     place: Place,
 ) -> Reply {
     let run = Run {
+        id: record.call.object.as_str(),
+        key,
         history_id: eras.publish(*history_id),
         hops: record.hops,
         attempts: record.attempts,

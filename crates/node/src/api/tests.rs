@@ -22,6 +22,7 @@ use crate::inbox::{self, Inbox, Input, Touch};
 
 const TOKEN: (&str, &str) = ("authorization", "Bearer sesame");
 const KEY: (&str, &str) = ("idempotency-key", "k1");
+const SEEN: (&str, &str) = ("hopwire-seen", "0");
 
 struct Told {
     status: u16,
@@ -130,11 +131,42 @@ async fn bad_sends_are_rejected_with_a_stable_code() {
     assert_rejected(pay, &[TOKEN, KEY], "{\"amount\":", (400, "malformed_json")).await;
     assert_rejected(pay, &[TOKEN, KEY], &"[".repeat(100_000), (400, "malformed_json")).await;
     assert_rejected(pay, &[TOKEN, KEY], &" ".repeat(1 << 20), (413, "too_large")).await;
+    assert_rejected(pay, &[TOKEN, ("idempotency-key", "\"\"")], "{}", (400, "invalid_key")).await;
     assert_rejected(pay, &[TOKEN, KEY, KEY], "{}", (400, "invalid_key")).await;
     for line in [pay, "POST /v1/objects/account:a/history"] {
         let unknown = Failure::Misfit(Box::new(Misfit::UnknownKind("account".into())));
         let told = ask(line, &[TOKEN, KEY], "{}", Answer::Failed(unknown)).await;
         assert_eq!((told.status, &told.body["code"]), (404, &json!("unknown_kind")), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn no_body_may_name_a_member_twice() {
+    for line in [
+        "POST /v1/objects/account:a/pay",
+        "POST /v1/tokens",
+        "PUT /v1/tokens/0/expiry",
+        "PUT /v1/members/c0-a",
+        "PUT /v1/quotas",
+        "PUT /v1/time/leap",
+    ] {
+        let body = r#"{"amount": 1, "amount": 900}"#;
+        assert_rejected(line, &[TOKEN, KEY, SEEN], body, (400, "malformed_json")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_failure_names_the_object_and_the_key_that_were_asked_about() {
+    for (line, key) in [
+        ("POST /v1/objects/account%3Aa/pay", json!("k1")),
+        ("POST /v1/objects/account:a/", json!("k1")),
+        ("GET /v1/objects/account:a/requests/%22k%2F2%22%20", json!("\"k/2\"")),
+        ("GET /v1/objects/account:a/history", Value::Null),
+    ] {
+        for headers in [&[TOKEN, KEY][..], &[KEY]] {
+            let Told { body, .. } = ask(line, headers, "", Answer::Failed(Failure::NoClock)).await;
+            assert_eq!((&body["id"], &body["key"]), (&json!("account:a"), &key), "{line}");
+        }
     }
 }
 
@@ -191,6 +223,7 @@ async fn each_failure_has_its_status_and_names_what_is_at_fault() {
         (Failure::KeyReused, 409, json!({"outcome": "rejected", "code": "key_reused"})),
         (Failure::FutureCut, 400, json!({"outcome": "rejected", "code": "future_identifier"})),
     ] {
+        expected["id"] = "account:a".into();
         expected["message"] = failure.to_string().into();
         let told = ask("GET /v1/objects/account:a", &[TOKEN], "", Answer::Failed(failure)).await;
         assert_eq!((told.status, &told.body), (status, &expected));
@@ -203,6 +236,6 @@ async fn without_the_directory_nothing_is_claimed_that_it_could_contradict() {
     let silence = || Answer::Directory(Err(DirectoryError::Unavailable));
     let programs = ask("GET /v1/programs", &[TOKEN], "", silence()).await;
     assert_eq!(programs.body["outcome"], "aborted");
-    let deploy = ask("POST /v1/programs", &[TOKEN], "module", silence()).await;
+    let deploy = ask("POST /v1/programs", &[TOKEN, SEEN], "module", silence()).await;
     assert_eq!(deploy.body["outcome"], "unknown");
 }

@@ -18,11 +18,6 @@ const SET_QUOTAS: &str = "PUT /v1/quotas HTTP/1.1\r\n";
 /// What the replica is asked, if an hour and a change of the catalog pass between the request's
 /// arrival and the node's next turn. No clock of the node's shows that.
 async fn asked_after_a_pause(head: &str, is_connected_before: bool) -> Asked {
-    asked_after(head, is_connected_before, true).await
-}
-
-/// If the node is not paused, the catalog changes while it waits for the directory.
-async fn asked_after(head: &str, is_connected_before: bool, is_paused: bool) -> Asked {
     let (operator_token_hash, receipt_retention) = (Digest::of(b"sesame"), MINUTE);
     let config =
         ClusterConfig { operator_token_hash, receipt_retention, ..crate::config::tests::example() };
@@ -47,21 +42,12 @@ async fn asked_after(head: &str, is_connected_before: bool, is_paused: bool) -> 
         .record(vec![Credential { hash, caller, issued: time, expires, revoked: false }])
         .unwrap();
     let changed = Arc::new(changed);
-    if is_paused {
-        inbox.catalog.send_replace(changed.clone());
-        inbox.said.store(time.0, Relaxed);
-    }
-    let time = Time(inbox.said.load(Relaxed));
+    inbox.catalog.send_replace(changed);
+    inbox.said.store(time.0, Relaxed);
     loop {
         let Some(Input::Request(request, _, reply)) = inbox.inputs.recv().await else { continue };
         let _ = reply.send(match *request {
-            Asked::Refresh if is_paused => Answer::Directory(Ok(())),
-            Asked::Refresh => {
-                tokio::time::sleep(Duration::from_millis(300)).await;
-                inbox.catalog.send_replace(changed.clone());
-                Answer::Directory(Ok(()))
-            }
-            Asked::Date { .. } => Answer::Now(HistoryId { time, ..Default::default() }),
+            Asked::Refresh => Answer::Directory(Ok(())),
             asked => return asked,
         });
     }
@@ -79,14 +65,12 @@ async fn a_send_is_dated_before_the_pause_unless_its_client_gives_a_date() {
 }
 
 #[tokio::test]
-async fn a_command_goes_by_the_catalog_of_before_the_pause_unless_its_client_names_one() {
+async fn a_command_goes_by_the_catalog_that_its_client_names() {
     for is_connected_before in [false, true] {
-        for (header, version) in [("", 0), ("hopwire-seen: 7\r\n", 7)] {
-            let head = format!("{SET_QUOTAS}{header}");
-            let asked = asked_after_a_pause(&head, is_connected_before).await;
-            let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
-            assert_eq!(seen, CatalogVersion(version));
-        }
+        let head = format!("{SET_QUOTAS}hopwire-seen: 0\r\n");
+        let asked = asked_after_a_pause(&head, is_connected_before).await;
+        let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
+        assert_eq!(seen, CatalogVersion(0));
     }
 }
 
@@ -110,10 +94,17 @@ async fn a_resend_is_dated_no_later_than_the_retention_after_the_try_that_is_in_
 }
 
 #[tokio::test]
-async fn a_command_that_waited_for_the_directory_goes_by_the_catalog_of_its_arrival() {
-    let asked = asked_after(SET_QUOTAS, false, false).await;
-    let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
-    assert_eq!(seen, CatalogVersion(0));
+async fn a_command_that_names_no_version_is_told_the_one_to_send() {
+    for (line, body) in [
+        ("POST /v1/programs", "module"),
+        ("PUT /v1/members/c0-a", r#"{"peer": "spare:1", "url": "http://spare:2"}"#),
+        ("PUT /v1/time/leap", r#"{"to": "2031-05-17T12:00:00Z"}"#),
+        ("PUT /v1/quotas", "{}"),
+        ("PUT /v1/quotas/acme", "{}"),
+    ] {
+        assert_rejected(line, &[TOKEN], body, (428, "seen_required")).await;
+        assert_rejected(line, &[TOKEN, SEEN, SEEN], body, (400, "invalid_parameter")).await;
+    }
 }
 
 /// The replica has the time to tell, or has yet to learn it. It is never asked to run the send.
