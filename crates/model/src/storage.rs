@@ -27,7 +27,7 @@ pub enum StoreError {
     /// Unlike damage, this befalls every replica at once, so none may try to repair it.
     #[error(
         "this data was written by another version of Hopwire ({0}); it has been left as it is, \
-         so start the node with the version that wrote it"
+         so start the node with the version that wrote it, or stop every node and make a new cluster from their folders with `hopwire restore --disks`"
     )]
     OtherVersion(String),
 }

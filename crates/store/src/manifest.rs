@@ -132,10 +132,8 @@ impl Manifest {
         let Some(format) = decode::<u32>(body).ok().filter(|&format| format != FORMAT) else {
             return Ok(());
         };
-        let what = format!(
-            "{} is in format {format}, and this version reads {FORMAT}; stop every node, and make a new cluster from their folders with `hopwire restore --disks`",
-            data.display()
-        );
+        let what =
+            format!("{} is in format {format}, and this version reads {FORMAT}", data.display());
         Err(StoreError::OtherVersion(what))
     }
 
