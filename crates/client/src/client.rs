@@ -272,16 +272,22 @@ fn silence_for(endpoints: &[Endpoint]) -> Duration {
     if endpoints.len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
 }
 
+/// A setting that comes from a file may have its byte order mark, or the end of its line.
+fn trimmed(setting: &str) -> &str {
+    setting.trim_start_matches('\u{feff}').trim()
+}
+
 fn authorization(token: &str) -> Result<HeaderValue, Error> {
-    let value = HeaderValue::try_from(format!("Bearer {token}"));
+    let value = HeaderValue::try_from(format!("Bearer {}", trimmed(token)));
     let mut value = value.map_err(|_| Error::InvalidText("token"))?;
     value.set_sensitive(true);
     Ok(value)
 }
 
 fn endpoints(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<[Endpoint]>, Error> {
+    let urls = urls.into_iter().filter(|url| !trimmed(url.as_ref()).is_empty());
     let endpoints: Arc<[Endpoint]> =
-        urls.into_iter().map(|url| Endpoint::new(url.as_ref())).collect::<Result<_, _>>()?;
+        urls.map(|url| Endpoint::new(trimmed(url.as_ref()))).collect::<Result<_, _>>()?;
     if endpoints.is_empty() { Err(Error::NoUrls) } else { Ok(endpoints) }
 }
 

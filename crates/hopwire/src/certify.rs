@@ -13,7 +13,7 @@ pub struct Args {
     #[arg(long)]
     name: String,
     /// The names or addresses by which clients will reach the machine, with commas between
-    #[arg(long, required = true, value_delimiter = ',')]
+    #[arg(long, required = true, value_delimiter = ',', value_parser = crate::hosts::parse_host)]
     host: Vec<String>,
     /// The cluster's configuration, written by `hopwire init`
     #[arg(long, default_value = "cluster.toml")]
@@ -27,7 +27,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let config = ClusterConfig::load(&args.config)?;
     let node = config.node_named(&args.name)?;
     let keys = args.keys.map_or_else(|| KeyFolder::beside(&args.config), KeyFolder);
-    tls::certify(&keys, config.cluster_id, node, &args.host)?;
+    let hosts =
+        Vec::from_iter(args.host.iter().map(|host| host.trim_matches(['[', ']']).to_owned()));
+    tls::certify(&keys, config.cluster_id, node, &hosts)?;
     say!(
         "Certified {}. Copy these to its machine, into tls/ beside cluster.toml:\n  {}\n  {}\n  {}",
         tls::seat_name(node, config.cluster_id),

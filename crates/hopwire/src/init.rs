@@ -1,7 +1,6 @@
 //! `hopwire init`: everything that a new cluster's machines need.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -13,6 +12,7 @@ use hopwire_node::config::{CONTROLLERS_MAX, ClusterConfig, NodeAddress};
 use hopwire_node::tls::seat_name;
 use serde_json::json;
 
+use crate::hosts::{self, parse_host};
 use crate::output::{Table, say_json};
 
 pub const DEFAULT_PORT: u16 = 7400;
@@ -30,9 +30,9 @@ pub struct Args {
     placement: Placement,
     /// The machines, with commas between. The 1st, 4th, 7th... are in region 0, the 2nd, 5th... in
     /// region 1, and so on. A region's nodes are dealt out in turn to its machines
-    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1")]
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = parse_host)]
     hosts: Vec<String>,
-    /// The same list from a file, one machine to a line
+    /// The same list from a file, one machine to a line. `#` begins a comment
     #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
     hosts_file: Option<PathBuf>,
     /// Places one node by hand, as in c2-a=10.0.0.7:7400. May be repeated
@@ -110,6 +110,7 @@ pub fn parse_placement(text: &str) -> Result<Placement, &'static str> {
 
 /// `HOST` or `HOST:PORT`. The port is for clients, and the next one for peers.
 pub fn parse_address(text: &str) -> Result<NodeAddress> {
+    let text = text.trim();
     let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
         Some((host, port)) => (host, port.parse().context("the port is not a number")?),
         None => (text, DEFAULT_PORT),
@@ -126,12 +127,7 @@ fn parse_seat(text: &str) -> Result<(String, NodeAddress)> {
 }
 
 fn hosts(args: &Args) -> Result<Vec<String>> {
-    let Some(path) = &args.hosts_file else { return Ok(args.hosts.clone()) };
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let lines =
-        text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
-    Ok(lines.map(String::from).collect())
+    args.hosts_file.as_deref().map_or_else(|| Ok(args.hosts.clone()), hosts::read)
 }
 
 /// Gives each node a machine in its region, and the next two free ports there.

@@ -14,11 +14,13 @@ mod demo;
 mod deploy;
 mod dev;
 mod digest;
+mod environment;
 mod exit;
 mod explain;
 mod export;
 mod get;
 mod history;
+mod hosts;
 mod init;
 mod interrupt;
 mod leap;
@@ -121,6 +123,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    environment::trim_variables();
     let command = Cli::parse().command;
     let code_for = if command.only_reads() { exit::for_failed_read } else { exit::for_error };
     let result = match command {
