@@ -136,7 +136,6 @@ def transact(api: Api) -> None:
 def operate(api: Api) -> None:
     api.usual["hash"] = api.expect(200, "GET /v1/modules")["modules"][0]
     api.expect(200, "POST /v1/programs", api.expect(200, "GET /v1/modules/{hash}"))
-    api.expect(200, "POST /v1/modules", api.expect(200, "GET /v1/modules/{hash}"))
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
@@ -151,9 +150,10 @@ def operate(api: Api) -> None:
 
 
 def read_everything(api: Api) -> None:
+    page = f"?first=0&last=0&after={0:032}&at={1:032}"
     for line in api.operations:
         if line.startswith("GET"):
-            api.expect(200, line)
+            api.expect(200, line, query=page if line == "GET /v1/backup/history" else "")
 
 
 def trespass(api: Api) -> None:

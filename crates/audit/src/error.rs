@@ -23,7 +23,7 @@ pub enum Error {
     Program { hash: Digest, reason: String },
     #[error(
         "no verdict: {transaction} cannot be run again, since the cluster lacks the module {hash}; \
-         give that very module back with `hopwire deploy --give-back`, or give a later --from"
+         restore from a backup that has it, or give a later --from"
     )]
     ModuleLost { hash: Digest, transaction: PublicId },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]

@@ -57,11 +57,6 @@ impl Client {
         self.replace(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
     }
 
-    /// Gives back a version that the directory has lost, without putting it in force.
-    pub async fn give_back(&self, module: impl Into<Bytes>) -> Result<Deployed, Error> {
-        self.request_patiently(Method::POST, "/v1/modules", module.into()).await?.success()?.json()
-    }
-
     /// The deployed programs, with their kinds and messages.
     pub async fn programs(&self) -> Result<Value, Error> {
         self.fetch("/v1/programs").await?.success()?.json()

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::client::escaped;
-use crate::{Client, Error};
+use crate::{Client, Error, Response};
 
 /// Where to go on from in the feed or a list. The default is the start, as of now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -155,6 +155,11 @@ impl Client {
         let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
         let path = format!("/v1/controllers/{controller}/stretch?{query}&entries_only=true");
         Ok(self.fetch(&path).await?.success()?.body)
+    }
+
+    /// The answer of `/v1/backup`, or of the route `below` it, in the terms of the backup's format.
+    pub async fn backup_part(&self, below: &str) -> Result<Response, Error> {
+        self.fetch(&format!("/v1/backup{below}")).await?.success()
     }
 
     /// The hash of every program version that was ever deployed.

@@ -16,12 +16,6 @@ pub struct Args {
     /// The program's folder, which is built first. Or a module, which is deployed as it is
     #[arg(default_value = ".")]
     path: PathBuf,
-    // Gains a record that can be read and audited again; there is no figure to measure. Off because
-    // a deployment should take effect. Turn it on after an accepted loss, for each lost version but
-    // the newest. See journal/bug-lost-version-runs-when-given-back.md.
-    /// For an older version that the directory has lost: keep it for the record, and do not run it
-    #[arg(long)]
-    give_back: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -32,15 +26,9 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let client = args.connection.client()?;
     let module = module_at(&args.path)?;
-    let deployed = if args.give_back {
-        client.give_back(module).await?
-    } else {
-        client.deploy(module).await?
-    };
+    let deployed = client.deploy(module).await?;
     if args.json {
         say_json(&deployed)?;
-    } else if args.give_back {
-        say!("Gave back {} ({}). What is in force has not changed", deployed.name, deployed.hash);
     } else {
         say!("Deployed {} ({})", deployed.name, deployed.hash);
     }

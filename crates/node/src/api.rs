@@ -2,6 +2,7 @@
 
 mod access;
 mod activity;
+mod backup;
 mod catalog;
 mod closing;
 mod cluster;

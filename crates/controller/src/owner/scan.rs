@@ -46,7 +46,12 @@ impl Stretches {
         archive.begin_stretch(Gathering::new(after, read.at, STRETCH_BYTES_MAX.min(bytes) as usize))
     }
 
-    pub fn answer_ready(&mut self, store: &mut impl Store, cx: &mut Context) -> StoreResult<()> {
+    pub fn answer_ready(
+        &mut self,
+        ledger: &Ledger,
+        store: &mut impl Store,
+        cx: &mut Context,
+    ) -> StoreResult<()> {
         while let Some(&(gateway, read, _)) = self.0.front()
             && let Some(gathered) = store.poll_stretch().transpose()
         {
@@ -56,7 +61,8 @@ impl Stretches {
                 cx.send(gateway, Message::MetDamage { read });
                 continue;
             };
-            let found = Box::new(Found::Stretch { replica: cx.me.replica(), stretch });
+            let expired = ledger.retention().expired(ledger.floor());
+            let found = Box::new(Found::Stretch { replica: cx.me.replica(), stretch, expired });
             cx.send(gateway, Message::Found { read, found });
         }
         Ok(())

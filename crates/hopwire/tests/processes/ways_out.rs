@@ -1,33 +1,17 @@
-//! No state is a dead end: each test does what `docs/operating.md` advises, after the worst.
+//! No state is a dead end: each test does what the manual advises, after the worst.
 
 use std::fs;
 
+use hopwire_backup::{Backup, Expiry, Id, Page, Writer};
 use hopwire_client::{Client, Method};
 use hopwire_local::{PortPair, Shape};
 use hopwire_model::{Caller, Digest, Role, Time, encoding};
 use serde_json::{Value, json};
 
-use crate::damage::{erase, files_named};
-use crate::harness::{Background, PATIENCE, TestCluster, copy_dir, eventually, replicas, run};
+use crate::damage::files_named;
+use crate::drill::{DIRECTORY, Drill, Loses, Sources};
+use crate::harness::{Background, PATIENCE, TestCluster, eventually, hopwire, replicas, run};
 use crate::seats::replace;
-
-const ACCEPT: &str = "--accept-loss-of-commits";
-const DIRECTORY: [&str; 3] = ["dir-a", "dir-b", "dir-c"];
-
-async fn two_controllers() -> TestCluster {
-    TestCluster::start_shaped(Shape { controllers: 2, ..Shape::default() }).await
-}
-
-fn stop(cluster: &TestCluster, names: &[impl AsRef<str>]) {
-    names.iter().for_each(|name| cluster.kill(name.as_ref()).unwrap());
-}
-
-fn accept_loss(cluster: &TestCluster, names: &[impl AsRef<str>]) {
-    stop(cluster, names);
-    for name in names {
-        cluster.restart_with(name.as_ref(), |command| command.push(ACCEPT.into())).unwrap();
-    }
-}
 
 async fn get(client: &Client, path: &str) -> (u16, Value) {
     eventually("an answer", async || {
@@ -37,43 +21,44 @@ async fn get(client: &Client, path: &str) -> (u16, Value) {
     .await
 }
 
-async fn until_status_says(cluster: &TestCluster, text: &str) {
-    let says = async || run(&mut cluster.hopwire(["status"])).stdout.contains(text).then_some(());
-    eventually(text, says).await;
-}
-
 async fn until_ready(ports: &PortPair) {
     let client = Client::new([ports.address().url], "none").unwrap();
     eventually("the newcomer to catch up", async || client.is_ready().await.then_some(())).await;
 }
 
-/// Controller 0 loses its half of a payment each way.
+/// Controller 0 lacks its half of a payment each way, as after a loss that an earlier release accepted.
 #[tokio::test]
 async fn the_feed_stops_just_before_half_a_transaction_and_can_be_followed_past_it() {
-    let (cluster, group) = (two_controllers().await, replicas(0));
-    let lost = cluster.open_account(0, "lost", 100).await;
-    let kept = cluster.open_account(1, "kept", 100).await;
-    let backup = |name: &str| cluster.folder().path().join(format!("backup-{name}"));
-    stop(&cluster, &group);
-    for name in &group {
-        copy_dir(&cluster.folder().data_dir(name), &backup(name));
-        cluster.restart(name).unwrap();
-    }
+    let original = TestCluster::start_shaped(Shape { controllers: 2, ..Shape::default() }).await;
+    let lost = original.open_account(0, "lost", 100).await;
+    let kept = original.open_account(1, "kept", 100).await;
     let mut halves = Vec::new();
     for (from, to) in [(&lost, &kept), (&kept, &lost)] {
-        halves.push(cluster.commit(from, "pay", json!({"to": to, "amount": 1})).await.history_id);
+        halves.push(original.commit(from, "pay", json!({"to": to, "amount": 1})).await.history_id);
     }
-    // It has applied both, and so will not ask controller 0 what became of them.
-    eventually("both to be applied", async || {
-        (cluster.client.history(&kept, None).await.ok()?.len() == 3).then_some(())
-    })
-    .await;
-    stop(&cluster, &group);
-    for name in &group {
-        erase(&cluster.folder().data_dir(name));
-        copy_dir(&backup(name), &cluster.folder().data_dir(name));
+    let [whole, halved, restored] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    run(original.hopwire(["backup", "--patience=90s", "--to"]).arg(whole.path())).expect_code(0);
+    original.kill_all();
+    let whole = Backup::open(whole.path()).unwrap();
+    let mut writer = Writer::open(halved.path(), whole.identity()).unwrap();
+    for program in &whole.catalog().programs {
+        writer.add_module(&whole.module(program.hash).unwrap()).unwrap();
     }
-    accept_loss(&cluster, &group);
+    writer.set_catalog(whole.catalog().clone()).unwrap();
+    for range in whole.ranges() {
+        let rows = whole.pages(range, Id::default()).flat_map(|page| page.unwrap().rows());
+        let is_lost = |id: Id| range.keys.first == 0 && halves.contains(&id.to_string());
+        let rows = Vec::from_iter(rows.filter(|row| !is_lost(row.id)));
+        let rows = rows.iter().map(|row| (row.id, &row.item[..]));
+        let page = Page::new(range.keys, (Id::default(), range.complete_through), rows);
+        writer.append(&page, Expiry::default()).unwrap();
+    }
+    writer.commit().unwrap();
+    drop(writer);
+    let mut restore = hopwire(["restore", "--from"]);
+    run(restore.arg(halved.path()).arg("--dir").arg(restored.path())).expect_code(0);
+    let cluster = original.start_another(restored).await;
+    run(&mut cluster.hopwire(["open", "--patience=90s"])).expect_code(0);
     let later = cluster.open_account(0, "later", 0).await;
 
     let objects = |list: &Value| -> Vec<String> {
@@ -102,233 +87,174 @@ async fn the_feed_stops_just_before_half_a_transaction_and_can_be_followed_past_
     assert_eq!(objects(&page["transactions"]), [&*later]);
 }
 
-/// `dir-a` has moved before, which no change to `cluster.toml` would undo.
 #[tokio::test]
-async fn the_directory_goes_on_after_two_of_its_machines_are_gone_for_good() {
-    let cluster = TestCluster::start_small().await;
-    let payer = cluster.open_account(0, "payer", 100).await;
-    let [moved, first, second] = [(); 3].map(|()| PortPair::reserve_any().unwrap());
-    cluster.kill("dir-a").unwrap();
-    let machine = Background::start(&mut replace(&cluster, "dir-a", &moved));
-    until_ready(&moved).await;
-    cluster.wait_ready().await.unwrap();
-    drop(machine);
-    cluster.kill("dir-b").unwrap();
-    fs::remove_dir_all(cluster.folder().path().join("new-dir-a")).unwrap();
-
-    until_status_says(&cluster, "hopwire replace --accept-loss-of-commits").await;
-    accept_loss(&cluster, &["dir-c"]);
-    let _first = Background::start(replace(&cluster, "dir-a", &first).arg(ACCEPT));
-    until_ready(&first).await;
-    let payee = cluster.open_account(0, "payee", 0).await;
-    let _second = Background::start(&mut replace(&cluster, "dir-b", &second));
-    until_ready(&second).await;
-    cluster.kill("dir-c").unwrap();
-    cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
-}
-
-/// Every seat has moved before, so every other node looks for the directory on machines that are gone.
-#[tokio::test]
-async fn the_directory_goes_on_with_the_nodes_copies_after_all_its_machines_are_gone_for_good() {
-    let cluster = TestCluster::start_small().await;
-    let payer = cluster.open_account(0, "payer", 100).await;
-    let issued = cluster.client.issue_tokens("operator", &["good", "bad"], None).await.unwrap();
-    cluster.client.revoke_token(&issued[1].about.id).await.unwrap();
-    let [moved, new] = [(); 2].map(|()| DIRECTORY.map(|_| PortPair::reserve_any().unwrap()));
-    let mut machines = Vec::new();
-    for (name, ports) in DIRECTORY.into_iter().zip(&moved) {
-        cluster.kill(name).unwrap();
-        machines.push(Background::start(&mut replace(&cluster, name, ports)));
-        for ports in &moved[..machines.len()] {
-            until_ready(ports).await;
-        }
-    }
-    let others = Vec::from_iter(cluster.names().into_iter().filter(|it| !it.starts_with("dir")));
-    let last_move = moved[2].address().peer;
-    for name in &others {
-        let has_it = async || {
-            let cache = fs::read(cluster.folder().data_dir(name).join("catalog")).ok()?;
-            cache.windows(last_move.len()).any(|it| it == last_move.as_bytes()).then_some(())
-        };
-        eventually("the moves to be cached", has_it).await;
-    }
-    cluster.kill_all();
-    drop(machines);
-
-    let mut config = cluster.folder().config().unwrap().unwrap();
-    config.nodes.extend(DIRECTORY.into_iter().zip(&new).map(|(it, at)| (it.into(), at.address())));
-    let path = cluster.folder().path().join("changed.toml");
-    config.save(&path).unwrap();
-    let _machines = DIRECTORY.map(|name| {
-        let mut node = cluster.hopwire(["node", "--name", name, ACCEPT, "--config"]);
-        let disk = cluster.folder().path().join(format!("last-{name}"));
-        Background::start(node.arg(&path).arg("--data-dir").arg(disk))
-    });
-    let use_it = |command: &mut Vec<String>| {
-        let flag = command.iter().position(|word| word == "--config").unwrap();
-        command[flag + 1] = path.display().to_string();
-    };
-    // By then the calls that every node makes as it starts have failed.
-    let first = Client::new([new[0].address().url], cluster.manifest().token).unwrap();
-    eventually("a leader", async || get(&first, "/v1/node").await.1["led_by"].as_str().map(drop))
-        .await;
-    // One keeps the configuration that it had.
-    cluster.restart(&others[0]).unwrap();
-    others[1..].iter().for_each(|name| cluster.restart_with(name, use_it).unwrap());
-    for ports in &new {
-        until_ready(ports).await;
-    }
-    let payee = cluster.open_account(0, "payee", 0).await;
-    cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
-    for name in &others {
-        let with = |place: usize| cluster.client_of(name).with_token(&issued[place].token).unwrap();
-        assert_eq!(get(&with(0), "/v1/tokens").await.0, 200);
-        assert_eq!(get(&with(1), "/v1/tokens").await.0, 401);
-    }
-}
-
-/// The backups keep `dir-a`'s seat, whose move the first loss has voided, for a machine that is gone.
-#[tokio::test]
-async fn the_directory_goes_on_from_backups_on_new_machines_after_a_second_loss() {
-    let cluster = TestCluster::start_small().await;
-    let payer = cluster.open_account(0, "payer", 100).await;
-    let moved = PortPair::reserve_any().unwrap();
-    cluster.kill("dir-a").unwrap();
-    let machine = Background::start(&mut replace(&cluster, "dir-a", &moved));
-    until_ready(&moved).await;
-    // A node answers a command only once it has the directory's catalog.
-    let catch_up = async || {
-        for name in replicas(0) {
-            let client = cluster.client_of(&name).with_patience(PATIENCE);
-            client.issue_tokens("member", &["firm"], None).await.unwrap();
-        }
-    };
-    catch_up().await;
-    drop(machine);
-    stop(&cluster, &DIRECTORY[1..]);
-
-    for loss in ["first", "second"] {
-        let ports = DIRECTORY.map(|_| PortPair::reserve_any().unwrap());
-        let mut config = cluster.folder().config().unwrap().unwrap();
-        let addresses = DIRECTORY.into_iter().zip(&ports).map(|(it, at)| (it.into(), at.address()));
-        config.nodes.extend(addresses);
-        let path = cluster.folder().path().join("changed.toml");
-        config.save(&path).unwrap();
-        let [_first, _second, third] = DIRECTORY.map(|name| {
-            let mut node = cluster.hopwire(["node", "--name", name, ACCEPT, "--config"]);
-            let disk = cluster.folder().path().join(format!("kept-{name}"));
-            Background::start(node.arg(&path).arg("--data-dir").arg(disk))
-        });
-        for ports in &ports {
-            until_ready(ports).await;
-        }
-        catch_up().await;
-        let payee = cluster.open_account(0, loss, 0).await;
-        cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
-        // Now nothing is dated without `dir-a`.
-        drop(third);
-        cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
-    }
-}
-
-/// The nodes keep the seats for the machines of two earlier losses, in a catalog whose version empty
-/// disks do not reach. So they take the machines that their configuration now names for replaced ones.
-#[tokio::test]
-async fn a_later_loss_goes_on_though_every_node_was_given_the_new_addresses_first() {
-    let cluster = TestCluster::start_small().await;
-    let payer = cluster.open_account(0, "payer", 100).await;
-    for _ in 0..2 {
-        accept_loss(&cluster, &DIRECTORY);
-        cluster.wait_ready().await.unwrap();
-        for name in replicas(0) {
-            let client = cluster.client_of(&name).with_patience(PATIENCE);
-            client.issue_tokens("member", &["firm"], None).await.unwrap();
-        }
-    }
-    cluster.kill_all();
-
-    let new = DIRECTORY.map(|_| PortPair::reserve_any().unwrap());
-    let mut config = cluster.folder().config().unwrap().unwrap();
-    config.nodes.extend(DIRECTORY.into_iter().zip(&new).map(|(it, at)| (it.into(), at.address())));
-    let path = cluster.folder().path().join("changed.toml");
-    config.save(&path).unwrap();
-    let _machines = DIRECTORY.map(|name| {
-        let mut node = cluster.hopwire(["node", "--name", name, ACCEPT, "--config"]);
-        let disk = cluster.folder().path().join(format!("last-{name}"));
-        Background::start(node.arg(&path).arg("--data-dir").arg(disk))
-    });
-    let use_it = |command: &mut Vec<String>| {
-        let flag = command.iter().position(|word| word == "--config").unwrap();
-        command[flag + 1] = path.display().to_string();
-    };
-    for name in cluster.names().into_iter().filter(|it| !it.starts_with("dir")) {
-        cluster.restart_with(&name, use_it).unwrap();
-    }
-    for ports in &new {
-        until_ready(ports).await;
-    }
-    let payee = cluster.open_account(0, "payee", 0).await;
-    cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
+async fn a_controller_whose_disks_are_all_old_stops_and_is_restored() {
+    let (mut drill, group) = (Drill::begin().await, replicas(0));
+    drill.copy_disks(&group).await;
+    drill.arm().await;
+    drill.put_old_disks_back(&group);
+    drill.start(&group);
+    drill.stops("CANNOT REPAIR").await;
+    run(&mut drill.cluster.hopwire(["halt", "--patience=90s"])).expect_code(0);
+    drill.restore(Sources::Both, Loses::TheLastSeconds).await.reopen().await;
 }
 
 #[tokio::test]
-async fn a_controller_goes_on_after_all_its_manifests_are_lost() {
-    let (cluster, group) = (two_controllers().await, replicas(0));
-    let kept = cluster.open_account(1, "kept", 100).await;
-    let data = |name: &str| cluster.folder().data_dir(name).join("replica/data");
-    let segments = |name: &str| files_named("", &data(name).join("log"));
-    let firsts = group.each_ref().map(|name| segments(name).remove(0));
-    let filler = cluster.id_on(0, "account:filler@home").await;
+async fn a_controller_that_loses_both_disks_with_its_last_payments_stops_and_is_restored() {
+    let (mut drill, group) = (Drill::begin().await, replicas(0));
+    drill.kill(&group[2..]);
+    drill.arm().await;
+    drill.destroy(&group[..2]);
+    drill.start(&group);
+    drill.stops("CANNOT REPAIR").await;
+    drill.restore(Sources::Both, Loses::TheLastSeconds).await.reopen().await;
+}
+
+#[tokio::test]
+async fn a_controller_whose_manifests_are_all_lost_stops_and_is_restored() {
+    let (mut drill, group) = (Drill::begin().await, replicas(0));
+    let data = group.each_ref().map(|name| drill.disk(name).join("replica/data"));
+    let segments = |place: usize| files_named("", &data[place].join("log"));
+    let firsts = [0, 1, 2].map(|place| segments(place).remove(0));
+    let filler = drill.cluster.id_on(0, "account:filler@home").await;
     let (_, home) = filler.split_once('@').unwrap();
     for number in 0.. {
-        if group.iter().zip(&firsts).all(|(name, first)| segments(name) != [first.clone()]) {
+        if (0..3).all(|place| segments(place) != [firsts[place].clone()]) {
             break;
         }
         let fields = json!({"balance": 0, "instrument": "x".repeat(60_000)});
-        cluster.commit(&format!("account:{number}@{home}"), "open", fields).await;
+        drill.cluster.commit(&format!("account:{number}@{home}"), "open", fields).await;
     }
-    cluster.open_account(0, "in-the-second-file", 0).await;
-    stop(&cluster, &group);
-    for (name, first) in group.iter().zip(firsts) {
-        files_named("manifest", &data(name)).iter().for_each(|it| fs::remove_file(it).unwrap());
+    drill.arm().await;
+    drill.kill(&group);
+    for (data, first) in data.iter().zip(firsts) {
+        files_named("manifest", data).iter().for_each(|it| fs::remove_file(it).unwrap());
         // As a checkpoint does, if none has yet.
         let _ = fs::remove_file(first);
-        cluster.restart(name).unwrap();
     }
-    until_status_says(&cluster, "CANNOT REPAIR the log lacks entries").await;
-    accept_loss(&cluster, &group);
-    let payee = cluster.open_account(0, "payee", 0).await;
-    let has_lost_commit = |name: &String| {
-        let kept = fs::read_dir(data(name).with_file_name("log-before-loss-1")).unwrap();
-        let mut files = kept.map(|file| fs::read(file.unwrap().path()).unwrap());
-        files.any(|bytes| bytes.windows(18).any(|it| it == b"in-the-second-file"))
-    };
-    assert!(group.iter().filter(|name| has_lost_commit(name)).count() >= 2);
-    cluster.commit(&kept, "pay", json!({"to": payee, "amount": 1})).await;
-    group.iter().for_each(|name| cluster.restart(name).unwrap());
-    assert_eq!(cluster.field(&payee, "balance").await, 1);
-    until_status_says(&cluster, "9 of 9 nodes are ready").await;
+    drill.start(&group);
+    drill.stops("CANNOT REPAIR the log lacks entries").await;
+    drill.restore(Sources::Both, Loses::TheLastSeconds).await.reopen().await;
+}
+
+/// The intact controllers have acknowledged what the old directory and controller 0 know nothing of.
+#[tokio::test]
+async fn an_old_directory_and_an_old_controller_stop_beside_intact_ones_and_are_restored() {
+    let mut drill = Drill::begin().await;
+    // Earlier restores put the cluster's time ahead of the wall clocks.
+    for _ in 0..2 {
+        drill = drill.restore(Sources::Disks, Loses::Nothing).await;
+    }
+    drill.reopen().await;
+    let old = [DIRECTORY.map(String::from), replicas(0)].concat();
+    drill.copy_disks(&old).await;
+    drill.arm().await;
+    drill.kill_all();
+    drill.put_old_disks_back(&old);
+    drill.start(&drill.cluster.names());
+    drill.stops("CANNOT REPAIR").await;
+    drill.restore(Sources::Both, Loses::TheLastSeconds).await.reopen().await;
+}
+
+/// `dir-a` has moved before.
+#[tokio::test]
+async fn two_directory_machines_are_gone_for_good_and_the_disks_restore_everything() {
+    let mut drill = Drill::begin().await;
+    drill.replace("dir-a").await;
+    drill.arm().await;
+    drill.destroy(&DIRECTORY[..2]);
+    drill.stops("Of the directory, only dir-c is up").await;
+    drill.restore(Sources::Disks, Loses::NothingAcknowledged).await.reopen().await;
+}
+
+/// Every seat has moved before, and only the other nodes' copies have the programs and tokens.
+#[tokio::test]
+async fn all_directory_machines_are_gone_for_good_twice_and_the_disks_restore_everything() {
+    let mut drill = Drill::begin().await;
+    for moved in [&DIRECTORY[..], &DIRECTORY[..1]] {
+        for name in moved {
+            drill.replace(name).await;
+        }
+        drill.arm().await;
+        drill.destroy(&DIRECTORY);
+        drill.stops("No node of the directory is up").await;
+        drill = drill.restore(Sources::Disks, Loses::NothingAcknowledged).await;
+        drill.reopen().await;
+    }
 }
 
 #[tokio::test]
-async fn the_directory_goes_on_after_all_its_disks_are_lost() {
-    let cluster = TestCluster::start_small().await;
-    let payer = cluster.open_account(0, "payer", 100).await;
-    let (_, modules) = get(&cluster.client, "/v1/modules").await;
-    let path = format!("/v1/modules/{}", modules["modules"][0].as_str().unwrap());
-    let module = cluster.client.request(Method::GET, &path, None, "").await.unwrap().body;
-    // The second loss must open a later term than the first, of which no disk knows.
-    for name in ["once", "twice"] {
-        stop(&cluster, &DIRECTORY);
-        DIRECTORY.iter().for_each(|name| erase(&cluster.folder().data_dir(name)));
-        accept_loss(&cluster, &DIRECTORY);
-        let directory = cluster.client_of("dir-a");
-        eventually("the directory", async || directory.is_ready().await.then_some(())).await;
-        directory.deploy(module.clone()).await.unwrap();
-        let payee = cluster.open_account(0, name, 0).await;
-        cluster.commit(&payer, "pay", json!({"to": payee, "amount": 1})).await;
+async fn a_directory_whose_disks_are_all_emptied_stops_twice_and_the_disks_restore_everything() {
+    let mut drill = Drill::begin().await;
+    for _ in 0..2 {
+        drill.arm().await;
+        drill.destroy(&DIRECTORY);
+        drill.start(&DIRECTORY);
+        drill.stops("CANNOT REPAIR").await;
+        drill = drill.restore(Sources::Disks, Loses::NothingAcknowledged).await;
+        drill.reopen().await;
     }
-    assert_eq!(cluster.field(&payer, "balance").await, 98);
+}
+
+/// The first restore is abandoned, and runs on. The old directory wakes beside both.
+#[tokio::test]
+async fn neither_hung_directory_machines_nor_an_abandoned_restore_disturb_a_later_one() {
+    let mut drill = Drill::begin().await.restore(Sources::Disks, Loses::Nothing).await;
+    drill.reopen().await;
+    drill.arm().await;
+    DIRECTORY.iter().for_each(|name| drill.cluster.pause(name).unwrap());
+    drill.stops("No node of the directory is up").await;
+    drill.kill(&[replicas(0), replicas(1), replicas(2)].concat());
+    let loses = Loses::NothingAcknowledged;
+    let abandoned = drill.restore_beside(Sources::Disks, &DIRECTORY, loses).await;
+    let its_own = abandoned.cluster.client.now().await.unwrap();
+    let restored = drill.restore_beside(Sources::Disks, &DIRECTORY, loses).await;
+    DIRECTORY.iter().for_each(|name| drill.cluster.resume(name).unwrap());
+    restored.reopen().await;
+    let foreign = restored.cluster.client.get("bell:firm1", Some(&its_own)).await.unwrap_err();
+    assert_eq!(foreign.problem().unwrap().code, "abandoned_history");
+}
+
+/// Only the directory's disks have the catalog. All machines are new, and then the directory's again.
+#[tokio::test]
+async fn seats_that_were_replaced_bind_no_restored_cluster_to_any_address() {
+    let mut drill = Drill::begin().await;
+    drill.replace("dir-a").await;
+    drill.replace("c0-a").await;
+    drill.arm().await;
+    drill.kill_all();
+    drill.delete_copies_of_the_catalog();
+    let mut drill = drill.restore(Sources::Disks, Loses::Nothing).await;
+    drill.reopen().await;
+
+    drill.kill_all();
+    let (folder, new) =
+        (drill.cluster.folder(), [(); 3].map(|()| PortPair::reserve_any().unwrap()));
+    let mut config = folder.config().unwrap().unwrap();
+    config.nodes.extend(DIRECTORY.into_iter().zip(&new).map(|(it, at)| (it.into(), at.address())));
+    config.save(&folder.config_path()).unwrap();
+    drill.start(&drill.cluster.names());
+    for ports in &new {
+        until_ready(ports).await;
+    }
+    drill.ledger.audit(&drill.cluster.client).await;
+}
+
+/// The backup was taken after a seat had moved, and the copy can reach the real machines.
+#[tokio::test]
+async fn a_rehearsed_restore_leaves_the_real_cluster_running() {
+    let mut drill = Drill::begin().await;
+    drill.replace("c0-a").await;
+    drill.arm().await;
+    let copy = drill.restore_beside(Sources::Backup, &[], Loses::TheLastSeconds).await;
+    copy.reopen().await;
+    drop(copy);
+    let traffic = drill.ledger.start_traffic(&drill.cluster.client, 4);
+    drill.ledger.wait_for_commits(50).await;
+    traffic.stop().await;
+    drill.ledger.audit(&drill.cluster.client).await;
+    let status = run(&mut drill.cluster.hopwire(["status"])).stdout;
+    assert!(status.contains("12 of 12 nodes are ready") && !status.contains("REPAIR"), "{status}");
 }
 
 /// No cached catalog has the last revocation, nor has `dir-c`'s log. Only `dir-b`'s has, unapplied.

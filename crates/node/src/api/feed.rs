@@ -287,7 +287,7 @@ fn stop_before_broken(
     page.truncate(place);
     page.last().map(|last| Some(last.id)).ok_or_else(|| {
         Code::UnsoundRecord.because(format_args!(
-            "transaction {id} is not whole; unless a loss was accepted, run `hopwire audit`. Add \
+            "transaction {id} is not whole; unless it is known to be one of a past loss, run `hopwire audit`. Add \
              broken=true to be told what is left of such transactions, or give after={id} to pass \
              over this one"
         ))

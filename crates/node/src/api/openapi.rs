@@ -12,7 +12,7 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
-use super::{activity, catalog, closing, cluster, feed, quotas, read, scan, send, tokens};
+use super::{activity, backup, catalog, closing, cluster, feed, quotas, read, scan, send, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -23,7 +23,8 @@ use super::{activity, catalog, closing, cluster, feed, quotas, read, scan, send,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,
         quotas::list, quotas::set_for_all, quotas::set_for_one,
         feed::feed, scan::kind, scan::stretch, cluster::controllers,
-        catalog::modules, catalog::module, catalog::give_back,
+        catalog::modules, catalog::module,
+        backup::offer, backup::whole_catalog, backup::history,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
         cluster::allow_leap, cluster::cut, activity::activity, closing::set, closing::eras,
     ),

@@ -17,8 +17,8 @@ use super::input::InPath;
 use super::naming::Addressed;
 use super::problem::{Code, Limit, Problem};
 use super::{
-    Api, Reply, Shared, activity, catalog, closing, cluster, feed, openapi, quotas, read, scan,
-    security_log, send, tokens,
+    Api, Reply, Shared, activity, backup, catalog, closing, cluster, feed, openapi, quotas, read,
+    scan, security_log, send, tokens,
 };
 use crate::console;
 
@@ -49,9 +49,11 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/modules", Auditors, catalog::modules),
         route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
         route(Method::GET, "/v1/eras", Auditors, closing::eras),
+        route(Method::GET, "/v1/backup/history", Auditors, backup::history),
+        route(Method::GET, "/v1/backup", Operators, backup::offer),
+        route(Method::GET, "/v1/backup/catalog", Operators, backup::whole_catalog),
         route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
-        route(Method::POST, "/v1/modules", Operators, catalog::give_back),
         route(Method::PUT, "/v1/members/{name}", Operators, catalog::relocate),
         route(Method::PUT, "/v1/time/leap", Operators, cluster::allow_leap),
         route(Method::PUT, "/v1/closed", Operators, closing::set),

@@ -167,7 +167,7 @@ pub async fn stretch(
 
 /// The stretch, and the replica that read it.
 pub fn stretch_in(found: Found) -> (u8, Stretch) {
-    let Found::Stretch { replica, stretch } = found else { unreachable!("one was asked for") };
+    let Found::Stretch { replica, stretch, .. } = found else { unreachable!("one was asked for") };
     (replica, stretch)
 }
 

@@ -159,7 +159,8 @@ fn succeed(asked: Asked) -> Answer {
             Query::Receipt { .. } => Found::Receipt(Some(receipt(call_of(reader.caller), ""))),
             Query::Scan(_, Scan::Kind { .. }) => Found::Kind { living: vec![], stopped_at: None },
             Query::Scan(_, Scan::Stretch { after, .. }) => {
-                Found::Stretch { replica: 0, stretch: Gathering::new(after, after, 0).finish() }
+                let stretch = Gathering::new(after, after, 0).finish();
+                Found::Stretch { replica: 0, stretch, expired: Default::default() }
             }
         }),
         Asked::Now { .. } | Asked::Confirm { .. } => Answer::Now(HistoryId::default()),
