@@ -38,6 +38,8 @@ class Api:
         }
         self.components = {"schemas": closed(self.document["components"]["schemas"])}
         self.seen: set[tuple[str, str]] = set()
+        #: Of the catalog, as last read.
+        self.version = 0
         self.disagreements: set[str] = set()
         #: What a path's parameter is, unless a call says otherwise.
         self.usual = {"id": "account:a", "message": "statement", "key": "paid", "kind": "account"}
@@ -51,6 +53,9 @@ class Api:
     ) -> tuple[int, Any]:
         method, path = line.format(**self.usual | given).split()
         headers = bearer(self.cluster.token) | {"Idempotency-Key": uuid4().hex} | (headers or {})
+        parameters = {each["name"] for each in self.operations[line].get("parameters", [])}
+        if "Hopwire-Seen" in parameters:
+            headers = {"Hopwire-Seen": str(self.version)} | headers
         sent = body if body is None or isinstance(body, bytes) else json.dumps(body)
         with closing(self.connect()) as connection:
             connection.request(method, path + given.get("query", ""), sent, headers)
@@ -59,6 +64,8 @@ class Api:
         media = response.getheader("Content-Type", "").split(";")[0]
         answer = json.loads(answer) if media == "application/json" else answer
         self.seen.add((line, str(status)))
+        if status == 200 and "Hopwire-Seen" in parameters:
+            self.version = self.expect(200, "GET /v1/catalog")["version"]
         responses = self.operations[line]["responses"]
         described = responses.get(str(status), responses["default"])
         self.compare(f"{line} {status}", described, media, answer)
@@ -134,6 +141,7 @@ def transact(api: Api) -> None:
 
 
 def operate(api: Api) -> None:
+    api.version = api.expect(200, "GET /v1/catalog")["version"]
     api.usual["hash"] = api.expect(200, "GET /v1/modules")["modules"][0]
     api.expect(200, "POST /v1/programs", api.expect(200, "GET /v1/modules/{hash}"))
     node = api.expect(200, "GET /v1/node")
