@@ -32,12 +32,13 @@ export class Cluster {
 
   constructor(options: Options) {
     const given = options.urls ?? variable("HOPWIRE_URL");
-    const urls = typeof given === "string" ? given.split(",") : given;
+    const listed = typeof given === "string" ? given.split(",") : given;
+    const urls = listed.map((url) => url.trim()).filter(Boolean);
     if (urls.length === 0) throw new TypeError("give the URL of at least one node");
-    const caPath = options.ca ?? process.env["HOPWIRE_CA"];
+    const caPath = options.ca ?? process.env["HOPWIRE_CA"]?.trim();
     const ca = caPath ? readFileSync(caPath, "utf8") : undefined;
     const silenceMs = options.silenceMs ?? (urls.length > 1 ? 1_000 : SILENCE_ALONE_MS);
-    this.#nodes = urls.map((url) => new Node(url.trim(), ca, silenceMs));
+    this.#nodes = urls.map((url) => new Node(url, ca, silenceMs));
     this.#timeoutMs = options.timeoutMs ?? 5_000;
     this.#patienceMs = options.patienceMs ?? 30_000;
     const token = options.token ?? variable("HOPWIRE_TOKEN");
@@ -97,7 +98,7 @@ export class Cluster {
         waitMs = response.retryAfterMs;
       }
       try {
-        return { body: success(response, request.members) };
+        return { body: success(response, request) };
       } catch (failure) {
         if (failure instanceof Unknown) node.noteFailure();
         throw failure;
