@@ -97,8 +97,9 @@ async fn a_resend_is_dated_no_later_than_the_retention_after_the_try_that_is_in_
 async fn a_command_that_names_no_version_is_told_the_one_to_send() {
     for (line, body) in [
         ("POST /v1/programs", "module"),
-        ("PUT /v1/members/c0-a", r#"{"peer": "spare:1", "url": "http://spare:2"}"#),
+        ("PUT /v1/members/c0-a", r#"{"peer": "localhost:1", "url": "http://localhost:2"}"#),
         ("PUT /v1/time/leap", r#"{"to": "2031-05-17T12:00:00Z"}"#),
+        ("PUT /v1/closed", r#"{"closed": false}"#),
         ("PUT /v1/quotas", "{}"),
         ("PUT /v1/quotas/acme", "{}"),
     ] {
