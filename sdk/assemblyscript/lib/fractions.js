@@ -4,14 +4,14 @@
 // nobody had asked for an integer.
 
 import { CommonFlags, Compiler, ElementKind, LiteralKind, NodeKind, ReportMode, Token, Type } from "assemblyscript";
-import { constantValue, isNumber, isTakenAsBits } from "./arithmetic.js";
+import { BITWISE, constantValue, isNumber } from "./arithmetic.js";
 import { complain, withoutParentheses } from "./expressions.js";
 import { isProgram } from "./sources.js";
 
 const ARITHMETIC = [Token.Plus, Token.Minus, Token.Asterisk, Token.Asterisk_Asterisk, Token.Slash, Token.Percent];
 const INTEGER_TYPE = /^[iu](8|16|32|64|size)$/;
 
-/** What goes straight into a cast to an integer, which drops a fraction in any language. */
+/** What goes straight into a cast to an integer or a bitwise operator, which drops a fraction in any language. */
 const cast = new WeakSet();
 /** Local constants that were given no type, nor made of anything that was. */
 const untypedLocals = new WeakSet();
@@ -22,6 +22,7 @@ export function refuseConstantsThatLoseFractions() {
   let current;
   const { compileBinaryExpression } = Compiler.prototype;
   Compiler.prototype.compileBinaryExpression = function (node, ...rest) {
+    if (BITWISE.includes(node.operator)) for (const operand of [node.left, node.right]) cast.add(withoutParentheses(operand));
     const outer = current;
     current = node;
     const compiled = compileBinaryExpression.call(this, node, ...rest);
@@ -35,7 +36,7 @@ export function refuseConstantsThatLoseFractions() {
     const make = Compiler.prototype[method];
     Compiler.prototype[method] = function (left, right, type, ...rest) {
       const node = current;
-      if (node?.operator === operator && isProgram(node) && isNumber(type) && !cast.has(node) && !isTakenAsBits(node)) {
+      if (node?.operator === operator && isProgram(node) && isNumber(type) && !cast.has(node)) {
         const [a, b] = [left, right].map((operand) => constantValue(this, operand, type));
         // Even between declared integers, nobody writes a quotient for the sake of getting 0.
         const isUnmeant = () => isUntyped(this, node, this.currentFlow) || (operator === Token.Slash && a / b === 0n);

@@ -13,6 +13,8 @@ for (const source of [
   "const RATE = 1 + 5 / 2;",
   "const RATE = -(7 / 2);",
   "const RATE = 25 * 10 ** -4;",
+  "const FEE = (25 / 10000 * 1000000) | 0;",
+  "const FEE = i32(25 / 10000 * 1000000);",
   "const RATES = [1 / 4, 1 / 2];",
   "const PARTS = 4, WHOLE = 5 * 2; const RATE = WHOLE / PARTS;",
   "namespace Fee { export const POINTS = 250; } const RATE = Fee.POINTS / 100;",
