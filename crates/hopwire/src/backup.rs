@@ -56,7 +56,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn folder(text: &str) -> Result<PathBuf, String> {
+pub fn folder(text: &str) -> Result<PathBuf, String> {
     match text.split_once("://") {
         None => Ok(text.into()),
         Some(("file", path)) => Ok(path.into()),

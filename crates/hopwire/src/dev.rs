@@ -11,6 +11,11 @@ use crate::init::parse_placement;
 use crate::interrupt::unless_interrupted;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+const FIRST_COMMANDS: &str = "hopwire send account:acme open balance=1000
+  hopwire send account:bolt open balance=0
+  hopwire send account:acme pay to=account:bolt amount=250
+  hopwire history account:bolt
+  hopwire status";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,7 +59,7 @@ async fn serve(args: Args) -> Result<()> {
     let verb = if saved.is_some() { "Resuming" } else { "Founding" };
     say!("{verb} a cluster of {} controllers in {}", shape.controllers, args.dir.display());
     let cluster = LocalCluster::start(&std::env::current_exe()?, &args.dir, shape).await?;
-    announce(&cluster);
+    announce(&cluster, cluster.client().cluster().await.is_ok_and(|it| it.closed));
     loop {
         for exit in cluster.take_exits() {
             say!("{exit}\nIts command is in dev.json, to start it again.");
@@ -63,23 +68,23 @@ async fn serve(args: Args) -> Result<()> {
     }
 }
 
-fn announce(cluster: &LocalCluster) {
+fn announce(cluster: &LocalCluster, is_closed: bool) {
     let (manifest, folder) = (cluster.manifest(), cluster.folder());
     let first_controller = manifest.nodes.iter().filter(|node| node.controller == Some(0));
     let urls: Vec<&str> = first_controller.map(|node| node.url.as_str()).collect();
     let trust = manifest.ca.as_ref().map(|ca| format!("\n  export HOPWIRE_CA='{}'", ca.display()));
+    let (state, next) = match is_closed {
+        true => ("and closed to members and letters", "hopwire status\n  hopwire open"),
+        false => ("with Tallyhall deployed", FIRST_COMMANDS),
+    };
     say!(
-        "Ready: {} nodes, listed in {}, with Tallyhall deployed. Ctrl-C stops them.
+        "Ready: {} nodes, listed in {}, {state}. Ctrl-C stops them.
 The console is at {}, and takes the token below.
 
 In another terminal:
   export HOPWIRE_URL={}
   export HOPWIRE_TOKEN=$(cat '{}'){}
-  hopwire send account:acme open balance=1000
-  hopwire send account:bolt open balance=0
-  hopwire send account:acme pay to=account:bolt amount=250
-  hopwire history account:bolt
-  hopwire status",
+  {next}",
         manifest.nodes.len(),
         folder.manifest_path().display(),
         urls[0],

@@ -10,7 +10,7 @@ use hopwire_local::ClusterFolder;
 use hopwire_model::{NodeId, Placement, REGIONS, REPLICAS, Topology};
 use hopwire_node::config::{CONTROLLERS_MAX, ClusterConfig, NodeAddress};
 use hopwire_node::tls::seat_name;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::hosts::{self, parse_host};
 use crate::output::{Table, say_json};
@@ -23,11 +23,24 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// Each has three replicas, and so has the directory. It cannot change later
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=i64::from(CONTROLLERS_MAX)))]
+    #[arg(long, default_value_t = 3, value_parser = controllers_parser())]
     controllers: u16,
     /// `spread` puts a controller's replicas in three regions, `homed` in one
     #[arg(long, default_value = "spread", value_parser = parse_placement)]
     placement: Placement,
+    /// How long an idempotency key is remembered [default: 1day]
+    #[arg(long, value_parser = hopwire_node::config::parse_span)]
+    receipt_retention: Option<Duration>,
+    #[command(flatten)]
+    machines: Machines,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Where a new cluster's nodes run, and how they reach each other.
+#[derive(clap::Args)]
+pub struct Machines {
     /// The machines, with commas between. The 1st, 4th, 7th... are in region 0, the 2nd, 5th... in
     /// region 1, and so on. A region's nodes are dealt out in turn to its machines
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = parse_host)]
@@ -54,9 +67,6 @@ pub struct Args {
     /// Go without TLS off loopback. Whoever is on the network can then read tokens and move money
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
-    /// How long an idempotency key is remembered [default: 1day]
-    #[arg(long, value_parser = hopwire_node::config::parse_span)]
-    receipt_retention: Option<Duration>,
     // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
     // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
     // 30 ms. See journal/the-main-job.md.
@@ -69,35 +79,49 @@ pub struct Args {
     /// For rehearsals: lets the operator cut links between nodes
     #[arg(long)]
     rehearsal: bool,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
+}
+
+impl Machines {
+    /// A configuration with a fresh identity, and its operator's token.
+    pub fn configure(
+        &self,
+        topology: Topology,
+        receipt_retention: Option<Duration>,
+    ) -> Result<(ClusterConfig, String)> {
+        let mut addresses = deal(topology, &hosts(self)?, self.port)?;
+        for (name, address) in &self.nodes {
+            let node = topology.node_named(name);
+            let node = node.with_context(|| format!("this cluster has no node named {name:?}"))?;
+            addresses.insert(node, address.clone());
+        }
+        let (mut config, token) =
+            ClusterConfig::generate(topology, |node| addresses[&node].clone())?;
+        if self.tls || self.no_tls {
+            config.set_tls(Some(self.tls));
+        }
+        config.link_delay = self.link_delay;
+        config.rehearsal = self.rehearsal;
+        config.receipt_retention = receipt_retention.unwrap_or(config.receipt_retention);
+        Ok((config, token))
+    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let topology = Topology { controllers: args.controllers, placement: args.placement };
-    let mut addresses = deal(topology, &hosts(&args)?, args.port)?;
-    for (name, address) in args.nodes {
-        let node = topology.node_named(&name);
-        let node = node.with_context(|| format!("this cluster has no node named {name:?}"))?;
-        addresses.insert(node, address);
-    }
-    let (mut config, token) = ClusterConfig::generate(topology, |node| addresses[&node].clone())?;
-    if args.tls || args.no_tls {
-        config.set_tls(Some(args.tls));
-    }
-    config.link_delay = args.link_delay;
-    config.rehearsal = args.rehearsal;
-    config.receipt_retention = args.receipt_retention.unwrap_or(config.receipt_retention);
+    let (config, token) = args.machines.configure(topology, args.receipt_retention)?;
     let folder = ClusterFolder::new(&args.dir)?;
     folder.found(&config, &token)?;
     warn_of_shared_machines(&config);
     if args.json {
-        describe_as_json(&folder, &config)?
+        say_json(&describe_as_json(&folder, &config)?)?
     } else {
         describe(&folder, &config)
     }
     Ok(ExitCode::SUCCESS)
+}
+
+pub fn controllers_parser() -> clap::builder::RangedI64ValueParser<u16> {
+    clap::value_parser!(u16).range(1..=i64::from(CONTROLLERS_MAX))
 }
 
 pub fn parse_placement(text: &str) -> Result<Placement, &'static str> {
@@ -126,7 +150,7 @@ fn parse_seat(text: &str) -> Result<(String, NodeAddress)> {
     Ok((name.to_owned(), parse_address(address)?))
 }
 
-fn hosts(args: &Args) -> Result<Vec<String>> {
+fn hosts(args: &Machines) -> Result<Vec<String>> {
     args.hosts_file.as_deref().map_or_else(|| Ok(args.hosts.clone()), hosts::read)
 }
 
@@ -153,7 +177,7 @@ fn deal(
     Ok(addresses)
 }
 
-fn warn_of_shared_machines(config: &ClusterConfig) {
+pub fn warn_of_shared_machines(config: &ClusterConfig) {
     let shares_a_machine = |node: &NodeId| {
         let sockets =
             (0..REPLICAS).flat_map(|replica| config.address(node.sibling(replica)).peer_socket());
@@ -166,7 +190,7 @@ fn warn_of_shared_machines(config: &ClusterConfig) {
     }
 }
 
-fn describe(folder: &ClusterFolder, config: &ClusterConfig) {
+pub fn describe(folder: &ClusterFolder, config: &ClusterConfig) {
     let rows = config.topology().nodes().map(|node| {
         let NodeAddress { peer, url } = config.address(node).clone();
         [node.to_string(), config.topology().region(node).0.to_string(), url, peer]
@@ -191,7 +215,7 @@ Then, on each machine:
     );
 }
 
-fn describe_as_json(folder: &ClusterFolder, config: &ClusterConfig) -> Result<()> {
+pub fn describe_as_json(folder: &ClusterFolder, config: &ClusterConfig) -> Result<Value> {
     let nodes = config.topology().nodes().map(|node| {
         let (name, address) = (node.to_string(), config.address(node));
         Ok(json!({
@@ -205,7 +229,7 @@ fn describe_as_json(folder: &ClusterFolder, config: &ClusterConfig) -> Result<()
             "data_dir": folder.data_dir(&name).to_string_lossy(),
         }))
     });
-    say_json(&json!({
+    Ok(json!({
         "config": folder.config_path().to_string_lossy(),
         "token_file": folder.token_path().to_string_lossy(),
         "ca": config.uses_tls().then(|| folder.keys().authority().display().to_string()),

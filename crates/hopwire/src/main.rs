@@ -30,6 +30,7 @@ mod node;
 mod program;
 mod quota;
 mod replace;
+mod restore;
 mod sdk;
 mod send;
 mod source;
@@ -76,6 +77,8 @@ enum Command {
     Export(export::Args),
     /// Copy the cluster into a folder while it runs, once or continuously
     Backup(backup::Args),
+    /// Make a new cluster at one cut, from a backup, from surviving data folders, or from both
+    Restore(Box<restore::Args>),
     /// Run Tallyhall's traffic against a cluster, measure it, and check what it left behind
     Bench(Box<hopwire_bench::Args>),
     /// Start a program in a new folder
@@ -140,6 +143,7 @@ fn main() -> ExitCode {
         Command::Digest(args) => digest::run(args),
         Command::Export(args) => export::run(args),
         Command::Backup(args) => backup::run(args),
+        Command::Restore(args) => restore::run(*args),
         Command::Bench(args) => hopwire_bench::run(*args),
         Command::New(args) => new::run(args),
         Command::Build(args) => build::run(args),

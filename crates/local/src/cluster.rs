@@ -182,11 +182,13 @@ impl LocalCluster {
         exit.map_or_else(|| Ok(self.state().processes.contains(name)), Err)
     }
 
-    /// A resumed cluster keeps whichever version of Tallyhall its operator last deployed.
+    /// A resumed cluster keeps whichever version of Tallyhall its operator last deployed. A restored
+    /// one keeps just the programs that it had.
     async fn deploy_tallyhall(&self) -> Result<(), LocalError> {
         let listing = self.client.programs().await?;
         let mut programs = listing["programs"].as_array().into_iter().flatten();
-        if !programs.any(|program| program["name"] == "tallyhall") {
+        let has_it = programs.any(|program| program["name"] == "tallyhall");
+        if !has_it && self.client.eras().await?.is_empty() {
             self.client.deploy(TALLYHALL).await?;
         }
         Ok(())
@@ -205,6 +207,11 @@ impl LocalCluster {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Whether a [`LocalCluster`] can run it.
+pub fn is_local(config: &ClusterConfig) -> bool {
+    config.nodes.values().all(|node| node.peer_socket().is_ok_and(|(host, _)| host == HOST))
 }
 
 fn found(
@@ -233,7 +240,7 @@ fn resume(
     if config.topology() != shape.topology() {
         return Err(LocalError::OtherShape(config.topology()));
     }
-    if !config.nodes.values().all(|node| node.peer_socket().is_ok_and(|(host, _)| host == HOST)) {
+    if !is_local(&config) {
         return Err(LocalError::NotLocal(folder.path().into()));
     }
     // All the old ports are claimed before any new one, which might be another node's old one.

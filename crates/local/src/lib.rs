@@ -8,7 +8,7 @@ mod manifest;
 mod ports;
 mod processes;
 
-pub use cluster::{LocalCluster, Shape};
+pub use cluster::{LocalCluster, Shape, is_local};
 pub use error::LocalError;
 pub use folder::ClusterFolder;
 pub use hopwire_model::Placement;

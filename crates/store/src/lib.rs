@@ -24,6 +24,7 @@ mod appended;
 mod block;
 mod chain;
 mod changes;
+mod cloning;
 mod directory;
 mod export;
 mod fault;
@@ -54,6 +55,7 @@ mod sparing_file;
 #[cfg(test)]
 mod worn;
 
+pub use cloning::clone_checkpoint;
 pub use directory::{OpenError, Opened, Options, keep_log, open, sync_path};
 pub use file_store::FileStore;
 pub use log::Log;

@@ -28,15 +28,26 @@ struct Shared {
     spare_bytes: AtomicU64,
     promised_bytes: AtomicU64,
     threads_waiting: AtomicU64,
+    is_never_awaited: bool,
 }
 
 impl Default for Shared {
     fn default() -> Self {
-        Self { spare_bytes: u64::MAX.into(), promised_bytes: 0.into(), threads_waiting: 0.into() }
+        Self {
+            spare_bytes: u64::MAX.into(),
+            promised_bytes: 0.into(),
+            threads_waiting: 0.into(),
+            is_never_awaited: false,
+        }
     }
 }
 
 impl Room {
+    /// Every write that finds none fails with [`StoreError::Full`], on whatever thread.
+    pub fn never_awaited() -> Self {
+        Self(Arc::new(Shared { is_never_awaited: true, ..Shared::default() }))
+    }
+
     /// The disk has so many bytes free above its reserve.
     pub fn set_spare(&self, bytes: u64) {
         self.0.spare_bytes.store(bytes, SeqCst);
@@ -48,7 +59,7 @@ impl Room {
     }
 
     pub fn patience(&self) -> Patience {
-        Patience { room: self.clone(), has_ended: Arc::default() }
+        Patience { room: self.clone(), has_ended: Arc::new(self.0.is_never_awaited.into()) }
     }
 
     pub(crate) fn spare(&self) -> u64 {
