@@ -15,4 +15,7 @@ and token. A bare IPv6 address gets its brackets. A host with a port is refused 
 
 **Test.** `crates/hopwire/tests/processes/as_typed.rs`, and the tests of settings in the Python and TypeScript clients.
 
+Of 89 altered copies of a list of hosts, a test, `package.json`, `cluster.toml` and `ca.pem`, 71 gave the clean file's result and none gave another.
+The other 18 were empty, or broke their format, and were refused. That showed one misleading error, for a `package.json` that is not JSON, which is reworded.
+
 **Cost.** None is known. A file in UTF-16 is refused, as not being UTF-8.

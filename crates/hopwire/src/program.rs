@@ -35,7 +35,10 @@ impl Program {
         let read = |file| fs::read_to_string(dir.join(file));
         let (language, package) = if let Ok(text) = read("package.json") {
             let package = serde_json::from_str(unmarked(&text));
-            (Language::AssemblyScript, package.context("package.json gives the program no name")?)
+            (
+                Language::AssemblyScript,
+                package.context("package.json must be JSON that gives the program a name")?,
+            )
         } else if let Ok(text) = read("Cargo.toml")
             && let CargoManifest { package: Some(package) } = toml::from_str(&text)?
         {
