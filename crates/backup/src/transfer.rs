@@ -28,6 +28,8 @@ pub struct Holder {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Delivery {
     pub identity: Identity,
+    /// What it was read at. The page ends earlier if there is more.
+    pub cut: Id,
     pub expiry: Expiry,
     pub page: Page,
 }
@@ -35,6 +37,7 @@ pub struct Delivery {
 #[derive(Serialize, Deserialize)]
 struct Head {
     identity: Identity,
+    cut: Id,
     expiry: Expiry,
     keys: KeyRange,
     after: Id,
@@ -43,16 +46,16 @@ struct Head {
 
 impl Delivery {
     pub fn encode(&self) -> Vec<u8> {
-        let &Self { identity, expiry, page: Page { keys, after, through, ref rows } } = self;
-        let head = Head { identity, expiry, keys, after, through };
+        let &Self { identity, cut, expiry, page: Page { keys, after, through, ref rows } } = self;
+        let head = Head { identity, cut, expiry, keys, after, through };
         let head = serde_json::to_vec(&head).expect("it has only strings for keys");
         [&head[..], b"\n", rows].concat()
     }
 
     pub fn decode(bytes: &Bytes) -> serde_json::Result<Self> {
         let line = bytes.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
-        let Head { identity, expiry, keys, after, through } = serde_json::from_slice(line)?;
+        let Head { identity, cut, expiry, keys, after, through } = serde_json::from_slice(line)?;
         let page = Page { keys, after, through, rows: bytes.slice(line.len()..) };
-        Ok(Self { identity, expiry, page })
+        Ok(Self { identity, cut, expiry, page })
     }
 }

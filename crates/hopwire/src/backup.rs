@@ -8,8 +8,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use hopwire_backup::{Id, Writer};
-use hopwire_model::{Era, Eras, HistoryId, Time};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -62,13 +60,4 @@ pub fn folder(text: &str) -> Result<PathBuf, String> {
         Some(("file", path)) => Ok(path.into()),
         Some((scheme, _)) => Err(format!("{scheme}:// is not supported; give a folder")),
     }
-}
-
-fn eras_of(backup: &Writer) -> Eras {
-    let eras = backup.catalog().into_iter().flat_map(|catalog| &catalog.eras);
-    Vec::from_iter(eras.map(|era| Era { after: history_id(era.after), tag: era.tag })).into()
-}
-
-fn history_id(id: Id) -> HistoryId {
-    HistoryId { time: Time(id.time()), serial: id.serial() }
 }

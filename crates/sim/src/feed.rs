@@ -13,7 +13,7 @@ use crate::keys::is_use_of_lapsed_key;
 
 pub fn request(of: ControllerId, after: Option<&str>, at: &str, timeout: Duration) -> Request {
     let cut = |text: &str| text.parse::<HistoryId>().expect("one that we gave");
-    let scan = Scan::Stretch { after: after.map(cut).unwrap_or_default(), bytes: u32::MAX };
+    let scan = Scan::Stretch { after: after.map(cut).unwrap_or_default(), bytes: Scan::BYTES };
     Request::Read {
         query: Query::Scan(of, scan),
         at: Some(cut(at)),

@@ -10,17 +10,15 @@ use hopwire_model::{
 
 use super::ledger::Ledger;
 use super::lobby::Obstacle;
-use crate::api::{Counter, Found};
+use crate::api::{Counter, Found, Scan};
 use crate::context::Context;
 use crate::limits::Footprint;
 use crate::message::{Message, Read};
 use crate::timing::STRETCH_POLL;
 
-/// About one block of the history file.
-const STRETCH_BYTES_MAX: u32 = 512 << 10;
 /// Each may cost a read from disk.
 const OBJECTS_MAX: u32 = 256;
-/// Each may hold a block or two in memory.
+/// Each may hold a block or two in memory, or a few more for a backup.
 const STRETCHES_MAX: usize = 32;
 
 /// The reads whose stretches the store is gathering, oldest first: each one's gateway, serial and caller.
@@ -43,7 +41,7 @@ impl Stretches {
             return Ok(());
         }
         self.0.push_back(asker);
-        archive.begin_stretch(Gathering::new(after, read.at, STRETCH_BYTES_MAX.min(bytes) as usize))
+        archive.begin_stretch(Gathering::new(after, read.at, Scan::BYTES_MAX.min(bytes) as usize))
     }
 
     pub fn answer_ready(
@@ -110,7 +108,7 @@ pub fn list(
         let Some(state) = &entry.version.state else { continue };
         bytes += state.plain.len();
         living.push((id.clone(), entry));
-        if bytes >= STRETCH_BYTES_MAX as usize {
+        if bytes >= Scan::BYTES as usize {
             stopped_at = Some(id);
             break;
         }

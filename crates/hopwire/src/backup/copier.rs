@@ -1,8 +1,8 @@
 //! The copying. Each range of keys is fetched by itself, so one that is down holds up no other.
 //!
-//! A task asks the cluster for a fresh cut at every tick, and each range is read up to the latest.
-//! At every tick the catalog is brought up to date, and only then are the pages committed. So the
-//! backup has the program of every transaction in it.
+//! A range is read up to a fresh cut, which its node chooses, and then again. At every tick the
+//! catalog is brought up to date, and only then are the pages committed. So the backup has the
+//! program of every transaction in it.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,17 +11,15 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use hopwire_backup::{Backup, Catalog, Delivery, Id, Identity, KeyRange, Offer, Writer};
 use hopwire_client::{Client, Error};
-use hopwire_model::Eras;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::eras_of;
 use super::progress::{Progress, Subject};
 use super::source::{Source, may_pass};
 
-/// A backup that keeps up is between one and two of these behind.
-const TICK: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(250);
+/// Each costs an idle controller one write to its log.
+const FRESH_CUT_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Copier {
     given: Source,
@@ -35,9 +33,10 @@ struct Fetch {
     keys: KeyRange,
     source: Source,
     after: Id,
-    /// Where its last page ended. `None` before the first, which is always fetched.
-    reached: Option<Id>,
-    cuts: watch::Receiver<Id>,
+    /// The cut that it is on its way to. `None` asks for a fresh one.
+    cut: Option<Id>,
+    /// When it may ask for that.
+    fresh_cut_at: Instant,
 }
 
 type Fetches = JoinSet<(Fetch, Result<Delivery, Error>)>;
@@ -84,18 +83,13 @@ impl Copier {
         *nodes = self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))?;
         self.copy_catalog(&offer, nodes, true).await?;
         self.writer.commit()?;
-        let eras = eras_of(&self.writer);
-        let goal = cut_of(nodes, &eras).await?;
-        let (newest, cuts) = watch::channel(goal);
-        let mut clock = JoinSet::new();
-        if self.follows {
-            clock.spawn(keep_cutting(nodes.clone(), eras, newest.clone()));
-        }
         let mut fetches = Fetches::new();
         for range in &offer.ranges {
             let (keys, source) = (range.keys, self.given.preferring(&range.urls)?);
             let after = self.writer.resume_after(keys);
-            fetches.spawn(Fetch { keys, source, after, reached: None, cuts: cuts.clone() }.run());
+            fetches.spawn(
+                Fetch { keys, source, after, cut: None, fresh_cut_at: Instant::now() }.run(),
+            );
         }
         let mut given_up = BTreeMap::new();
         loop {
@@ -104,7 +98,7 @@ impl Copier {
                 let (fetch, delivery) = fetched?;
                 let (keys, subject) = (fetch.keys, Subject::Keys(fetch.keys));
                 let next = match delivery {
-                    Ok(delivery) => Some(self.take(fetch, delivery)?),
+                    Ok(delivery) => self.take(fetch, delivery)?,
                     Err(error) if !may_pass(&error) => return Err(error.into()),
                     Err(error) if self.follows => {
                         self.progress.failed(subject, &error);
@@ -115,7 +109,7 @@ impl Copier {
                         None
                     }
                 };
-                if let Some(next) = next.filter(|next| self.follows || next.reached < Some(goal)) {
+                if let Some(next) = next {
                     fetches.spawn(next.run());
                 }
                 if Instant::now() >= tick {
@@ -129,18 +123,21 @@ impl Copier {
             if fetches.is_empty() {
                 return self.finish(given_up).map(|()| true);
             }
-            self.progress.advanced(&self.writer, *newest.borrow(), self.follows)?;
+            self.progress.advanced(&self.writer, self.follows)?;
             if latest.ranges != offer.ranges {
                 return Ok(false);
             }
         }
     }
 
-    fn take(&mut self, fetch: Fetch, delivery: Delivery) -> Result<Fetch> {
-        self.writer.check_is_of(delivery.identity)?;
-        let after = self.writer.append(&delivery.page, delivery.expiry)?;
-        self.progress.recovered(Subject::Keys(fetch.keys));
-        Ok(Fetch { after, reached: Some(delivery.page.through), ..fetch })
+    /// Gives the range's next request, unless it is done.
+    fn take(&mut self, fetch: Fetch, delivery: Delivery) -> Result<Option<Fetch>> {
+        let Delivery { identity, cut, expiry, page } = delivery;
+        self.writer.check_is_of(identity)?;
+        let after = self.writer.append(&page, expiry)?;
+        self.progress.fetched(fetch.keys, cut);
+        let cut = Some(cut).filter(|&cut| page.through < cut);
+        Ok((self.follows || cut.is_some()).then_some(Fetch { after, cut, ..fetch }))
     }
 
     /// `afresh` fetches it even if its version is the backup's, and mends a damaged module.
@@ -185,12 +182,14 @@ impl Copier {
 }
 
 impl Fetch {
-    /// Waits for a cut that it has not reached, and fetches one page towards it.
     async fn run(mut self) -> (Self, Result<Delivery, Error>) {
-        let (KeyRange { first, last }, after, reached) = (self.keys, self.after, self.reached);
-        let cut = self.cuts.wait_for(|&cut| Some(cut) > reached).await.map_or(after, |cut| *cut);
-        let path =
-            &format!("/history?first={first}&last={last}&after={after}&at={}", cut.max(after));
+        if self.cut.is_none() {
+            sleep_until(self.fresh_cut_at).await;
+            self.fresh_cut_at = Instant::now() + FRESH_CUT_EVERY;
+        }
+        let (KeyRange { first, last }, after) = (self.keys, self.after);
+        let at = self.cut.map(|cut| format!("&at={cut}")).unwrap_or_default();
+        let path = &format!("/history?first={first}&last={last}&after={after}{at}");
         let request = |client: Client| async move {
             let body = client.backup_part(path).await?.body;
             Delivery::decode(&body).map_err(|error| Error::Malformed(error.to_string()))
@@ -198,24 +197,6 @@ impl Fetch {
         let delivery = self.source.ask(request).await;
         (self, delivery)
     }
-}
-
-async fn keep_cutting(mut nodes: Source, eras: Eras, newest: watch::Sender<Id>) {
-    loop {
-        sleep(TICK).await;
-        // Whatever stops this for good stops the catalog too, and is reported there.
-        if let Ok(cut) = cut_of(&mut nodes, &eras).await {
-            newest.send_replace(cut);
-        }
-    }
-}
-
-/// It covers all that was acknowledged before the call.
-async fn cut_of(nodes: &mut Source, eras: &Eras) -> Result<Id, Error> {
-    let cut = nodes.ask(|client| async move { client.now().await }).await?;
-    let own = cut.parse().ok().and_then(|cut| eras.resolve(cut).ok());
-    let cut = own.ok_or_else(|| Error::Malformed(format!("{cut} is no cut of this cluster's")))?;
-    Ok(Id::new(cut.time.0, cut.serial))
 }
 
 async fn offer_of(nodes: &mut Source) -> Result<Offer, Error> {

@@ -9,10 +9,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use hopwire_backup::{Id, KeyRange, Writer};
-use hopwire_model::Time;
+use hopwire_model::{Era, Eras, HistoryId, Time};
 use serde::Serialize;
 
-use super::{eras_of, history_id};
 use crate::output::say_json;
 
 const BEHIND_MAX: Duration = Duration::from_secs(5);
@@ -23,6 +22,8 @@ pub struct Progress {
     folder: PathBuf,
     json: bool,
     troubled: BTreeSet<Subject>,
+    /// The latest cut that the cluster has told.
+    newest: Id,
     said_at: Instant,
     said_cut: Option<Id>,
     was_behind: bool,
@@ -50,7 +51,15 @@ struct Standing {
 impl Progress {
     pub fn new(folder: &Path, json: bool) -> Self {
         let (folder, troubled, said_at) = (folder.into(), BTreeSet::new(), Instant::now());
-        Self { folder, json, troubled, said_at, said_cut: None, was_behind: true }
+        Self {
+            folder,
+            json,
+            troubled,
+            newest: Id::default(),
+            said_at,
+            said_cut: None,
+            was_behind: true,
+        }
     }
 
     pub fn failed(&mut self, subject: Subject, error: &dyn Display) {
@@ -65,9 +74,14 @@ impl Progress {
         }
     }
 
-    /// After each commit. `newest` is the latest cut that the cluster has told.
-    pub fn advanced(&mut self, writer: &Writer, newest: Id, follows: bool) -> Result<()> {
-        let behind = writer.cut().map(|cut| Time(newest.time()).since(Time(cut.time())));
+    pub fn fetched(&mut self, keys: KeyRange, cut: Id) {
+        self.newest = self.newest.max(cut);
+        self.recovered(Subject::Keys(keys));
+    }
+
+    /// After each commit.
+    pub fn advanced(&mut self, writer: &Writer, follows: bool) -> Result<()> {
+        let behind = writer.cut().map(|cut| Time(self.newest.time()).since(Time(cut.time())));
         let is_behind = behind.is_none_or(|behind| behind > BEHIND_MAX);
         let standing = Standing::of(writer, behind);
         if follows && self.json {
@@ -123,4 +137,13 @@ impl Display for Subject {
 /// Its log may be on the disk that has just filled up, and that must not end the backup.
 fn note(line: std::fmt::Arguments) {
     let _ = writeln!(io::stderr(), "{line}");
+}
+
+fn eras_of(backup: &Writer) -> Eras {
+    let eras = backup.catalog().into_iter().flat_map(|catalog| &catalog.eras);
+    Vec::from_iter(eras.map(|era| Era { after: history_id(era.after), tag: era.tag })).into()
+}
+
+fn history_id(id: Id) -> HistoryId {
+    HistoryId { time: Time(id.time()), serial: id.serial() }
 }

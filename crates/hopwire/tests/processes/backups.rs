@@ -56,10 +56,10 @@ async fn a_backup_has_all_that_was_acknowledged_and_the_next_adds_only_the_rest(
     let (cluster, dir) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let folder = dir.path().join("new folder/backup");
     let ledger = Ledger::open(&cluster, 12).await;
-    // More than a page for each controller.
-    for number in 0..40 {
+    // More than a page for one controller.
+    for number in 0..50 {
         let fields = json!({"balance": 0, "instrument": "x".repeat(50_000)});
-        cluster.commit(&format!("account:large{number}"), "open", fields).await;
+        cluster.commit(&format!("account:large{number}@home"), "open", fields).await;
     }
     let traffic = ledger.start_traffic(&cluster.client, 4);
     let mut sizes = Vec::new();

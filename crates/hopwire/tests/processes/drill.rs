@@ -36,6 +36,8 @@ pub enum Sources {
     Backup,
     Disks,
     Both,
+    /// The backup, and what is sound on damaged disks.
+    Salvage,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -226,7 +228,7 @@ impl Drill {
         let mut given = Vec::from_iter(disks.map(|disk| ("--disks", disk)));
         given.extend((sources != Sources::Disks).then(|| ("--from", self.backup())));
         let mut command = hopwire(["restore", "--json", "--dir"]);
-        command.arg(dir);
+        command.arg(dir).args((sources == Sources::Salvage).then_some("--salvage"));
         for (flag, source) in &given {
             command.arg(flag).arg(source);
         }

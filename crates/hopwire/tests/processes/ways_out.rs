@@ -134,7 +134,7 @@ async fn a_controller_whose_manifests_are_all_lost_stops_and_is_restored() {
     }
     drill.start(&group);
     drill.stops("CANNOT REPAIR the log lacks entries").await;
-    drill.restore(Sources::Both, Loses::TheLastSeconds).await.reopen().await;
+    drill.restore(Sources::Salvage, Loses::TheLastSeconds).await.reopen().await;
 }
 
 /// The intact controllers have acknowledged what the old directory and controller 0 know nothing of.

@@ -10,7 +10,7 @@ use hopwire_backup::{
 };
 use hopwire_controller::{Found, Query, Scan};
 use hopwire_directory::{Catalog, Credential, QuotaSettings};
-use hopwire_model::{ControllerId, HistoryId, Placement, Time};
+use hopwire_model::{self as model, ControllerId, HistoryId, Placement, Time};
 use http::header;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -18,7 +18,6 @@ use utoipa::IntoParams;
 use super::input::{InQuery, Timeout};
 use super::problem::Code;
 use super::reading::Reading;
-use super::scan::PAGE_BYTES;
 use super::{Api, Reply, Shared, catalog, feed, ok};
 
 /// Entries and records have been encoded in the same way since this `FORMAT`.
@@ -35,9 +34,9 @@ pub struct PageWanted {
     /// Where the page begins, as 32 hexadecimal digits.
     #[param(value_type = String)]
     after: Id,
-    /// The cut to stop at, in the same form.
-    #[param(value_type = String)]
-    at: Id,
+    /// The cut to stop at, in the same form. Without it, one that covers all that was acknowledged.
+    #[param(value_type = Option<String>)]
+    at: Option<Id>,
 }
 
 /// What a backup has to copy: the cluster's identity, its ranges of keys, and the catalog's version.
@@ -75,7 +74,7 @@ pub async fn whole_catalog(State(api): Shared) -> Reply {
     rendered.map_err(|_| Code::NotReady.because("this node is stopping; ask another"))?
 }
 
-/// The next half megabyte of one range's entries and records, and which of its receipts have expired.
+/// The next page of one range's entries and records, and which of its receipts have expired.
 #[utoipa::path(
     get, path = "/v1/backup/history", tag = "backup", params(PageWanted, Timeout),
     responses((status = 200, content_type = "application/octet-stream", description = "A page")),
@@ -83,18 +82,25 @@ pub async fn whole_catalog(State(api): Shared) -> Reply {
 pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>) -> Reply {
     let (api, PageWanted { first, last, after, at }) = (reading.api.clone(), wanted);
     let keys = KeyRange { first, last };
-    let Some((owner, _)) = ranges(&api).find(|&(_, held)| held == keys && after <= at) else {
-        return Err(Code::InvalidParameter
-            .because("give a range that /v1/backup lists, and an `after` no later than `at`"));
+    let Some((owner, _)) = ranges(&api).find(|&(_, held)| held == keys) else {
+        return Err(Code::InvalidParameter.because("no such range; /v1/backup lists them"));
     };
+    // Each page costs a round trip for its date, so large ones go faster. They must not clog a link
+    // between nodes, nor be an auditor's way to fill this one's memory.
+    let is_large =
+        api.me.controller() == Some(owner) && reading.caller.role == model::Role::Operator;
+    let bytes = if is_large { Scan::BYTES_MAX } else { Scan::BYTES };
     reading.wait_to_scan().await?;
-    reading.place().make_room_for_answer(PAGE_BYTES)?;
-    let scan = Query::Scan(owner, Scan::Stretch { after: stored(after), bytes: u32::MAX });
+    reading.place().make_room_for_answer(bytes as usize)?;
+    let scan = Query::Scan(owner, Scan::Stretch { after: stored(after), bytes });
     // The read raises the closed timestamp of a controller that is idle.
-    let (_, Found::Stretch { stretch, expired, .. }) = reading.peek(scan, Some(stored(at))).await?
+    let (cut, Found::Stretch { stretch, expired, .. }) = reading.peek(scan, at.map(stored)).await?
     else {
         unreachable!("a stretch was asked for")
     };
+    if id(cut) < after {
+        return Err(Code::NotReady.because("`after` is later than the cut; ask again later"));
+    }
     let rows = stretch.rows().map_err(feed::unsound)?.into_iter().map(|(it, row)| (id(it), row));
     let page = Page::new(keys, (after, id(stretch.through)), rows);
     let expiry = Expiry {
@@ -102,7 +108,7 @@ pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>)
         expired_before: expired.before.0,
         expired_under: expired.under,
     };
-    let delivery = Delivery { identity: identity(&api), expiry, page };
+    let delivery = Delivery { identity: identity(&api), cut: id(cut), expiry, page };
     let body = reading.place().hold_until_sent(delivery.encode())?;
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }
@@ -151,9 +157,9 @@ fn portable(catalog: &Catalog, settings: Settings) -> hopwire_backup::Catalog {
 
 fn token(Credential { hash, caller, issued, expires, revoked }: &Credential) -> Token {
     let role = match caller.role {
-        hopwire_model::Role::Operator => Role::Operator,
-        hopwire_model::Role::Auditor => Role::Auditor,
-        hopwire_model::Role::Member => Role::Member,
+        model::Role::Operator => Role::Operator,
+        model::Role::Auditor => Role::Auditor,
+        model::Role::Member => Role::Member,
     };
     let (hash, name) = (Hash(hash.0), caller.name.to_string());
     Token { hash, role, name, issued: issued.0, expires: expires.0, revoked: *revoked }

@@ -126,7 +126,7 @@ pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Rep
     let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
     let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
     let share = limit * TRANSACTION_BYTES / u32::from(reading.api.config.topology().controllers);
-    let wanted_of_each = Scan::Stretch { after, bytes: share.max(SHARE_BYTES_MIN) };
+    let wanted_of_each = Scan::Stretch { after, bytes: share.clamp(SHARE_BYTES_MIN, Scan::BYTES) };
     let at = scan::begin(&mut reading, after, wanted.at.as_deref()).await?;
     let pages = scan::everywhere(&reading, wanted_of_each, at).await?;
     let merged = move || merge(pages, limit as usize);

@@ -152,7 +152,7 @@ pub async fn stretch(
     let controller = ControllerId(controller);
     let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
     let at = begin(&mut reading, after, wanted.at.as_deref()).await?;
-    let found = ask(&reading, controller, Scan::Stretch { after, bytes: u32::MAX }, at).await?;
+    let found = ask(&reading, controller, Scan::Stretch { after, bytes: Scan::BYTES }, at).await?;
     let (replica, stretch) = stretch_in(found);
     if wanted.here && NodeId::new(Some(controller), replica) != api.me {
         return Err(Code::NotReady.because("this node does not have that stretch yet; ask again"));

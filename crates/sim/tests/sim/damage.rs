@@ -154,7 +154,7 @@ fn a_read_of_what_every_replica_has_lost_is_told_so() {
     for node in GROUP.replicas() {
         (0..world.archived(node)).for_each(|place| world.rot_history(node, place, false));
     }
-    let stretch = Scan::Stretch { after: HistoryId::default(), bytes: u32::MAX };
+    let stretch = Scan::Stretch { after: HistoryId::default(), bytes: Scan::BYTES };
     for wanted in [Query::Object(cell.parse().unwrap()), Query::Scan(GROUP, stretch)] {
         let mut request = get(&cell);
         let Request::Read { query, timeout, .. } = &mut request else { unreachable!() };
