@@ -69,23 +69,22 @@ impl Cluster {
                 && disks().all(|disk| group.best.has_landmark(disk.extent.kept))
         });
         let directory_is_whole = current.is_some_and(|group| group.survivors() >= 2);
-        let read_controller = |(number, group): (usize, &Option<Group>)| {
-            let landmark = directory.as_ref().map(|it| it.landmark_of(number as u16));
-            let (landmark, mut found) = (landmark.unwrap_or_default(), Vec::new());
-            let read = group.as_ref().map(|group| {
-                Controller::read(group, landmark, directory_is_whole, salvage, &mut found)
-            });
-            let controller = read.transpose()?;
-            refuse_damage(salvage, &mut found)?;
-            Ok((controller, found))
-        };
-        let read = groups.par_iter().enumerate().map(read_controller);
-        let (controllers, found): (Vec<_>, Vec<_>) = read.collect::<Result<_>>()?;
-        damage.extend(found.into_iter().flatten());
-
         let cached = disks().chain(directory_group.iter().flat_map(Group::disks));
         let copies = cached.filter_map(|disk| Listed::cached(&disk.cached_catalog()?, disk.format));
         let copies = BTreeMap::from_iter(copies.map(|copy| (copy.version, copy)));
+
+        let read_controller = |(number, group): (usize, Option<Group>)| {
+            let landmark = directory.as_ref().map(|it| it.landmark_of(number as u16));
+            let (landmark, mut found) = (landmark.unwrap_or_default(), Vec::new());
+            let read =
+                group.map(|it| Controller::read(it, landmark, directory_is_whole, &mut found));
+            let controller = read.transpose()?.flatten();
+            refuse_damage(salvage, &mut found)?;
+            Ok((controller, found))
+        };
+        let read = groups.into_par_iter().enumerate().map(read_controller);
+        let (controllers, found): (Vec<_>, Vec<_>) = read.collect::<Result<_>>()?;
+        damage.extend(found.into_iter().flatten());
         Ok(Self {
             controllers,
             has_current_directory: current.is_some(),

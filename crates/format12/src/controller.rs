@@ -34,13 +34,31 @@ pub struct Doubt {
 }
 
 impl Controller {
-    /// `landmark` is the directory's highest for this group. With `salvage`, a damaged frame of
-    /// history is taken from another replica, and the damage is added to `found`.
+    /// `landmark` is the directory's highest for this group. Damage is added to `found`, and done
+    /// without: a bad frame of history is taken from another replica, or else the next best disk is
+    /// used. `None` if no disk will do.
     pub(crate) fn read(
+        mut group: Group,
+        landmark: Landmark,
+        directory_is_whole: bool,
+        found: &mut Vec<Error>,
+    ) -> Result<Option<Self>> {
+        for other in group.others() {
+            unless_damaged(History::check(other, &[], &mut Heads::new()), found)?;
+        }
+        loop {
+            let read = Self::read_best(&group, landmark, directory_is_whole, found);
+            let controller = unless_damaged(read, found)?;
+            if controller.is_some() || !group.pass_over_best() {
+                return Ok(controller);
+            }
+        }
+    }
+
+    fn read_best(
         group: &Group,
         landmark: Landmark,
         directory_is_whole: bool,
-        salvage: bool,
         found: &mut Vec<Error>,
     ) -> Result<Self> {
         let best = &group.best;
@@ -60,16 +78,12 @@ impl Controller {
 
         let mut heads = Heads::new();
         [&committed, &logged].into_iter().for_each(|state| state.want_heads(&mut heads));
-        for other in &group.others {
-            unless_damaged(History::check(other, &[], &mut Heads::new()), found)?;
-        }
-        let history = match History::check(best, &[], &mut heads) {
-            Err(damage @ Error::Damaged { .. }) if salvage => {
-                found.push(damage);
+        let history = match unless_damaged(History::check(best, &[], &mut heads), found)? {
+            Some(history) => history,
+            None => {
                 heads.values_mut().for_each(|head| *head = None);
-                History::check(best, &Vec::from_iter(&group.others), &mut heads)
+                History::check(best, &Vec::from_iter(group.others()), &mut heads)?
             }
-            checked => checked,
         };
         // A commit is on two disks. And none is applied before it is on all three, or has a landmark
         // that is on two of the directory's.
@@ -80,7 +94,7 @@ impl Controller {
                 && group.has_all_known_commits(landmark),
             committed,
             logged,
-            history: Arc::new(history?),
+            history: Arc::new(history),
             heads,
         })
     }

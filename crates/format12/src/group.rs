@@ -7,9 +7,12 @@ use crate::lineage::{Landmark, Position};
 use crate::{Error, Result};
 
 pub struct Group {
-    /// The one with the highest log.
+    /// The one with the highest log, unless that was passed over.
     pub best: Disk,
-    pub others: Vec<Disk>,
+    /// The highest log last.
+    others: Vec<Disk>,
+    /// Their state cannot be read, but they still tell how far the group had come.
+    passed_over: Vec<Disk>,
 }
 
 impl Group {
@@ -26,12 +29,23 @@ impl Group {
         };
         match disks.iter().find(is_forked) {
             Some(other) => Err(Error::Forked { one: best.path.clone(), other: other.path.clone() }),
-            None => Ok(Some(Self { best, others: disks })),
+            None => Ok(Some(Self { best, others: disks, passed_over: Vec::new() })),
         }
     }
 
     pub fn disks(&self) -> impl Iterator<Item = &Disk> {
-        [&self.best].into_iter().chain(&self.others)
+        [&self.best].into_iter().chain(self.others())
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = &Disk> {
+        self.others.iter().chain(&self.passed_over)
+    }
+
+    /// Takes the next highest log for the best. False if there is none.
+    pub fn pass_over_best(&mut self) -> bool {
+        let Some(next) = self.others.pop() else { return false };
+        self.passed_over.push(std::mem::replace(&mut self.best, next));
+        true
     }
 
     /// How many replicas vouch that no commit that rested on them is above the best log. A disk that

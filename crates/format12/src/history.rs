@@ -259,3 +259,22 @@ impl Iterator for Pages {
         Some(Ok(std::mem::replace(&mut self.held, held)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_commit_comes_in_its_place_and_holds_back_only_its_own_piece() {
+        let row = |time| Row { id: Id::new(time, 0), item: Bytes::new() };
+        let piece = |times: &[u64]| {
+            let rows = Vec::from_iter(times.iter().copied().map(row));
+            (rows.iter().map(|row| row.id).min().unwrap(), Piece::Rows(rows))
+        };
+        let history = Arc::new(History { files: Vec::new(), group: 0, blocks: Vec::new() });
+        let mut pages = Pages::new(history, &[], Id::new(1, 0));
+        pages.unread = [&[8, 7][..], &[6, 4], &[9, 3], &[2, 1, 4]].map(piece).into();
+        let times = pages.map(|page| Vec::from_iter(page.unwrap().iter().map(|it| it.id.time())));
+        assert_eq!(Vec::from_iter(times), [&[2][..], &[3], &[4, 4, 6], &[7, 8, 9]]);
+    }
+}

@@ -112,7 +112,7 @@ enum Write {
     Destroy(Stamp),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum Stance {
     Open,
     /// Every participant has voted Yes.

@@ -39,7 +39,7 @@ impl Range {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     Commit(Stamp),
     Abort,
@@ -47,7 +47,7 @@ enum Outcome {
 }
 
 /// Where an attempt stands at one participant.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standing {
     Pending(Stance),
     Committed(Stamp),
@@ -173,5 +173,55 @@ fn decide(vote: &Vote, standings: &[Standing], are_whole: bool) -> Outcome {
         Outcome::Commit(vote.least_id())
     } else {
         seal.map_or(Outcome::Abort, Outcome::Commit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::Outcome::{Abort, Commit, Unknown};
+    use super::Standing::{Aborted, Committed, NoVote, Pending};
+    use super::*;
+    use crate::encoding::{decode, encode};
+
+    const ID: Stamp = Stamp { time: Time(9), serial: 2 };
+    const OPEN: Standing = Pending(Stance::Open);
+    const SEALED: Standing = Pending(Stance::Sealed(ID));
+    const DOUBTING: Standing = Pending(Stance::Doubting);
+
+    /// With the proposal 7, and no parts.
+    fn vote(origin: Origin) -> Vote {
+        let (attempt, none) = (Stamp { time: Time(5), serial: 2 }, 0_u8);
+        let vote = (attempt, (0_u16, none), none, none, none, none, Time(7));
+        let mut vote: Vote = decode(&encode(&vote)).unwrap();
+        vote.origin = origin;
+        vote
+    }
+
+    #[test]
+    fn a_vote_ends_as_its_client_may_have_been_told_and_a_short_log_proves_no_absence() {
+        let proposed = Commit(Stamp { time: Time(7), serial: 2 });
+        for (standings, if_whole, if_short) in [
+            (&[OPEN, Committed(ID)][..], Commit(ID), Commit(ID)),
+            (&[DOUBTING, Committed(ID), NoVote], Commit(ID), Commit(ID)),
+            (&[SEALED, SEALED], Commit(ID), Commit(ID)),
+            (&[SEALED, Aborted], Abort, Abort),
+            (&[OPEN, SEALED], Commit(ID), Unknown),
+            (&[DOUBTING, SEALED], Commit(ID), Unknown),
+            (&[SEALED, NoVote], Abort, Unknown),
+            (&[OPEN, OPEN], Abort, Unknown),
+            (&[OPEN, DOUBTING], Abort, Unknown),
+            (&[OPEN], proposed, Unknown),
+        ] {
+            let outcomes =
+                [true, false].map(|whole| decide(&vote(Origin::Gateway), standings, whole));
+            assert_eq!(outcomes, [if_whole, if_short], "{standings:?}");
+        }
+    }
+
+    #[test]
+    fn a_snapshot_transaction_is_never_committed_without_its_record() {
+        assert_eq!(decide(&vote(Origin::Snapshot(Duration::ZERO)), &[OPEN], true), Abort);
     }
 }

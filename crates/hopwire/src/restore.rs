@@ -80,6 +80,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     eprintln!("Checking the sources");
     let sources = Sources::open(args.from.as_deref(), &args.disks, args.salvage)?;
+    sources.damage().iter().for_each(|damage| eprintln!("warning: {damage}"));
     let destination = destination(&args, folder, &sources)?;
     let mut cut = Cut::latest(&sources)?;
     match args.at {

@@ -30,8 +30,9 @@ pub struct Cut<'a> {
 pub struct Reach {
     /// The one that reaches furthest.
     pub source: PathBuf,
-    /// `None` if it has everything.
-    pub through: Option<PublicId>,
+    pub through: PublicId,
+    /// Nothing shows that it ever had more. Then `through` is the last time that it logged.
+    pub seems_whole: bool,
 }
 
 impl<'a> Cut<'a> {
@@ -73,9 +74,12 @@ impl<'a> Cut<'a> {
             let backup =
                 sources.backup.as_ref().filter(|_| sources.copied_through(number) == through);
             let disk = controller(sources, number).map(|it| &it.path);
+            let last_logged = Id::new(self.range(number).map_or(0, |it| it.newest_time), u64::MAX);
+            let seems_whole = through == Id::MAX;
             Reach {
                 source: backup.map(|(path, _)| path).or(disk).cloned().unwrap_or_default(),
-                through: (through < Id::MAX).then(|| self.publish(through)),
+                through: self.publish(if seems_whole { last_logged } else { through }),
+                seems_whole,
             }
         };
         (0..self.sources.controllers()).map(reach).collect()
@@ -144,7 +148,7 @@ impl<'a> Cut<'a> {
         let mut cut = Self {
             sources,
             at: Id::MAX,
-            has_whole_sources: short.is_empty() && disks.is_some_and(|it| it.has_current_directory),
+            has_whole_sources: short.is_empty() && sources.has_current_directory(),
             ranges: disks.map(|disks| Cluster::settle(disks, &short)).unwrap_or_default(),
             short,
         };
@@ -208,9 +212,12 @@ impl<'a> Cut<'a> {
     }
 
     fn complete_through(&self, number: u16) -> Id {
-        let range = self.ranges.get(usize::from(number)).and_then(Option::as_ref);
-        let on_disks = range.map(|range| range.complete_through).unwrap_or_default();
+        let on_disks = self.range(number).map(|range| range.complete_through).unwrap_or_default();
         on_disks.max(self.sources.copied_through(number))
+    }
+
+    fn range(&self, number: u16) -> Option<&Range> {
+        self.ranges.get(usize::from(number))?.as_ref()
     }
 
     fn ranges(&self) -> impl Iterator<Item = (u16, &Range)> {

@@ -2,7 +2,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use hopwire_backup::{ClusterId, Hash, Id};
-use hopwire_model::PublicId;
+use hopwire_model::{PublicId, StoreError};
+use hopwire_node::NodeError;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -49,8 +50,8 @@ pub enum Error {
          of one cluster; restore from the backup alone, or from the disks alone"
     )]
     BrokenChain { object: String, id: Id },
-    #[error("{dir} lies within the source {within}, which a restore never changes; choose another")]
-    WithinSource { dir: PathBuf, within: PathBuf },
+    #[error("{dir} overlaps the source {given}, which a restore never changes; choose another")]
+    OverlapsSource { dir: PathBuf, given: PathBuf },
     #[error("another restore is writing to {0}; stop it, or choose another folder")]
     AlreadyRestoring(PathBuf),
     #[error("interrupted; nothing was made")]
@@ -59,10 +60,27 @@ pub enum Error {
     Write { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Folder(#[from] hopwire_local::LocalError),
-    #[error(transparent)]
-    NewDisk(#[from] hopwire_node::NodeError),
-    #[error(transparent)]
-    Store(#[from] hopwire_model::StoreError),
+    #[error("cannot write the new cluster ({0}); free space, or choose another folder")]
+    NewDisk(String),
+}
+
+/// Their own advice is for a node that is to be started again.
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        Self::NewDisk(match error {
+            StoreError::Failed(what) | StoreError::Full(what) => what,
+            other => other.to_string(),
+        })
+    }
+}
+
+impl From<NodeError> for Error {
+    fn from(error: NodeError) -> Self {
+        match error {
+            NodeError::Store(error) => error.into(),
+            other => Self::NewDisk(other.to_string()),
+        }
+    }
 }
 
 impl Error {

@@ -1,5 +1,6 @@
 //! What there is to restore from.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -69,18 +70,25 @@ impl Sources {
     }
 
     /// What a salvage did without.
-    pub fn damage(&self) -> impl Iterator<Item = String> {
-        self.disks.iter().flat_map(|disks| &disks.damage).map(|damage| match damage {
+    pub fn damage(&self) -> BTreeSet<String> {
+        let describe = |damage: &hopwire_format12::Error| match damage {
             hopwire_format12::Error::Damaged { path, reason } => {
                 format!("{} is damaged or incomplete: {reason}", path.display())
             }
             other => other.to_string(),
-        })
+        };
+        self.disks.iter().flat_map(|disks| &disks.damage).map(describe).collect()
     }
 
     /// Whether the catalog is sure to have every revocation and deployment that was acknowledged.
     pub fn has_newest_catalog(&self) -> bool {
-        self.disks.as_ref().is_some_and(Cluster::has_newest_catalog)
+        self.has_current_directory() && self.disks.as_ref().is_some_and(Cluster::has_newest_catalog)
+    }
+
+    /// Whether the directory survives, and nothing shows it to be old.
+    pub(crate) fn has_current_directory(&self) -> bool {
+        let disks = self.disks.as_ref().filter(|disks| disks.has_current_directory);
+        disks.is_some_and(|disks| disks.catalogs[0].version == self.catalog.version)
     }
 
     /// Whether a controller has heard of a deployment that the catalog lacks.

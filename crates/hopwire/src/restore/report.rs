@@ -27,9 +27,9 @@ impl Report<'_> {
 
     pub fn say(&self) {
         let Restored { cut, transactions, letters_waiting, callers, .. } = &self.restored;
-        let reaches = self.reaches.iter().enumerate().map(|(number, Reach { source, through })| {
-            let through = through.map_or("its end".into(), time_of);
-            [number.to_string(), through, source.display().to_string()]
+        let reaches = self.reaches.iter().enumerate().map(|(number, reach)| {
+            let end = if reach.seems_whole { ", its end" } else { "" };
+            [number.to_string(), time_of(reach.through) + end, reach.source.display().to_string()]
         });
         say!("{}\n", Table::new(["CONTROLLER", "COMPLETE TO", "SOURCE"], reaches));
         say!("Restored {transactions} transactions, and {letters_waiting} letters that wait.");
@@ -62,9 +62,9 @@ Old tokens work. A new operator's is in {}.",
     pub fn say_as_json(&self) -> Result<()> {
         let Restored { cut, is_whole, transactions, letters_waiting, callers, halves, .. } =
             &self.restored;
-        let reaches = self.reaches.iter().map(|Reach { source, through }| {
-            let through = through.map(|id| id.to_string());
-            json!({"source": source.to_string_lossy(), "complete_through": through})
+        let reaches = self.reaches.iter().map(|Reach { source, through, seems_whole }| {
+            let (source, through) = (source.to_string_lossy(), through.to_string());
+            json!({"source": source, "complete_through": through, "seems_whole": seems_whole})
         });
         let callers = callers.iter().map(|Tally { role, name, dropped, in_doubt, file }| {
             let file = file.to_string_lossy();
@@ -82,6 +82,7 @@ Old tokens work. A new operator's is in {}.",
             "halves_file": halves.as_ref().map(|halves| halves.file.to_string_lossy()),
             "callers": Vec::from_iter(callers),
             "controllers": Vec::from_iter(reaches),
+            "damage": self.sources.damage(),
             "warnings": self.warnings(),
         });
         let founded = init::describe_as_json(&self.destination.folder, &self.destination.config)?;
@@ -105,7 +106,7 @@ Others may have left no trace, so members must send again from their own records
 
     fn warnings(&self) -> Vec<String> {
         let Restored { halves, unexplained_half, .. } = &self.restored;
-        let mut warnings = Vec::from_iter(self.sources.damage());
+        let mut warnings = Vec::new();
         warnings.extend(halves.as_ref().map(|Halves { count, file }| {
             format!(
                 "{count} transactions were half done in the old cluster, by an earlier loss, and still are; {} lists them",

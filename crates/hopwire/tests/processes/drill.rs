@@ -384,7 +384,7 @@ async fn until_gone(cluster: &TestCluster, object: &str) {
     eventually(object, is_gone).await;
 }
 
-fn hashes_of_files(path: &Path) -> Vec<(PathBuf, Digest)> {
+pub fn hashes_of_files(path: &Path) -> Vec<(PathBuf, Digest)> {
     let Ok(entries) = fs::read_dir(path) else {
         return vec![(path.into(), Digest::of(&fs::read(path).unwrap()))];
     };

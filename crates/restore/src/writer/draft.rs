@@ -26,8 +26,13 @@ pub fn report_path(folder: &ClusterFolder) -> PathBuf {
 
 pub fn check(folder: &ClusterFolder, sources: &[PathBuf]) -> Result<()> {
     let dir = resolved(folder.path());
-    if let Some(source) = sources.iter().find(|source| dir.starts_with(resolved(source))) {
-        return Err(Error::WithinSource { dir: folder.path().into(), within: source.clone() });
+    let disks = resolved(&folder.disks_path());
+    let overlaps = |source: &&PathBuf| {
+        let source = resolved(source);
+        dir.starts_with(&source) || source.starts_with(&disks)
+    };
+    if let Some(source) = sources.iter().find(overlaps) {
+        return Err(Error::OverlapsSource { dir: folder.path().into(), given: source.clone() });
     }
     if !is_unfinished(folder) {
         folder.check_is_free()?;
