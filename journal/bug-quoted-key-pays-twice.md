@@ -25,7 +25,7 @@ resent before the quoted send had been applied.
 | Read the receipt in the API first | One more round trip for every send |
 | Look twice only if the send is quoted | A bare resend of a quoted first try would pay again |
 
-**Test.** `a_key_that_was_first_sent_in_quotes_pays_once` on processes, and
+**Test.** `a_key_that_was_first_sent_in_quotes_pays_once` on processes, `a_payment_that_was_stored_under_a_quoted_key…` on the frozen folder, and
 `a_receipt_that_was_stored_under_a_quoted_key_stops_a_second_payment` in the simulator.
 
 **Cost.** One more hash and one more miss in the index of receipts for each send, which was not timed. A receipt that is not found costs two

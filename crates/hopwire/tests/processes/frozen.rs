@@ -106,6 +106,24 @@ async fn the_crashed_folder_opens_with_its_digest_receipts_tokens_and_letters() 
 }
 
 #[tokio::test]
+async fn a_payment_that_was_stored_under_a_quoted_key_is_made_once_under_either_spelling() {
+    let frozen = Frozen::unpack("crashed");
+    let restored = restore(std::slice::from_ref(&frozen.path), &[]);
+    let cluster = TestCluster::start_restored(restored.dir).await;
+    cluster.client.set_closed(false).await.unwrap();
+    let (quoted, told) = ("\"invoice-17\"", told("crashed"));
+    let first = told["receipts"].as_array().unwrap().iter().find(|it| it["key"] == quoted).unwrap();
+    for key in [quoted, "invoice-17"] {
+        let client = &cluster.client;
+        let stored = client.receipt("account:acme", key).await.unwrap().unwrap();
+        let resent = client.send_with_key("account:acme", "pay", &first["arguments"], key).await;
+        let id = first["answer"]["history_id"].as_str();
+        assert_eq!([stored.history_id(), resent.history_id()], [id, id], "{key}");
+    }
+    assert_eq!(cluster.field("account:bolt", "balance").await, 250);
+}
+
+#[tokio::test]
 async fn the_halves_of_an_accepted_loss_are_carried_over_and_listed_through_two_restores() {
     let (frozen, told) = (Frozen::unpack("accepted-loss"), told("accepted-loss"));
     let first = restore(std::slice::from_ref(&frozen.path), &[]);
