@@ -18,4 +18,4 @@ pub use error::{Error, Result};
 pub use lists::{Halves, Tally};
 pub use restoring::{Progress, Restored, restore};
 pub use sources::{Settings, Sources};
-pub use writer::Destination;
+pub use writer::{Destination, eras_of, history_id};

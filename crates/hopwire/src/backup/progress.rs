@@ -9,7 +9,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use hopwire_backup::{Id, KeyRange, Writer};
-use hopwire_model::{Era, Eras, HistoryId, Time};
+use hopwire_model::Time;
+use hopwire_restore::{eras_of, history_id};
 use serde::Serialize;
 
 use crate::output::say_json;
@@ -117,7 +118,7 @@ impl Standing {
         let cut = writer.cut()?;
         let time = UNIX_EPOCH + Duration::from_nanos(cut.time());
         Some(Self {
-            cut: eras_of(writer).publish(history_id(cut)).to_string(),
+            cut: eras_of(&writer.catalog()?.eras).publish(history_id(cut)).to_string(),
             time: humantime::format_rfc3339_millis(time).to_string(),
             bytes: writer.ranges().iter().map(|range| range.bytes).sum(),
             behind_ms: behind.map(|behind| behind.as_millis()),
@@ -137,13 +138,4 @@ impl Display for Subject {
 /// Its log may be on the disk that has just filled up, and that must not end the backup.
 fn note(line: std::fmt::Arguments) {
     let _ = writeln!(io::stderr(), "{line}");
-}
-
-fn eras_of(backup: &Writer) -> Eras {
-    let eras = backup.catalog().into_iter().flat_map(|catalog| &catalog.eras);
-    Vec::from_iter(eras.map(|era| Era { after: history_id(era.after), tag: era.tag })).into()
-}
-
-fn history_id(id: Id) -> HistoryId {
-    HistoryId { time: Time(id.time()), serial: id.serial() }
 }

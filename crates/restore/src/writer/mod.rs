@@ -89,7 +89,7 @@ impl<'a> Writer<'a> {
     }
 }
 
-pub(crate) fn history_id(id: Id) -> HistoryId {
+pub fn history_id(id: Id) -> HistoryId {
     HistoryId { time: Time(id.time()), serial: id.serial() }
 }
 
@@ -97,7 +97,7 @@ pub(crate) fn id_of(id: HistoryId) -> Id {
     Id::new(id.time.0, id.serial)
 }
 
-pub(crate) fn eras_of(eras: &[hopwire_backup::Era]) -> Eras {
+pub fn eras_of(eras: &[hopwire_backup::Era]) -> Eras {
     Vec::from_iter(eras.iter().map(|era| Era { after: history_id(era.after), tag: era.tag })).into()
 }
 
