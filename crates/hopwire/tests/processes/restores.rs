@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use hopwire_client::{Outcome, Quotas};
+use hopwire_local::Shape;
 use serde_json::{Value, json};
 
 use crate::audits::audit;
@@ -48,12 +49,15 @@ fn digest(cluster: &TestCluster, arguments: &[&str]) -> Value {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn all_the_disks_lose_nothing_and_every_new_replica_has_the_old_digest() {
-    let cluster = TestCluster::start().await;
+    // On long links a client has its answer well before the participants have the outcome.
+    let link_delay = Duration::from_millis(30);
+    let cluster = TestCluster::start_shaped(Shape { link_delay, ..Shape::default() }).await;
     let ledger = Ledger::open(&cluster, 60).await;
     let traffic = start_traffic(&cluster, &ledger);
     ledger.wait_for_commits(100).await;
     let kept = digest(&cluster, &[]);
     let now = cluster.client.now().await.unwrap();
+    ledger.wait_for_commits(10).await;
     cluster.kill_all();
     traffic.stop().await;
 
