@@ -83,7 +83,7 @@ export class Script {
 
   /** `delay` is "now", or milliseconds. */
   post<T>(to: Ref<T>, delay: string, step: string): void {
-    const tag = LETTER_TAGS + this.tag * 100 + this.observations.length - 2;
+    const tag = (LETTER_TAGS + this.tag * 100 + this.observations.length - 2) | 0;
     const due = delay == "now" ? 0 : now() + i64.parse(delay);
     const letter = due ? sendAt(to, due).receive(due, tag, step) : send(to).receive(0, tag, step);
     this.letters.push(letter.id);
@@ -119,11 +119,11 @@ export class Script {
   }
 }
 
-/** Division is unsigned, so that a remainder can index a family, and traps on zero. */
+/** Sums and products wrap. Division is unsigned, so that a remainder can index a family, and traps on zero. */
 function compute(left: i64, operator: string, right: i64): i64 {
-  if (operator == "+") return left + right;
-  if (operator == "-") return left - right;
-  if (operator == "*") return left * right;
+  if (operator == "+") return (left + right) | 0;
+  if (operator == "-") return (left - right) | 0;
+  if (operator == "*") return (left * right) | 0;
   if (operator == "/") return <i64>(<u64>left / <u64>right);
   if (operator == "%") return <i64>(<u64>left % <u64>right);
   assert(operator == "<");

@@ -51,14 +51,14 @@ export class Probe<Cell> {
   }
 
   append(cell: Ref<Cell>, index: i32, digest: i64): string {
-    const value = (this.tag * 100 + index) * 1000 + (digest % 1000);
+    const value = ((this.tag * 100 + index) * 1000 + (digest % 1000)) | 0;
     cell.get().append(value);
     return value.toString();
   }
 
   /** `delay` is "now", or milliseconds. */
   post(to: Ref<Cell>, index: i32, delay: string, step: string): string {
-    const tag = LETTER_TAGS + this.tag * 100 + index;
+    const tag = (LETTER_TAGS + this.tag * 100 + index) | 0;
     // Changes nothing but the next letter's id, so that a rerun may send another than was voted on.
     if (digestOfText(this.observations.join(" ")) % 4 == 0) send(to).receive(0, 0, "").cancel();
     const due = delay == "now" ? 0 : now() + i64.parse(delay);

@@ -480,13 +480,18 @@ function findGuarantors(escrows: Ref<Escrow>[]): Escrow[] {
  *
  * Nor does it stop at a full one. The sender could keep changing one of its own that comes next,
  * and see from `attempts` whether the run had got that far.
+ *
+ * It saves before it refuses, so that the refusal holds the books just as a trade does. Otherwise the
+ * sender could arrange a conflict that only a trade meets, and leave before it is tried again.
  */
 function payGuarantors(guarantors: Escrow[], levy: i64): void {
   let allFit = true;
   for (let i = 0; i < guarantors.length; i++) {
     if (!guarantors[i].tryReceive(levy)) allFit = false;
   }
-  if (!allFit) refuse("escrow_full", "this exceeds its cap");
+  if (allFit) return;
+  Ref.saveAll();
+  refuse("escrow_full", "this exceeds its cap");
 }
 
 function tradeValue(quantity: i64, price: i64): i64 {

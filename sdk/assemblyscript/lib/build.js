@@ -2,15 +2,14 @@
 
 import { readFile } from "node:fs/promises";
 import path from "node:path";
-import { fileURLToPath } from "node:url";
 import { Module, TypeRef } from "assemblyscript";
 import asc from "assemblyscript/asc";
 import { correctCompiler } from "./compiler.js";
+import { ImportTransform } from "./imports.js";
 import { FEATURES, START, makeMovable } from "./movable.js";
 import { PlaceTransform } from "./places.js";
+import { RUNTIME } from "./sources.js";
 import { ObjectTransform, entryName } from "./transform.js";
-
-const RUNTIME = fileURLToPath(new URL("../assembly", import.meta.url));
 
 correctCompiler();
 
@@ -50,7 +49,7 @@ async function compile(folder, beforeReading) {
     ["--disableWarning", "235"],
   ];
   const { error, stderr } = await asc.main(options.flat(), {
-    transforms: [transform, places],
+    transforms: [new ImportTransform(folder, beforeReading), transform, places],
     // The compiler would look for the library under the base folder, absolute though its path is.
     listFiles: () => ["prelude.ts"],
     readFile: (name, base) => {

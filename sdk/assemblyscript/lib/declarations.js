@@ -1,6 +1,7 @@
 // Reads the @object classes of a program, and says what they declare.
 
 import { CommonFlags, LiteralKind, NodeKind, Token } from "assemblyscript";
+import { childrenOf, isProgram } from "./sources.js";
 
 const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string: "string" };
 const ZEROS = { bool: "false", i32: "0", i64: "0", string: '""' };
@@ -23,6 +24,7 @@ export function readKinds(sources) {
   const classes = statements.filter(
     (node) => node.kind === NodeKind.ClassDeclaration && hasDecorator(node, "object"),
   );
+  for (const node of statements) if (!classes.includes(node)) refuseStrayDecorators(node);
   const scope = {
     kinds: new Map(classes.map((node) => [node.name.text, snakeCase(node.name.text)])),
     constants: statements
@@ -31,6 +33,35 @@ export function readKinds(sources) {
       .filter((node) => node.is(CommonFlags.Const)),
   };
   return classes.map((node) => readKind(node, scope));
+}
+
+/** The schema goes by the text of a type. Once the program's names are known, this checks that each means what it was taken for. */
+export function checkTypeNames(kinds, program) {
+  const check = (type, file, isKind) => {
+    const { text } = type.name.identifier;
+    const declared = file.lookup(text, true)?.declaration;
+    if (!declared) return;
+    if (isKind && (type.name.next || declared !== kinds.findLast(({ node }) => node.name.text === text).node)) {
+      throw new SourceError(type, `\`${type.range}\` is not the @object class ${text} here; call each @object by its own name`);
+    }
+    if (!isKind && isProgram(declared)) {
+      throw new SourceError(type, `this is not the built-in \`${text}\`, so it cannot be stored or sent; give the program's own another name`);
+    }
+    if (type.typeArguments?.length) check(type.typeArguments[0], file, text === "Ref");
+  };
+  for (const { node, fields, messages } of kinds) {
+    const file = program.filesByName.get(node.range.source.internalPath);
+    const values = [...fields, ...messages.flatMap(({ parameters }) => parameters)].map((each) => each.node.type);
+    for (const type of [...values, ...messages.map((each) => each.node.signature.returnType)]) check(type, file, false);
+  }
+}
+
+/** Anywhere else the compiler would pass over them in silence. */
+function refuseStrayDecorators(node) {
+  if (hasDecorator(node, "object")) throw new SourceError(node, "@object marks a class at the top of a file, outside any namespace");
+  const stray = ["message", "create", "owner"].find((name) => hasDecorator(node, name));
+  if (stray) throw new SourceError(node, `@${stray} means nothing outside an @object class`);
+  childrenOf(node).forEach(refuseStrayDecorators);
 }
 
 function hasDecorator(node, name) {

@@ -1,23 +1,17 @@
 // Corrections to how the compiler treats whole expressions. See compiler.js.
 
-import { CommonFlags, Compiler, DiagnosticCode, ElementKind, LiteralKind, Node, NodeKind, Token, Type } from "assemblyscript";
+import {
+  Compiler, Constraints, DiagnosticCode, ElementKind, Node, NodeKind, OperatorKind, ReportMode, Token, Type,
+} from "assemblyscript";
+import { isProgram } from "./sources.js";
 
 const STEPS = [Token.Plus_Plus, Token.Minus_Minus];
-const UPDATES = [
+export const UPDATES = [
   ...["Plus", "Minus", "Asterisk", "Asterisk_Asterisk", "Slash", "Percent", "Ampersand", "Bar", "Caret"],
   ...["LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"],
 ].map((operator) => Token[`${operator}_Equals`]);
-const ARITHMETIC = {
-  [Token.Plus]: (a, b) => a + b,
-  [Token.Minus]: (a, b) => a - b,
-  [Token.Asterisk]: (a, b) => a * b,
-  [Token.Slash]: (a, b) => (b === 0n ? undefined : a / b),
-  [Token.Asterisk_Asterisk]: (a, b) => (b < 0n ? undefined : a ** (b < 64n ? b : 64n + (b & 1n))),
-};
-
-export function isProgram(node) {
-  return !node.range.source.isLibrary;
-}
+const PLAIN = [NodeKind.Identifier, NodeKind.This, NodeKind.Super];
+export const SCOPES = ["Namespace", "ClassPrototype", "Enum", "File", "FunctionPrototype"].map((kind) => ElementKind[kind]);
 
 /** The compiler takes an exception for a crash of its own. */
 export function complain(compiler, node, message) {
@@ -39,67 +33,55 @@ export function findTargetsOnce() {
     const compile = Compiler.prototype[method];
     Compiler.prototype[method] = function (node, ...rest) {
       const target = operators.includes(node.operator) && isProgram(node) && withoutParentheses(node[side]);
-      if (!target || !hasEffects(target)) return compile.call(this, node, ...rest);
+      const parts = ["expression", "elementExpression"].filter((part) => target?.[part] && isValue(this, target[part]));
+      // Anything but a name may run code: a getter looks like a field.
+      if (parts.every((part) => PLAIN.includes(target[part].kind))) return compile.call(this, node, ...rest);
       const steps = [];
-      const keep = (part) => {
-        const value = this.compileExpression(part, Type.auto);
+      const keep = (part, wanted) => {
+        const value = this.compileExpression(part, wanted ?? Type.auto, wanted ? Constraints.ConvImplicit : Constraints.None);
         const type = this.currentType;
         const known = this.currentFlow.isNonnull(value, type) ? type.nonNullableType : type;
         const local = this.currentFlow.addScopedLocal(`~target${names++}`, known);
         steps.push(this.makeLocalAssignment(local, value, known, false));
         return Node.createIdentifierExpression(local.name, part.range);
       };
-      const parts = ["expression", "elementExpression"].filter((part) => target[part]);
-      const found = changed(target, Object.fromEntries(parts.map((part) => [part, keep(target[part])])));
+      const found = changed(target, {});
+      if (parts.includes("expression")) found.expression = keep(target.expression);
+      if (parts.includes("elementExpression")) found.elementExpression = keep(target.elementExpression, keyType(this, found.expression));
       steps.push(compile.call(this, changed(node, { [side]: found }), ...rest));
       return this.module.flatten(steps, this.currentType.toRef());
     };
   }
 }
 
-/** `const MONTH = 30 * 86_400_000` was negative. */
-export function refuseConstantsThatWrap() {
-  const { compileBinaryExpression } = Compiler.prototype;
-  Compiler.prototype.compileBinaryExpression = function (node, ...rest) {
-    const compiled = compileBinaryExpression.call(this, node, ...rest);
-    const { size, isSignedIntegerValue } = this.currentType;
-    const value = isSignedIntegerValue && isProgram(node) ? exactValue(node, this.currentFlow) : undefined;
-    if (value !== undefined && BigInt.asIntN(size, value) !== value) {
-      const advice = size < 64 ? "; give the constant the type i64, or cast an operand with <i64>" : "";
-      complain(this, node, `\`${node.range}\` is ${value}, which does not fit in an i${size}${advice}`);
-    }
-    return compiled;
-  };
+/** A key is worked out in the type that `[]` takes, or `dues[1 << 40] += 1` would not change what `dues[1 << 40]` reads. */
+function keyType(compiler, collection) {
+  const type = compiler.resolver.resolveExpression(collection, compiler.currentFlow, Type.auto, ReportMode.Swallow);
+  return type?.getClassOrWrapper(compiler.program)?.lookupOverload(OperatorKind.IndexedGet)?.signature.parameterTypes[0];
 }
 
-/** Of arithmetic on decimal literals and constants. Anything else has none. */
-function exactValue(given, scope, within = []) {
+/** `if ((limit || 100) > amount)` compared `true`: an operand was made a bool because the result was to be one. */
+export function keepOperandsWhole() {
+  const others = [Token.Ampersand_Ampersand, Token.Bar_Bar, Token.Equals, Token.Exclamation];
+  for (const method of ["compileBinaryExpression", "compileUnaryPrefixExpression"]) {
+    const compile = Compiler.prototype[method];
+    Compiler.prototype[method] = function (node, wanted, ...rest) {
+      const isMisleading = wanted === Type.bool && isProgram(node) && !others.includes(node.operator);
+      return compile.call(this, node, isMisleading ? Type.auto : wanted, ...rest);
+    };
+  }
+}
+
+/** A namespace, a class or `super` cannot be kept in a local, and a number is better left to take its type. */
+export function isValue(compiler, given) {
   const node = withoutParentheses(given);
-  if (node.kind === NodeKind.Literal && node.literalKind === LiteralKind.Integer && isDecimal(node)) {
-    return BigInt(node.range.toString().replaceAll("_", ""));
-  }
-  if (node.kind === NodeKind.Identifier) {
-    const found = scope.lookup(node.text);
-    if (!found?.type?.isSignedIntegerValue || within.includes(found)) return undefined;
-    if (found.constantValueKind) return BigInt(i64_to_string(found.constantIntegerValue));
-    const isKnown = found.kind === ElementKind.Global && found.is(CommonFlags.Const) && found.initializerNode;
-    return isKnown ? exactValue(found.initializerNode, found.parent, [...within, found]) : undefined;
-  }
-  const isNegation = node.kind === NodeKind.UnaryPrefix && node.operator === Token.Minus;
-  if (!isNegation && !(node.kind === NodeKind.Binary && ARITHMETIC[node.operator])) return undefined;
-  const left = isNegation ? 0n : exactValue(node.left, scope, within);
-  const right = left === undefined ? undefined : exactValue(node.operand ?? node.right, scope, within);
-  return right === undefined ? undefined : ARITHMETIC[node.operator](left, right);
+  if (node.kind === NodeKind.Super || node.isNumericLiteral) return false;
+  if (![NodeKind.Identifier, NodeKind.PropertyAccess].includes(node.kind)) return true;
+  const found = compiler.resolver.lookupExpression(node, compiler.currentFlow, Type.auto, ReportMode.Swallow);
+  return !SCOPES.includes(found?.kind);
 }
 
-function hasEffects(node) {
-  if (Array.isArray(node)) return node.some(hasEffects);
-  if (!node?.range || node.kind === NodeKind.Source) return false;
-  const changes = [...STEPS, ...UPDATES, Token.Equals].includes(node.operator);
-  return changes || [NodeKind.Call, NodeKind.New].includes(node.kind) || Object.values(node).some(hasEffects);
-}
-
-function withoutParentheses(node) {
+export function withoutParentheses(node) {
   return node.kind === NodeKind.Parenthesized ? withoutParentheses(node.expression) : node;
 }
 

@@ -6,6 +6,7 @@
 
 import { NodeKind } from "assemblyscript";
 import { SourceError } from "./declarations.js";
+import { meaningsIn } from "./names.js";
 
 const VERBS = ["send", "sendAt"];
 
@@ -16,9 +17,11 @@ export function postingName(message) {
 export function rewriteSends(sources, kinds) {
   const messages = new Set(kinds.flatMap((kind) => kind.messages.map(({ name }) => name)));
   for (const source of sources) {
-    const own = source.statements.flatMap((node) => node.declarations ?? [node]);
+    const own = source.statements.flatMap((node) => node.declarations ?? [node.declaration ?? node]);
     const verbs = VERBS.filter((verb) => !own.some((node) => node.name?.text === verb));
-    const isSend = (node) => node?.kind === NodeKind.Call && verbs.includes(node.expression.text);
+    const meanings = meaningsIn(source);
+    const isHidden = (name) => meanings.get(name)?.declared || meanings.get(name)?.home;
+    const isSend = (node) => node?.kind === NodeKind.Call && verbs.includes(node.expression.text) && !isHidden(node.expression);
     walk(source.statements, (node) => {
       if (isSend(node)) throw new SourceError(node, "name the message: send(ref).message(...)");
       if (node.kind === NodeKind.Call && isSend(node.expression.expression)) {

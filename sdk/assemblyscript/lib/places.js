@@ -6,6 +6,7 @@
 
 import binaryen from "binaryen";
 import { instructionOffsets, leb128, mapFunctions, withCustomSection } from "./binary.js";
+import { isProgramFile } from "./sources.js";
 
 export const PLACE = "__place";
 const LINE_BITS = 20;
@@ -34,7 +35,7 @@ export class PlaceTransform {
 }
 
 function withPlaces(binary, { sources, mappings }, global) {
-  const files = sources.filter((name) => !name.startsWith("~"));
+  const files = sources.filter((name) => isProgramFile(name) && !name.startsWith("~generated/"));
   const origins = originsOf(mappings);
   const placed = mapFunctions(binary, (start, end) => {
     const offsets = instructionOffsets(binary, start, end);

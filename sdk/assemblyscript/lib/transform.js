@@ -2,8 +2,10 @@
 // function for each message.
 
 import { CommonFlags, Parser, SourceKind } from "assemblyscript";
-import { readKinds } from "./declarations.js";
+import { subclassOf } from "./classes.js";
+import { SourceError, checkTypeNames, readKinds } from "./declarations.js";
 import { markPosted, postingName, rewriteSends } from "./letters.js";
+import { isProgramFile } from "./sources.js";
 
 const IMPORTS = `
   import { Heap as __Heap } from "hopwire/heap";
@@ -19,7 +21,7 @@ export class ObjectTransform {
   kinds = [];
 
   afterParse(parser) {
-    const sources = parser.sources.filter((source) => !source.isLibrary);
+    const sources = parser.sources.filter((source) => isProgramFile(source.normalizedPath));
     this.kinds = readKinds(sources);
     rewriteSends(sources, this.kinds);
     this.kinds.forEach(complete);
@@ -32,6 +34,13 @@ export class ObjectTransform {
 
   afterInitialize(program) {
     this.program = program;
+    checkTypeNames(this.kinds, program);
+    // Only now is it known what a name after `extends` stands for.
+    for (const { node } of this.kinds) {
+      const type = program.getElementByDeclaration(node);
+      const subclass = type && subclassOf(type);
+      if (subclass) throw new SourceError(subclass.declaration, "an @object class cannot be extended; a stored object is never of the subclass");
+    }
   }
 
   afterCompile() {

@@ -99,6 +99,65 @@ test("a mistake is reported in words that say what to do", async () => {
   }
 });
 
+test("arithmetic on constants that would wrap does not build, however they are named", async () => {
+  for (const constants of [
+    "namespace Time { export const DAY = 86_400_000; } const SPAN = 30 * Time.DAY;",
+    "class Time { static readonly DAY: i32 = 86_400_000; } const SPAN = 30 * Time.DAY;",
+    "enum Time { Day = 86_400_000 } const SPAN = 30 * Time.Day;",
+    "const TICK = 1 << 20; const SPAN = 2472 * TICK;",
+    "const DAY = 0x5265c00; const SPAN = 30 * DAY;",
+    "const DAY: u32 = 86_400_000; const SPAN = DAY * 60;",
+    "const TEN = 10; const BILLION = TEN ** 9; const SPAN = BILLION * 3;",
+    "const SPAN = i32.MAX_VALUE + 1;",
+    "const SPAN = -i32.MIN_VALUE;",
+    "const BITS = 0xffff_ffff; const SPAN = -BITS;",
+    "const SPAN = 10_000_000_000_000_000_000;",
+    "function lower(): i32 { const floor = -2_000_000_000; return floor - 2_000_000_000; } const SPAN = lower();",
+  ]) {
+    await assert.rejects(buildSource(`${constants} @object class A { @message m(): i64 { return SPAN; } }`), /does not fit/, constants);
+  }
+});
+
+test("masks, hashes and arithmetic that is widened first still build", async () => {
+  await buildSource(`
+    const SIGN = 1 << 31, ALL = 0xffff_ffff, MONTH: i64 = 30 * 86_400_000, WEEK = 7 * 86_400_000;
+    const BASIS: u64 = 14_695_981_039_346_656_037, MIXED = (WEEK * WEEK) | 0;
+    @object class A {
+      @message m(n: i32): i64[] {
+        return [n & SIGN, ALL, MONTH, 3 * WEEK, WEEK * 3, WEEK << 1, <i64>BASIS, MIXED, i64(n) * WEEK, (n * 31) | 0, n / 2, -n];
+      }
+    }`);
+});
+
+test("what would go wrong without a word does not build", async () => {
+  for (const [body, expected] of [
+    ["return now() + n * DAY;", /write `i64\(n\)` for `n`/],
+    ["return n * n;", /only then made an i64/],
+    ["this.t.add(-(n + n)); return 0;", /only then made an i64/],
+    ["return n > 0 ? (n * n) / 100 : n;", /only then made an i64/],
+    ["return <i64>Math.ceil(n / DAY);", /only then made an f64/],
+    ["return (n >>> 0) % 7;", /cast it with u32/],
+    ['return "a".localeCompare("B");', /no locales/],
+    ["assert(this.t); return 0;", /test its `value`/],
+    ["assert(Ref.to(this).exists); return 0;", /always true; call it/],
+  ]) {
+    const source = `const DAY = 86_400_000; @object class A { t: Tally; @message m(n: i32): i64 { ${body} } }`;
+    await assert.rejects(buildSource(source), expected, body);
+  }
+});
+
+test("an @object has no subclass, and its decorators mean nothing elsewhere", async () => {
+  for (const [other, expected] of [
+    ["class B extends A {}", /cannot be extended/],
+    ["namespace N { export class B<T> extends A {} }", /cannot be extended/],
+    ["namespace N { @object export class B { @create open(): void {} } }", /outside any namespace/],
+    ["class B { @message m(): void {} }", /@message means nothing outside/],
+    ["class B { @owner firm: string = ''; }", /@owner means nothing outside/],
+  ]) {
+    await assert.rejects(buildSource(`@object class A { @create open(): void {} } ${other}`), expected, other);
+  }
+});
+
 test("a send is checked like a call", async () => {
   const kind = (body) => `@object class A {
     @message hear(n: i64): void {}
@@ -114,4 +173,40 @@ test("a send is checked like a call", async () => {
     await assert.rejects(buildSource(kind(body)), expected, body);
   }
   await assert.rejects(buildSource("@object class A { @message m(t: Timer[]): void {} }"), /another's/);
+});
+
+test("`refuse` ends a way through a constructor, unless it is the program's own", async () => {
+  const source = `class Plan { rate: i32; fee: i32; constructor(n: i32) { if (n) this.rate = n; else refuse("no"); this.fee = this.rate * 2; } }
+    @object class Shop { @message fee(n: i32): i32 { return new Plan(n).fee; } }`;
+  await buildSource(source);
+  await assert.rejects(buildSource(`function refuse(code: string): void {} ${source}`), /before a new Plan has/);
+});
+
+test("a field that is changed back after `Ref.saveAll()` is put again, though an earlier version stored its object", async () => {
+  const module = new WebAssembly.Module(await buildSource(`@object class Purse {
+    isOpen: bool = false;
+    isAdded: bool = false;
+    @message look(): void { this.isOpen = true; Ref.saveAll(); this.isOpen = false; }
+  }`));
+  const [FALSE, TRUE] = [1, 2];
+  const puts = [];
+  const bytes = (at, length) => new Uint8Array(exports.memory.buffer, at, length);
+  const host = { fields: (_, at) => bytes(at, 1).fill(FALSE).length, put: (_, at, length) => puts.push([...bytes(at, length)]) };
+  const { exports } = new WebAssembly.Instance(module, { hopwire: new Proxy(host, { get: (_, name) => host[name] ?? (() => 0) }) });
+  exports["purse.look"]();
+  assert.deepEqual(puts, [[TRUE, FALSE], [FALSE, FALSE]]);
+});
+
+test("a `send` of the program's own posts no letter, and hides the built-in one only in its scope", async () => {
+  const own = "(to: Ref<A>): A { return to.get(); }";
+  for (const [outside, body, posts] of [
+    ["", "const send = (to: Ref<A>): A => to.get(); send(to).hear();", false],
+    [`function get${own} function via(sendAt: (to: Ref<A>) => A, to: Ref<A>): void { sendAt(to).hear(); }`, "via(get, to);", false],
+    [`namespace N { function send${own} export function via(to: Ref<A>): void { send(to).hear(); } }`, "N.via(to);", false],
+    [`export default function send${own}`, "send(to).hear();", false],
+    ["class B { send(send: bool): void {} }", "{ const send = 1; } send(to).hear();", true],
+  ]) {
+    const module = await buildSource(`${outside} @object class A { @message hear(): void {} @message tell(to: Ref<A>): void { ${body} } }`);
+    assert.equal(WebAssembly.Module.imports(new WebAssembly.Module(module)).some(({ name }) => name === "send"), posts, outside + body);
+  }
 });

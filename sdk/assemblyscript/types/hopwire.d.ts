@@ -48,6 +48,8 @@ declare class Ref<T> {
   static to<T>(object: T): Ref<T>;
   /** As `get` on each, but their controllers are asked all at once, and the program stays put. */
   static getAll<T>(refs: Ref<T>[]): T[];
+  /** Shows the host the fields changed so far, as returning does. A refusal still undoes them. */
+  static saveAll(): void;
   /** `kind:name`, or "" for the null reference. */
   readonly id: string;
   /** What follows the first `@`, or "". */

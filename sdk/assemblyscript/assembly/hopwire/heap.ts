@@ -16,6 +16,8 @@ const ADDRESSED = 0;
   unknownFields: Blob | null;
   /** If an earlier version stored fewer fields: its encoding when read, defaults included. */
   asRead: Blob | null;
+  /** Eight bytes before the object, where the compiler looks for it to choose a method or to answer `instanceof`. */
+  classId: u32;
   /** The size of the copy of it that follows it in memory, or 0 if there is none to go by. */
   copyBytes: usize;
 
@@ -105,6 +107,7 @@ function decode<T>(handle: i32, created: bool): T {
   const isComplete = object.__decode(handle);
   const encoder = (object: usize): void => changetype<T>(object).__encode();
   memory.copy(address + bytes, address, copyBytes);
+  changetype<Held>(address - heldBytes()).classId = idof<T>();
   hold(handle, address, copyBytes, encoder.index, !isComplete && !created);
   return object;
 }
@@ -145,5 +148,7 @@ function save(held: Held): void {
   encode(held);
   const asRead = held.asRead;
   if (asRead && asRead.equals(Wire.start(), Wire.written())) return;
+  // Nor are they as read, so a change back must be put too.
+  held.asRead = null;
   host.put(held.handle, Wire.start(), Wire.written());
 }

@@ -51,6 +51,11 @@ const AT_SIGN: u8 = 0x40;
     return objects;
   }
 
+  /** Shows the host the fields changed so far, as returning does. A refusal still undoes them. */
+  static saveAll(): void {
+    Heap.saveAll();
+  }
+
   /** `kind:name`, or "" for the null reference. */
   get id(): string {
     return spell(this.blob);

@@ -14,7 +14,8 @@ const ARRAY: u8 = 5;
 
 /** A tag and the longest varint. */
 const HEAD_BYTES_MAX = 11;
-const FIRST_ROOM = 1024;
+/** Inlined, so that `room` has its value from the first, and not only once this file has run. */
+@inline const FIRST_ROOM = 1024;
 
 let buffer: usize = memory.data(FIRST_ROOM);
 let room: i32 = FIRST_ROOM;

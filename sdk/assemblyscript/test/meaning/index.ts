@@ -1,11 +1,37 @@
 // Code that reads as if it meant one thing, and once compiled to another.
 
+import { lowestOf, isNamed, stepsTaken } from "rules";
+
 const OVERDRAFT = 3_000_000_000;
 const BITS: u32 = 0xffff_ffff;
 const LEAST_I32 = -2_147_483_648;
 const SEATS: i64[] = [1, -OVERDRAFT];
 const ROWS: i32[][] = [[1], []];
 const NOBODY = new Ref<Box>();
+
+let dozen = 12;
+@lazy const GROSS = max(-(dozen * -dozen), 0) >>> (dozen / 12);
+
+namespace Office {
+  export namespace Desk {
+    export let visits = 0;
+  }
+  export class Door {
+    static knocks: i32 = 0;
+  }
+}
+
+class Queue {
+  constructor(public waiting: Ref<Box>[]) {}
+
+  get next(): Box {
+    return this.waiting.shift().get();
+  }
+
+  @operator("[]") take(skipped: i32): Box {
+    return this.waiting.splice(skipped, 1)[0].get();
+  }
+}
 
 @object class Box {
   floor: i64 = -OVERDRAFT;
@@ -119,5 +145,123 @@ const NOBODY = new Ref<Box>();
     assert(this.timer == this.copy && timers.size == 1 && [this.timer].includes(this.copy));
     assert(!Timer.withId("") && (this.timer != new Timer()) == !!this.timer);
     return this.timer ? true : false;
+  }
+
+  @message payInTurn(boxes: Ref<Box>[]): i32 {
+    const queue = new Queue(boxes);
+    queue.next.floor += 5;
+    queue[0].floor++;
+    Office.Desk.visits += 1;
+    Office.Door.knocks++;
+    assert(Office.Desk.visits + Office.Door.knocks == 2);
+    return boxes.length;
+  }
+
+  @message insist(names: string[]): i32 {
+    assert(names.pop(), "no name");
+    const maybe: string | null = names.pop();
+    return assert(maybe).length + assert<i32>(names.length + 1);
+  }
+
+  @message askPackage(name: string): i64[] {
+    return [lowestOf(), isNamed(name) ? 1 : 0, stepsTaken()];
+  }
+
+  @message multiply(price: i32, quantity: i32): i64 {
+    const total = price * quantity;
+    return total;
+  }
+
+  @message worth(price: i64, quantity: i64): i64 {
+    return price * quantity;
+  }
+
+  @message size(amount: i32): i32 {
+    return abs(amount);
+  }
+
+  @message multiplyThenCast(price: i32, quantity: i32): i64 {
+    return <i64>(price * quantity);
+  }
+
+  @message addMonth(total: i32, fee: i32): i32 {
+    total = total * 31 + fee;
+    return total;
+  }
+
+  @message lastStep(first: i32, end: i64): i32 {
+    let last = first;
+    for (let step = first; step < end; step++) if ((last = step) < 0) break;
+    return last;
+  }
+
+  @message addUnderKeys(bit: i32): i32[] {
+    const dues = new Map<i64, i32>().set(1 << 40, 10).set(256, 20);
+    dues[1 << bit] += 1;
+    const shares = new Map<f64, i32>().set(0.5, 30).set(0, 40);
+    shares[1 / 2]++;
+    return dues.values().concat(shares.values());
+  }
+
+  @message limitOr(limit: i32): i32 {
+    return assert(limit || 100);
+  }
+
+  @message parseUnsigned(small: string, middling: string, large: string): string {
+    return `${u8.parse(small)} ${u32.parse(middling)} ${u64.parse(large)}`;
+  }
+
+  @message halfGross(): i32 {
+    return GROSS;
+  }
+
+  @message hash(text: string): i32 {
+    let hash = (1 << 31) ^ 0x8000_0000;
+    let bare = 0;
+    for (let i = 0; i < text.length; i++) {
+      hash = (hash * 31 + text.charCodeAt(i)) | 0;
+      bare = (bare << 5) - bare + text.charCodeAt(i);
+      bare |= 0;
+    }
+    assert(bare == hash);
+    return hash;
+  }
+
+  @message monthsLater(day: string, months: i32): string {
+    const due = Date.parse(day);
+    due.setUTCMonth(due.getUTCMonth() + months);
+    return due.toISOString().slice(0, 10);
+  }
+
+  @message hoursLater(day: string, hours: i32): string {
+    const due = Date.parse(day);
+    due.setUTCHours(due.getUTCHours() + hours);
+    return due.toISOString().slice(0, 10);
+  }
+
+  @message memo(note: string): string {
+    return "Re: {note}.".replaceAll("{note}", note.trim());
+  }
+
+  @message parse(text: string): i64 {
+    return i64.parse(text);
+  }
+
+  @message regrow(numbers: i64[]): i64[] {
+    const others = numbers.slice();
+    numbers.length = 0;
+    numbers.length = 3;
+    others.splice(0);
+    others[2] = 1;
+    return numbers.concat(others);
+  }
+
+  @message allocate(first: i32, second: i32): i32 {
+    return new Uint8Array(first).fill(1).length + new Uint8Array(second).fill(1).length;
+  }
+
+  @message knowsItsClass(): bool {
+    const anything: Object = this;
+    return anything instanceof Box;
   }
 }

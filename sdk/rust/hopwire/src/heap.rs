@@ -21,7 +21,7 @@ struct Entry {
     /// A `RefCell<T>`.
     object: &'static dyn Any,
     address: usize,
-    encode: fn(&dyn Any) -> Vec<u8>,
+    encode: fn(&dyn Any, Handle) -> Vec<u8>,
     /// Stored fields that only a later version of the program knows. They are kept as they are.
     unknown_fields: Vec<u8>,
     /// If an earlier version stored fewer fields: its encoding when read, defaults included.
@@ -61,15 +61,25 @@ pub fn get<T: Object>(handle: Handle, created: bool) -> Option<&'static RefCell<
         address: object.as_ptr().addr(),
         encode: encode::<T>,
         unknown_fields: fields.plain.0.to_vec(),
-        as_read: (fields.stopped_early && !created).then(|| encode::<T>(object)),
+        as_read: (fields.stopped_early && !created).then(|| encode::<T>(object, handle)),
     })));
     Some(object)
 }
 
-fn encode<T: Object>(object: &dyn Any) -> Vec<u8> {
+fn encode<T: Object>(object: &dyn Any, handle: Handle) -> Vec<u8> {
     let object = object.downcast_ref::<RefCell<T>>().and_then(|object| object.try_borrow().ok());
+    let object = object.expect("an object is still borrowed when its transaction ends");
+    // A tally's value stays with the host, so moving the field moves no value. Types cannot forbid
+    // it, since any two `&mut` can be swapped.
+    assert!(
+        object
+            .tallies()
+            .zip(0..)
+            .all(|(tally, index)| (tally.handle, tally.index) == (handle, index)),
+        "a tally cannot be moved or swapped, nor can an object that has one; use `add`"
+    );
     let mut bytes = Vec::new();
-    object.expect("an object is still borrowed when its transaction ends").encode(&mut bytes);
+    object.encode(&mut bytes);
     bytes
 }
 
@@ -87,7 +97,7 @@ pub fn handle_of<T: Object>(object: &T) -> Option<Handle> {
 
 pub fn save_all() {
     for entry in BY_ADDRESS.take().into_iter().filter(|entry| host::exists(entry.handle)) {
-        let mut bytes = (entry.encode)(entry.object);
+        let mut bytes = (entry.encode)(entry.object, entry.handle);
         if entry.as_read.as_ref() != Some(&bytes) {
             bytes.extend_from_slice(&entry.unknown_fields);
             host::put(entry.handle, bytes.as_ptr(), bytes.len());

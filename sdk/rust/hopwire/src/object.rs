@@ -17,6 +17,8 @@ pub trait Object: Sized + 'static {
     fn decode(fields: &mut Fields) -> Self;
     #[doc(hidden)]
     fn encode(&self, bytes: &mut Vec<u8>);
+    #[doc(hidden)]
+    fn tallies(&self) -> impl Iterator<Item = &Tally>;
 }
 
 /// An object's stored fields, which stop early if an earlier version of the program wrote them.

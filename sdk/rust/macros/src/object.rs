@@ -14,6 +14,8 @@ struct Field {
     encode: TokenStream,
     /// Its name, if it is marked `#[owner]`.
     owner: Option<Ident>,
+    /// Its name, if it is a tally.
+    tally: Option<Ident>,
 }
 
 pub fn expand(mut item: ItemStruct) -> Result<TokenStream> {
@@ -27,6 +29,7 @@ pub fn expand(mut item: ItemStruct) -> Result<TokenStream> {
     let kind = schema::kind_name(&name);
     let decode = fields.iter().map(|field| &field.decode);
     let encode = fields.iter().map(|field| &field.encode);
+    let tallies = fields.iter().filter_map(|field| field.tally.as_ref());
     Ok(quote! {
         #item
         #part
@@ -40,6 +43,10 @@ pub fn expand(mut item: ItemStruct) -> Result<TokenStream> {
 
             fn encode(&self, bytes: &mut ::std::vec::Vec<u8>) {
                 #(#encode)*
+            }
+
+            fn tallies(&self) -> impl ::std::iter::Iterator<Item = &::hopwire::Tally> {
+                ::std::iter::IntoIterator::into_iter([#(&self.#tallies),*])
             }
         }
     })
@@ -70,10 +77,9 @@ fn read_field(field: &mut syn::Field, own: &Ident) -> Result<Field> {
         if let Some(default) = default {
             return Err(Error::new_spanned(default, "a tally starts at zero; add to it instead"));
         }
-        // A program may keep a tally only for its clients to read.
-        field.attrs.push(syn::parse_quote!(#[allow(dead_code)]));
         let json = schema::field(&name, r#""tally""#, None);
-        return Ok(Field { json, decode: quote!(#name: fields.tally()), encode: quote!(), owner });
+        let decode = quote!(#name: fields.tally());
+        return Ok(Field { json, decode, encode: quote!(), owner, tally: Some(name) });
     }
     let r#type = Type::of(&field.ty, own)?;
     let (default, initial) = match default {
@@ -85,5 +91,6 @@ fn read_field(field: &mut syn::Field, own: &Ident) -> Result<Field> {
         decode: quote!(#name: fields.plain(#initial)),
         encode: quote!(::hopwire::__private::Value::write(&self.#name, bytes);),
         owner,
+        tally: None,
     })
 }

@@ -1,0 +1,245 @@
+// A program's imports run first, and nothing sees a global before it is set.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import test from "node:test";
+import asc from "assemblyscript/asc";
+import ts from "typescript";
+import { TRAP, asProgram } from "./programs.js";
+
+/** What `run` gives in Node.js. Each file is translated knowing the others, as it must be to tell types from values. */
+function filesInNode(files) {
+  const options = { target: ts.ScriptTarget.ES2022, module: ts.ModuleKind.CommonJS, noLib: true, types: [] };
+  const [scripts, loaded] = [new Map(), new Map()];
+  const read = (name) => files[name.slice(1)];
+  const host = { ...ts.createCompilerHost(options), directoryExists: () => true, fileExists: (name) => read(name) !== undefined,
+    getSourceFile: (name, version) => ts.createSourceFile(name, read(name), version), writeFile: (name, text) => scripts.set(name, text) };
+  ts.createProgram(["/index.ts"], options, host).emit();
+  const load = (name) => {
+    if (!loaded.has(name)) new Function("exports", "require", scripts.get(`${name.slice(1)}.js`))(loaded.set(name, {}).get(name), load);
+    return loaded.get(name);
+  };
+  return load("./index").run();
+}
+
+const LOG = "export const log: string[] = [];";
+const RULES = `import { log } from "./log"; log.push("rules");
+  export interface Rule { fee(): i32; } export type Fee = i32; export const enum Kind { A, B } export enum Plain { A }
+  export class Plan { days: i32 = 1; } export const RATE = 2; export namespace Types { export interface Inner {} }`;
+
+const TODO = { todo: "journal/bug-import-of-a-type-runs-its-file.md" };
+
+/** The text of index.ts, before its `run`. TypeScript drops its first import of rules.ts. */
+const IMPORTS_OF_TYPES = [
+  'import { Rule, Fee, Plan } from "./rules"; function f(rule: Rule, plan: Plan, all: Array<Plan>): Fee { return plan.days; }',
+  'import { Rule } from "./rules"; class Own implements Rule { fee(): i32 { return 1; } }',
+  'import { RATE } from "./rules"; class Own { RATE: i32 = 1; } const own: Own = { RATE: 1 }; function f(RATE: i32): i32 { return RATE + own.RATE; }',
+  'import { Kind } from "./rules"; const kind = Kind.B;',
+  'import * as rules from "./rules"; let plan: rules.Plan | null = null;',
+  'import {} from "./rules";',
+  'export { Rule, Fee, Types } from "./rules";',
+  'import { Rule } from "./rules"; export { Rule };',
+  'import { Plan } from "./rules"; import "./other"; import "./rules"; let plan: Plan | null = null;',
+];
+
+const IMPORTS_OF_VALUES = [
+  'import "./rules";',
+  'export * from "./rules";',
+  'export { Rule, RATE } from "./rules";',
+  'import { RATE } from "./rules"; export { RATE as OTHER };',
+  'import { RATE as OTHER } from "./rules"; function f(rate: i32 = OTHER): void {}',
+  'import { RATE } from "./rules"; class Own { RATE: i32 = 1; } const own: Own = { RATE };',
+  'import { RATE } from "./rules"; function f(): string { return `${RATE}`; }',
+  'import { RATE } from "./rules"; namespace N { export class Own { static f(): void { const g = (): i32 => { switch (1) { case RATE: return 1; } return 0; }; } } }',
+  'import { RATE } from "./rules"; export default RATE;',
+  'import { Plain } from "./rules"; const kind = Plain.A;',
+  'import { Plan } from "./rules"; class Gold extends Plan {}',
+  'import { Plan } from "./rules"; function f(): void { new Plan(); }',
+  'import { Plan } from "./rules"; function f(any: Object): bool { return any instanceof Plan; }',
+  'import * as rules from "./rules"; function f(): void { new rules.Plan(); }',
+];
+
+function importing(text) {
+  return { "index.ts": `import { log } from "./log"; ${text} export function run(): string { return log.join(); }`,
+    "log.ts": LOG, "rules.ts": RULES, "other.ts": 'import { log } from "./log"; log.push("other");' };
+}
+
+// A test that is expected to fail hides any other failure, such as that of the build.
+for (const text of IMPORTS_OF_TYPES) {
+  test(`\`${text}\` differs from Node.js at most in running that file first`, async () => {
+    const ran = (await asProgram(importing(text)))("run");
+    assert.ok([text, `import "./rules"; ${text}`].some((it) => ran === filesInNode(importing(it))), ran);
+  });
+}
+
+for (const text of [...IMPORTS_OF_TYPES, ...IMPORTS_OF_VALUES]) {
+  test(`\`${text}\` runs the files that it does in Node.js`, IMPORTS_OF_TYPES.includes(text) ? TODO : {}, async () => {
+    const files = importing(text);
+    assert.equal((await asProgram(files))("run"), filesInNode(files));
+  });
+}
+
+const TARIFF = `export interface Tariff { fee(invoice: Invoice): i32; }
+  const PERCENT = [2, 3].reduce((sum: i32, part: i32) => sum + part, 0);
+  export class Gold implements Tariff { fee(invoice: Invoice): i32 { return invoice.amount * PERCENT / 100; } }`;
+const INVOICE = 'import { Invoice } from "./invoice";';
+
+async function feeBy(tariff, firstImport = "") {
+  const program = await asProgram({
+    "index.ts": `${firstImport} import { Gold } from "./tariff"; import { FEE } from "./invoice";
+      export function run(): string { new Gold(); return FEE.toString(); }`,
+    "tariff.ts": tariff,
+    "invoice.ts": `import { Gold, Tariff } from "./tariff"; export class Invoice { amount: i32 = 1000; }
+      const usual: Tariff = new Gold(); export const FEE = usual.fee(new Invoice());`,
+  });
+  return program("run");
+}
+
+function isRightOrTraps(answer, right) {
+  return answer.then((value) => assert.equal(value, right), (thrown) => assert.equal(thrown, TRAP));
+}
+
+for (const [where, tariff] of [["top", INVOICE + TARIFF], ["end", TARIFF + INVOICE]]) {
+  test(`an import of a type at the ${where} of a file closes no cycle`, TODO, async () => assert.equal(await feeBy(tariff), "50"));
+  test(`an import of a type at the ${where} of a file gives no wrong value`, () => isRightOrTraps(feeBy(tariff), "50"));
+}
+
+/** What has a constant initializer and is then changed, and a use of it that gives 50. */
+const CHANGED = [
+  ["const PARTS: i32[] = []; PARTS.push(50);", "PARTS.reduce((sum: i32, part: i32) => sum + part, 0)"],
+  ["let rate = 0; rate = 50;", "rate"],
+  ["let rate: i32; rate = 50;", "rate"],
+  ["class Plan { static rate: i32 = 0; } Plan.rate = 50;", "Plan.rate"],
+  ["namespace Plan { export let rate = 0; } Plan.rate = 50;", "Plan.rate"],
+];
+
+for (const [declaration, use] of CHANGED) {
+  test(`in a cycle of imports, \`${declaration}\` is not seen before its file has run`, async () => {
+    const tariff = `${INVOICE} ${declaration} export interface Tariff { fee(invoice: Invoice): i32; }
+      export class Gold implements Tariff { fee(invoice: Invoice): i32 { return ${use}; } }`;
+    await isRightOrTraps(feeBy(tariff), "50");
+    assert.equal(await feeBy(tariff, 'import "./invoice";'), "50");
+  });
+}
+
+test("in a cycle of imports, a `static readonly` number is a constant", async () => {
+  const program = await asProgram({
+    "index.ts": `import "./other"; class Plan { static readonly RATE: i32 = 50; } enum Fee { Gold = Plan.RATE }
+      export function run(): string { const due: i64 = Plan.RATE * 2, rate = Plan.RATE; return \`\${due} \${i32(Fee.Gold)} \${[1].map<i32>((n: i32) => n * rate)[0]}\`; }`,
+    "other.ts": 'import "./index";',
+  });
+  assert.equal(program("run"), "100 50 50");
+});
+
+test("in a cycle of imports, an arrow function may use a literal constant of a file that has yet to run", async () => {
+  const files = (rate, use) => ({
+    "index.ts": `export ${rate}; import { usual } from "./plan"; export function run(): string { return usual().toString(); }`,
+    "plan.ts": `import { RATE } from "./index"; ${use}`,
+  });
+  const arrow = "export const usual = (): i64 => i64(RATE) + 1;";
+  for (const rate of ["const RATE = 50", "const RATE: i64 = 50"]) assert.equal((await asProgram(files(rate, arrow)))("run"), "51");
+  await assert.rejects(asProgram(files("let RATE = 50", arrow)), /before its declaration/);
+  await assert.rejects(asProgram(files("const RATE = 50", `const early = RATE; ${arrow}`)), /before its declaration/);
+});
+
+for (const rate of ["let RATE = 50", "const RATE = 5 * 10"]) {
+  test(`in a cycle of imports, an arrow function may use \`${rate}\` of a file that has yet to run`, { todo: "journal/bug-arrow-function-in-a-cycle.md" }, async () => {
+    const program = await asProgram({
+      "index.ts": `export ${rate}; import { usual } from "./plan"; export function run(): string { return usual().toString(); }`,
+      "plan.ts": 'import { RATE } from "./index"; export const usual = (): i32 => RATE;',
+    });
+    assert.equal(program("run"), "50");
+  });
+}
+
+async function sumOfRates() {
+  const program = await asProgram({
+    "index.ts": 'import { RATES } from "./a"; import { first } from "./b"; export function run(): string { return (first + RATES[0]).toString(); }',
+    "a.ts": 'export const RATES: i32[] = [5]; import { B } from "./b"; export class A { b: B | null = null; }',
+    "b.ts": 'import { RATES } from "./a"; export class B {} export const first = RATES[0];',
+  });
+  return program("run");
+}
+
+test("an import of a type makes no constant be used before its declaration", TODO, async () => assert.equal(await sumOfRates(), "10"));
+
+test("such a constant is right, or the program does not build", () =>
+  sumOfRates().then((sum) => assert.equal(sum, "10"), (thrown) => assert.match(thrown.message, /used before its declaration/)));
+
+test("code of a file that is imported only for a type sees that file's constants", async () => {
+  const files = (rate) => ({
+    "index.ts": 'import { Plan } from "./plan"; export function run(): string { const plan: Plan = { days: 3 }; return plan.fee().toString(); }',
+    "plan.ts": `const RATE = ${rate}; export class Plan { days: i32 = 0; fee(): i32 { return this.days * RATE; } }`,
+  });
+  assert.equal((await asProgram(files("5")))("run"), "15");
+  assert.equal((await asProgram(files('i32.parse("5")')))("run"), "15");
+});
+
+test("a method of an object that was not made by `new` runs after its file", async () => {
+  const program = await asProgram({
+    "index.ts": `import { Tariff } from "./tariff"; interface Source { fee(): i32; }
+      class Stored implements Source { fee(): i32 { return changetype<Tariff>(memory.data(8)).fee(); } }
+      const source: Source = new Stored(); const FEE = source.fee(); export function run(): string { return FEE.toString(); }`,
+    "tariff.ts": "let rate = 0; rate = 50; export class Tariff { fee(): i32 { return rate; } }",
+  });
+  assert.equal(program("run"), "50");
+});
+
+test("a `const enum` may be imported alone from a file that uses it", async () => {
+  const program = await asProgram({
+    "index.ts": 'import { Rights } from "./rights"; export function run(): string { return i32(Rights.ALL).toString(); }',
+    "rights.ts": "export const enum Rights { READ = 1, WRITE = 2, ALL = READ | WRITE } export const USUAL = Rights.ALL;",
+  });
+  assert.equal(program("run"), "3");
+});
+
+test("an enum's members must be known when building", async () => {
+  const source = (value) => `const BASE = 25; let rate = 0; function usual(): i32 { return rate; } const fee = (): i32 => Plan.Gold;
+    rate = 50; enum Other { A = 50 } enum Plan { Half = BASE, Gold = ${value} } export function run(): string { return fee().toString(); }`;
+  for (const value of ["usual()", "rate", 'i32.parse("50")']) await assert.rejects(asProgram(source(value)), /`Gold` is not known when building/);
+  for (const value of ["50", "Half << 1", "BASE * 2", "Other.A"]) assert.equal((await asProgram(source(value)))("run"), "50");
+});
+
+test("a global that is declared without a value is 0 until it is assigned", async () => {
+  const program = await asProgram("let rate: i32; export function run(): string { return rate.toString(); }");
+  assert.equal(program("run"), "0");
+});
+
+test("the runtime's buffer needs nothing to run before it is used", async () => {
+  const { error, stderr, text } = await asc.compileString(
+    { "index.ts": 'import "./wire";', "wire.ts": readFileSync(new URL("../assembly/hopwire/wire.ts", import.meta.url), "utf8").match(/^(@inline )?(const|let) .*$/gm).join("\n") },
+    { runtime: "stub" },
+  );
+  assert.ifError(error && stderr.toString());
+  assert.match(text, /\(global \$wire\/room \(mut i32\) \(i32.const 1024\)\)/);
+  assert.doesNotMatch(text, /global\.set \$wire\//);
+});
+
+/** What declares a global, and a use of it that gives 5. */
+const GLOBALS = [
+  ['const RATE = i32.parse("5");', "RATE"],
+  ['let rate = i32.parse("4");', "rate = 5"],
+  ['let rate = i32.parse("4");', "++rate"],
+  ['let rate = i32.parse("5");', "rate++"],
+  ['const RATE = i64.parse("5");', "i32(RATE)"],
+  ["class Plan { rate: i32 = 5; } const plan = new Plan();", "plan.rate"],
+  ['class Plan { static rate: i32 = max(i32.parse("5"), 1); }', "Plan.rate"],
+  ['namespace Plan { export const RATE = i32.parse("5"); }', "Plan.RATE"],
+];
+
+for (const [declaration, use] of GLOBALS) {
+  for (const tariff of ["interface Tariff { fee(): i32; } class Gold implements", "class Tariff { fee(): i32 { return 1; } } class Gold extends"]) {
+    test(`\`${use}\` of \`${declaration}\` traps only before it is set, through ${tariff.split(" {")[0]}`, async () => {
+      const classes = `${tariff} Tariff { fee(): i32 { return ${use}; } } const usual: Tariff = new Gold();`;
+      const first = "const first = usual.fee(); export function run(): string { return first.toString(); }";
+      assert.equal((await asProgram(classes + declaration + first))("run"), "5");
+      await assert.rejects(asProgram(classes + first + declaration), (thrown) => thrown === TRAP);
+    });
+  }
+}
+
+test("the library's table of symbols traps before it is set", async () => {
+  const source = `interface Named { key(): symbol; } class Gold implements Named { key(): symbol { return Symbol.for("gold"); } }
+    const named: Named = new Gold(); const first = named.key();`;
+  await assert.rejects(asProgram(source), (thrown) => thrown === TRAP);
+});
