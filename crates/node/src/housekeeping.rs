@@ -92,6 +92,7 @@ impl Housekeeping {
             catalog: subscriber.catalog().clone(),
             freshness: subscriber.freshness(),
             settled: self.settled.clone(),
+            newest_referred: subscriber.newest_referred(),
             stored: self.usage.totals(),
         }
     }
@@ -164,6 +165,9 @@ impl Housekeeping {
             }
             Input::Local(Local::Settled(controller, mark)) => {
                 self.subscriber.report_settled(controller, mark)
+            }
+            Input::Local(Local::Refer { from, referrals, times_sent }) => {
+                self.subscriber.refer(from, referrals, times_sent, view.now)
             }
             Input::Local(Local::Stored(controller, stored)) => {
                 self.usage.hear_count(controller, &stored)
@@ -320,6 +324,9 @@ impl Housekeeping {
                     self.follow_placement(node, view.now);
                     node.compile_current_programs(view.now);
                     io.obey(Output::CatalogChanged(node.catalog()));
+                }
+                SubscriberEvent::Decided(to, decisions) => {
+                    out.tell(Local::Decided { to, decisions })
                 }
                 SubscriberEvent::Done { ticket, result } => {
                     match self.petitioners.remove(&ticket).expect("it is answered once") {

@@ -102,6 +102,7 @@ impl<S: Store> Hosted<S> {
                 replica.next_wakeup(view)
             }
             Duty::Directory(directory, store) => {
+                directory.forget_decisions(&view.directory().settled, view.now);
                 directory.advance(view.now, store)?;
                 std::iter::from_fn(|| directory.poll_event())
                     .for_each(|it| obey_directory(it, out));
@@ -146,6 +147,7 @@ impl<S: Store> Hosted<S> {
             (Input::Local(Local::Delivered { serial, result, .. }), Duty::Controller(replica)) => {
                 replica.handle_delivered(serial, result, view, out)
             }
+            (Input::Local(Local::Decided { .. }), Duty::Controller(_)) => {}
             _ => unreachable!("a replica is sent nothing else"),
         }
         Ok(())
@@ -260,7 +262,8 @@ impl<S: Store> Hosted<S> {
             pending: controller.map_or(0, Replica::pending),
             in_doubt: controller.map_or(Vec::new(), |replica| replica.in_doubt(view.now)),
             letters: controller.map(|it| it.letters(view.timing, view.now)).unwrap_or_default(),
-            remembered: controller.map_or(0, Replica::remembered),
+            remembered: controller.map_or(0, Replica::remembered)
+                + self.directory().map_or(0, Directory::remembered),
             leases: controller.map_or(0, Replica::leases),
         }
     }

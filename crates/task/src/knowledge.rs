@@ -46,6 +46,8 @@ pub struct Snapshot {
     pub freshness: Freshness,
     /// By controller.
     pub settled: Arc<[SettledMark]>,
+    /// The directory keeps a decision of this time until every participant has closed that time.
+    pub newest_referred: Option<Time>,
     /// Over all controllers, a few seconds ago. It is never too high.
     pub stored: Arc<StoredBytes>,
 }

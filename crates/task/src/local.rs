@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_consensus::Birthright;
-use hopwire_directory::{CatalogVersion, SettledMark};
+use hopwire_directory::{CatalogVersion, Decisions, Referral, SettledMark};
 use hopwire_model::{
     Caller, ControllerId, Digest, GroupId, ObjectId, Step, StoredBytes, Subject, Time,
 };
@@ -60,6 +60,16 @@ pub enum Local {
 
     /// From a replica, for the directory.
     Settled(ControllerId, SettledMark),
+    /// From a leader, for the directory to decide. It is sent once, to a replica that `times_sent` picks.
+    Refer {
+        from: ControllerId,
+        referrals: Vec<Referral>,
+        times_sent: u8,
+    },
+    Decided {
+        to: ControllerId,
+        decisions: Decisions,
+    },
     /// From a replica, for the storage quotas.
     Stored(ControllerId, StoredBytes),
     /// For housekeeping to tell the directory: this group has done as the order of this epoch says.
