@@ -21,8 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Message;
 
+/// One run of a replica, from a start until it stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Incarnation(#[serde(with = "postcard::fixint::le")] u64);
+pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
