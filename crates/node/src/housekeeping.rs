@@ -169,6 +169,9 @@ impl Housekeeping {
             Input::Local(Local::Refer { from, referrals, times_sent }) => {
                 self.subscriber.refer(from, referrals, times_sent, view.now)
             }
+            Input::Local(Local::ToDirectory(controller, request)) => {
+                self.subscriber.submit_for_group(controller, request)
+            }
             Input::Local(Local::Stored(controller, stored)) => {
                 self.usage.hear_count(controller, &stored)
             }
@@ -229,7 +232,7 @@ impl Housekeeping {
                 self.surveys.handle_status(survey, *status)
             }
             ToNode::Directory(message) => {
-                self.has_news = true;
+                self.has_news |= message.may_be_news();
                 self.subscriber.handle_message(from, message, view.now);
             }
             ToNode::SettledMarks(marks) => {
@@ -328,6 +331,7 @@ impl Housekeeping {
                 SubscriberEvent::Decided(to, decisions) => {
                     out.tell(Local::Decided { to, decisions })
                 }
+                SubscriberEvent::Record(of, reply) => out.tell(Local::FromDirectory(of, reply)),
                 SubscriberEvent::Done { ticket, result } => {
                     match self.petitioners.remove(&ticket).expect("it is answered once") {
                         Petitioner::Deployer(ticket) if result.is_ok() => {

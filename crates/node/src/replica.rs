@@ -148,6 +148,7 @@ impl<S: Store> Hosted<S> {
                 replica.handle_delivered(serial, result, view, out)
             }
             (Input::Local(Local::Decided { .. }), Duty::Controller(_)) => {}
+            (Input::Local(Local::FromDirectory(..)), Duty::Controller(_)) => {}
             _ => unreachable!("a replica is sent nothing else"),
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_consensus::Birthright;
+use hopwire_consensus::{Birthright, GroupReply, GroupRequest};
 use hopwire_directory::{CatalogVersion, Decisions, Referral, SettledMark};
 use hopwire_model::{
     Caller, ControllerId, Digest, GroupId, ObjectId, Step, StoredBytes, Subject, Time,
@@ -70,6 +70,10 @@ pub enum Local {
         to: ControllerId,
         decisions: Decisions,
     },
+    /// From a replica, about its group's term or landmark. It is sent once, in the node's next batch.
+    ToDirectory(ControllerId, GroupRequest),
+    /// To the replica that asked, and for a landmark that was awaited to every replica of the group.
+    FromDirectory(ControllerId, Box<GroupReply>),
     /// From a replica, for the storage quotas.
     Stored(ControllerId, StoredBytes),
     /// For housekeeping to tell the directory: this group has done as the order of this epoch says.

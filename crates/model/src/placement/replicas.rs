@@ -14,7 +14,7 @@ pub struct Replicas {
     pub epoch: u32,
     /// The latest order.
     pub wanted: ReplicaSet,
-    /// The latest order that has been confirmed. Programs and reads go to these.
+    /// The latest order that the group has taken up. Programs and reads go to these.
     pub serving: ReplicaSet,
     /// All that must exist: both of those, and the newcomers of orders that were overtaken.
     pub hosted: ReplicaSet,

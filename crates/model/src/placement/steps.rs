@@ -15,7 +15,9 @@ const NAME_BYTES_MAX: usize = 48;
 pub enum Step {
     /// Gives the order that follows `after`.
     Order { group: GroupId, after: u32, nodes: Vec<NodeId>, leader: NodeId, reason: Reason },
-    /// The group has done as that order says.
+    /// The replicas of that order are the group's members, so programs and reads go to them.
+    Serve { group: GroupId, epoch: u32 },
+    /// The group has done as that order says, so its other replicas are dropped.
     Confirm { group: GroupId, epoch: u32 },
     /// Names the node that is to lead.
     Prefer { group: GroupId, leader: NodeId },
@@ -32,6 +34,7 @@ impl Placement {
     pub fn take(&mut self, step: Step) -> Result<(), PlacementError> {
         match step {
             Step::Order { group, .. }
+            | Step::Serve { group, .. }
             | Step::Confirm { group, .. }
             | Step::Prefer { group, .. } => {
                 return self.move_replicas(group, step);
@@ -67,6 +70,9 @@ impl Placement {
                 let is_fit = self.are_fit(&nodes, &now) && nodes.contains(&leader);
                 let next = is_fit.then(|| now.ordered(&nodes, reason)).flatten();
                 Replicas { preferred_leader: leader, ..next.ok_or(PlacementError::Unfit(group))? }
+            }
+            Step::Serve { epoch, .. } if epoch == now.epoch => {
+                Replicas { serving: now.wanted, ..now }
             }
             Step::Confirm { epoch, .. } if epoch == now.epoch => now.confirmed(),
             Step::Prefer { leader, .. } if now.wanted.on(leader).is_some() => {
