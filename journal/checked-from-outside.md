@@ -7,6 +7,20 @@ their authors misread a promise, the code and its tests can be wrong together. S
 [outside/](../outside/README.md) was written from the documents and the running system alone, in
 another language, with its own client, program and judge.
 
+## Two workloads under one command
+
+A second check was written later, with an open-loop load, timed probes, and faults that overlap. Both are now workloads of
+`outside/check`, with one set of options and one table of verdicts, by the rows of [the list](../docs/promise-list.md).
+
+| To make one check of two | |
+|---|---|
+| Move the newer faults and judgements into the older check | Its clients wait for their answers, so nothing could be timed. It would need root, and lose `--url` |
+| Move the older into the newer | It reads every receipt at the end, and the newer needs keys to expire within a run |
+| Both loads on one cluster | The same conflict over keys, and one load would spoil the other's timings |
+| **Both, in turn** | No fault or judgement is lost or rewritten. It costs two clients, two models and two ways to start a cluster |
+
+The rest of this entry is about the older, the witness.
+
 ## How to judge
 
 **Searching for a serial order** is what a checker must do when the system does not name one, and it
@@ -148,6 +162,9 @@ Each was the check's own mistake.
 - An operator's letter has no `member`, and the model gave it one, 109 times. Only firms had posted before.
 - "A node exited by itself", once. It was stopped at the time, and the shell that had started the check in the background
   ended just then, which hangs up on stopped processes. Keep that shell alive.
+- "A node exited by itself" again, on a very busy machine: its port was still in use. The check had restarted it once the killed
+  process had no command line and one thread, but that thread closes the files later. It now waits until the thread has gone.
+  With a stand-in for a node, the port was still taken after 25 kills of 25, and is now after none.
 - The refused `deliver` above was called a transaction that nobody sent. The judge now allows one
   only if it has no entries and the letter had ended before it, and a corruption pins that.
 - The first run of `fall_far_behind` (seed 36, on 331a3a3) gave up because c0-b "would not take its cuts". The

@@ -109,9 +109,8 @@ replaced or emptied first, and the stamp and the cached catalog are read only at
 
 ## What is left
 
-- What the scrubber costs at full load is not measured. It reads through the page cache, so it sees rot under a cached page only
-  after that page is evicted. Each start begins a new pass.
-- If both manifests are beyond repair, the history is set aside and fetched again, though it may be sound.
+- What the scrubber costs at full load is not measured.
+- If both manifests are beyond repair, the history is fetched again, though it may be sound. [It stays meanwhile](bug-start-cuts-off-history.md).
 - Damage that nobody can repair costs a whole block of 64 KB, where it used to cost one entry. If that is in a segment
   that has no runs yet, a replica that restarts can answer nothing, since it reads those segments to find its heads.
 - Two replicas that each lose more than a bit of the same last batch are two old disks.

@@ -40,8 +40,9 @@ The bar may rest on an entry that only the leader had. If that leader is then wi
 reach the bar, and the replica that holds the best remaining log may not stand. All three are up,
 only one disk lied, and nobody is elected. So a replica that is below its bar and has no leader
 keeps asking, and takes the newest answers. That is safe, as a sound disk never gives up a committed
-entry. It does mean that if *two* disks lie at once and held the only copies of an entry, the group
-carries on without it rather than stopping. That was already so if both restarted together.
+entry. At first that let *two* lying disks lose an entry in silence. Now each
+[saves how far it has reached](bug-vouching-for-a-forgotten-log.md), and
+[the directory remembers that too](bug-old-disk-beside-an-empty-one.md), so the group stops.
 
 ## Does each rule earn its place?
 `crates/consensus/tests/group` runs three replicas through 80 random faults a seed (crashes that lose

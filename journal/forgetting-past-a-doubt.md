@@ -63,3 +63,9 @@ link, and passed without detours: the followers were enough.
 
 Detours do not help a node that hears and cannot be heard. It goes on applying outcomes, and cannot ask for marks.
 So the nodes that share a group with it send it theirs.
+
+## A partial partition
+
+Seed 3217419450331 failed the simulator's memory check. Two leaders could not reach each other for over three minutes,
+though other replicas reached both, and one controller gathered 58 pending votes. Inquiries now [take a detour](bug-broken-link.md), and
+`broken_links::doubts_do_not_gather_in_a_partial_partition` plays that partition.

@@ -49,8 +49,10 @@ continuation and could never meet it. So there is none: the limits on memory and
 written, which hold in both, keep it under 32 MiB. The price is that a wasteful program can send
 megabytes at a hop.
 
-Still open: the host trusts that a module was instrumented. One that was not can behave
-differently when asked to move. Closing that means running asyncify at deployment.
+**Trusting that a module was instrumented.** One that was not can behave differently when asked to move. That gives
+nobody any power. Only an operator, who is trusted wholly, can give a node a module (`nobody_but_an_operator_can_give_a_node_a_module`).
+A forged export can give an audit one, but an audit never asks a program to move, and meters it like any other
+(`a_module_that_was_not_instrumented_is_metered_and_never_asked_to_move_by_a_whole_world`). So asyncify is not run again at deployment.
 
 ## Keeping it small
 

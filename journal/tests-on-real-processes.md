@@ -48,7 +48,7 @@ Two gaps showed, and got tests:
   log. `checkpoints.rs` writes until every replica has one, and demands that a restore was counted.
 
 **What they cannot show.** SIGKILL leaves the page cache alone, so a missing `fsync` passes here.
-A full disk is stood in for by `RLIMIT_FSIZE`, which gives `EFBIG` and not `ENOSPC`.
+A failing disk is stood in for by `RLIMIT_FSIZE`, which gives `EFBIG`. A full one is a small tmpfs.
 
 ## Time
 No test asserts a speed. They wait for a count of commits or for a state, and 90 s only turns a hang

@@ -1,18 +1,16 @@
 # The age of a catalog
 
 **Decision.** A node's copy of the tokens and programs carries the cluster time up to which it is known to be
-complete. A node acts on it until it is 8 s old, or 2 s if a newer one is known. A second machine applies the same rule
-to each request, and the directory checks a command's token again.
+complete. A node acts on it until it is 8 s old, or 2 s if a newer one is known. That is only a first check: [the witnesses date](paused-clocks.md)
+each request with the version that it must have, and the directory checks a command's token again.
 
 | Option | Why not |
 |---|---|
 | Act for 2 s after *hearing* of a newer copy, as at first | A node that has been away hears of it last |
 | Stop as soon as a newer copy is known | Every token that is issued would stop every node until it had fetched it |
 | Distrust only the copy found on disk | Leaves pauses and partitions |
-| Ask the directory about each request | A far round trip, through one group |
+| Ask the directory about each request | A far round trip. It was added later, since a clock can be wrong |
 | **Count the age in cluster time** | Chosen. A version and a time travel with each program to its first stop |
-
-Only the first and the last were built.
 
 ## The problem
 An operator's token was revoked while a region was down. Twenty seconds later a node there came back, read its cached catalog,
@@ -23,9 +21,8 @@ token issued new operator tokens, which were good everywhere. The same node woul
 - A witness's reading ends at a ceiling that it reserved in the directory's log. So the version that comes with
   it has every change from before that reservation. That gives each copy a date with no new message (`directory/src/freshness.rs`).
   A copy from disk has none until a poll gives it one, and `/readyz` waits for that.
-- A machine that was [paused with its clock](paused-clocks.md) thinks that its copy is young. The second machine that
-  tells it the time also tells it the newest version. A request that came under a copy which proves too old gets 503, and its
-  resend is checked against the new one. Two routes that read no object now ask a neighbour for this alone.
+- A machine that was [paused with its clock](paused-clocks.md) thinks that its copy is young. The witnesses that
+  date a request also tell it the newest version. The request waits for that, and gets 503 if its token has ended there.
 - A token is checked before its request's body has come, and on another thread. So the event loop checks a send's again, and a
   read's is checked once more before the answer leaves. No test forces those two races.
 - A command names its token's hash in the directory's log. Whether that was revoked or has expired is decided where the entry
@@ -47,7 +44,7 @@ copy, and is refused only if a token or a program differs in it.
 | Without | What the tests saw |
 |---|---|
 | The age, and the directory's check | The revoked token issued a token. A returning node ran the old program |
-| The second machine | A node whose clock had stood still answered the revoked token, and ran the old program |
+| A second opinion on the age | A node whose clock had stood still answered the revoked token, and ran the old program |
 | The doubt about addresses | The node that had moved twice was never let in |
 
 ## How it got past the checks

@@ -8,15 +8,15 @@ queues and reservations need no model, and may change without one.
 | Option | Verdict |
 |---|---|
 | Small models in stateright, each leaning on the others | Chosen. They run in `cargo test`, in about 30 s of one core |
-| One model of everything | Never attempted. One attempt with two participants has 41,634 states, and attempts multiply |
+| One model of everything | Never attempted. One attempt with two participants has 54,674 states, and attempts multiply |
 | TLA+ | Not tried. It needs Java |
 | A model of the lane's copies, grants and speculations | Not built. The adversary does all that they can, and more |
 
 ## The problem
 
 The commit protocol was reasoned, and so was the lane. The simulator runs the real code, but only
-down the schedules that it draws. The longest counterexample below needs 19 steps in the right
-order, among them two closings five seconds after the attempt.
+down the schedules that it draws. The longest counterexample below needs 22 steps in the right
+order.
 
 Most of the models were written from the code by someone who had not written it. `forgetting`, and
 the prepares sent ahead in `commit`, are by the authors of their code.
@@ -48,19 +48,20 @@ It also showed these limits.
   Only the client knows of both, so it is the client that must remember its doubt.
 - **One process must hear a hand-over.** Were a copy to reach both a paused process and the one that
   replaced it, one could return it and the other commit it.
-- **A lane can always withdraw only while its node leads.** The next leader seals like any other.
+- **A batch that is being sealed cannot be withdrawn.** If a participant is lost then, only the directory can end it.
 
 ## The states
 
-`cargo test -p hopwire-spec -- --nocapture` prints these. `--ignored` runs the larger bounds.
-Of those, `commit` took 8.5 minutes of one core, `batches` 2.3, and `adds`, `dating` and `hand_over`
+`cargo test -p hopwire-spec -- --nocapture` prints these. `scripts/test-models` runs the larger bounds, as CI does.
+Of those, `commit` takes some minutes of one core, `batches` 2.3, and `adds`, `dating` and `hand_over`
 under a minute together.
 
 | Model | Bounds | States | Larger bounds | States |
 |---|---|---|---|---|
-| `commit` | 2 participants | 41,634 | 3 participants | 25,152,688 |
-| | The same, as a lane's batch | 59,958 | | |
-| | The same, with prepares sent ahead | 42,680 | | |
+| `commit` | 2 participants | 54,674 | 3 participants | 7.4 million |
+| | The same, as a lane's batch | 54,674 | | |
+| | The same, with prepares sent ahead | 55,952 | | |
+| | A sole participant | 324 | | |
 | | A bookmark | 208 | | |
 | `forgetting` | 4 attempts, and a mark with room for one span | 12,952 | | |
 | `receipt` | 2 sends, 3 attempts | 342,420 | | |
@@ -72,6 +73,7 @@ under a minute together.
 | `dating` | 3 requests, 3 ticks, a lane's clock that says anything | 230,400 | 6 ticks | 6,681,805 |
 | `seats` | 5 seats on 3 to 5 machines and a newcomer, 1 pause, 3 restarts or moves | 120,653 | 6 of those | 8,463,868 |
 | `hand_over` | 2 hand-overs, 2 nodes, frozen clocks, 1 restart | 623,226 | 3 restarts | 3,027,090 |
+| `seating` | 3 machines, 1 logged move, 2 claims, 1 peer that forgets | 1,952,255 | | |
 | `rejoin` | 4 terms | 505,441 | | |
 | | 3 terms, 1 old disk | 2,111,478 | | |
 | | 2 terms, 1 old disk, 1 crash | 1,032,995 | 3 terms | 27,934,290 |
@@ -84,28 +86,37 @@ are always three or four. The five rules of `forgetting` are in [its own entry](
 | Without this rule | What breaks | Steps |
 |---|---|---|
 | **One attempt** (`commit`) | | |
-| Report only what is committed | the coordinator's answer | 7 |
+| Report only what is committed | the coordinator's answer | 11 |
 | Judge by the whole log | one vote for each attempt | 4 |
-| An inquiry fences durably | agreement | 11 |
-| Recovery counts only seals | agreement | 10 |
-| Recovery takes the highest proposal | agreement on the identifier | 14 |
-| A withdrawal spares a seal | agreement | 14 |
-| A withdrawer drops the votes it had counted | the answer | 11 |
-| A withdrawer ignores an unsealed Yes | the answer | 9 |
-| A withdrawer waits for a No | the answer | 12 |
-| A closed attempt gets no vote | agreement | 12 |
-| Forget only what is closed | agreement | 11 |
-| Keep a commit until all are settled | agreement | 13 |
-| Not settled while in doubt | agreement | 15 |
-| `Forgotten` is No to a participant | holds can always drain | 2, and a round of recovery |
-| `Forgotten` is nothing to a coordinator | the answer | 19 |
-| A lane's own controller does not seal while the lane leads | the lane can withdraw alone | 3 |
-| A Yes that holds nothing is kept | the answer | 11 |
+| An inquiry fences durably | agreement | 14 |
+| A withdrawer ignores an unsealed Yes | agreement | 14 |
+| A closed attempt gets no vote | agreement | 15 |
+| Forget only what is closed | agreement | 14 |
+| Keep a commit until all are settled | agreement | 16 |
+| Not settled while in doubt | agreement | 18 |
+| `Forgotten` is nothing to a coordinator | the answer | 21 |
+| The answer awaits seals | the answer | 11 |
+| And every one of them | the answer | 14 |
+| A seal bears the highest proposal | the identifier is above every proposal | 11 |
+| No withdrawal once sealing has begun | agreement | 14 |
+| One seal is no commit | agreement | 13 |
+| One doubt is no abort | agreement | 15 |
+| A doubt takes no seal | the answer | 17 |
+| A doubt keeps its holds | agreement | 13 |
+| A doubt is referred | a participant can finish with the directory alone | 1, and a round of recovery |
+| Refer only what is committed | the answer | 17 |
+| The first referral stands | agreement | 16 |
+| Keep a decision until all are settled | agreement | 19 |
+| Only a participant heeds a decision | the answer | 22 |
+| A sole participant seals itself | the answer | 9 |
+| A withdrawal spares its seal | the answer | 10 |
+| A withdrawer waits for its No | the answer | 9 |
+| A Yes that holds nothing is kept | the answer | 17 |
 | An inquiry aborts a bookmark | it has its pinned run's record | 8 |
 | A bookmark's outcome is never announced | the same | 7 |
 | Only a pending bookmark is closed | one outcome | 9 |
 | A bookmark's coordinator awaits its commit | the answer | 5 |
-| Of prepares sent ahead, the gateway keeps one | the answer | 12 |
+| Of prepares sent ahead, the gateway keeps one | the answer | 9 |
 | **Receipts** (`receipt`) | | |
 | A receipt bars a vote | at most once | 10 |
 | So does a pending one | the same | 8 |
@@ -214,7 +225,7 @@ not confuse two. `batches` now has that rule.
 - Tallies and plain fields on one object, as when an add races a destruction. A batch of more than
   two adds is left to the property test in `escrow.rs`.
 - The order of letters on a line, timers, and the room for letters.
-- How the clock's bounds are kept, and the second machine that vouches for a request's time.
+- How the clock's bounds are kept, and the majority of witnesses that dates a request.
 - Retention. `hand_over` has a receipt expire at a fixed time, and leaves out the controller's own No
   to a request that is too old, which may make the deadline's rule needless.
 - In `rejoin`: the handshake that admits a life, snapshots, delayed votes, more than one delayed

@@ -45,6 +45,7 @@ The bugs that matter here need three faults within one round trip.
 - **Healing is demanded, not assumed**: every request answered once, twelve new calls that may not be
   turned away, no holds, no remembered outcomes, the preferred leaders back, and every replica
   holding all that any replica ever applied. Three of the four bugs below were found only by this.
+- **So is [progress while a fault lasts](progress-during-a-fault.md).**
 - **The HTTP layer is imitated** (`interface.rs`), since the real handlers are tied to the runtime.
 - **Storage is [not imitated](real-storage-in-the-simulator.md).** The real log and stores run on a disk in memory.
 

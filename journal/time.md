@@ -4,18 +4,20 @@
 History identifiers must follow real time, even between transactions that share no object, and
 wall clocks will not do: prototypes before the project measured them 57 ms apart, and they get
 stepped. So a node needs two numbers. `upper` is above every time that has passed anywhere, and
-`passed` is below every later `upper`. The gap between them is a wait that every commit pays.
+`passed` is below every later `upper`. The gap between them is a wait that every commit pays, beside its votes.
 
 ## What was built
 Each of the three directory replicas is a witness with a time of its own. Every node polls all
 three, four times a second, and bounds each from the round trips. `crates/clock/src/lib.rs` has the
-argument. It rests on one assumption: **every monotonic clock runs within 200 ppm of true time**.
-Two later entries change what follows: [Paused clocks](paused-clocks.md) allows for one that stands still, and
-[Wall clocks](wall-clocks.md) decides how far those are followed. There are now [five seats](five-seats.md), which move.
+argument. The bounds hold if **every monotonic clock runs within 200 ppm of true time**. Order at first rested
+on them, and [no longer does](paused-clocks.md): a majority of the witnesses now dates each request, and has shown its time
+before its answer leaves. The bounds only propose identifiers, choose when to ask, and count spans of time.
+[Wall clocks](wall-clocks.md) decides how far those are followed.
+There are now [five seats](five-seats.md), which move.
 
 - **One rule instead of two.** The starting design had a lifetime for readings and, apart from it, a
   ceiling in the log. Here a reading expires when its upper bound reaches the ceiling, so the
-  ceiling is a lease, of 6 s. The cluster tells time for over 5 s without the directory's majority.
+  ceiling is a lease, of 6 s. Nodes tell time for over 5 s without the directory's majority, but can date no request.
 - **One way to be set.** A witness whose lease has run out is bound by no reading, and may jump to
   the others' time. Founding, restarting, an outage and being far off all take that one path.
 - **Silence is counted from taking the seat in the log**, not from the start of the process. The
@@ -90,5 +92,5 @@ ran clean on 3,000 seeds each, 40 draws a seed (`HOPWIRE_SEEDS=3000`; 100 by def
   it, and may do so by far more than 200 ppm. The first version read `CLOCK_BOOTTIME`. Nodes now read
   `CLOCK_MONOTONIC_RAW`, plus the difference of the other two for time spent suspended. That has not
   been tried under a real slew or suspend. A node that sees proof that its clock breaks the
-  assumption drops its bounds and counts it (`Clock::contradictions`), but proof can
-  come too late, or never.
+  assumption replaces its bounds on that witness, and [names the suspect](bug-one-fast-witness.md). Proof can
+  come too late, or never, which costs only time.

@@ -1,8 +1,8 @@
 # Wall clocks
 
 **Decision.** Cluster time follows the majority of *all* nodes' wall clocks: by steering when it is near, and by a leap
-when it has been behind for 15 s. A cold start leaps only if all three witnesses agree. Neither goes over 30 days
-without `hopwire leap`.
+when it has been behind for 15 s. A cold start leaps only if all three witnesses agree. Without `hopwire leap`, the first
+goes [a minute in a day at most, and the second 3 days](bug-wall-clocks-fire-timers.md).
 
 | Option | Two witnesses a day fast | One witness wrong after an hour's outage | Crystals that drift |
 |---|---|---|---|
@@ -42,7 +42,7 @@ Every poll now carries its sender's wall clock, so each witness hears them all (
   without the rule that it guards.
 
 ## What is left
-If most wall clocks are wrong together for 15 s, by under 30 days, the cluster follows them, and then loses the
+If most wall clocks are wrong together for 15 s, by under a minute, or 3 days at a cold start, the cluster follows them, and then loses the
 lead at only 17 s a day. It cannot tell that from its own machines having all been paused.
 
 ## How it got past the checks
