@@ -55,9 +55,18 @@ async function lastEntry(path, at) {
   try {
     return await get(path, { at });
   } catch (problem) {
-    const page = problem.status === 404 && (await get(`${path}/history`, { at, limit: 1000 }));
-    if (!page || !page.entries.length) throw problem;
-    return { seq: page.entries.at(-1).seq, at: page.at };
+    const last = problem.status === 404 && (await endOfHistory(path, at));
+    if (!last) throw problem;
+    return last;
+  }
+}
+
+/** Any page may be short, so only an empty one is the end. */
+async function endOfHistory(path, at) {
+  for (let last = null; ; ) {
+    const page = await get(`${path}/history`, { after: last?.seq, at: last?.at ?? at, limit: 1000 });
+    if (!page.entries.length) return last;
+    last = { seq: page.entries.at(-1).seq, at: page.at };
   }
 }
 

@@ -99,6 +99,8 @@ test("the demo's address signs in, and shows a living cluster", async (context) 
   await sees(page, "#holdups .item", /waits? for/);
   await page.selectOption("#transactions select", "retried");
   await sees(page, "#timeline [data-step=attempt]", /in the lane on \w+-\d/);
+  const runs = page.locator("#timeline [data-step]", { hasText: /^(run \d|in the lane on)/ });
+  await runs.nth(1).waitFor();
   await page.selectOption("#transactions select", "newest");
   await sees(page, "#timeline [data-step=hop]", "hop to c");
   await sees(page, "#timeline [data-step=vote]", "votes Yes");
@@ -115,6 +117,20 @@ test("the slider shows each past state, with 64-bit amounts exact and markup as 
   await page.locator("#history > input").press("Home");
   await sees(page, "[data-field=creditLimit] .number", /^0$/);
   await sees(page, "#history .chosen", "created");
+});
+
+test("the last entry of a destroyed object is found beyond a short page", async (context) => {
+  await operator("/v1/objects/account:gone/open", '{"balance": 0}');
+  await operator("/v1/objects/account:gone/setCreditLimit", '{"creditLimit": 1}');
+  await operator("/v1/objects/account:gone/setCreditLimit", '{"creditLimit": 2}');
+  const page = await visit(context, address);
+  await page.route(/account%3Agone$/, (route) => route.fulfill({ status: 404, json: { message: "destroyed" } }));
+  await page.route(/account%3Agone\/history/, (route) =>
+    route.continue({ url: route.request().url().replace("limit=1000", "limit=1") }),
+  );
+  await showHistory(page, "account:gone");
+  await sees(page, "#history .chosen", "rewritten");
+  await sees(page, "#history .note", "Entry 3 of 3");
 });
 
 test("a node serves the console too, asks for a token, and has no buttons that do harm", async (context) => {
@@ -215,6 +231,27 @@ test("a peer that is reached only through a third node is shown so", async (cont
   await Promise.all([cut("west-2", ["north-2"]), cut("north-2", ["west-2"])]);
   await sees(page, ".node[data-name=west-2]", "reaches north-2 through");
   await Promise.all([cut("west-2", []), cut("north-2", [])]);
+});
+
+test("only a transaction that ran again is listed as retried, and its runs are named", async (context) => {
+  // The demo's retries may all be in lanes, so a real trace is given the runs of each sort.
+  const page = await visit(context, address);
+  const sorts = { once: ["run 1"], again: ["run 1", "run 2"], handed: ["run 1", "in the lane on c0-a"] };
+  await page.route("**/v1/activity*", async (route) => {
+    const json = await (await route.fetch()).json();
+    const span = (name) => ({ step: name.startsWith("run") ? "run" : "attempt", name, parent: null, start_us: 0, end_us: 1 });
+    const like = (real) =>
+      Object.entries(sorts).map(([message, names]) => ({ ...real, span_id: message, message, spans: names.map(span) }));
+    json.traces = json.traces.slice(0, 1).flatMap(like);
+    await route.fulfill({ json });
+  });
+  await page.reload();
+  await sees(page, "#traces .clip", /^once /);
+  await page.selectOption("#transactions select", "retried");
+  const listed = await page.locator("#traces span.clip").allTextContents();
+  assert.deepEqual(listed.map((text) => text.split(" ")[0]), ["again", "handed"]);
+  await sees(page, "#timeline [data-step=run]", "run 2");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("no page threw, broke its policy or reached for another host", () => {

@@ -141,11 +141,13 @@ def transact(api: Api) -> None:
 def operate(api: Api) -> None:
     api.usual["hash"] = api.expect(200, "GET /v1/modules")["modules"][0]
     api.expect(200, "POST /v1/programs", api.expect(200, "GET /v1/modules/{hash}"))
+    api.expect(200, "POST /v1/modules", api.expect(200, "GET /v1/modules/{hash}"))
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
     replicas = api.expect(200, "GET /v1/placement")["controllers"][1]["replicas"]
     api.expect(200, "PUT /v1/rehearsal/moves", {"controller": 1, "nodes": replicas})
+    api.expect(200, "GET /v1/catalog")
     api.expect(200, "PUT /v1/time/leap", {"to": "2020-01-01T00:00:00Z"})
     api.expect(200, "GET /v1/switches")
     api.expect(200, "PUT /v1/switches/{name}", {"on": True}, name="leases")

@@ -82,6 +82,16 @@ def test_a_dated_id_can_be_created_and_an_old_one_cannot(client: Client) -> None
         client.send("account:~1000-brief@acme", "open", {"balance": 1})
 
 
+def test_text_is_sent_as_utf8_and_takes_no_more_of_the_limit(client: Client) -> None:
+    instrument = "é" * 100_000
+    client.send("account:accented", "open", {"balance": 0, "instrument": instrument})
+    found = client.get("account:accented")
+    assert found
+    assert found.fields["instrument"] == instrument
+    with pytest.raises(Rejected, match="malformed_json"):
+        client.send("account:halved", "open", {"balance": 0, "instrument": "\ud800"})
+
+
 def test_a_node_that_no_trusted_authority_vouches_for_is_sent_nothing(cluster: DevCluster) -> None:
     client = Client(cluster.urls[0], cluster.token, patience=0)
     with client, pytest.raises(Aborted, match="certificate"):

@@ -74,10 +74,32 @@ def test_a_request_that_never_left_is_aborted() -> None:
         client.send("a:b", "m")
 
 
+def test_a_send_that_finds_no_place_in_time_never_leaves(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("hopwire._cluster._OPEN_REQUESTS_MAX", 0)
+
+    async def send(url: str) -> None:
+        async with AsyncClient(url, "t", patience=0.1, timeout=0.1) as client:
+            await asyncio.wait_for(client.send("a:b", "m"), 30)
+
+    with serve(COMMITTED) as (url, keys), pytest.raises(Aborted, match="overloaded"):
+        asyncio.run(send(url))
+    assert not keys
+
+
 def test_a_proxys_503_does_not_pass_for_an_abort() -> None:
     proxy = serve((503, {"code": "upstream_reset"}, {}))
     with proxy as (url, _), Client(url, "t", patience=0) as client, pytest.raises(Unknown):
         client.send("a:b", "m")
+
+
+@pytest.mark.parametrize("body", [{"status": "maintenance"}, [], SAVED | {"outcome": "queued"}])
+def test_a_proxys_200_does_not_pass_for_a_commit(body: Any) -> None:
+    with serve((200, body, {})) as (proxy, keys), serve(COMMITTED) as (url, _):
+        with Client(proxy, "t", patience=0) as client, pytest.raises(Unknown) as unknown:
+            client.send("a:b", "m")
+        assert unknown.value.key == keys[0]
+        with Client([proxy, url], "t") as client:
+            assert client.send("a:b", "m").history_id == "0a"
 
 
 def test_an_overloaded_cluster_is_left_alone_for_as_long_as_it_asks() -> None:

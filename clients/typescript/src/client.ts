@@ -8,6 +8,8 @@ import { encode } from "./json.js";
 import type { Options } from "./options.js";
 
 const PAGE = 1000;
+const COMMITTED = ["outcome", "historyId", "result", "hops", "attempts"];
+const OBJECT = ["id", "seq", "historyId", "fields", "at"];
 
 /**
  * A handle on a cluster. Make one and share it.
@@ -39,7 +41,10 @@ export class Client {
     };
     const request = { path: path(["objects", object, message]), headers, body: encode(args) };
     try {
-      return committed(await this.#cluster.ask({ method: "POST", ...request }), key);
+      return committed(
+        await this.#cluster.ask({ method: "POST", members: COMMITTED, ...request }),
+        key,
+      );
     } catch (failure) {
       if (failure instanceof HopwireError) failure.key = key;
       throw failure;
@@ -48,7 +53,10 @@ export class Client {
 
   /** The stored answer to a send; a refusal is thrown. Null if it has not settled so far. */
   async receipt<Result = Value>(object: string, key: string): Promise<Committed<Result> | null> {
-    const body = await this.#fetchUnlessAbsent<object>(path(["objects", object, "requests", key]));
+    const body = await this.#fetchUnlessAbsent<object>(
+      path(["objects", object, "requests", key]),
+      COMMITTED,
+    );
     return body && committed(body, key);
   }
 
@@ -57,12 +65,12 @@ export class Client {
     object: string,
     { at }: { at?: string | undefined } = {},
   ): Promise<HopwireObject<State> | null> {
-    return this.#fetchUnlessAbsent(path(["objects", object], { at }));
+    return this.#fetchUnlessAbsent(path(["objects", object], { at }), OBJECT);
   }
 
   /** A history identifier that covers everything acknowledged before the call. */
   async now(): Promise<string> {
-    return (await this.#fetch<{ historyId: string }>(path(["now"]))).historyId;
+    return (await this.#fetch<{ historyId: string }>(path(["now"]), ["historyId"])).historyId;
   }
 
   /**
@@ -83,7 +91,10 @@ export class Client {
   ): AsyncIterable<Entry<State>> {
     do {
       const wanted = path(["objects", object, "history"], { after, at, limit: PAGE });
-      const page = await this.#fetch<{ entries: Entry<State>[]; at: string }>(wanted);
+      const page = await this.#fetch<{ entries: Entry<State>[]; at: string }>(wanted, [
+        "entries",
+        "at",
+      ]);
       [after, at] = [page.entries.at(-1)?.seq, page.at];
       yield* page.entries;
     } while (after !== undefined);
@@ -101,7 +112,11 @@ export class Client {
     type Page = { transactions: Transaction[]; next: string; caughtUp: boolean };
     at ??= await this.now();
     for (;;) {
-      const page: Page = await this.#fetch(path(["feed"], { after, at }));
+      const page: Page = await this.#fetch(path(["feed"], { after, at }), [
+        "transactions",
+        "next",
+        "caughtUp",
+      ]);
       yield* page.transactions;
       if (page.caughtUp) return;
       after = page.next;
@@ -117,7 +132,7 @@ export class Client {
     let after: string | undefined;
     do {
       const wanted = path(["kinds", kind, "objects"], { after, at, limit: PAGE });
-      const page: Page = await this.#fetch(wanted);
+      const page: Page = await this.#fetch(wanted, ["objects", "next", "at"]);
       [after, at] = [page.next ?? undefined, page.at];
       for (const listed of page.objects) yield { ...listed, at };
     } while (after !== undefined);
@@ -128,13 +143,13 @@ export class Client {
     this.#cluster.close();
   }
 
-  async #fetch<Body>(path: string): Promise<Body> {
-    return (await this.#cluster.ask({ method: "GET", path })) as Body;
+  async #fetch<Body>(path: string, members: string[]): Promise<Body> {
+    return (await this.#cluster.ask({ method: "GET", path, members })) as Body;
   }
 
-  async #fetchUnlessAbsent<Body>(path: string): Promise<Body | null> {
+  async #fetchUnlessAbsent<Body>(path: string, members: string[]): Promise<Body | null> {
     try {
-      return await this.#fetch<Body>(path);
+      return await this.#fetch<Body>(path, members);
     } catch (failure) {
       // Any other 404, such as a misspelt route's, must not pass for absence.
       if (failure instanceof Rejected && failure.code === "not_found") return null;

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ResendBudget } from "./budget.js";
+import { Dates, type Tries } from "./dates.js";
 import { chooseUrls, type NodeList } from "./discovery.js";
 import { Aborted, HopwireError, Refused, Rejected, Unknown } from "./errors.js";
 import { headerText, type Request, success } from "./http.js";
@@ -34,6 +35,7 @@ export class Cluster {
   readonly #timeoutMs: number;
   readonly #patienceMs: number;
   readonly #budget = new ResendBudget();
+  readonly #dates = new Dates();
   #isClosed = false;
 
   constructor(options: Options) {
@@ -60,12 +62,18 @@ export class Cluster {
   async ask(request: Request): Promise<object> {
     const deadline = performance.now() + this.#patienceMs;
     let doubt: Unknown | undefined;
+    const tries: Tries = { latest: 0 };
     for (let longest = PAUSE_FIRST_MS; ; longest = Math.min(longest * 2, PAUSE_MAX_MS)) {
-      const attempt = await this.#askOnce(request);
+      let attempt = await this.#askOnce(request, tries);
+      // A client that has been idle is told the time this way. After a doubt, patience comes first.
+      if (isTooOld(attempt) && !doubt) attempt = await this.#askOnce(request, tries);
       if ("body" in attempt) return attempt.body;
       const { failure, waitMs } = attempt;
       if (failure instanceof Refused) throw failure;
-      if (failure instanceof Unknown && request.method === "POST") doubt = failure;
+      if (failure instanceof Unknown && request.method === "POST") {
+        doubt = failure;
+        tries.doubt ??= tries.latest;
+      }
       if (failure instanceof Rejected || this.#isClosed || performance.now() + waitMs >= deadline) {
         // A later abort or rejection says nothing of an earlier send that may yet commit.
         throw doubt ?? failure;
@@ -84,7 +92,7 @@ export class Cluster {
     for (const node of this.#nodes) node.close();
   }
 
-  async #askOnce(request: Request): Promise<Attempt> {
+  async #askOnce(request: Request, tries: Tries): Promise<Attempt> {
     let waitMs = 0;
     try {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
@@ -93,14 +101,21 @@ export class Cluster {
       }
       // If it fails, the nodes that it has will do until the next time.
       if (performance.now() >= this.#discoverAt) this.#discover().catch(() => {});
-      const signed = { ...request, headers: { ...this.#headers, ...request.headers } };
+      const dates = request.method === "POST" && this.#dates.headers(tries);
+      const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
       const response = await this.#bestNode().exchange(signed, this.#timeoutMs + GRACE_MS);
+      this.#dates.hear(response.time);
       if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
       if (response.status < 500 || this.#bestNode().standingFailure > -Infinity) {
         waitMs = response.retryAfterMs;
       }
-      return { body: success(response) };
+      try {
+        return { body: success(response, request.members) };
+      } catch (failure) {
+        if (failure instanceof Unknown) node.noteFailure();
+        throw failure;
+      }
     } catch (error) {
       const failure = error instanceof HopwireError ? error : new Unknown("no_answer", `${error}`);
       return { failure, waitMs };
@@ -129,6 +144,12 @@ export class Cluster {
     const fit = least(up, (node) => node.standingFailure);
     return least(fit, (node) => node.roundTripMs, NEAR_MS)[0]!;
   }
+}
+
+/** A program may refuse with the same code. */
+function isTooOld(attempt: Attempt): boolean {
+  const failure = "failure" in attempt && attempt.failure;
+  return failure instanceof Aborted && failure.code === "too_old";
 }
 
 /** Those within `margin` of the lowest score, in their order. There is always one. */

@@ -1,5 +1,6 @@
 // One HTTP/2 connection, which carries every request to a node until either end gives up.
 
+import { constants as bufferConstants } from "node:buffer";
 import { type ClientHttp2Session, connect, constants } from "node:http2";
 
 import { Aborted, Unknown } from "./errors.js";
@@ -7,6 +8,11 @@ import type { Request, Response } from "./http.js";
 
 /** With HTTP/2's own 64 KiB, a page of the feed would take many round trips. */
 const WINDOW_BYTES = 16 << 20;
+/**
+ * Node.js counts the unsent part of a body against a session's memory for good, and beyond its
+ * limit of 10 MB it drops every answer. So the limit is put out of reach.
+ */
+const SESSION_MEGABYTES = 2 ** 31 - 1;
 
 export class Connection {
   readonly #url: string;
@@ -24,7 +30,8 @@ export class Connection {
     this.#url = url;
     this.#silenceMs = silenceMs;
     const settings = { initialWindowSize: WINDOW_BYTES };
-    this.#session = connect(url, ca === undefined ? { settings } : { settings, ca });
+    const options = { settings, maxSessionMemory: SESSION_MEGABYTES };
+    this.#session = connect(url, ca === undefined ? options : { ...options, ca });
     this.#session.once(
       "connect",
       () => this.isClosed || this.#session.setLocalWindowSize(WINDOW_BYTES),
@@ -62,7 +69,7 @@ export class Connection {
   #transmit({ method, path, headers, body }: Request, waitMs: number): Promise<Response> {
     return new Promise((resolve, reject) => {
       const stream = this.#session.request({ ":method": method, ":path": path, ...headers });
-      const response = { status: 0, retryAfterMs: 0, body: "" };
+      const response: Response = { status: 0, retryAfterMs: 0, body: "" };
       const fail = (reason: string) => {
         clearTimeout(timer);
         reject(new Unknown("no_answer", `no answer from ${this.#url}: ${reason}`));
@@ -74,8 +81,13 @@ export class Connection {
       stream.on("response", (answer) => {
         response.status = Number(answer[":status"]);
         response.retryAfterMs = Math.max(Number(answer["retry-after"]) * 1000 || 0, 0);
+        response.time = /^\d{1,18}$/.exec(String(answer["hopwire-time"]))?.[0];
       });
       stream.setEncoding("utf8").on("data", (text: string) => {
+        if (response.body.length + text.length > bufferConstants.MAX_STRING_LENGTH) {
+          fail("its answer is longer than a string can be");
+          return stream.close(constants.NGHTTP2_CANCEL);
+        }
         response.body += text;
         this.#silentTurns = 0;
       });

@@ -8,11 +8,15 @@ export interface Request {
   path: string;
   headers?: Record<string, string>;
   body?: string;
+  /** What a node's success has. A proxy may answer 200 too. */
+  members?: string[];
 }
 
 export interface Response {
   status: number;
   retryAfterMs: number;
+  /** A time that the cluster's had reached, as the node wrote it. */
+  time?: string | undefined;
   body: string;
 }
 
@@ -32,10 +36,9 @@ const FAILURES = new Map<string, typeof HopwireError>([
   ["aborted", Aborted],
 ]);
 
-/** The body of a success. Anything else is thrown. */
-export function success({ status, body }: Response): object {
+/** The body of a node's success. Anything else is thrown. */
+export function success({ status, body }: Response, members: string[] = []): object {
   const found = decodeObject(body);
-  if (status === 200 && found) return found;
   const {
     outcome,
     code,
@@ -45,9 +48,11 @@ export function success({ status, body }: Response): object {
     limit,
     historyId,
   }: Problem = found ?? {};
+  const isWhole = found && members.every((name) => name in found);
+  if (status === 200 && isWhole && (outcome ?? "committed") === "committed") return found;
   // Only a node's own word proves that nothing was applied: a proxy's 503 does not.
   const failure =
-    outcome && code
+    status !== 200 && outcome && code
       ? new (FAILURES.get(outcome) ?? Unknown)(code, message)
       : new Unknown("no_answer", `HTTP ${status}, and not from a Hopwire node`);
   throw Object.assign(failure, { status, object, controller, limit }, historyId && { historyId });

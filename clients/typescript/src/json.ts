@@ -1,6 +1,8 @@
 // JSON in which no 64-bit integer passes through a float, as it would in `JSON.parse`.
 
-import { isInteger, parse, stringify } from "lossless-json";
+import { stringify } from "lossless-json";
+
+import { parse } from "./parse.js";
 
 /** Members that hold a program's own values. */
 const PAYLOADS = new Set(["fields", "result", "arguments"]);
@@ -13,7 +15,7 @@ export function encode(value: object): string {
 
 /** A program's values keep their names and have `bigint`s. What surrounds them is JavaScript's. */
 export function decode(text: string): unknown {
-  return envelope(parse(text, null, (digits) => (isInteger(digits) ? BigInt : Number)(digits)));
+  return envelope(parse(text));
 }
 
 function refuseInexact(name: string, value: unknown): unknown {

@@ -45,12 +45,16 @@ export class Node {
     if (!this.#connection || this.#connection.isClosed) this.#connection = this.#connect();
     try {
       const response = await this.#connection.exchange(request, waitMs);
-      if (response.status >= 500) this.#failedAt = performance.now();
+      if (response.status >= 500) this.noteFailure();
       return response;
     } catch (failure) {
       this.#handleSilence();
       throw failure;
     }
+  }
+
+  noteFailure(): void {
+    this.#failedAt = performance.now();
   }
 
   probeIfDue(headers: Record<string, string>): void {

@@ -11,7 +11,10 @@ import { Client } from "@hopwire/client";
 
 type Answer = [status: number, body: string, headers?: Record<string, string>];
 
-const COMMITTED: Answer = [200, '{"history_id":"0a","result":{"a_b":[1,2.0,"3"]},"hops":1}'];
+const COMMITTED: Answer = [
+  200,
+  '{"outcome":"committed","history_id":"0a","result":{"a_b":[1,2.0,"3"]},"hops":1,"attempts":1}',
+];
 const UNKNOWN: Answer = [504, '{"outcome":"unknown","code":"undecided"}'];
 const CONTENDED: Answer = [429, '{"outcome":"aborted","code":"contended"}'];
 const EXPIRED: Answer = [401, '{"outcome":"rejected","code":"unauthorized"}'];
@@ -67,6 +70,20 @@ test("a proxy's 503 does not pass for an abort", async () => {
   const { url } = await serve([[503, '{"code":"upstream_reset"}']]);
   const sending = new Client({ urls: url, token, patienceMs: 0 }).send("a:b", "m");
   await assert.rejects(sending, { name: "Unknown" });
+});
+
+test("a proxy's 200 does not pass for a commit", async () => {
+  for (const body of [
+    '{"status":"maintenance"}',
+    "[]",
+    COMMITTED[1].replace("committed", "queued"),
+  ]) {
+    const [proxy, { url }] = [await serve([[200, body]]), await serve([COMMITTED])];
+    const sending = new Client({ urls: proxy.url, token, patienceMs: 0 }).send("a:b", "m");
+    await assert.rejects(sending, { name: "Unknown" });
+    const saved = await new Client({ urls: [proxy.url, url], token }).send("a:b", "m");
+    assert.equal(saved.historyId, "0a");
+  }
 });
 
 test("an overloaded cluster is left alone for as long as it asks", async () => {

@@ -28,7 +28,7 @@ pub struct Audit {
     pub from: HistoryId,
     pub sums: Vec<Sum>,
     pub against: Option<KeptDigest>,
-    /// Whether an export may hold transactions that the kept digest cannot vouch for.
+    /// Whether an export may go on after the kept digest's cut.
     pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
@@ -80,21 +80,31 @@ impl Audit {
         };
         progress.receipt_retention = self.receipt_retention;
         let mut pass = Pass::new(end, watcher);
+        // The digest may be what is wrong, so this is not saved with the record's own faults.
+        let mut mismatch = Vec::new();
         if let Some(kept) = self.unchecked_digest(&progress) {
             self.advance(kept.at, source, &mut pass, &mut workspace, &mut progress)?;
             if progress.digest.at == kept.at {
-                progress.findings.extend(kept.check(&progress.digest, source)?);
-                progress.held_against.push((kept.root(), progress.digest.transactions));
+                mismatch = kept.check(&progress.digest, source)?;
+                if mismatch.is_empty() {
+                    progress.held_against.push((kept.name(), progress.digest.transactions));
+                }
             }
         }
-        self.advance(end, source, &mut pass, &mut workspace, &mut progress)?;
+        let found_before_mismatch = progress.findings.len();
+        // A work folder stays at that cut, where the same digest or a mended one can be tried again.
+        if mismatch.is_empty() || self.is_temporary {
+            self.advance(end, source, &mut pass, &mut workspace, &mut progress)?;
+        }
         workspace.leave(&progress)?;
 
         let covered = self.covered_by_kept_digest(&progress);
         let Progress { digest, entries, replayed, totals, reuses, mut findings, .. } = progress;
+        findings.splice(found_before_mismatch..found_before_mismatch, mismatch);
         source.check_the_rest()?.into_iter().for_each(|finding| note(&mut findings, finding));
         if let Some(kept) = self.against.as_ref().filter(|_| !self.allows_later) {
-            findings.extend(source.first_shown_after(kept.at)?.map(unvouched));
+            let later_cut = source.cut_shown().filter(|&cut| cut > kept.at).map(unvouched_cut);
+            findings.extend(source.first_shown_after(kept.at)?.map(unvouched).or(later_cut));
         }
         if digest.at == end {
             findings.extend(self.sums.iter().zip(&totals).filter_map(|(sum, at)| sum.check(at)));
@@ -122,8 +132,8 @@ impl Audit {
 
     /// How many transactions it is a digest of, once the record has been held against it.
     fn covered_by_kept_digest(&self, progress: &Progress) -> Option<u64> {
-        let kept = self.against.as_ref()?.root();
-        progress.held_against.iter().find(|(root, _)| *root == kept).map(|(_, count)| *count)
+        let kept = self.against.as_ref()?.name();
+        progress.held_against.iter().find(|(name, _)| *name == kept).map(|(_, count)| *count)
     }
 
     fn resume(
@@ -157,19 +167,31 @@ impl Audit {
         workspace: &mut Workspace,
         progress: &mut Progress,
     ) -> Result<()> {
-        let programs = source.programs().clone();
+        let (programs, is_export) = (source.programs().clone(), source.is_export());
         let streamed = pass.stream(source, (progress.digest.at, through), |window| {
             if progress.findings.len() >= FINDINGS_MAX {
                 return Ok(ControlFlow::Break(()));
+            }
+            // An export has every module that it names, unless it is forged. A cluster may have lost one.
+            if let Some(lost) = self.lacked_module(&window, &programs).filter(|_| !is_export) {
+                let is_judged = !progress.findings.is_empty();
+                return if is_judged { Ok(ControlFlow::Break(())) } else { Err(lost) };
             }
             self.take(window, &workspace.past, &programs, progress)?;
             workspace.keep_saving(progress).map(ControlFlow::Continue)
         });
         // These come between windows, when the past and the progress agree.
-        if let Err(Error::Interrupted | Error::Cluster(_)) = streamed {
+        if let Err(Error::Interrupted | Error::Cluster(_) | Error::ModuleLost { .. }) = streamed {
             workspace.leave(progress)?;
         }
         streamed
+    }
+
+    fn lacked_module(&self, window: &Window, programs: &Programs) -> Option<Error> {
+        window.transactions.iter().filter(|it| it.id > self.from).find_map(|it| {
+            let record = it.records.iter().find(|it| programs.module(it.program).is_none())?;
+            Some(Error::ModuleLost { hash: record.program, transaction: it.id })
+        })
     }
 
     fn take(
@@ -246,6 +268,14 @@ fn unvouched(first: HistoryId) -> Finding {
     let detail = "this is after the kept digest's cut, so anyone could have added it; use a digest \
                   at the export's own cut, or give --allow-later to check only the past";
     Check::Digest.failed(detail).in_transaction(first)
+}
+
+fn unvouched_cut(cut: HistoryId) -> Finding {
+    Check::Digest.failed(format!(
+        "the export's cut, {cut}, is after the kept digest's cut, so anyone could have left out \
+         what came between; use a digest at the export's own cut, or give --allow-later to check \
+         only the past"
+    ))
 }
 
 /// A cluster is known again by its last transaction. An export has to be read again.

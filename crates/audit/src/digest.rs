@@ -154,8 +154,9 @@ impl KeptDigest {
         Some(Self { signposts: Some(signposts), ..kept })
     }
 
-    pub(crate) fn root(&self) -> Digest {
-        self.root
+    /// Stands for its cut and its root together.
+    pub(crate) fn name(&self) -> Digest {
+        Digest::of_encoded(&(self.at, self.root))
     }
 
     /// Compares it with the digest of `source` at the same cut.

@@ -23,6 +23,11 @@ pub enum Error {
     Program { hash: Digest, reason: String },
     #[error("program {hash} could not be run, which says nothing of the record: {reason}")]
     Engine { hash: Digest, reason: String },
+    #[error(
+        "no verdict: {transaction} cannot be run again, since the cluster lacks the module {hash}; \
+         audit an export that has the module, or give a later --from"
+    )]
+    ModuleLost { hash: Digest, transaction: HistoryId },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
     NotATally(String),
     #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]

@@ -28,7 +28,10 @@ const SEGMENT_BYTES: u64 = 2 << 20;
 /// A window's entries are dealt out to the shards in about this many pieces at once.
 const DEALERS: usize = 64;
 
-pub(crate) struct Past(Vec<Mutex<Shard>>, Storage);
+pub(crate) struct Past {
+    shards: Vec<Mutex<Shard>>,
+    storage: Storage,
+}
 
 /// The entry before another in its history. It stays empty for the first.
 pub(crate) type Before = OnceLock<Entry>;
@@ -42,6 +45,8 @@ struct Shard {
     saved_through: HistoryId,
     /// Of the last checkpoint that was begun.
     position: LogPosition,
+    /// Of the states that were added since it was opened.
+    state_bytes: u64,
 }
 
 impl Past {
@@ -58,7 +63,7 @@ impl Past {
         let open = |number| Shard::open(&dir.join(format!("past-{number}")), &storage);
         let numbers = (0..SHARDS).into_par_iter().with_min_len(SHARDS / SYNCING_AT_ONCE);
         let shards = numbers.map(|number| open(number).map(Mutex::new)).collect::<Result<_>>()?;
-        Ok(Self(shards, storage))
+        Ok(Self { shards, storage })
     }
 
     /// Whether it has everything up to `cut`.
@@ -84,7 +89,7 @@ impl Past {
             deals.iter().flat_map(|deal| &deal[number]).try_for_each(|dealt| shard.add(*dealt))?;
             shard.store.keep_itself_up()?;
             drop(shard);
-            self.1.run_jobs();
+            self.storage.run_jobs();
             Ok::<_, Error>(())
         })?;
         Ok(before)
@@ -95,21 +100,26 @@ impl Past {
         self.shard(number).begin_save(through)
     }
 
+    /// The size of the states that were added since it was opened.
+    pub fn state_bytes(&self) -> u64 {
+        (0..SHARDS).map(|number| self.shard(number).state_bytes).sum()
+    }
+
     /// How many shards are being saved, after all that can be done for them now.
     pub fn saving(&self) -> Result<usize> {
-        (0..SYNCING_AT_ONCE).into_par_iter().for_each(|_| self.1.run_jobs());
+        (0..SYNCING_AT_ONCE).into_par_iter().for_each(|_| self.storage.run_jobs());
         (0..SHARDS).map(|number| self.shard(number).is_saving().map(usize::from)).sum()
     }
 
     fn shard(&self, number: usize) -> MutexGuard<'_, Shard> {
-        self.0[number].lock().expect("a panic ends the audit")
+        self.shards[number].lock().expect("a panic ends the audit")
     }
 }
 
 /// Freeing millions of states would take one thread seconds.
 impl Drop for Past {
     fn drop(&mut self) {
-        self.0.par_drain(..).with_max_len(1).for_each(drop);
+        self.shards.par_drain(..).with_max_len(1).for_each(drop);
     }
 }
 
@@ -120,7 +130,7 @@ impl Shard {
         let position = checkpoint.as_ref().map(|saved| saved.position).unwrap_or_default();
         let saved = checkpoint.map(|checkpoint| decode(&checkpoint.memory)).transpose();
         let saved_through = saved.map_err(|error| unusable(&error))?.unwrap_or_default();
-        Ok(Self { store, saved_through, position })
+        Ok(Self { store, saved_through, position, state_bytes: 0 })
     }
 
     fn add(&mut self, ((object, entry), before): Dealt) -> Result<()> {
@@ -136,6 +146,7 @@ impl Shard {
         }
         if entry.history_id > self.saved_through {
             let (request, version) = (RequestKey::default(), entry.version.clone());
+            self.state_bytes += version.state.as_ref().map_or(0, |state| state.plain.len() as u64);
             self.store.append(object, Entry { seq, request, version, ..*entry })?;
         }
         Ok(())

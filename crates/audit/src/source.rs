@@ -38,6 +38,11 @@ pub trait Source: Send {
         Ok(None)
     }
 
+    /// The cut up to which its files claim to have everything, even beyond its end.
+    fn cut_shown(&self) -> Option<HistoryId> {
+        None
+    }
+
     /// How long it says that receipts are kept. That is not in the record, so an export cannot.
     fn receipt_retention(&self) -> Option<Duration> {
         None

@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,7 @@ use crate::{ClusterDigest, Error, Finding, Result, Reuses, Total};
 
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 const SAVE_POLL: Duration = Duration::from_millis(2);
-/// Until it is saved, an entry may take about this much memory that no cache can give up.
+/// Until it is saved, an entry may take about this much memory that no cache can give up, and its state's.
 const UNSAVED_ENTRY_BYTES: usize = 256;
 
 /// All that an audit has concluded so far. `digest.at` is how far that is.
@@ -34,8 +35,8 @@ pub(crate) struct Progress {
     pub reuses: Reuses,
     /// By which those were judged.
     pub receipt_retention: Duration,
-    /// The root of each kept digest that the record has been held against, and how many
-    /// transactions there were by its cut.
+    /// The name of each kept digest that the record has matched, and how many transactions there
+    /// were by its cut.
     pub held_against: Vec<(Digest, u64)>,
     pub findings: Vec<Finding>,
 }
@@ -51,6 +52,7 @@ pub(crate) struct Workspace {
     path: PathBuf,
     pub past: Past,
     is_temporary: bool,
+    /// These count entries as [`weight`] does.
     unsaved_entries_max: u64,
     saved_entries: u64,
     saved_at: Instant,
@@ -94,10 +96,10 @@ impl Workspace {
     /// For between windows. It waits only if the disk has fallen so far behind that memory would
     /// pass its bound.
     pub fn keep_saving(&mut self, progress: &Progress) -> Result<()> {
-        let unsaved = progress.stored() - self.saved_entries;
+        let unsaved = weight(progress, &self.past) - self.saved_entries;
         let is_old = !self.is_temporary && self.saved_at.elapsed() >= SAVE_EVERY;
         if self.round.is_none() && (is_old || unsaved >= self.unsaved_entries_max / 2) {
-            self.round = Some(Round::begin(progress));
+            self.round = Some(Round::begin(progress, &self.past));
         }
         match unsaved >= self.unsaved_entries_max {
             true => self.finish_round(progress),
@@ -111,7 +113,7 @@ impl Workspace {
             return Ok(());
         }
         self.finish_round(progress)?;
-        self.round = Some(Round::begin(progress));
+        self.round = Some(Round::begin(progress, &self.past));
         self.finish_round(progress)
     }
 
@@ -140,17 +142,28 @@ impl Workspace {
 
     fn write_standing(&self, body: &[u8]) -> Result<()> {
         let draft = self.path.with_extension("new");
-        let mut file = File::create(&draft).at(&draft)?;
+        let mut file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&draft)
+            .at(&draft)?;
         file.write_all(&[&Digest::of(body).0[..], body].concat()).at(&draft)?;
         file.sync_all().and_then(|()| fs::rename(&draft, &self.path)).at(&draft)
     }
 }
 
 impl Round {
-    fn begin(progress: &Progress) -> Self {
-        let (entries, progress) = (progress.stored(), encoding::encode(progress));
+    fn begin(progress: &Progress, past: &Past) -> Self {
+        let (entries, progress) = (weight(progress, past), encoding::encode(progress));
         Self { progress, entries, began: Instant::now(), shards_begun: 0 }
     }
+}
+
+/// The entries in the past, with each large state as so many more.
+fn weight(progress: &Progress, past: &Past) -> u64 {
+    progress.stored() + past.state_bytes() / UNSAVED_ENTRY_BYTES as u64
 }
 
 fn decode(bytes: &[u8]) -> Option<Progress> {
@@ -160,7 +173,7 @@ fn decode(bytes: &[u8]) -> Option<Progress> {
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::{Change, Entry, Item, Seq, Time, Transaction, Version};
+    use hopwire_model::{Change, Entry, Item, Seq, State, Tallies, Time, Transaction, Version};
 
     use super::*;
 
@@ -195,6 +208,23 @@ mod tests {
     }
 
     #[test]
+    fn large_objects_are_saved_before_they_pass_the_bound() {
+        const BOUND: usize = 1 << 20;
+        let dir = tempfile::tempdir().unwrap();
+        let (mut workspace, _) = Workspace::open(dir.path(), BOUND, false).unwrap();
+        let mut progress = Progress::default();
+        for time in 1..=10 {
+            let mut large = transaction(time);
+            let state = State { plain: vec![7; BOUND / 10].into(), tallies: Tallies::default() };
+            large.entries[0].1.version.state = Some(state);
+            workspace.past.add(&[large]).unwrap();
+            (progress.entries, progress.digest.at) = (time, HistoryId::cut_at(Time(time)));
+            workspace.keep_saving(&progress).unwrap();
+        }
+        assert!(workspace.path.exists(), "no round of saving has ended");
+    }
+
+    #[test]
     fn an_audit_that_crashes_while_saving_goes_on_from_its_last_whole_round() {
         let dir = tempfile::tempdir().unwrap();
         let mut saved_entries = 0;
@@ -208,5 +238,30 @@ mod tests {
             }
             saved_entries = workspace.saved_entries;
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_full_disk_ends_the_audit_and_the_folder_serves_again_once_there_is_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut workspace, _) = Workspace::open(dir.path(), 1 << 20, false).unwrap();
+        let mut progress = Progress::default();
+        take_window(&mut workspace, &mut progress);
+        let draft = dir.path().join("past-0/data/manifest.new");
+        std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+        let (tell, told) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let left = workspace.leave(&progress);
+            drop(workspace);
+            tell.send(left)
+        });
+        let left = told.recv_timeout(Duration::from_secs(90)).expect("it waits for room");
+        assert!(left.unwrap_err().to_string().contains("full"));
+
+        fs::remove_file(draft).unwrap();
+        let (mut workspace, saved) = Workspace::open(dir.path(), 1 << 20, false).unwrap();
+        let mut progress = saved.unwrap_or_default();
+        take_window(&mut workspace, &mut progress);
+        workspace.leave(&progress).unwrap();
     }
 }

@@ -10,15 +10,19 @@ use http::{HeaderName, HeaderValue, Method, Request};
 use http_body_util::Full;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 
 use crate::backoff::Backoff;
+use crate::dates::Dates;
 use crate::discovery::Endpoints;
 use crate::endpoint::Endpoint;
 use crate::{Error, Problem, ResendBudget, Trust};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
+const SENT_AFTER: HeaderName = HeaderName::from_static("hopwire-sent-after");
+const DOUBT_AFTER: HeaderName = HeaderName::from_static("hopwire-doubt-after");
+const SEEN: HeaderName = HeaderName::from_static("hopwire-seen");
 /// Time for a node's own `unknown` to arrive, before the client stops listening.
 const GRACE: Duration = Duration::from_secs(1);
 /// With no other node to turn to, hanging up on a busy one gains nothing.
@@ -32,6 +36,11 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 pub struct Client {
     pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) budget: Arc<ResendBudget>,
+    pub(crate) dates: Arc<Dates>,
+    /// For a resend, the date of the first try that may have been applied.
+    pub(crate) doubt_after: Option<u64>,
+    /// The version of the catalog that changes are made against, if it has been fixed.
+    pub(crate) seen: Option<u64>,
     authorization: HeaderValue,
     timeout: Duration,
     timeout_header: HeaderValue,
@@ -50,6 +59,8 @@ pub struct Response {
     pub body: Bytes,
     /// How long the node asks to be left alone.
     pub retry_after: Option<Duration>,
+    /// A time that the cluster's had reached, in milliseconds.
+    pub time: Option<u64>,
 }
 
 impl Client {
@@ -68,6 +79,9 @@ impl Client {
             silence: silence_for(&endpoints),
             endpoints,
             budget: Arc::default(),
+            dates: Arc::default(),
+            doubt_after: None,
+            seen: None,
             authorization: authorization(token.as_ref())?,
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
@@ -147,8 +161,21 @@ impl Client {
         key: Option<&str>,
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
+        // The date 0 would only ask for the time, and there is no second try.
+        let key = key.map(|key| (key, self.dates.told().max(1)));
+        self.request_dated(method, path, key, body.into()).await
+    }
+
+    /// A key comes with the date of its send.
+    pub(crate) async fn request_dated(
+        &self,
+        method: Method,
+        path: &str,
+        key: Option<(&str, u64)>,
+        body: Bytes,
+    ) -> Result<Response, Error> {
         self.send_probes();
-        let response = self.ask(&self.best_endpoint(), method, path, key, body.into()).await?;
+        let response = self.ask(&self.best_endpoint(), method, path, key, body).await?;
         if !matches!(response.status, 429 | 500..) {
             self.budget.earn();
         }
@@ -160,7 +187,7 @@ impl Client {
         endpoint: &Endpoint,
         method: Method,
         path: &str,
-        key: Option<&str>,
+        key: Option<(&str, u64)>,
         body: Bytes,
     ) -> Result<Response, Error> {
         let content_type =
@@ -172,25 +199,43 @@ impl Client {
         headers.insert(AUTHORIZATION, self.authorization.clone());
         headers.insert(TIMEOUT_MS, self.timeout_header.clone());
         headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-        if let Some(key) = key {
+        if let Some((key, date)) = key {
             let mut key = HeaderValue::try_from(key).map_err(|_| Error::InvalidText("key"))?;
             // Keeps a value that never repeats out of HTTP/2's table of those that do.
             key.set_sensitive(true);
             headers.insert(IDEMPOTENCY_KEY, key);
+            let mut told = HeaderValue::from(date);
+            told.set_sensitive(true);
+            headers.insert(SENT_AFTER, told);
         }
-        endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await
+        if let Some(date) = self.doubt_after {
+            headers.insert(DOUBT_AFTER, date.into());
+        }
+        if let Some(seen) = self.seen {
+            headers.insert(SEEN, seen.into());
+        }
+        let response =
+            endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await?;
+        if let Some(time) = response.time {
+            self.dates.hear(time);
+        }
+        Ok(response)
     }
 
-    /// Makes a request that is safe to repeat, until some node gives a lasting answer.
+    /// Makes a request that is safe to repeat, until some node gives a lasting answer. Once a try of
+    /// a change may have been applied, every ending but a success leaves that in doubt.
     pub(crate) async fn request_patiently(
         &self,
         method: Method,
         path: &str,
         body: Bytes,
     ) -> Result<Response, Error> {
-        let mut backoff = Backoff::new(self);
+        let (mut backoff, mut doubt) = (Backoff::new(self), None);
         loop {
             let result = self.request(method.clone(), path, None, body.clone()).await;
+            if method != Method::GET {
+                doubt = doubt_in(&result).or(doubt);
+            }
             let may_pass = match &result {
                 Ok(response) => matches!(response.status, 429 | 502..=504),
                 Err(error) => matches!(error, Error::Unreachable { .. } | Error::NoAnswer { .. }),
@@ -198,13 +243,31 @@ impl Client {
             let problem =
                 result.as_ref().ok().filter(|_| may_pass).and_then(|it| it.problem().ok());
             if !may_pass || !backoff.pause(problem.as_ref()).await {
-                return result;
+                let is_success = result.as_ref().is_ok_and(|response| response.status < 300);
+                return doubt.filter(|_| !is_success).map_or(result, Err);
             }
         }
     }
 
     pub(crate) async fn fetch(&self, path: &str) -> Result<Response, Error> {
         self.request_patiently(Method::GET, path, Bytes::new()).await
+    }
+}
+
+/// Why a change may have been applied, though this is no success.
+fn doubt_in(result: &Result<Response, Error>) -> Option<Error> {
+    match result {
+        Ok(Response { status: ..300, .. }) => None,
+        Ok(response) => match (response.status, response.problem()) {
+            (400..=499 | 503, Ok(_)) => None,
+            (_, Ok(problem)) => Some(Error::Answered(Box::new(problem))),
+            // Only a node's own word proves that nothing was applied.
+            (status, Err(_)) => Some(Error::NoAnswer {
+                url: "the cluster".into(),
+                reason: format!("HTTP {status}, and not from a Hopwire node"),
+            }),
+        },
+        Err(error) => matches!(error, Error::NoAnswer { .. }).then(|| error.clone()),
     }
 }
 
@@ -235,15 +298,22 @@ impl Response {
     }
 
     pub(crate) fn problem(&self) -> Result<Problem, Error> {
-        /// A proxy's error may well have a `code`, but it has no `outcome`.
+        /// A proxy's error may well have a `code`, but it has no `outcome` that suits its status.
         #[derive(Deserialize)]
         struct Body {
-            #[serde(rename = "outcome")]
-            _outcome: IgnoredAny,
+            outcome: String,
             #[serde(flatten)]
             problem: Problem,
         }
-        let Body { problem, .. } = self.json()?;
+        let Body { outcome, problem } = self.json()?;
+        let suits = match self.status {
+            429 | 503 => outcome == "aborted",
+            400..=499 => outcome == "rejected" || outcome == "refused",
+            _ => true,
+        };
+        if !suits {
+            return Err(Error::Malformed(format!("HTTP {}: the outcome {outcome:?}", self.status)));
+        }
         Ok(Problem { status: Some(self.status), retry_after: self.retry_after, ..problem })
     }
 

@@ -16,6 +16,9 @@ pub struct Cluster {
     pub placement: String,
     /// The delay injected between regions, one way.
     pub link_delay_ms: f64,
+    /// Of the answering node's copy, which may be behind.
+    #[serde(default)]
+    pub catalog_version: u64,
     /// Every node, up or not, in order of id.
     pub nodes: Vec<Node>,
     /// What is moving, and why.

@@ -114,8 +114,10 @@ impl Endpoint {
             })?;
         let status = response.status().as_u16();
         let retry_after = retry_after(response.headers());
+        let time = response.headers().get("hopwire-time");
+        let time = time.and_then(|time| time.to_str().ok()?.parse().ok());
         let body = response.into_body().collect().await.map_err(|error| self.no_answer(error))?;
-        Ok(Response { status, body: body.to_bytes(), retry_after })
+        Ok(Response { status, body: body.to_bytes(), retry_after, time })
     }
 
     /// Requests that queue behind one attempt to connect share its result, good or bad.

@@ -8,6 +8,7 @@ mod budget;
 mod choice;
 mod client;
 mod cluster;
+mod dates;
 mod discovery;
 mod endpoint;
 mod error;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::client::escaped;
-use crate::{Client, Cluster, Deployed, Error, Placement};
+use crate::{Client, Cluster, Deployed, Error, Placement, Response};
 
 /// The right of one machine to join a cluster.
 #[derive(Clone, Deserialize, Serialize)]
@@ -21,9 +21,43 @@ pub struct Invitation {
 }
 
 impl Client {
+    /// A client whose deployments, relocations, quotas and leaps replace only what has not changed
+    /// from now on, and are otherwise `overtaken`. For a change that rests on what is read first.
+    pub async fn as_of_now(&self) -> Result<Self, Error> {
+        Ok(self.as_of(self.catalog_version().await?))
+    }
+
+    /// The same, from an earlier [`Self::catalog_version`] on.
+    pub fn as_of(&self, version: u64) -> Self {
+        let mut client = self.clone();
+        client.seen = Some(version);
+        client
+    }
+
+    /// It rises with every change of programs, tokens, quotas and addresses.
+    pub async fn catalog_version(&self) -> Result<u64, Error> {
+        #[derive(Deserialize)]
+        struct Catalog {
+            version: u64,
+        }
+        let Catalog { version } = self.fetch("/v1/catalog").await?.success()?.json()?;
+        Ok(version)
+    }
+
+    /// Every try names one version of the catalog, so that none can arrive late and undo a later change.
+    pub(crate) async fn replace(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Response, Error> {
+        let client = if self.seen.is_some() { self.clone() } else { self.as_of_now().await? };
+        client.request_patiently(method, path, body).await
+    }
+
     /// Deploys a WebAssembly module. Deploying the same one again changes nothing.
     pub async fn deploy(&self, module: impl Into<Bytes>) -> Result<Deployed, Error> {
-        self.request_patiently(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
+        self.replace(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
     }
 
     /// The deployed programs, with their kinds and messages.
@@ -35,7 +69,7 @@ impl Client {
     pub async fn relocate(&self, name: &str, peer: &str, url: &str) -> Result<(), Error> {
         let path = format!("/v1/members/{}", escaped(name));
         let body = json!({"peer": peer, "url": url}).to_string();
-        self.request_patiently(Method::PUT, &path, body.into()).await?.success().map(drop)
+        confirmed(self.replace(Method::PUT, &path, body.into()).await?, "peer")
     }
 
     /// Makes a token for `hopwire join`, with which one machine can join within `lasts`.
@@ -64,7 +98,7 @@ impl Client {
     /// Lets the cluster's time follow the wall clocks up to `to`, which is in RFC 3339.
     pub async fn allow_leap(&self, to: &str) -> Result<(), Error> {
         let body = json!({"to": to}).to_string();
-        self.request_patiently(Method::PUT, "/v1/time/leap", body.into()).await?.success().map(drop)
+        confirmed(self.replace(Method::PUT, "/v1/time/leap", body.into()).await?, "to")
     }
 
     /// Every node's health, and its replicas'.
@@ -93,4 +127,10 @@ impl Client {
         let answer = self.request(Method::GET, "/readyz", None, Bytes::new()).await;
         answer.is_ok_and(|response| response.status == 200)
     }
+}
+
+/// A node's success has this member. A proxy may answer 200 too.
+fn confirmed(response: Response, member: &str) -> Result<(), Error> {
+    let body: Value = response.success()?.json()?;
+    body.get(member).map(drop).ok_or_else(|| Error::Malformed(format!("it has no `{member}`")))
 }

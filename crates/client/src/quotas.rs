@@ -61,6 +61,6 @@ impl Client {
         let path =
             member.map_or("/v1/quotas".into(), |name| format!("/v1/quotas/{}", escaped(name)));
         let body = json!(quotas).to_string();
-        self.request_patiently(Method::PUT, &path, body.into()).await?.success()?.json()
+        self.replace(Method::PUT, &path, body.into()).await?.success()?.json()
     }
 }

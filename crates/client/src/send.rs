@@ -1,6 +1,7 @@
 //! Sending a message to an object.
 
 use std::fmt::Write;
+use std::time::Instant;
 
 use http::Method;
 use serde::Serialize;
@@ -37,9 +38,9 @@ impl Client {
         key: &str,
     ) -> Outcome {
         let mut backoff = Backoff::new(self);
-        let mut doubt = None;
+        let (mut doubt, mut doubted) = (None, None);
         loop {
-            let outcome = self.send_once(object, message, arguments, key).await;
+            let outcome = self.try_send(object, message, arguments, key, &mut doubted).await;
             let problem = match &outcome {
                 Outcome::Committed(_) | Outcome::Refused(_) => return outcome,
                 Outcome::Rejected(_) => return doubt.unwrap_or(outcome),
@@ -56,14 +57,52 @@ impl Client {
         }
     }
 
-    /// Sends exactly once, to the most preferred node that has not failed lately. A failure to
+    /// Sends once, to the most preferred node that has not failed lately. A failure to
     /// connect is `Aborted` with the code `unreachable`; any later silence is `Unknown`.
+    ///
+    /// A client that is new or has been idle is told `too_old`, and the time. It then sends once more.
     pub async fn send_once(
         &self,
         object: &str,
         message: &str,
         arguments: &impl Serialize,
         key: &str,
+    ) -> Outcome {
+        self.try_send(object, message, arguments, key, &mut None).await
+    }
+
+    /// `doubted` keeps the date of the first try that may have been applied. Every later one names
+    /// it, so that none runs once its key may have been forgotten, however long this process slept.
+    async fn try_send(
+        &self,
+        object: &str,
+        message: &str,
+        arguments: &impl Serialize,
+        key: &str,
+        doubted: &mut Option<u64>,
+    ) -> Outcome {
+        let mut date = self.dates.date(doubted, Instant::now());
+        if let Some(doubted) = *doubted {
+            let mut client = self.clone();
+            client.doubt_after = (doubted > 0).then_some(doubted);
+            return Box::pin(client.send_dated(object, message, arguments, key, date)).await;
+        }
+        let mut outcome = self.send_dated(object, message, arguments, key, date).await;
+        if matches!(&outcome, Outcome::Aborted(problem) if problem.code == "too_old") {
+            date = self.dates.date(doubted, Instant::now());
+            outcome = Box::pin(self.send_dated(object, message, arguments, key, date)).await;
+        }
+        *doubted = matches!(outcome, Outcome::Unknown(_)).then_some(date);
+        outcome
+    }
+
+    async fn send_dated(
+        &self,
+        object: &str,
+        message: &str,
+        arguments: &impl Serialize,
+        key: &str,
+        date: u64,
     ) -> Outcome {
         let (mut body, mut path) =
             (Vec::with_capacity(BODY_ROOM), String::with_capacity(PATH_ROOM));
@@ -72,7 +111,7 @@ impl Client {
         }
         write!(path, "/v1/objects/{}/{}", escaped(object), escaped(message))
             .expect("a string takes any text");
-        match self.request(Method::POST, &path, Some(key), body).await {
+        match self.request_dated(Method::POST, &path, Some((key, date)), body.into()).await {
             Ok(response) => Outcome::from_response(&response),
             Err(error) => Outcome::from_error(error),
         }

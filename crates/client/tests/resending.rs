@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
-use hopwire_client::{Client, Outcome};
+use hopwire_client::{Client, Error, Outcome};
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -72,6 +72,17 @@ async fn a_proxys_503_does_not_pass_for_an_abort() {
 }
 
 #[tokio::test]
+async fn only_the_word_aborted_or_rejected_says_that_nothing_was_applied() {
+    for script in [
+        &[(503, r#"{"outcome":"unknown","code":"upstream_reset"}"#)],
+        &[(408, r#"{"outcome":"error","code":"timeout"}"#)],
+    ] {
+        let client = Client::new([serve(script).await.0], "token").unwrap();
+        assert!(matches!(client.send_once("a:b", "m", &json!({}), "k").await, Outcome::Unknown(_)));
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_fell_silent_is_left_and_gets_no_request_until_it_answers_a_probe() {
     // The kernel accepts connections to it, and nothing ever reads them: a paused process.
     let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -123,4 +134,34 @@ async fn the_nearer_node_is_preferred_though_it_is_given_last() {
         assert!(client.send("a:b", "m", &json!({})).await.is_settled());
     }
     assert!(keys.lock().unwrap().len() > 10);
+}
+
+/// The first request gets `first`, and all later ones `later`.
+async fn revoke_after(first: (u16, &'static str), later: (u16, &'static str)) -> Error {
+    let answers = Arc::new(Mutex::new(vec![first]));
+    let app = axum::Router::new().fallback(async move || {
+        let (status, body) = answers.lock().unwrap().pop().unwrap_or(later);
+        (StatusCode::from_u16(status).unwrap(), body)
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, app).into_future());
+    Client::new([url], "token").unwrap().revoke_token("id").await.unwrap_err()
+}
+
+#[tokio::test]
+async fn a_change_that_may_have_been_applied_stays_in_doubt_whatever_fails_later() {
+    let rejected = (409, r#"{"outcome":"rejected","code":"overtaken"}"#);
+    let status = |error: Error| error.problem().and_then(|problem| problem.status);
+    assert_eq!(status(revoke_after(UNKNOWN, rejected).await), Some(504));
+    assert_eq!(status(revoke_after(CUT_OFF, rejected).await), Some(409));
+    assert!(matches!(revoke_after((502, "bad gateway"), rejected).await, Error::NoAnswer { .. }));
+}
+
+#[tokio::test]
+async fn a_proxys_200_does_not_pass_for_a_move_or_a_leap() {
+    let (url, _) = serve(&[(200, r#"{"version":1}"#)]).await;
+    let client = Client::new([url], "token").unwrap();
+    assert!(client.relocate("c0-a", "host:1", "http://host:2").await.is_err());
+    assert!(client.allow_leap("2031-05-17T12:00:00Z").await.is_err());
 }

@@ -67,6 +67,11 @@ impl Write {
 }
 
 impl TallyClaim {
+    /// Whether it asks more of the starting value than that the add should not overflow.
+    pub fn is_bounded(&self) -> bool {
+        self.min > i64::MIN - self.delta.min(0) || self.max < i64::MAX - self.delta.max(0)
+    }
+
     /// Whether its range has a value, and none that overflows.
     fn is_sound(&self) -> bool {
         self.min <= self.max

@@ -14,7 +14,7 @@ const UNABRIDGED_BYTES_MAX: usize = 256;
 /// A request's idempotency key, chosen by its caller.
 pub type RequestKey = CompactString;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Operator,
@@ -22,8 +22,8 @@ pub enum Role {
     Member,
 }
 
-/// Whom a token stands for.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Whom a token stands for. Callers of different roles may have the same name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Caller {
     pub role: Role,
     pub name: CompactString,
@@ -55,9 +55,9 @@ impl Call {
 
     /// Whether or not it has been abridged.
     pub fn has_arguments(&self, arguments: &[u8]) -> bool {
-        match self.arguments.first() {
-            Some(&ABRIDGED) => self.arguments == abridged(arguments),
-            _ => self.arguments == arguments,
+        match is_abridged(&self.arguments) {
+            true => self.arguments == abridged(arguments),
+            false => self.arguments == arguments,
         }
     }
 
@@ -65,6 +65,10 @@ impl Call {
     pub fn is_under_key(&self, object: &ObjectId, caller: &Caller, key: &str) -> bool {
         (&self.object, &self.caller, self.key.as_str()) == (object, caller, key)
     }
+}
+
+pub(crate) fn is_abridged(arguments: &[u8]) -> bool {
+    arguments.first() == Some(&ABRIDGED)
 }
 
 fn abridged(arguments: &[u8]) -> Vec<u8> {

@@ -5,9 +5,11 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::ser::SerializeMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value as Json;
 
+use crate::record::is_abridged;
 use crate::value::{DEPTH_MAX, Reader, Token};
 use crate::{ObjectId, State, letter};
 
@@ -143,22 +145,46 @@ impl Kind {
     /// False if a newer version, with more fields, wrote `state`.
     pub fn names_all_of(&self, state: &State) -> bool {
         let mut plain = Reader::new(&state.plain);
-        self.plain_fields().for_each(|_| drop(plain.json()));
+        self.plain_fields().for_each(|_| _ = plain.value());
         plain.is_empty() && state.tallies.len() <= self.tally_count()
     }
 
     /// An object's fields by name, tallies among them.
     pub fn render_fields(&self, state: &State) -> Json {
-        let mut plain = Reader::new(&state.plain);
-        let mut tallies = state.tallies.iter().copied();
-        let render = |field: &Field| {
-            let value = match field.r#type {
-                Type::Tally => Some(tallies.next().unwrap_or(0).into()),
-                _ => plain.json().or_else(|| field.default_json()),
-            };
-            (field.name.to_string(), value.unwrap_or_default())
-        };
-        Json::Object(self.fields.iter().map(render).collect())
+        serde_json::json!(self.show_fields(state))
+    }
+
+    /// The same, to be written out without being built.
+    pub fn show_fields<'a>(&'a self, state: &'a State) -> Named<'a> {
+        Named { fields: &self.fields, values: &state.plain, tallies: Some(&state.tallies) }
+    }
+}
+
+/// An object's fields or a call's arguments, which are written as one JSON object.
+pub struct Named<'a> {
+    fields: &'a [Field],
+    values: &'a [u8],
+    /// Only an object has them, and only its fields fall back on their defaults.
+    tallies: Option<&'a [i64]>,
+}
+
+impl Serialize for Named<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let (mut values, mut tallies) = (Reader::new(self.values), self.tallies.map(<[_]>::iter));
+        let mut map = out.serialize_map(Some(self.fields.len()))?;
+        for field in self.fields {
+            map.serialize_key(&field.name)?;
+            match (&field.r#type, &mut tallies) {
+                (Type::Tally, Some(tallies)) => {
+                    map.serialize_value(tallies.next().unwrap_or(&0))?
+                }
+                (_, tallies) => match values.value() {
+                    None if tallies.is_some() => map.serialize_value(&field.default_json())?,
+                    value => map.serialize_value(&value)?,
+                },
+            }
+        }
+        map.end()
     }
 }
 
@@ -194,10 +220,15 @@ impl Message {
         format!("{{{}}}", self.parameters.iter().map(spell).collect::<Vec<_>>().join(","))
     }
 
+    /// Each is null if only their hash was kept.
     pub fn render_arguments(&self, arguments: &[u8]) -> Json {
-        let mut reader = Reader::new(arguments);
-        let render = |field: &Field| (field.name.to_string(), reader.json().unwrap_or_default());
-        Json::Object(self.parameters.iter().map(render).collect())
+        serde_json::json!(self.show_arguments(arguments))
+    }
+
+    /// The same, to be written out without being built.
+    pub fn show_arguments<'a>(&'a self, arguments: &'a [u8]) -> Named<'a> {
+        let values = if is_abridged(arguments) { &[] } else { arguments };
+        Named { fields: &self.parameters, values, tallies: None }
     }
 }
 
@@ -303,6 +334,16 @@ mod tests {
         let bytes = encode(json!({"amount": "-5", "to": "account:a"})).unwrap();
         assert_eq!(schema().kinds[0].messages[0].render_arguments(&bytes), plain);
         assert_eq!(encode(plain), Ok(bytes));
+    }
+
+    #[test]
+    fn the_hash_of_abridged_arguments_is_not_read_as_arguments() {
+        let schema = schema();
+        for number in 0..3000_u32 {
+            let abridged = [&[0xff][..], &crate::Digest::of(&number.to_le_bytes()).0].concat();
+            let shown = schema.kinds[0].messages[0].render_arguments(&abridged);
+            assert_eq!(shown, json!({"to": null, "amount": null, "tags": null}));
+        }
     }
 
     #[test]

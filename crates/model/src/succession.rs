@@ -22,6 +22,16 @@ pub enum IncompatibleSchema {
     )]
     DefaultChanged { kind: CompactString, field: CompactString },
     #[error(
+        "{kind}.{field} names an owner by default, but objects written before that field was added \
+         belong to nobody; leave it empty, and set it in a message"
+    )]
+    OwnerByDefault { kind: CompactString, field: CompactString },
+    #[error(
+        "{kind}.{field} no longer names the owner, which would change who may read every history of \
+         that kind; keep it, and give objects away by changing its value"
+    )]
+    OwnerMoved { kind: CompactString, field: CompactString },
+    #[error(
         "letters for {kind}.{message} may still be waiting; keep the message and its parameters, \
          and give any new parameter a default"
     )]
@@ -39,7 +49,10 @@ impl Schema {
             };
             let past = || past.iter().filter_map(|schema| schema.kind(&old.name));
             let fewest_fields = past().map(|kind| kind.fields.len()).min();
-            check_fields(new, old, fewest_fields.unwrap_or(old.fields.len()))?;
+            let always_stored = fewest_fields.unwrap_or(old.fields.len());
+            check_fields(new, old, always_stored)?;
+            check_owner(new, always_stored)?;
+            check_owner_is_kept(new, old)?;
             past().try_for_each(|earlier| check_letters(new, earlier))?;
         }
         Ok(())
@@ -58,6 +71,27 @@ fn check_fields(new: &Kind, old: &Kind, always_stored: usize) -> Checked {
         }
     }
     Ok(())
+}
+
+/// Ownership goes by what is stored, while reads and programs fill in a default.
+fn check_owner(new: &Kind, always_stored: usize) -> Checked {
+    let mut added = new.fields.iter().skip(always_stored);
+    let owner = added.find(|field| Some(&field.name) == new.owner.as_ref());
+    match owner.filter(|field| field.default_json().is_some_and(|name| name != "")) {
+        Some(field) => Err(IncompatibleSchema::OwnerByDefault {
+            kind: new.name.clone(),
+            field: field.name.clone(),
+        }),
+        None => Ok(()),
+    }
+}
+
+/// The version in force says whose each past state is.
+fn check_owner_is_kept(new: &Kind, old: &Kind) -> Checked {
+    let moved = old.owner.clone().filter(|_| new.owner != old.owner);
+    moved.map_or(Ok(()), |field| {
+        Err(IncompatibleSchema::OwnerMoved { kind: old.name.clone(), field })
+    })
 }
 
 fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
@@ -128,6 +162,36 @@ mod tests {
         let after = |new| last_after_the_rest(&["a=1", "a=1 b=2", new].map(|f| version(f, None)));
         assert_eq!(after("a=5 b=2"), Ok(()));
         assert!(matches!(after("a=1 b=3"), Err(DefaultChanged { .. })));
+    }
+
+    #[test]
+    fn an_owner_that_stored_objects_lack_has_no_default() {
+        let after = |earlier: &[&str], fields| {
+            let mut versions: Vec<_> = earlier.iter().map(|f| version(f, None)).collect();
+            versions.push(version(fields, None));
+            versions.last_mut().unwrap().kinds[0].owner = Some("o".into());
+            last_after_the_rest(&versions)
+        };
+        assert_eq!(after(&["a"], r#"a o="""#), Ok(()));
+        assert_eq!(after(&["a o"], r#"a o="acme""#), Ok(()));
+        for earlier in [&["a"][..], &["a", r#"a o="acme""#]] {
+            assert!(matches!(after(earlier, r#"a o="acme""#), Err(OwnerByDefault { .. })));
+        }
+    }
+
+    #[test]
+    fn the_field_that_names_the_owner_does_so_for_good() {
+        let after = |was: Option<&str>, now: Option<&str>| {
+            last_after_the_rest(&[was, now].map(|owner| {
+                let mut schema = version("a b", None);
+                schema.kinds[0].owner = owner.map(Into::into);
+                schema
+            }))
+        };
+        assert_eq!((after(None, Some("a")), after(Some("a"), Some("a"))), (Ok(()), Ok(())));
+        for moved in [Some("b"), None] {
+            assert!(matches!(after(Some("a"), moved), Err(OwnerMoved { .. })), "{moved:?}");
+        }
     }
 
     #[test]

@@ -17,6 +17,21 @@ pub struct Time(#[serde(with = "crate::encoding::word")] pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);
 
+/// What tells a request that is new from one whose key may have been used and forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    /// No later than its client sent it. Its age counts from here.
+    pub after: Time,
+    /// For a resend: no later than the first try that may have been applied.
+    pub doubt_after: Option<Time>,
+}
+
+impl Sent {
+    pub fn first(after: Time) -> Self {
+        Self { after, doubt_after: None }
+    }
+}
+
 macro_rules! nanosecond_arithmetic {
     ($name:ident) => {
         impl $name {

@@ -4,6 +4,10 @@
 //! object's plain fields, are values laid end to end in the order they are declared. Every value
 //! has exactly one encoding, so equal values are equal bytes.
 
+use std::cell::RefCell;
+
+use serde::ser::{Error, SerializeSeq};
+use serde::{Serialize, Serializer};
 use serde_json::Value as Json;
 
 const NULL: u8 = 0;
@@ -87,6 +91,19 @@ impl<'a> Reader<'a> {
         self.json_within(DEPTH_MAX)
     }
 
+    /// The same, without building it: a tree of JSON values takes up to 70 times the memory.
+    pub fn value(&mut self) -> Option<Encoded<'a>> {
+        let all = self.0;
+        self.skip_within(DEPTH_MAX)?;
+        Some(Encoded(&all[..all.len() - self.0.len()]))
+    }
+
+    fn skip_within(&mut self, depth: usize) -> Option<()> {
+        let Token::Array { length } = self.token()? else { return Some(()) };
+        let depth = depth.checked_sub(1)?;
+        (0..length).try_for_each(|_| self.skip_within(depth))
+    }
+
     fn json_within(&mut self, depth: usize) -> Option<Json> {
         Some(match self.token()? {
             Token::Null => Json::Null,
@@ -120,6 +137,46 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// One well-formed value, which is written as JSON straight from its encoding.
+#[derive(Clone, Copy)]
+pub struct Encoded<'a>(&'a [u8]);
+
+/// Writes the value that comes next.
+struct Next<'a>(RefCell<Reader<'a>>);
+
+impl Serialize for Encoded<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        Next(RefCell::new(Reader(self.0))).serialize(out)
+    }
+}
+
+impl Serialize for Next<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let token = self.0.borrow_mut().token();
+        match token.ok_or_else(|| S::Error::custom("a value is malformed"))? {
+            Token::Null => out.serialize_unit(),
+            Token::Bool(truth) => out.serialize_bool(truth),
+            Token::Integer(number) => out.serialize_i64(number),
+            Token::String(text) => out.serialize_str(text),
+            Token::Array { length } => {
+                let mut elements = out.serialize_seq(Some(length))?;
+                (0..length).try_for_each(|_| elements.serialize_element(self))?;
+                elements.end()
+            }
+        }
+    }
+}
+
+/// As many values, each null unless it is the string `kept`.
+pub fn blank_all_but(values: &[u8], kept: &str) -> Vec<u8> {
+    let (mut reader, mut blanked) = (Reader::new(values), Vec::new());
+    while let Some(Encoded(value)) = reader.value() {
+        let token = Reader::new(value).token().filter(|token| *token == Token::String(kept));
+        token.unwrap_or(Token::Null).write(&mut blanked);
+    }
+    blanked
+}
+
 /// A program's result as JSON. No result is `null`.
 pub fn render(bytes: &[u8]) -> Json {
     Reader::new(bytes).json().unwrap_or(Json::Null)
@@ -141,6 +198,7 @@ mod tests {
         Token::Bool(true).write(&mut bytes);
         Token::Null.write(&mut bytes);
         assert_eq!(render(&bytes), json!([i64::MIN, i64::MAX, "Zürich", true, null]));
+        assert_eq!(json!(Reader::new(&bytes).value()), render(&bytes));
     }
 
     #[test]
@@ -150,6 +208,7 @@ mod tests {
             [&[STRING, 2, b'a'], &[STRING, 1, 0xff], &[INTEGER, 0x81, 0], &[9], &overdeep];
         for bytes in cases {
             assert_eq!(Reader::new(bytes).json(), None, "{bytes:?}");
+            assert!(Reader::new(bytes).value().is_none(), "{bytes:?}");
         }
     }
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use hopwire_model::json::{self, Misshapen};
 use hopwire_model::schema::{ArgumentError, Kind};
-use hopwire_model::{Call, Caller, HistoryId, ObjectId, Schema, Verdict, value};
+use hopwire_model::{Call, Caller, HistoryId, ObjectId, Role, Schema, Verdict, value};
 use hopwire_vm::{EngineFailure, InvalidModule, inspect};
 use serde_json::Value as Json;
 
@@ -37,6 +38,10 @@ pub enum Mismatch {
     Bounced { target: ObjectId, message: String, code: String, reason: String },
     #[error("{DELIVERIES_MAX} letters were delivered, and more keep coming")]
     EndlessLetters,
+    #[error("{0} is not {1}'s to see; say `as operator` first")]
+    Hidden(ObjectId, String),
+    #[error(transparent)]
+    Body(#[from] Misshapen),
     #[error(transparent)]
     Arguments(#[from] ArgumentError),
     #[error(transparent)]
@@ -108,10 +113,12 @@ impl Tester {
                 *argument = cut.to_string().into();
             }
         }
+        let body = Json::from(arguments);
+        json::check_shape(body.to_string().as_bytes())?;
         Ok(Call {
             object: object.clone(),
             message: name.into(),
-            arguments: message.encode_arguments(&arguments.into())?,
+            arguments: message.encode_arguments(&body)?,
             caller: self.caller.clone(),
             key: self.stage.cut().to_string().into(),
         })
@@ -119,7 +126,12 @@ impl Tester {
 
     fn check_object(&self, object: &ObjectId, expected: Option<&Pairs>) -> Result<(), Mismatch> {
         let kind = self.kind(object)?;
-        match (expected, self.stage.state(object).map(|state| kind.render_fields(state))) {
+        let (state, Caller { role, name }) = (self.stage.state(object), &self.caller);
+        if *role == Role::Member && state.is_some_and(|it| !kind.is_owned_by(&it.plain, name)) {
+            let hidden = Mismatch::Hidden(object.clone(), name.to_string());
+            return expected.map_or(Ok(()), |_| Err(hidden));
+        }
+        match (expected, state.map(|state| kind.render_fields(state))) {
             (None, None) => Ok(()),
             (None, Some(fields)) => Err(differs("no object", fields)),
             (Some(_), None) => Err(differs("an object", "none")),

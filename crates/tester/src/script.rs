@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_model::{Caller, ObjectId, Role};
+use hopwire_model::{Caller, ObjectId, Role, parse_span};
 use serde_json::{Map, Value as Json};
 
 use crate::words::{self, parse_value};
@@ -85,6 +85,10 @@ impl Script {
                 steps.push(Step::parse(Line { number, text: text.into() })?);
             }
         }
+        if let ([first, ..], []) = (&script.setup[..], &script.tests[..]) {
+            let advice = "no test would play this; add a line such as `test a jar starts empty`";
+            return Err(SyntaxError { line: first.line.clone(), advice: advice.into() });
+        }
         Ok(script)
     }
 }
@@ -114,9 +118,9 @@ fn action(text: &str) -> Result<Action, String> {
         }
         (["as", "operator"], []) => Action::As(operator()),
         (["as", member], []) => Action::As(Caller { role: Role::Member, name: (*member).into() }),
-        (["wait", duration], []) => Action::Wait(
-            humantime::parse_duration(duration).map_err(|_| "write a duration, such as 90s")?,
-        ),
+        (["wait", duration], []) => {
+            Action::Wait(parse_span(duration).map_err(|_| "write a duration, such as 90s")?)
+        }
         (["mark", name], []) => Action::Mark(format!("${name}")),
         (["bounced", code], []) => Action::Bounced((*code).into()),
         (words, _) => return Err(usage(words.first().copied()).into()),

@@ -4,7 +4,7 @@ use serde_json::Value as Json;
 
 /// JSON, or else the text itself, so that `to=jar:yours` needs no quotes.
 pub fn parse_value(text: &str) -> Json {
-    serde_json::from_str(text).unwrap_or_else(|_| text.into())
+    hopwire_model::json::parse(text.as_bytes()).unwrap_or_else(|_| text.into())
 }
 
 /// Splits at spaces that are outside quotes and brackets, and stops at a comment. `None` if a

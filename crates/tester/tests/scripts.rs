@@ -38,6 +38,7 @@ fn timers_fall_due_in_order_unless_cancelled() {
         send mailer:a tell to=mailer:a number=-1
         bounced negative
         wait 1ms
+        as operator
         get mailer:a => heard=["acme 7", "operator 0"]"#;
     play(steps).unwrap();
 }
@@ -73,4 +74,46 @@ fn a_line_that_cannot_be_read_is_an_error_and_is_never_skipped() {
     for line in lines.split('|') {
         assert_eq!(Script::parse(&format!("\n{line}")).expect_err(line).line.number, 2);
     }
+}
+
+#[test]
+fn a_member_gets_only_its_own() {
+    let failure = play("as acme\nget account:a => balance=100").unwrap_err();
+    assert!(failure.mismatch.to_string().contains("`as operator`"), "{failure:?}");
+    play("as acme\nget account:a => absent\nas operator\nget account:a => balance=100").unwrap();
+}
+
+#[test]
+fn arguments_have_the_limits_of_a_body() {
+    let wide = format!("{:?}", ["a:b"; 66_000]).replace(' ', "");
+    for (others, said) in
+        [(wide, "65536 values"), (format!("{:?}", ["a".repeat(600_000)]), "bytes")]
+    {
+        let failure = play(&format!("send account:a burn rounds=0 others={others}")).unwrap_err();
+        assert!(failure.mismatch.to_string().contains(said), "{}", failure.mismatch);
+    }
+}
+
+#[test]
+fn steps_that_no_test_would_play_are_an_error() {
+    let error = Script::parse("# Why\nget account:a => balance=1").unwrap_err();
+    assert_eq!(error.line.number, 2);
+    Script::parse("# Nothing yet").unwrap();
+}
+
+#[test]
+fn a_wait_that_no_clock_could_count_is_an_error() {
+    for span in ["18446744073709551615s1000ms", "18446744073709551615s", "999999years2years"] {
+        assert_eq!(Script::parse(&format!("test it\nwait {span}")).expect_err(span).line.number, 2);
+    }
+}
+
+#[test]
+fn a_wait_past_the_end_of_time_does_not_panic() {
+    let steps = "wait 9000years
+        send mailer:a tell to=mailer:a number=7
+        send mailer:a remind time=1893456002000
+        wait 9000years
+        send account:a pay to=account:b amount=30";
+    play(steps).unwrap();
 }

@@ -1,7 +1,7 @@
 //! A running program, as data.
 
 use bytes::Bytes;
-use hopwire_model::Digest;
+use hopwire_model::{Claim, Digest, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::footprint::Footprint;
@@ -59,6 +59,16 @@ impl Continuation {
         if !self.prefetched().contains(&self.need) {
             self.footprint.read_ahead(&self.need, &invocation.call.arguments);
         }
+    }
+
+    /// All that the world has given it so far, in order.
+    pub fn reads(&self) -> impl Iterator<Item = (&Need, &Version)> {
+        self.footprint.reads()
+    }
+
+    /// What must be true for another run to get to the same place.
+    pub fn relied_on(&self) -> impl Iterator<Item = Claim> {
+        self.footprint.relied_on()
     }
 
     pub fn called_now(&self) -> bool {

@@ -223,6 +223,16 @@ impl Footprint {
             && (0..).zip(&*objects).all(|(i, t)| t.is_consistent() && is_first(i, &t.need))
     }
 
+    pub fn reads(&self) -> impl Iterator<Item = (&Need, &Version)> {
+        self.objects.iter().map(|touched| (&touched.need, &touched.version))
+    }
+
+    /// As a refusal's: they change nothing, and so give no revision.
+    pub fn relied_on(&self) -> impl Iterator<Item = Claim> {
+        let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
+        unpinned.map(|touched| touched.claim(false, Revision::UNBORN))
+    }
+
     pub fn finish(self, verdict: Verdict, revision: Revision) -> Finished {
         let commits = matches!(verdict, Verdict::Returned(_));
         let mut claims = Vec::with_capacity(self.len());
@@ -230,6 +240,8 @@ impl Footprint {
         claims.extend(unpinned.clone().map(|touched| touched.claim(commits, revision)));
         let appended = unpinned.zip(&claims).filter(|(_, claim)| claim.appends());
         let entry_bytes = appended.map(|(touched, _)| touched.entry_bytes()).sum();
+        let undone = self.objects.iter().filter(|touched| !commits && touched.need.at.is_none());
+        let forgone = undone.map(|touched| touched.claim(true, revision)).collect();
         let is_unmade = |touched: &&Touched| {
             !commits && touched.written.is_some() && touched.version.state.is_none()
         };
@@ -240,6 +252,7 @@ impl Footprint {
         reads.extend(self.objects.into_iter().map(|touched| (touched.need, touched.version)));
         Finished {
             unmade,
+            forgone,
             verdict,
             claims,
             reads,

@@ -104,6 +104,9 @@ pub struct Finished {
     /// For a refusal: the objects that it would have created. It never leaves the machine that ran it.
     #[serde(skip)]
     pub unmade: Vec<ObjectId>,
+    /// For a refusal: its claims, had it returned where it refused. Nor does this leave the machine.
+    #[serde(skip)]
+    pub forgone: Vec<Claim>,
     /// All that the world gave, in order: enough to run the program again.
     pub reads: Vec<(Need, Version)>,
     /// If so, all this holds only in the millisecond that it was told.
@@ -117,6 +120,10 @@ pub struct Finished {
 }
 
 impl Finished {
+    pub fn is_refusal(&self) -> bool {
+        matches!(self.verdict, Verdict::Refused { .. })
+    }
+
     /// Whether it was refused for a cut or a dated id that lay beyond its invocation's `time`. No
     /// other verdict is made wrong by a later time, up to [`Self::not_after`].
     pub fn named_the_future(&self) -> bool {

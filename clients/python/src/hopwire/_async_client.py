@@ -11,6 +11,8 @@ from ._errors import HopwireError, Rejected
 from ._http import Request, header_text, path
 
 _PAGE = 1000
+_COMMITTED = ("outcome", "history_id", "result", "hops", "attempts")
+_OBJECT = ("id", "seq", "history_id", "fields", "at")
 
 
 class AsyncClient:
@@ -43,8 +45,10 @@ class AsyncClient:
         """
         key = secrets.token_hex(16) if key is None else header_text("key", key)
         headers = {"Idempotency-Key": key, "Content-Type": "application/json"}
-        body = json.dumps(dict(arguments or {}), allow_nan=False).encode()
-        request = Request("POST", path("objects", object, message), headers, body)
+        text = json.dumps(dict(arguments or {}), allow_nan=False, ensure_ascii=False)
+        # Half of a surrogate pair has no UTF-8. It is escaped, for the node to reject.
+        body = text.encode(errors="backslashreplace")
+        request = Request("POST", path("objects", object, message), headers, body, _COMMITTED)
         try:
             return build(Committed, await self._cluster.ask(request), key=key)
         except HopwireError as failure:
@@ -53,17 +57,19 @@ class AsyncClient:
 
     async def receipt(self, object: str, key: str) -> Committed | None:
         """The stored answer to a send; a refusal is raised. None if it has not settled so far."""
-        body = await self._fetch_unless_absent(path("objects", object, "requests", key))
+        body = await self._fetch_unless_absent(
+            path("objects", object, "requests", key), *_COMMITTED
+        )
         return None if body is None else build(Committed, body, key=key)
 
     async def get(self, object: str, *, at: str | None = None) -> Object | None:
         """An object at the cut `at`, or else now. None if it does not exist there."""
-        body = await self._fetch_unless_absent(path("objects", object, at=at))
+        body = await self._fetch_unless_absent(path("objects", object, at=at), *_OBJECT)
         return None if body is None else build(Object, body)
 
     async def now(self) -> str:
         """A history identifier that covers everything acknowledged before the call."""
-        return str((await self._fetch(path("now")))["history_id"])
+        return str((await self._fetch(path("now"), "history_id"))["history_id"])
 
     async def dated_id(self, kind: str, name: str) -> str:
         """`kind:~MILLISECONDS-name`, dated by the cluster's clock. `name` may end in `@home`.
@@ -79,7 +85,7 @@ class AsyncClient:
         """An object's entries beyond the number `after`, up to the cut `at` or else to now."""
         while True:
             wanted = path("objects", object, "history", after=after, at=at, limit=_PAGE)
-            page = await self._fetch(wanted)
+            page = await self._fetch(wanted, "entries", "at")
             if not page["entries"]:
                 return
             for entry in page["entries"]:
@@ -95,7 +101,9 @@ class AsyncClient:
         """
         at = at or await self.now()
         while True:
-            page = await self._fetch(path("feed", after=after, at=at))
+            page = await self._fetch(
+                path("feed", after=after, at=at), "transactions", "next", "caught_up"
+            )
             for transaction in page["transactions"]:
                 entries = tuple(build(Append, entry) for entry in transaction["entries"])
                 yield build(Transaction, transaction, entries=entries)
@@ -108,7 +116,7 @@ class AsyncClient:
         after = None
         while True:
             wanted = path("kinds", kind, "objects", after=after, at=at, limit=_PAGE)
-            page = await self._fetch(wanted)
+            page = await self._fetch(wanted, "objects", "next", "at")
             after, at = page["next"], page["at"]
             for listed in page["objects"]:
                 yield build(Object, listed, at=at)
@@ -125,12 +133,12 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _fetch(self, path: str) -> dict[str, Any]:
-        return await self._cluster.ask(Request("GET", path))
+    async def _fetch(self, path: str, *members: str) -> dict[str, Any]:
+        return await self._cluster.ask(Request("GET", path, members=members))
 
-    async def _fetch_unless_absent(self, path: str) -> dict[str, Any] | None:
+    async def _fetch_unless_absent(self, path: str, *members: str) -> dict[str, Any] | None:
         try:
-            return await self._fetch(path)
+            return await self._fetch(path, *members)
         except Rejected as rejection:
             # Any other 404, such as a misspelt route's, must not pass for absence.
             if rejection.code == "not_found":

@@ -5,8 +5,9 @@ import math
 import os
 import random
 import ssl
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import replace
 from time import monotonic
 from typing import Any, TypedDict
 
@@ -14,6 +15,7 @@ import aiohttp
 from yarl import URL
 
 from ._budget import ResendBudget
+from ._dates import Dates, Tries
 from ._discovery import choose_urls
 from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._http import Request, header_text
@@ -79,20 +81,25 @@ class Cluster:
         self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
         self._budget = ResendBudget()
         self._session: aiohttp.ClientSession | None = None
+        self._dates = Dates()
         self._is_closed = False
 
     async def ask(self, request: Request) -> dict[str, Any]:
         """Repeats a request until it has a lasting answer, or patience runs out."""
         deadline, longest = monotonic() + self._patience, _PAUSE_FIRST_SECONDS
         doubt: Unknown | None = None
+        tries = Tries()
         while True:
-            answer, wait = await self._ask_once(request)
+            answer, wait = await self._ask_once(request, tries, deadline)
+            # A client that was idle is told the time this way. After a doubt, patience comes first.
+            if isinstance(answer, Aborted) and answer.code == "too_old" and not doubt:
+                answer, wait = await self._ask_once(request, tries, deadline)
             if isinstance(answer, dict):
                 return answer
             if isinstance(answer, Refused):
                 raise answer
             if isinstance(answer, Unknown) and request.method == "POST":
-                doubt = answer
+                doubt, tries.doubt = answer, tries.doubt or tries.latest
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
             if may_pass and answer.code == "overloaded":
                 if await self._budget.wait_for_turn(wait, deadline):
@@ -115,11 +122,13 @@ class Cluster:
         if self._session:
             await self._session.close()
 
-    async def _ask_once(self, request: Request) -> tuple[dict[str, Any] | HopwireError, float]:
+    async def _ask_once(
+        self, request: Request, tries: Tries, deadline: float
+    ) -> tuple[dict[str, Any] | HopwireError, float]:
         """With how long to wait before another try."""
         wait = 0.0
         try:
-            async with self._places:
+            async with self._place(deadline):
                 session = self._open_session()
                 for node in () if self._is_alone else self._nodes:
                     node.probe_if_due(session)
@@ -127,13 +136,21 @@ class Cluster:
                     self._discover_at = monotonic() + _DISCOVER_EVERY_SECONDS
                     self._discovery = asyncio.create_task(self._discover(session))
                 node = self._best_node()
+                if request.method == "POST":
+                    dates = self._dates.headers(tries)
+                    request = replace(request, headers={**request.headers, **dates})
                 response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+            self._dates.hear(response.time)
             if response.status < 500 and response.status != 429:
                 self._budget.earn()
             # A node in trouble speaks only for itself. Overload and contention are everywhere.
             if response.status < 500 or self._best_node().standing_failure() > -math.inf:
                 wait = response.retry_after
-            return response.success(), 0
+            try:
+                return response.success(request.members), 0
+            except Unknown:
+                node.note_failure()
+                raise
         except HopwireError as failure:
             return failure, wait
 
@@ -145,6 +162,20 @@ class Cluster:
             urls = choose_urls(listed, URL(self._given[0].url).scheme, self._seed)
             chosen = [self._known.setdefault(url, Node(url, self._silence)) for url in urls]
             self._nodes = chosen + [node for node in self._given if node not in chosen]
+
+    @asynccontextmanager
+    async def _place(self, deadline: float) -> AsyncIterator[None]:
+        """Only the wait has this deadline, or a request that had left would be called aborted."""
+        wait = deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS
+        try:
+            async with asyncio.timeout(wait):
+                await self._places.acquire()
+        except TimeoutError:
+            raise Aborted("overloaded", "this client has too many requests open") from None
+        try:
+            yield
+        finally:
+            self._places.release()
 
     def _best_node(self) -> Node:
         """The first near node in good standing, or else the one that failed longest ago."""

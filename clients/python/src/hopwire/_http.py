@@ -21,6 +21,8 @@ class Request:
     path: str
     headers: Mapping[str, str] = field(default_factory=dict)
     body: bytes | None = None
+    #: What a node's success has. A proxy may answer 200 too.
+    members: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,21 +30,25 @@ class Response:
     status: int
     retry_after: float
     body: bytes
+    #: A time that the cluster's had reached, as the node wrote it.
+    time: str | None = None
 
-    def success(self) -> dict[str, Any]:
-        """The body of a success. Anything else is raised."""
+    def success(self, members: tuple[str, ...]) -> dict[str, Any]:
+        """The body of a node's success. Anything else is raised."""
         try:
             body = json.loads(self.body)
         except ValueError:
             body = None
         if self.status == 200 and isinstance(body, dict):
-            return body
+            is_whole = all(name in body for name in members)
+            if is_whole and body.get("outcome", "committed") == "committed":
+                return body
         raise self._failure(body)
 
     def _failure(self, body: Any) -> HopwireError:
         failure: HopwireError
         # Only a node's own word proves that nothing was applied: a proxy's 503 does not.
-        if isinstance(body, dict) and "outcome" in body and "code" in body:
+        if self.status != 200 and _is_problem(body):
             sort = _FAILURES.get(str(body["outcome"]), Unknown)
             failure = sort(body["code"], body.get("message", ""))
             failure.object, failure.controller = body.get("object"), body.get("controller")
@@ -53,6 +59,12 @@ class Response:
             failure = Unknown("no_answer", f"HTTP {self.status}, and not from a Hopwire node")
         failure.status = self.status
         return failure
+
+
+def _is_problem(body: Any) -> bool:
+    if not (isinstance(body, dict) and "outcome" in body and "code" in body):
+        return False
+    return body["outcome"] != "refused" or "history_id" in body
 
 
 def path(*segments: str, **query: str | int | None) -> str:

@@ -56,8 +56,11 @@ class Node:
             answer.cancel()
             silence.cancel()
         if response.status >= 500:
-            self._failed_at = monotonic()
+            self.note_failure()
         return response
+
+    def note_failure(self) -> None:
+        self._failed_at = monotonic()
 
     def probe_if_due(self, session: aiohttp.ClientSession) -> None:
         if monotonic() >= self._probe_at and (self._probe is None or self._probe.done()):
@@ -91,7 +94,9 @@ class Node:
             raise Unknown("no_answer", f"no answer from {self.url}: {error!r}") from error
         self._heard_at = monotonic()
         retry_after = response.headers.get("Retry-After", "")
-        return Response(response.status, float(retry_after) if retry_after.isdecimal() else 0, body)
+        wait = float(retry_after) if retry_after.isdecimal() else 0
+        time = response.headers.get("Hopwire-Time", "")
+        return Response(response.status, wait, body, time if time.isdecimal() else None)
 
     async def _until_silent(self, session: aiohttp.ClientSession) -> None:
         """A paused process closes nothing, and a slow transaction looks the same. A ping tells."""

@@ -14,6 +14,7 @@
 //! writes them again, and demands the same bytes.
 
 mod manifest;
+mod pages;
 mod part;
 mod read;
 mod rows;

@@ -1,16 +1,37 @@
 //! The rows of one part, and where it ends. The writer and the reader both go by this.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use hopwire_model::{HistoryId, Item, Transaction};
 use parquet::errors::Result;
 use rayon::prelude::*;
 
 use super::manifest::FirstRuns;
+use super::pages::too_large;
 use super::rows::{ENTRIES, TRANSACTIONS, row};
 use super::table::{Cell, Row};
 use crate::Programs;
 
 /// Of cells, before compression.
 const PART_BYTES: usize = 64 << 20;
+
+/// What several threads may take between them.
+pub struct Budget {
+    most: usize,
+    spent: AtomicUsize,
+}
+
+impl Budget {
+    pub fn new(most: usize) -> Self {
+        Self { most, spent: AtomicUsize::new(0) }
+    }
+
+    /// Returns whether there was that much left.
+    pub fn spend(&self, amount: usize) -> bool {
+        self.spent.fetch_add(amount, Relaxed) + amount <= self.most
+    }
+}
 
 /// The rows of some transactions that follow each other.
 #[derive(Default)]
@@ -23,23 +44,31 @@ pub struct Rows {
 }
 
 impl Rows {
-    /// Each transaction's own. They follow those that `versions` has been told of.
+    /// Each transaction's own. They follow those that `versions` has been told of. A small item can
+    /// make a long row, by its fields' defaults for one, so this stops once they have `bytes_max`.
     pub fn of_each(
         transactions: &[Transaction],
         programs: &Programs,
         versions: &mut FirstRuns,
-    ) -> Vec<Self> {
+        bytes_max: usize,
+    ) -> Result<Vec<Self>> {
         transactions.iter().for_each(|transaction| versions.note(transaction));
+        let budget = Budget::new(bytes_max);
         let rows_of = |transaction: &Transaction| {
             let Transaction { id, records, entries } = transaction.clone();
-            let row = |item| row(&item, programs, versions);
+            let mut bytes = 0;
+            let mut row = |item| {
+                let row = row(&item, programs, versions);
+                let length = row.iter().filter_map(Cell::bytes).map(|bytes| bytes.len()).sum();
+                bytes += length;
+                budget.spend(length).then_some(row).ok_or_else(too_large)
+            };
             let records = records.into_iter().map(|record| row(Item::Record(id, record)));
+            let records = records.collect::<Result<_>>()?;
             let entries =
                 entries.into_iter().map(|(object, entry)| row(Item::Entry(object, entry)));
-            let (records, entries): (Vec<_>, Vec<_>) = (records.collect(), entries.collect());
-            let cells = records.iter().chain(&entries).flatten();
-            let bytes = cells.filter_map(Cell::bytes).map(|bytes| bytes.len()).sum();
-            Self { records, entries, last: id, bytes }
+            let entries = entries.collect::<Result<_>>()?;
+            Ok(Self { records, entries, last: id, bytes })
         };
         transactions.par_iter().map(rows_of).collect()
     }

@@ -1,20 +1,31 @@
 //! An export as a source. Nothing in it is believed, the manifest included.
 
 use std::cell::RefCell;
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use hopwire_model::{Digest, HistoryId, Item, Transaction};
+use hopwire_model::{Digest, HistoryId, Item, Transaction, Verdict};
+use hopwire_vm::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, TALLIES_MAX};
 use rayon::prelude::*;
+use rustix::fs::{Mode, OFlags};
 
 use super::manifest::Manifest;
-use super::part::Rows;
+use super::pages::{BYTES_MAX, ROWS_MAX, too_large};
+use super::part::{Budget, Rows};
 use super::table::{Cell, Row, Table};
 use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
 use crate::source::{Reading, decode_item};
 use crate::{Check, Error, Finding, Programs, Result, Source, Window};
+
+/// Enough for a quarter of a million parts.
+const MANIFEST_BYTES_MAX: usize = 64 << 20;
+/// Eight times what fills a part, before compression.
+const PART_FILE_BYTES_MAX: usize = 512 << 20;
+/// Twice the largest of arguments, a result or an object. Rendered, a byte can take dozens.
+const VALUES_BYTES_MAX: usize = 2 * ARGUMENT_BYTES_MAX;
 
 thread_local! {
     static DECODING: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
@@ -34,7 +45,7 @@ impl Export {
     pub fn open(dir: &Path, end: Option<HistoryId>) -> Result<Self> {
         let path = dir.join(MANIFEST);
         let unfinished = |error| format!("{error}; this is not an export, or not a finished one");
-        let text = fs::read(&path).map_err(unfinished).at(&path)?;
+        let text = read_plain(&path, MANIFEST_BYTES_MAX).map_err(unfinished).at(&path)?;
         let manifest = Manifest::decode(&text).at(&path)?;
         let cut = manifest.cut();
         if end.is_some_and(|end| end > cut) {
@@ -43,7 +54,7 @@ impl Export {
         let mut programs = Programs::default();
         for hash in manifest.modules() {
             let path = dir.join(module_path(hash));
-            programs.add(hash, fs::read(&path).at(&path)?.into())?;
+            programs.add(hash, read_plain(&path, MODULE_BYTES_MAX).at(&path)?.into())?;
         }
         let mut findings = Vec::from_iter(find_stray(dir, &manifest)?);
         // No identifier comes before zero, so such a part would never be read.
@@ -68,7 +79,7 @@ impl Export {
 
     fn read_file(&self, table: &Table, number: usize, hash: Digest) -> Result<Bytes> {
         let path = self.dir.join(part_path(table, number));
-        let bytes = fs::read(&path).at(&path)?;
+        let bytes = read_plain(&path, PART_FILE_BYTES_MAX).at(&path)?;
         if Digest::of(&bytes) != hash {
             return Err("its hash is not the one in the manifest; copy it again").at(&path);
         }
@@ -79,18 +90,22 @@ impl Export {
         let path = part_path(table, number);
         let (after, through) =
             (self.manifest.start_of(number), self.manifest.parts[number].through);
+        // A part has a row for each entry that its records list.
+        let listed = Budget::new(ROWS_MAX);
         let read = |(index, cell): (usize, Cell)| {
             let failed = |what| altered(&path, &format!("has in row {} {what}", index + 1));
-            match item_in(&cell) {
+            Some(match item_in(&cell) {
+                Some(item) if !is_within_limits(&item, &listed) => return None,
                 None => (None, Some(failed("something that cannot be decoded"))),
                 Some(item) if item.history_id() <= after || item.history_id() > through => {
                     (None, Some(failed("what belongs in another part").at_item(&item)))
                 }
                 item => (item, None),
-            }
+            })
         };
         let encoded = decode_column(table, &self.dir.join(&path), &file, table.columns.len() - 1)?;
-        Ok(encoded.into_par_iter().enumerate().map(read).collect())
+        let readings: Option<_> = encoded.into_par_iter().enumerate().map(read).collect();
+        readings.ok_or_else(too_large).at(&self.dir.join(&path))
     }
 
     /// Says how a part differs from what the writer makes of the transactions that are in it.
@@ -103,7 +118,8 @@ impl Export {
         let (manifest, through) = (&self.manifest, self.manifest.parts[number].through);
         let mut versions = manifest.versions.as_of(manifest.start_of(number));
         let (mut rows, mut filled_by) = (Rows::default(), None);
-        for later in Rows::of_each(transactions, &self.programs, &mut versions) {
+        let each = Rows::of_each(transactions, &self.programs, &mut versions, BYTES_MAX);
+        for later in each.at(&self.dir.join(part_path(&TABLES[0], number)))? {
             rows.append(later);
             filled_by = filled_by.or(rows.filled_by());
         }
@@ -164,6 +180,10 @@ impl Source for Export {
         Ok(findings)
     }
 
+    fn cut_shown(&self) -> Option<HistoryId> {
+        Some(self.manifest.cut())
+    }
+
     fn first_shown_after(&self, cut: HistoryId) -> Result<Option<HistoryId>> {
         for number in self.part_after(cut)..self.manifest.parts.len() {
             let mut ids = self.read_part(number)?.transactions.into_iter().map(|found| found.id);
@@ -173,6 +193,26 @@ impl Source for Export {
         }
         Ok(None)
     }
+}
+
+/// An archive can carry a pipe, a link to a device, or a sparse file of any size. A link to a plain
+/// file does no harm here, and [`find_stray`] reports it.
+fn read_plain(path: &Path, bytes_max: usize) -> io::Result<Vec<u8>> {
+    let length = |found: fs::Metadata| match found.len() {
+        _ if !found.is_file() => Err(io::Error::other("it is not a plain file")),
+        length if length > bytes_max as u64 => {
+            Err(io::Error::other("it is larger than any that an export has"))
+        }
+        length => Ok(length),
+    };
+    // Merely opening a device can set it off. The second look is at what was really opened.
+    length(fs::metadata(path)?)?;
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let length = length(file.metadata()?)?;
+    let mut bytes = Vec::with_capacity(length as usize);
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// The export's file that this thread is decoding. The Parquet library panics at some that are
@@ -190,6 +230,19 @@ fn decode_column(table: &Table, path: &Path, file: &Bytes, column: usize) -> Res
 
 fn item_in(cell: &Cell) -> Option<Item> {
     decode_item(cell.bytes()?)
+}
+
+fn is_within_limits(item: &Item, listed: &Budget) -> bool {
+    match item {
+        Item::Record(_, record) => {
+            record.call.arguments.len() <= VALUES_BYTES_MAX
+                && !matches!(&record.verdict, Verdict::Returned(it) if it.len() > VALUES_BYTES_MAX)
+                && listed.spend(record.appended.len())
+        }
+        Item::Entry(_, entry) => entry.version.state.as_ref().is_none_or(|state| {
+            state.plain.len() <= VALUES_BYTES_MAX && state.tallies.len() <= TALLIES_MAX
+        }),
+    }
 }
 
 fn altered(path: &Path, how: &str) -> Finding {
@@ -226,4 +279,98 @@ fn find_stray(dir: &Path, manifest: &Manifest) -> Result<Option<Finding>> {
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::encoding::encode;
+    use hopwire_model::value::Token;
+    use hopwire_model::{AttemptId, Call, Caller, ObjectId, Record, Role, Time};
+
+    use super::super::manifest::Part;
+    use super::*;
+
+    /// Why an export of one part is refused, once `make` has put something in the place of `file`.
+    fn refusal(file: &Path, make: impl Fn(&Path)) -> String {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        let through = HistoryId { serial: 1, ..HistoryId::default() };
+        let parts = vec![Part { through, hashes: [Digest::of(b""); 2] }];
+        FOLDERS.iter().for_each(|folder| fs::create_dir(dir.join(folder)).unwrap());
+        fs::write(dir.join(MANIFEST), Manifest { parts, ..Manifest::default() }.encode()).unwrap();
+        TABLES.iter().for_each(|table| fs::write(dir.join(part_path(table, 0)), "").unwrap());
+        fs::remove_file(dir.join(file)).unwrap();
+        make(&dir.join(file));
+        let read = Export::open(dir, None).and_then(|export| export.read_part(0));
+        read.err().expect("it is refused").to_string()
+    }
+
+    /// Reads a part that has this record over and over, in a file of a few kilobytes.
+    fn read_repeated(times: usize, result: Vec<u8>, appended: usize) -> Result<Window> {
+        let (through, object) =
+            (HistoryId { serial: 1, ..HistoryId::default() }, "a:b".parse().unwrap());
+        let caller = Caller { role: Role::Member, name: "firm".into() };
+        let record = Record {
+            appended: vec![ObjectId::clone(&object); appended].into_iter().collect(),
+            call: Call {
+                object,
+                message: "m".into(),
+                arguments: Bytes::new(),
+                caller,
+                key: "k".into(),
+            },
+            program: Digest::default(),
+            time: Time(1),
+            verdict: Verdict::Returned(result.into()),
+            attempt: AttemptId { time: Time(1), serial: 1 },
+            attempts: 1,
+            hops: 0,
+        };
+        let mut row = vec![Cell::Null; TABLES[0].columns.len() - 1];
+        row.push(Cell::Bytes(encode(&Item::Record(through, record)).into()));
+        let files = [TABLES[0].encode(&vec![row; times]).unwrap(), TABLES[1].encode(&[]).unwrap()];
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        FOLDERS.iter().for_each(|folder| fs::create_dir(dir.join(folder)).unwrap());
+        let parts = vec![Part { through, hashes: files.each_ref().map(|file| Digest::of(file)) }];
+        fs::write(dir.join(MANIFEST), Manifest { parts, ..Manifest::default() }.encode()).unwrap();
+        for (table, file) in TABLES.iter().zip(files) {
+            fs::write(dir.join(part_path(table, 0)), file).unwrap();
+        }
+        Export::open(dir, None)?.read_part(0)
+    }
+
+    #[test]
+    fn a_part_cannot_grow_without_bound_as_it_is_decoded_and_written_again() {
+        // JSON takes six bytes for each of these.
+        let controls = |count| {
+            let mut result = Vec::new();
+            Token::String(&"\u{1}".repeat(count)).write(&mut result);
+            result
+        };
+        assert!(read_repeated(1, controls(250_000), 10_000).is_ok());
+        for (what, times, result, appended) in [
+            ("text", 200, controls(250_000), 0),
+            ("a value", 1, controls(2 << 20), 0),
+            ("lists", 60, Vec::new(), 10_000),
+            ("rows", ROWS_MAX + 1, Vec::new(), 0),
+        ] {
+            let error = read_repeated(times, result, appended).err().expect(what).to_string();
+            assert!(error.contains("more than any part"), "{what}: {error}");
+        }
+    }
+
+    #[test]
+    fn only_plain_files_of_bounded_size_are_read() {
+        let device = |path: &Path| std::os::unix::fs::symlink("/dev/null", path).unwrap();
+        let pipe = |path: &Path| {
+            assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+        };
+        let sparse = |path: &Path| File::create(path).unwrap().set_len(513 << 20).unwrap();
+        for file in [MANIFEST.into(), part_path(&TABLES[1], 0)] {
+            assert!(refusal(&file, device).contains("not a plain file"));
+            assert!(refusal(&file, pipe).contains("not a plain file"));
+            assert!(refusal(&file, sparse).contains("larger than any"));
+        }
+    }
 }

@@ -4,18 +4,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parquet::basic::Compression;
-use parquet::column::reader::get_typed_column_reader;
+use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
 use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::serialized_reader::ReadOptionsBuilder;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
+use parquet::schema::types::{SchemaDescriptor, TypePtr};
 
-/// Of one column, and beyond what any part holds. A few bytes of Parquet can stand for billions of
-/// rows, or for one long value over and over.
-const ROWS_MAX: usize = 2 << 20;
-const BYTES_MAX: usize = 1 << 30;
+use super::pages::{Allowance, BYTES_MAX, too_large};
+
+/// The writer's has a few kilobytes. Parsed, one takes hundreds of times its size.
+const FOOTER_BYTES_MAX: u32 = 256 << 10;
+/// A longer one could nest its schema deep enough to overflow the stack, so the writer's is assumed.
+/// A file's own serves only to say what another tool has changed.
+const OWN_SCHEMA_FOOTER_BYTES_MAX: u32 = 6 << 10;
 
 pub struct Table {
     pub name: &'static str,
@@ -71,15 +77,16 @@ impl Sort {
 
 impl Table {
     pub fn encode(&self, rows: &[Row]) -> Result<Vec<u8>> {
-        let columns: String = self.columns.iter().map(|(n, sort)| sort.declaration(n)).collect();
-        let schema = parse_message_type(&format!("message {} {{ {columns} }}", self.name))?;
         let properties = WriterProperties::builder()
             // Not the library's version, or each upgrade of it would change every file.
             .set_created_by("hopwire".into())
             .set_compression(Compression::SNAPPY)
             .set_statistics_enabled(EnabledStatistics::Chunk);
-        let mut file =
-            SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties.build()))?;
+        self.encode_with(rows, properties.build())
+    }
+
+    fn encode_with(&self, rows: &[Row], properties: WriterProperties) -> Result<Vec<u8>> {
+        let mut file = SerializedFileWriter::new(Vec::new(), self.schema()?, Arc::new(properties))?;
         let mut group = file.next_row_group()?;
         for (index, (_, sort)) in self.columns.iter().enumerate() {
             let mut column = group.next_column()?.expect("the schema has this column");
@@ -100,7 +107,7 @@ impl Table {
     }
 
     pub fn decode_column(&self, bytes: Bytes, index: usize) -> Result<Vec<Cell>> {
-        let file = SerializedFileReader::new(bytes)?;
+        let file = self.read_footer(bytes.clone())?;
         let (name, sort) = self.columns[index];
         let physical = match sort.is_integer() {
             true => Int64Type::get_physical_type(),
@@ -115,33 +122,50 @@ impl Table {
         let missing =
             || ParquetError::General(format!("it lacks the column `{name}` of an export"));
         let place = place.ok_or_else(missing)?;
+        let chunks = file.metadata().row_groups().iter().map(|group| group.column(place));
         match sort.is_integer() {
-            true => column::<Int64Type>(&file, place, |_| 0, Cell::Integer),
-            false => column::<ByteArrayType>(&file, place, ByteArray::len, |value| {
+            true => column::<Int64Type>(bytes, chunks, |_| 0, Cell::Integer),
+            false => column::<ByteArrayType>(bytes, chunks, ByteArray::len, |value| {
                 Cell::Bytes(value.data().to_vec().into())
             }),
         }
     }
+
+    fn read_footer(&self, file: Bytes) -> Result<SerializedFileReader<Bytes>> {
+        let length = match file[..] {
+            [.., a, b, c, d, _, _, _, _] => u32::from_le_bytes([a, b, c, d]),
+            _ => 0,
+        };
+        let mut options = ReadOptionsBuilder::new();
+        if length > FOOTER_BYTES_MAX {
+            return Err(too_large());
+        } else if length > OWN_SCHEMA_FOOTER_BYTES_MAX {
+            options = options.with_parquet_schema(Arc::new(SchemaDescriptor::new(self.schema()?)));
+        }
+        SerializedFileReader::new_with_options(file, options.build())
+    }
+
+    fn schema(&self) -> Result<TypePtr> {
+        let columns: String = self.columns.iter().map(|(n, sort)| sort.declaration(n)).collect();
+        parse_message_type(&format!("message {} {{ {columns} }}", self.name)).map(Arc::new)
+    }
 }
 
-fn column<T: DataType>(
-    file: &impl FileReader,
-    index: usize,
+fn column<'a, T: DataType>(
+    file: Bytes,
+    chunks: impl Iterator<Item = &'a ColumnChunkMetaData>,
     bytes: impl Fn(&T::T) -> usize,
     cell: impl Fn(T::T) -> Cell,
 ) -> Result<Vec<Cell>> {
     const BATCH_ROWS: usize = 8192;
-    let too_large = || ParquetError::General("it holds more than any part does".into());
+    let mut allowance = Allowance::new(file);
     let (mut present, mut values) = (Vec::new(), Vec::new());
-    for group in 0..file.num_row_groups() {
-        let reader = file.get_row_group(group)?.get_column_reader(index)?;
-        let mut reader = get_typed_column_reader::<T>(reader);
-        while reader.read_records(BATCH_ROWS, Some(&mut present), None, &mut values)?.0 > 0 {
-            if present.len().max(values.len()) > ROWS_MAX {
-                return Err(too_large());
-            }
-        }
+    for chunk in chunks {
+        let pages = Box::new(allowance.unpack(chunk)?);
+        let mut reader = ColumnReaderImpl::<T>::new(chunk.column_descr_ptr(), pages);
+        while reader.read_records(BATCH_ROWS, Some(&mut present), None, &mut values)?.0 > 0 {}
     }
+    // So far they only point into the pages.
     if values.iter().map(bytes).sum::<usize>() > BYTES_MAX {
         return Err(too_large());
     }
@@ -157,6 +181,7 @@ fn column<T: DataType>(
 #[cfg(test)]
 mod tests {
     use hopwire_model::Digest;
+    use parquet::basic::Encoding;
 
     use super::*;
 
@@ -182,5 +207,66 @@ mod tests {
             format!("{:.32}", Digest::of(&file).to_string()),
             "69412ef747bfee61456af434241576ae"
         );
+    }
+
+    const ONE: Table = Table { name: "one", columns: &[("encoded", Sort::Binary)] };
+
+    #[track_caller]
+    fn assert_refused(file: Vec<u8>, reason: &str) {
+        let error = ONE.decode_column(file.into(), 0).map(|cells| cells.len()).unwrap_err();
+        assert!(error.to_string().contains(reason), "{error}");
+    }
+
+    #[test]
+    fn an_encoding_that_the_writer_never_uses_is_refused() {
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_dictionary_enabled(false)
+            .set_encoding(Encoding::DELTA_BYTE_ARRAY);
+        let file = ONE.encode_with(&[vec![Cell::text("x")]], properties.build()).unwrap();
+        assert_refused(file, "encoding is not an export's");
+    }
+
+    #[test]
+    fn a_page_gets_no_memory_for_its_claim_alone() {
+        let value = Digest::of(b"noise").0;
+        let mut file = ONE.encode(&[vec![Cell::Bytes(value.to_vec().into())]]).unwrap();
+        // The dictionary's page: Snappy's length and tag, the value's length, and the value.
+        let page = file.windows(value.len()).position(|bytes| bytes == value).unwrap() - 6;
+        assert_eq!(file[page], 36);
+        file[page..][..4].copy_from_slice(&[0xff, 0xff, 0xff, 0x3f]);
+        assert_refused(file, "claims more than it can hold");
+    }
+
+    #[test]
+    fn a_small_file_cannot_stand_for_more_than_a_part() {
+        let long = vec![Cell::Bytes(vec![0; 512 << 10].into())];
+        for rows in [vec![long; 513], vec![vec![Cell::Null]; (2 << 20) + 1]] {
+            assert_refused(ONE.encode(&rows).unwrap(), "more than any part");
+        }
+    }
+
+    #[test]
+    fn a_footer_can_be_neither_long_nor_deep() {
+        // In Thrift: a schema that lists so many groups, each the only child of the one before.
+        let nested = |count: [u8; 3], groups: usize| {
+            let group = [0x48, 0, 0x15, 2, 0];
+            let footer = [&[0x29, 0xfc][..], &count, &group.repeat(groups), &[0]].concat();
+            [&b"PAR1"[..], &footer, &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat()
+        };
+        assert_refused(nested([0x80, 0x80, 4], 1 << 16), "more than any part");
+        assert_refused(nested([0x80, 0xf0, 1], 30 << 10), "missing");
+        assert_refused(nested([0xc8, 0x89, 0], 1224), "exceeds remaining");
+    }
+
+    #[test]
+    fn a_file_is_read_back_though_its_footer_is_long() {
+        let rows = [vec![Cell::Null], vec![Cell::Bytes(vec![0xff; 8 << 10].into())]];
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_statistics_truncate_length(None);
+        let file = ONE.encode_with(&rows, properties.build()).unwrap();
+        assert!(file.len() > 16 << 10);
+        assert_eq!(ONE.decode_column(file.into(), 0).unwrap(), rows.concat());
     }
 }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::mem;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use hopwire_model::{Digest, HistoryId, Transaction};
@@ -41,12 +42,14 @@ impl Exporter {
     }
 
     pub fn create(dir: &Path, programs: Programs) -> Result<Self> {
-        fs::create_dir_all(dir).at(dir)?;
+        // It holds every firm's histories.
+        let mut private = fs::DirBuilder::new();
+        private.mode(0o700).recursive(true).create(dir).at(dir)?;
         if fs::read_dir(dir).at(dir)?.next().is_some() {
             return Err("this folder is not empty; name a new one").at(dir);
         }
         for folder in FOLDERS {
-            fs::create_dir(dir.join(folder)).at(dir)?;
+            private.create(dir.join(folder)).at(dir)?;
         }
         let (manifest, rows, exported) = Default::default();
         Ok(Self { dir: dir.into(), programs, manifest, rows, exported })
@@ -54,7 +57,9 @@ impl Exporter {
 
     /// `transactions` are in order, and follow those added before.
     pub fn add(&mut self, transactions: &[Transaction]) -> Result<()> {
-        for later in Rows::of_each(transactions, &self.programs, &mut self.manifest.versions) {
+        let each =
+            Rows::of_each(transactions, &self.programs, &mut self.manifest.versions, usize::MAX);
+        for later in each.at(&self.dir)? {
             self.rows.append(later);
             if let Some(last) = self.rows.filled_by() {
                 self.end_part(last)?;
@@ -95,7 +100,7 @@ impl Exporter {
 }
 
 fn write(path: &Path, bytes: &[u8]) -> Result<()> {
-    let mut file = File::create_new(path).at(path)?;
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path).at(path)?;
     file.write_all(bytes).and_then(|()| file.sync_all()).at(path)
 }
 

@@ -40,6 +40,11 @@ struct Programs<'a> {
 }
 
 #[derive(Serialize, ToSchema)]
+struct CatalogView {
+    version: u64,
+}
+
+#[derive(Serialize, ToSchema)]
 struct Modules {
     /// Their hashes.
     modules: Vec<String>,
@@ -60,6 +65,15 @@ pub async fn programs(State(api): Shared, Authorized { caller, .. }: Authorized)
     let _memory = api.reserve_for(&caller)?;
     let catalog = refreshed(&api).await?;
     ok(&Programs { programs: catalog.programs().map(ProgramView::of).collect() })
+}
+
+/// The version to give as `Hopwire-Seen` with a change.
+#[utoipa::path(
+    get, path = "/v1/catalog", tag = "cluster",
+    responses((status = 200, body = CatalogView, description = "It covers every change answered so far")),
+)]
+pub async fn version(State(api): Shared) -> Reply {
+    ok(&CatalogView { version: refreshed(&api).await?.version().0 })
 }
 
 /// Deploys a program, or a new version of one. Deploying the same module again changes nothing.

@@ -47,6 +47,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/scan", Auditors, scan::page),
         route(Method::GET, "/v1/modules", Auditors, catalog::modules),
         route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
+        route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
         route(Method::PUT, "/v1/members/{name}", Operators, machines::relocate),
         route(Method::PUT, "/v1/members/{name}/machine", Operators, machines::replace),

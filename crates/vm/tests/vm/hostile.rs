@@ -146,6 +146,23 @@ fn a_program_that_unwinds_but_does_not_rewind_is_refused() {
     assert!(matches!(&resumed, Ok(Step::Finished(end)) if outcome(end) == Err("trapped")));
 }
 
+/// An audit has every object at hand, and runs whatever module an export has.
+#[test]
+fn a_module_that_was_not_instrumented_is_metered_and_never_asked_to_move_by_a_whole_world() {
+    let open_b = "(drop (call $open (i32.const 100) (i32.const 9) (i32.const 0) (i32.const 0)))";
+    let spin_if =
+        |test| format!("{open_b} (loop (br_if 0 ({test} (global.get $state) (i32.const 0))))");
+    for (body, code) in [(spin_if("i32.ne"), None), (spin_if("i32.eq"), Some("out_of_fuel"))] {
+        let module = module(&[("BODY", &body)]);
+        let mut hoard = invocation("account:a", "hoard", json!({}));
+        hoard.program = Digest::of(&module);
+        let mut machine = Machine::new();
+        machine.load(hoard.program, &module).unwrap();
+        let step = machine.start(&hoard, REVISION, &mut Ledger::with_accounts().visit(9));
+        assert!(matches!(&step, Step::Finished(end) if outcome(end).err() == code), "{step:?}");
+    }
+}
+
 #[test]
 fn an_endless_loop_of_any_heavy_instruction_runs_out_of_fuel() {
     let other = "(table 1 funcref) (elem (i32.const 0) $idle) (func $idle)";

@@ -31,6 +31,7 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("GET /v1/scan", AUDITORS),
     ("GET /v1/modules", AUDITORS),
     ("GET /v1/modules/{hash}", AUDITORS),
+    ("GET /v1/catalog", OPERATORS),
     ("POST /v1/programs", OPERATORS),
     ("PUT /v1/members/{name}", OPERATORS),
     ("PUT /v1/members/{name}/machine", OPERATORS),
