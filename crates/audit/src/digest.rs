@@ -156,7 +156,7 @@ impl KeptDigest {
 
     /// Stands for its cut and its root together.
     pub(crate) fn name(&self) -> Digest {
-        Digest::of_encoded(&(self.at, self.root))
+        Digest::of(&hopwire_model::encoding::encode(&(self.at, self.root)))
     }
 
     /// Compares it with the digest of `source` at the same cut.

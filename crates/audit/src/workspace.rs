@@ -247,7 +247,8 @@ mod tests {
         let (mut workspace, _) = Workspace::open(dir.path(), 1 << 20, false).unwrap();
         let mut progress = Progress::default();
         take_window(&mut workspace, &mut progress);
-        let draft = dir.path().join("past-0/data/manifest.new");
+        let draft = dir.path().join("past-0/manifest.new");
+        fs::create_dir_all(draft.parent().unwrap()).unwrap();
         std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
         let (tell, told) = std::sync::mpsc::channel();
         std::thread::spawn(move || {

@@ -14,6 +14,7 @@ pub const DATED_ID_WINDOW_DEFAULT: Duration = Duration::from_secs(60 * 60);
 
 /// Enough for three centuries, and few enough that a date fits a [`Time`].
 const DIGITS_MAX: usize = 13;
+pub(crate) const DATE_MAX: u64 = 10_u64.pow(DIGITS_MAX as u32) - 1;
 
 /// The date at the start of a name, and what follows it.
 pub(crate) fn split_date(name: &str) -> Option<(Time, &str)> {

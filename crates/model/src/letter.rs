@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use compact_str::CompactString;
 
-use crate::dated::split_date;
+use crate::dated::{DATE_MAX, split_date};
 use crate::schema::{Field, Kind, Type};
 use crate::value::{Reader, Token};
 use crate::{Call, Caller, Digest, Key, ObjectId, Plain, ReceiptKey, Role, Time, hashed};
@@ -106,7 +106,7 @@ impl Letter {
         let (kind, key) = (self.target.kind(), self.sender.key());
         let line = hashed::line(&self.sender, &self.target).to_string();
         let request = hashed::letters(request, time).to_string();
-        let date = time.millisecond();
+        let date = time.millisecond().min(DATE_MAX);
         let id = format!("{PREFIX}~{date}-{kind}.{key}.{line:.16}.{request:.32}.{number}");
         id.parse().expect("a kind and these digits fit in a name")
     }

@@ -322,6 +322,7 @@ mod tests {
             program: Digest::default(),
             time: Time(1),
             verdict: Verdict::Returned(result.into()),
+            leased: Vec::new(),
             attempt: AttemptId { time: Time(1), serial: 1 },
             attempts: 1,
             hops: 0,
