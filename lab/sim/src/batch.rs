@@ -31,11 +31,19 @@ pub fn fresh_seeds(count: u64) -> std::ops::Range<u64> {
 impl Batch {
     /// Uses every core unless told how many threads.
     pub fn run(seeds: &[u64], threads: Option<NonZero<usize>>) -> Self {
+        Self::run_plans(seeds, Plan::draw, threads)
+    }
+
+    pub fn run_plans(
+        seeds: &[u64],
+        draw: fn(u64) -> Plan,
+        threads: Option<NonZero<usize>>,
+    ) -> Self {
         let threads = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let (next, batch) = (AtomicUsize::new(0), Mutex::new(Self::default()));
         let work = || {
             while let Some(&seed) = seeds.get(next.fetch_add(1, Ordering::Relaxed)) {
-                let summary = run_apart(seed);
+                let summary = run_apart(seed, draw);
                 batch.lock().expect("counting does not panic").count(seed, summary);
             }
         };
@@ -64,9 +72,9 @@ impl Batch {
 }
 
 /// On a thread named for the seed, so that any panic names it, even one that aborts the process.
-fn run_apart(seed: u64) -> Option<Summary> {
+fn run_apart(seed: u64, draw: fn(u64) -> Plan) -> Option<Summary> {
     let thread = thread::Builder::new().name(format!("seed {seed}"));
-    thread.spawn(move || simulate(Plan::draw(seed))).expect("a thread can be started").join().ok()
+    thread.spawn(move || simulate(draw(seed))).expect("a thread can be started").join().ok()
 }
 
 impl fmt::Display for Batch {

@@ -256,6 +256,12 @@ impl Plan {
         }
     }
 
+    /// For a scenario with a node for each replica. The directory's other two get the last nodes.
+    pub fn with_a_directory_of_five(mut self) -> Self {
+        self.cluster.nodes += 2;
+        Self { has_small_directory: false, ..self }
+    }
+
     /// The map that the cluster is founded with.
     pub(crate) fn placement(&self) -> Placement {
         self.cluster.placement().with_small_directory(self.has_small_directory)

@@ -50,6 +50,10 @@ impl Assumptions {
         self.is_forged
     }
 
+    pub fn forget_log_of(&mut self, group: GroupId) {
+        self.entries.retain(|(of, ..), _| *of != group);
+    }
+
     pub fn see_write(&mut self, group: GroupId, write: &LogWrite) {
         for entry in write.entries.iter().filter(|_| !self.is_forged) {
             let place = (group, entry.position.term, entry.position.index);

@@ -43,6 +43,10 @@ impl Clocks {
         (self.anchor, self.anchored_at) = (self.monotonic(now), until.max(self.anchored_at));
     }
 
+    pub fn jump(&mut self, by: Duration) {
+        self.anchor = self.anchor + by;
+    }
+
     /// A monotonic clock means nothing from one life to the next.
     pub fn reboot(&mut self, shows: Moment, now: Duration) {
         (self.anchor, self.anchored_at) = (shows, now);

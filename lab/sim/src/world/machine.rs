@@ -30,6 +30,7 @@ pub struct Machine {
     pub(super) disk_stalled_until: Duration,
     /// Until when each sync takes longer, and by how much.
     pub(super) disk_slowed: (Duration, Duration),
+    pub(super) full_until: Duration,
 }
 
 impl Machine {

@@ -97,7 +97,12 @@ enum Event {
     Start,
     Turn,
     DiskDone,
-    Arrival { from: NodeId, bytes: Rc<[u8]> },
+    /// A look at a disk that was to be nearly full until then.
+    DiskWatch(Duration),
+    Arrival {
+        from: NodeId,
+        bytes: Rc<[u8]>,
+    },
     LinkDown(NodeId),
 }
 
@@ -147,6 +152,11 @@ impl World {
         };
         world.placement().nodes().for_each(|node| world.schedule(world.now, node, Event::Start));
         world
+    }
+
+    /// For the nodes that start from now on.
+    pub fn set_retention(&mut self, retention: Duration) {
+        self.plan.timing.receipt_retention = retention;
     }
 
     pub fn now(&self) -> Duration {
@@ -235,6 +245,17 @@ impl World {
         let command = Command::Deploy { module: module.into() };
         let answer = self.ask(node, Request::Command(command, FOUNDER));
         assert!(matches!(answer, Answer::Directory(Ok(()))), "could not deploy: {answer:?}");
+    }
+
+    /// The operator's word that wall clocks may be followed for up to 30 days.
+    pub fn word_to_leap(&self) -> Request {
+        let limit = self.true_time() + Duration::from_hours(30 * 24);
+        Request::Command(Command::AllowLeap(limit), FOUNDER)
+    }
+
+    pub fn allow_leap(&mut self) {
+        let answer = self.ask(NodeId(0), self.word_to_leap());
+        assert!(matches!(answer, Answer::Directory(Ok(()))), "could not allow a leap: {answer:?}");
     }
 
     /// Each message on its way, with its sender and its receiver.

@@ -43,10 +43,14 @@ pub struct Sent {
 
 pub struct Network {
     placement: Arc<Placement>,
-    link_delay: Duration,
+    pub(super) link_delay: Duration,
     pub weather: Weather,
     /// Each of these nodes loses all messages of one sort that others send it.
     pub deaf_to: Vec<(NodeId, Sign)>,
+    /// Each of these loses all messages of one sort that it sends.
+    pub muted: Vec<(NodeId, Sign)>,
+    /// How long each message queues on the links that are throttled.
+    queues: BTreeMap<(NodeId, NodeId), Duration>,
     cuts: BTreeMap<(NodeId, NodeId), Cut>,
     /// These befall what one node says to another by way of a third.
     detour_cuts: BTreeMap<(NodeId, NodeId), Cut>,
@@ -58,8 +62,20 @@ pub struct Network {
 
 impl Network {
     pub fn new(placement: Arc<Placement>, link_delay: Duration) -> Self {
-        let (weather, deaf_to, cuts, detour_cuts, twins, routes) = Default::default();
-        Self { placement, link_delay, weather, deaf_to, cuts, detour_cuts, twins, routes }
+        let (weather, deaf_to, muted, queues, cuts, detour_cuts, twins, routes) =
+            Default::default();
+        Self {
+            placement,
+            link_delay,
+            weather,
+            deaf_to,
+            muted,
+            queues,
+            cuts,
+            detour_cuts,
+            twins,
+            routes,
+        }
     }
 
     pub(super) fn add_twin(&mut self, node: NodeId) -> NodeId {
@@ -86,6 +102,10 @@ impl Network {
         self.cuts.insert((from, to), cut);
     }
 
+    pub fn throttle(&mut self, from: NodeId, to: NodeId, queue: Duration) {
+        self.queues.insert((from, to), queue);
+    }
+
     pub fn cut_detours(&mut self, from: NodeId, to: NodeId, cut: Cut) {
         self.detour_cuts.insert((from, to), cut);
     }
@@ -98,6 +118,8 @@ impl Network {
     pub fn heal(&mut self) {
         self.weather = Weather::default();
         self.deaf_to.clear();
+        self.muted.clear();
+        self.queues.clear();
         self.cuts.clear();
         self.detour_cuts.clear();
     }
@@ -116,9 +138,12 @@ impl Network {
         random: &mut impl Rng,
     ) -> [Option<Duration>; 2] {
         let Some(departure) = departure(self.cuts.get(&(from, to)), now) else { return [None; 2] };
-        if sign.is_some_and(|sign| self.deaf_to.contains(&(to, sign))) {
+        let is_lost =
+            |sign| self.deaf_to.contains(&(to, sign)) || self.muted.contains(&(from, sign));
+        if sign.is_some_and(is_lost) {
             return [None; 2];
         }
+        let departure = departure + self.queues.get(&(from, to)).copied().unwrap_or_default();
         let Weather { jitter, mut loss, duplication, mut straggling, ref grudges } = self.weather;
         if let Some(&(_, share)) = grudges.iter().find(|(begrudged, _)| Some(*begrudged) == sign) {
             (loss, straggling) = (share / 2.0, share);

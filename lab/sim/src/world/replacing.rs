@@ -1,6 +1,6 @@
 //! What an operator may do to a node: give it another disk, or another machine.
 
-use hopwire_model::NodeId;
+use hopwire_model::{GroupId, NodeId};
 
 use super::machine::Machine;
 use super::{Event, World};
@@ -15,11 +15,23 @@ impl World {
         Backup(self.machine(node).disk.clone())
     }
 
+    /// The disk of `node` as it was before the cluster's first start.
+    pub fn founding_disk(&self, node: NodeId) -> Backup {
+        Backup(Disk::founding(&self.plan.placement(), node))
+    }
+
     /// # Panics
     /// Unless the node is down.
     pub fn restore(&mut self, node: NodeId, backup: Backup) {
         assert!(self.process(node).is_none(), "{node:?} is running");
+        self.trace(format_args!("FAULT {node:?} is given another disk"));
         self.machine_mut(node).disk = backup.0;
+    }
+
+    /// For a scene in which the directory is bound to begin another history, and must notice that later.
+    pub fn let_the_directory_diverge(&mut self) {
+        self.chronicles.remove(&GroupId::Directory);
+        self.assumptions.forget_log_of(GroupId::Directory);
     }
 
     /// Starts a second machine as `node`, on an empty disk, and returns the id by which the world

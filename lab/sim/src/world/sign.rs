@@ -2,7 +2,7 @@
 
 use hopwire_model::ControllerId;
 use hopwire_protocol::{
-    Answer, LeaderRequest, LeaseNews, Message, Report, ToGateway, ToLane, ToReplica,
+    Answer, LeaderRequest, LeaseNews, Message, Report, ToGateway, ToLane, ToNode, ToReplica,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,11 @@ pub enum Sign {
     Outcome,
     Withdrawal,
     Inquiry,
+    Seal,
+    /// A doubt that is taken to the directory, or the decision on it.
+    Referral,
+    /// A node's question for the time and the catalog.
+    Poll,
     LeaseTable,
     LeaseRenewal,
     Recall,
@@ -59,6 +64,11 @@ impl Sign {
             Message::Gateway(_, ToGateway::LaneReply(..)) => Self::LaneReply,
             Message::Leases(LeaseNews::Table(..)) => Self::LeaseTable,
             Message::Leases(LeaseNews::Renewal { .. }) => Self::LeaseRenewal,
+            Message::Replica(_, ToReplica::Directory(it))
+            | Message::Node(ToNode::Directory(it)) => {
+                let sorts = [(Self::Poll, it.is_poll()), (Self::Referral, it.is_referral())];
+                sorts.into_iter().find(|(_, is)| *is)?.0
+            }
             _ if report_in(message).is_some() => Self::Report,
             _ => match request_in(message)?.1 {
                 LeaderRequest::Prepare(prepare) if prepare.lane().is_some() => Self::Batch,

@@ -13,6 +13,7 @@ use crate::chance::{Chance, ms};
 
 /// In each pool. Two are enough for jobs to overtake each other.
 const JOB_THREADS: usize = 2;
+const DISK_WATCHED_EVERY: Duration = ms(100);
 const TICK: Duration = ms(500);
 
 impl World {
@@ -49,6 +50,15 @@ impl World {
             done.push(*process.next_tick.insert(now + TICK));
         }
         done.into_iter().for_each(|time| self.schedule(time, node, Event::DiskDone));
+    }
+
+    pub(super) fn watch_disk(&mut self, node: NodeId, until: Duration) {
+        if self.now < until && self.machine(node).full_until == until {
+            if !self.is_paused(node) {
+                self.deliver(node, Input::DiskNearlyFull);
+            }
+            self.schedule(self.now + DISK_WATCHED_EVERY, node, Event::DiskWatch(until));
+        }
     }
 
     /// Completes whatever the disk has finished by now.

@@ -32,6 +32,7 @@ impl World {
                 self.demand_timekeeping();
             }
             Event::DiskDone => self.finish_disk_work(node),
+            Event::DiskWatch(until) => self.watch_disk(node, until),
             Event::LinkDown(peer) => self.deliver(node, Input::LinkDown(peer)),
             Event::Arrival { from, bytes } if self.process(node).is_some() => {
                 self.deliver(node, Input::Message { from, bytes });

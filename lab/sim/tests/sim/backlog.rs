@@ -14,11 +14,11 @@ const BURST: usize = 150;
 fn programs_started(stall_ms: u64) -> u64 {
     let mut world = stage_planned(Plan { threads: 1, ..Plan::ordinary(1, 3) });
     let host = near(&world, 0);
-    world.pause(host, ms(50));
+    world.pause(host, DATING + ms(50));
     for cell in cells(&world, 0).take(BURST) {
         world.request(GATEWAY, send(&cell, probe::OPEN, &[], "open"));
     }
-    world.run_for(ms(20));
+    world.run_for(DATING + ms(20));
     run_until_shown(&mut world, Sign::Hop, 1);
     world.run_for(ms(0));
     assert!(world.coverage().times(Counter::ProgramStarted) < BURST as u64 / 2);

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use hopwire_check::probe;
 use hopwire_consensus::Tuning;
-use hopwire_model::{ControllerId, NodeId};
-use hopwire_protocol::{Answer, Counter};
+use hopwire_model::{ControllerId, HistoryId, NodeId};
+use hopwire_node::{Priority, Request};
+use hopwire_protocol::{Answer, Counter, Failure, Query};
 use hopwire_sim::await_drained;
 use hopwire_sim::world::{Cut, Death, Notice, World};
 
@@ -32,14 +33,18 @@ fn a_fresh_read_is_not_called_early_when_the_clock_sharpens_under_it() {
     assert!(matches!(answer, Answer::Found { .. }), "{answer:?}");
 }
 
-/// From an ordinary read until the time of such a one, the floor is raised every two milliseconds.
+/// Between them they want the floor raised every two milliseconds.
 #[test]
-fn a_read_far_ahead_does_not_flood_a_slow_log() {
+fn reads_far_ahead_do_not_flood_a_slow_log() {
     let mut world = stage_tuned(Tuning { append_bytes: 1, ..Tuning::default() });
     let [cell, ..] = open_cells(&mut world);
-    let node = world.replicas(ControllerId(1))[0];
-    blur_clock(&mut world, node, 2_000);
-    world.request(node, get(&cell));
+    for (ahead, node) in (200..=950).step_by(2).zip(world.replicas(ControllerId(0)).iter().cycle())
+    {
+        let at = Some(HistoryId::cut_at(world.cluster_time() + ms(ahead)));
+        let (query, priority) = (Query::Object(cell.parse().unwrap()), Priority::FIRST);
+        world.request(*node, Request::Read { query, at, priority, timeout: ms(5_000) });
+    }
+    world.run_for(ms(200));
     world.request(GATEWAY, get(&cell));
     let longest_queue = (0..20).map(|_| {
         world.run_for(ms(100));
@@ -77,12 +82,28 @@ fn a_clock_that_stays_blurred_delays_a_transaction_and_does_not_turn_it_away() {
         let [cell, ..] = open_cells(&mut world);
         let node = world.replicas(ControllerId(1))[0];
         blur_clock(&mut world, node, delay_ms);
-        let cut = Cut { until: world.now() + stays, holds_messages: false };
-        world.sever(&[node], &DIRECTORY, cut);
+        if stays == FOR_GOOD {
+            world.lose_polls_of(node);
+        } else {
+            let cut = Cut { until: world.now() + stays, holds_messages: false };
+            world.sever(&[node], &DIRECTORY, cut);
+        }
         let answer = world.ask(node, append(&[&cell], "append"));
         assert!(is_committed(&answer), "after a poll that was {delay_ms} ms late: {answer:?}");
         assert!(world.coverage().times(Counter::ClockBlurred) > 0);
     }
+}
+
+#[test]
+fn a_gateway_that_cannot_reach_the_witnesses_runs_nothing_and_says_so() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let node = world.replicas(ControllerId(1))[0];
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.sever(&[node], &DIRECTORY[1..], cut);
+    let answer = world.ask(node, append(&[&cell], "append"));
+    assert!(matches!(answer, Answer::Failed(Failure::NoClock)), "{answer:?}");
+    assert_eq!(history(&mut world, &cell), ["open"]);
 }
 
 /// An answer that was slow to come back leaves the lower bound too low instead, and with it the
@@ -96,8 +117,7 @@ fn identifiers_follow_real_time_at_a_gateway_whose_horizon_is_in_the_past() {
     world.crash(node, Death::Killed, ms(1));
     world.sever(&DIRECTORY, &[node], Cut { until: answered, holds_messages: true });
     world.run_for(ms(260));
-    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
-    world.sever(&[node], &DIRECTORY, cut);
+    world.lose_polls_of(node);
     world.run_for(ms(1_840));
 
     let [first, second] = [(GATEWAY, cell), (node, other_cell)].map(|(gateway, cell)| {
@@ -115,6 +135,9 @@ fn a_leap_while_the_cluster_runs_delays_transactions_and_turns_none_away() {
         let mut world = stage();
         let nodes: Vec<_> = world.placement().nodes().collect();
         let fresh: Vec<_> = (0..3).flat_map(|c| cells(&world, c).take(400)).collect();
+        if leap > Duration::from_secs(60) {
+            world.allow_leap();
+        }
         nodes.iter().for_each(|&node| world.set_wall_error(node, leap.as_nanos() as i64));
         let mut notices = world.run_for(ms(15_000));
         for number in 0..fresh.len() {

@@ -1,8 +1,9 @@
 //! Damage on several replicas of one controller at once, where each piece is sound somewhere.
 
 use hopwire_consensus::Tuning;
-use hopwire_model::{ControllerId, GroupId, NodeId};
-use hopwire_protocol::Counter;
+use hopwire_model::{ControllerId, GroupId, HistoryId, NodeId};
+use hopwire_node::Request;
+use hopwire_protocol::{Answer, Counter, Query, Scan};
 use hopwire_sim::world::{Cut, Death, World};
 use hopwire_sim::{Plan, StoragePlan, await_drained};
 
@@ -146,4 +147,25 @@ fn a_replica_that_cannot_repair_what_it_needs_applies_nothing_but_still_makes_a_
     pay(&mut world, &cell, 1..4);
     assert!(!world.status(b).unwrap().ready);
     assert_eq!(replica_on(&world, a).consensus.counters.incarnations_fenced, 1);
+}
+
+#[test]
+fn a_read_of_what_every_replica_has_lost_is_told_so() {
+    let (mut world, cell) = checkpointing_stage();
+    pay(&mut world, &cell, 0..6);
+    world.run_for(ms(1_000));
+    for node in world.replicas(GROUP) {
+        (0..world.sealed(node, GROUP)).for_each(|segment| world.rot_history(node, GROUP, segment));
+    }
+    let stretch = Scan::Stretch { after: HistoryId::default(), bytes: u32::MAX };
+    for wanted in [
+        Query::Object(cell.parse().unwrap()),
+        Query::Scan(world.placement().range(ControllerId(0)), stretch),
+    ] {
+        let mut request = get(&cell);
+        let Request::Read { query, timeout, .. } = &mut request else { unreachable!() };
+        (*query, *timeout) = (wanted, ms(5_000));
+        let Answer::Failed(failure) = world.ask(GATEWAY, request) else { panic!("it was read") };
+        assert!(failure.to_string().contains("has damage"), "{failure}");
+    }
 }

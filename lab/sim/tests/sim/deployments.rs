@@ -2,7 +2,7 @@
 
 use hopwire_check::probe;
 use hopwire_model::encoding::encode;
-use hopwire_model::{Caller, ControllerId, Digest, NodeId, Role};
+use hopwire_model::{Caller, ControllerId, Digest, NodeId, Role, letter};
 use hopwire_node::{NamedCall, Priority, Request};
 use hopwire_protocol::{Answer, Counter, Failure, Job, Message, Ticket};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
@@ -10,7 +10,7 @@ use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use crate::stage::*;
 
 /// The probe, with the parameter `tag` of `run` called `tug`. The same bytes fit both versions.
-fn renamed() -> &'static [u8] {
+pub fn renamed() -> &'static [u8] {
     let before = br#""run","creates":false,"parameters":[{"name":"t"#;
     let start = probe::MODULE.windows(before.len()).position(|window| window == before);
     let mut module = probe::MODULE.to_vec();
@@ -27,7 +27,7 @@ fn is_rejected(answer: &Answer) -> bool {
     matches!(answer, Answer::Failed(Failure::Misfit(_)))
 }
 
-fn answer_to(ticket: Ticket, notices: Vec<Notice>) -> Answer {
+pub fn answer_to(ticket: Ticket, notices: Vec<Notice>) -> Answer {
     let mut answers = notices.into_iter().filter_map(|notice| match notice {
         Notice::Answered(answered, answer) if answered == ticket => Some(answer),
         _ => None,
@@ -62,9 +62,10 @@ fn once_a_resend_is_rejected_its_first_send_cannot_commit_even_under_another_lea
         if loses_leader {
             world.crash(leader(&world, 0), Death::Killed, ms(100));
         }
-        // It gets No, and has by then used up its time for trying again.
+        // It gets No, and does not fit the version that it is then run by.
         let first = answer_to(ticket, world.run_for(ms(5_000)));
-        assert!(matches!(first, Answer::Failed(Failure::Contended(_))), "{first:?}");
+        assert!(is_rejected(&first), "{first:?}");
+        assert_eq!(world.coverage().times(Counter::VotedNo), 1);
         assert_eq!(history(&mut world, &cell), ["open"]);
     }
 }
@@ -93,8 +94,9 @@ fn a_resend_is_not_rejected_while_its_first_send_is_in_doubt() {
     let mut world = stage();
     let [first, second, _] = open_cells(&mut world);
     let (gateway, request) = (bystander(&world), || append(&[&first, &second], "k"));
+    world.lose_all(Sign::Referral);
     world.request(gateway, request());
-    run_until_shown(&mut world, Sign::Prepare, 2);
+    run_until_shown(&mut world, Sign::Seal, 2);
     world.crash(gateway, Death::PowerCut, FOR_GOOD);
     let cut = Cut { until: world.now() + ms(5_000), holds_messages: false };
     world.sever(&world.replicas(ControllerId(1)), &world.replicas(ControllerId(0)), cut);
@@ -103,6 +105,7 @@ fn a_resend_is_not_rejected_while_its_first_send_is_in_doubt() {
 
     let in_doubt = world.ask(GATEWAY, request());
     assert!(matches!(in_doubt, Answer::Failed(Failure::Contended(_))), "{in_doubt:?}");
+    world.heal();
     world.run_for(ms(5_000));
     assert!(is_committed(&world.ask(GATEWAY, request())));
     assert_eq!(history(&mut world, &second), ["open", "k"]);
@@ -153,4 +156,25 @@ fn a_run_that_cannot_be_resumed_is_as_good_as_lost() {
     world.forge(from, to, &encode(&message));
     assert!(is_committed(&answer_to(ticket, world.run_for(ms(1_000)))));
     assert_eq!(world.coverage().times(Counter::RunLost), 1);
+}
+
+/// The courier has both modules, but has not heard that the first is in force again.
+#[test]
+fn a_letter_is_not_delivered_by_the_version_that_its_sender_replaced() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    world.deploy(renamed());
+    world.run_for(ms(1_000));
+    let cut = Cut { until: world.now() + ms(1_500), holds_messages: false };
+    world.sever(&DIRECTORY, &world.replicas(ControllerId(0)), cut);
+    world.deploy(probe::MODULE);
+    let steps = [format!("post {cell} now append {cell}")];
+    let answer = world.ask(bystander(&world), send(&cell, probe::RUN, &steps, "k"));
+    let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
+    world.run_for(ms(5_000));
+    let deliveries = receipt.record.appended.iter().filter(|object| object.is_letter());
+    let deliveries =
+        deliveries.filter_map(|it| world.settlement(letter::delivery(it).receipt_key()));
+    let versions = Vec::from_iter(deliveries.map(|delivery| delivery.first.record.program));
+    assert_eq!(versions, [receipt.record.program]);
 }

@@ -81,17 +81,36 @@ fn a_resend_gets_the_first_answer() {
     });
 }
 
-/// The client's token may have been revoked in the change that the gateway slept through.
+/// The client's token may have been revoked in the changes that the gateway slept through.
 #[test]
 fn not_even_a_receipt_is_shown_under_a_catalog_that_is_out_of_date() {
-    let mut world = stage();
-    let [cell, ..] = open_cells(&mut world);
-    let gateway = GATEWAYS[2];
-    world.freeze(gateway, ms(4_000));
-    world.deploy(probe::NEXT_MODULE);
-    world.run_for(ms(3_000));
-    let answer = world.ask(gateway, send(&cell, probe::OPEN, &[], "open"));
-    assert!(matches!(answer, Answer::Failed(Failure::OutOfDate)), "{answer:?}");
+    for (gateway, can_catch_up) in GATEWAYS.into_iter().flat_map(|g| [(g, true), (g, false)]) {
+        let mut world = stage();
+        let [cell, ..] = open_cells(&mut world);
+        let hash = Digest::of(&0_u32.to_le_bytes());
+        let resend = |world: &mut World| {
+            let mut request = send(&cell, probe::OPEN, &[], "open");
+            let Request::Send { call, .. } = &mut request else { unreachable!() };
+            call.token = Some(hash);
+            world.ask(gateway, request)
+        };
+        world.record_token(OTHER_GATEWAY, 0, false);
+        world.run_for(ms(1_000));
+        settled(resend(&mut world));
+        world.freeze(gateway, ms(4_000));
+        world.deploy(probe::NEXT_MODULE);
+        world.record_token(OTHER_GATEWAY, 0, true);
+        world.run_for(ms(3_000));
+        if !can_catch_up {
+            let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+            world.sever(&[gateway], &[DIRECTORY[0], OTHER_GATEWAY], cut);
+        }
+        match resend(&mut world) {
+            Answer::Failed(Failure::OutOfDate) if can_catch_up => {}
+            Answer::Failed(Failure::NoClock) if !can_catch_up => {}
+            other => panic!("at {gateway:?}: {other:?}"),
+        }
+    }
 }
 
 #[test]
@@ -117,14 +136,30 @@ fn a_request_outlives_a_catalog_that_is_out_of_date_unless_a_token_has_changed()
     }
 }
 
+/// Only gateways ask, and for a hundred requests that come together no more often than for one.
 #[test]
-fn a_program_that_starts_on_another_machine_asks_nobody_the_time() {
-    let mut world = stage();
-    let [first, second, _] = open_cells(&mut world);
-    settled(world.ask(GATEWAY, append(&[&first, &second], "elsewhere")));
-    assert_eq!(world.coverage().times(Counter::AskedTime), 0);
-    settled(world.ask(GATEWAYS[1], append(&[&first, &second], "here")));
-    assert_eq!(world.coverage().times(Counter::AskedTime), 1);
+fn the_stops_of_a_program_ask_nobody_the_time_and_requests_share_their_questions() {
+    let questions = |requests| {
+        let mut world = stage();
+        let [first, second, _] = open_cells(&mut world);
+        let asked = |world: &World| {
+            let times =
+                |node| world.status(node).unwrap().counters.get(&Counter::AskedTime).copied();
+            let others = world.others(&[GATEWAY]).into_iter().filter_map(times);
+            (times(GATEWAY).unwrap(), others.sum::<u64>())
+        };
+        let before = asked(&world);
+        for key in 0..requests {
+            let steps = [format!("force {first} {second} 1")];
+            world.request(GATEWAY, send(&first, probe::RUN, &steps, &format!("{key}")));
+        }
+        world.run_for(ms(50));
+        let for_the_date = asked(&world).0 - before.0;
+        assert_eq!(world.run_for(ms(1_000)).len(), requests);
+        assert_eq!(asked(&world).1, before.1);
+        for_the_date
+    };
+    assert_eq!(questions(100), questions(1));
 }
 
 #[test]

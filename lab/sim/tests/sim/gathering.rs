@@ -1,11 +1,12 @@
 //! Programs that read many objects at once.
 
 use hopwire_check::probe;
+use hopwire_consensus::Tuning;
 use hopwire_model::{ControllerId, Verdict, value};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Counter, Failure, Receipt, Ticket};
-use hopwire_sim::world::{Cut, Notice, World};
-use hopwire_sim::{Plan, await_drained};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use hopwire_sim::{Plan, StoragePlan, await_drained};
 use serde_json::{Value, json};
 
 use crate::auction::call;
@@ -79,7 +80,11 @@ fn ten_thousand_are_paid_with_one_gathering_and_one_vote() {
     let traders = open_traders(&mut world, 10_001);
     let (began, resumed) = (world.now(), world.coverage().times(Counter::ProgramResumed));
     let record = receipt(world.ask(GATEWAY, payroll(&traders))).record;
-    assert!(world.now() < began + ms(120), "it took {:?}", world.now() - began);
+    assert!(
+        world.now() < began + DATING + SEALING + BACKING + ms(120),
+        "it took {:?}",
+        world.now() - began
+    );
     assert_eq!((record.appended.len(), record.attempts, record.hops), (10_001, 1, 0));
     assert_eq!(world.coverage().times(Counter::Gathered), 1);
     assert_eq!(world.coverage().times(Counter::ProgramResumed), resumed + 1);
@@ -123,6 +128,92 @@ fn prefetching_from_a_controller_that_is_cut_off_does_not_stop_a_program_that_ne
     cut_off(&mut world, 2);
     let script = [format!("do fetch {unread}; fetch {read}; has {read} x")];
     assert!(is_committed(&world.ask(GATEWAY, send(&home, probe::OPEN, &script, "open"))));
+}
+
+#[test]
+fn an_object_in_doubt_stops_only_a_program_that_reads_it_and_not_one_that_prefetches_it() {
+    let mut world = stage_with(INTERPRETER, 3);
+    let [home, lost] = [0, 2].map(|c| pages(&world, c).next().unwrap());
+    let there = Vec::from_iter(pages(&world, 1).take(3));
+    let [first, held, last] = &there[..] else { unreachable!() };
+    for (page, value) in [(first, 7), (last, 9)] {
+        let fill = [format!("do store {page} a {value}")];
+        assert!(is_committed(&world.ask(GATEWAY, send(page, probe::OPEN, &fill, "open"))));
+    }
+    world.lose_all(Sign::Referral);
+    world.request(GATEWAY, send(held, probe::OPEN, &[format!("do make {lost}")], "stuck"));
+    run_until_shown(&mut world, Sign::Prepare, 2);
+    world.run_for(ms(50));
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    cut_off(&mut world, 2);
+    world.run_for(ms(2_000));
+    assert_eq!(pending(&world, 1), 1);
+
+    let cut = receipt(world.ask(OTHER_GATEWAY, send(&home, probe::OPEN, &[], "open"))).history_id;
+    let hints = Vec::from_iter(there.iter().map(|page| format!("fetch {page} {cut}"))).join("; ");
+    let mut read = |other: &str| {
+        let script = [format!("do {hints}; past {first} a x {cut}; past {other} a x {cut}")];
+        world.ask(OTHER_GATEWAY, send(&home, probe::RUN, &script, other))
+    };
+    assert_eq!(result(read(last)), json!(["1", "7,9,"]));
+    let answer = read(held);
+    assert!(matches!(answer, Answer::Failed(Failure::Contended(_))), "{answer:?}");
+}
+
+#[test]
+fn damage_to_an_object_that_is_only_prefetched_stops_nobody_and_shifts_no_copy() {
+    let tuning = Tuning { checkpoint_every: ms(200), ..Tuning::default() };
+    let (storage, group) = (StoragePlan::forgetful(), ControllerId(1).into());
+    let mut world = stage_planned(Plan { tuning, storage, ..Plan::ordinary(1, 3) });
+    world.deploy(INTERPRETER);
+    world.run_for(ms(1_000));
+    let home = pages(&world, 0).next().unwrap();
+    let there = Vec::from_iter(pages(&world, 1).take(3));
+    let [first, rotten, last] = &there[..] else { unreachable!() };
+    let [before, after, _] = [(&home, 0), (rotten, 8), (first, 7)].map(|(page, value)| {
+        let fill = [format!("do store {page} a {value}")];
+        settled(world.ask(GATEWAY, send(page, probe::OPEN, &fill, "open")));
+        world.run_for(ms(1_000));
+        world.sealed(leader(&world, 1), group)
+    });
+    let fill = [format!("do store {last} a 9")];
+    let cut = settled(world.ask(GATEWAY, send(last, probe::OPEN, &fill, "open")));
+    await_drained(&mut world);
+    for replica in world.replicas(ControllerId(1)) {
+        (before..after).for_each(|segment| world.rot_history(replica, group, segment));
+    }
+    let hints = Vec::from_iter(there.iter().map(|page| format!("fetch {page} {cut}"))).join("; ");
+    let script = [format!("do {hints}; past {first} a x {cut}; past {last} a x {cut}")];
+    let answer = world.ask(GATEWAY, send(&home, probe::RUN, &script, "read"));
+    assert_eq!(result(answer), json!(["1", "7,9,"]));
+    assert_eq!(world.coverage().times(Counter::ReadMetDamage), 1);
+}
+
+#[cfg(awaits = "shares")]
+#[test]
+fn a_bar_stops_only_a_program_that_reads_from_its_controller_and_not_one_that_prefetches() {
+    let mut world = stage_with(INTERPRETER, 3);
+    let [home, open, barred] = [0, 1, 2].map(|c| pages(&world, c).next().unwrap());
+    settled(world.ask(GATEWAY, send(&home, probe::OPEN, &[], "open")));
+    let (priority, full) = (Priority::threshold_at(1), leader(&world, 2));
+    let mut read = |page: &str| {
+        let script = [format!("do fetch {open}; fetch {barred}; has {page} x")];
+        let mut request = send(&home, probe::RUN, &script, page);
+        let Request::Send { priority: own, .. } = &mut request else { unreachable!() };
+        *own = priority;
+        let (ticket, mut notices) = (world.request(GATEWAY, request), Vec::new());
+        for _ in 0..100 {
+            for host in world.replicas(ControllerId(0)) {
+                world.forge(full, host, &encode(&Message::Bar(priority)));
+            }
+            notices.extend(world.run_for(ms(10)));
+        }
+        answer_to(ticket, &notices)
+    };
+    assert_eq!(result(read(&open)), json!(["1", "0,"]));
+    let answer = read(&barred);
+    let is_shed = matches!(answer, Answer::Failed(Failure::Overloaded(Some(ControllerId(2)))));
+    assert!(is_shed, "{answer:?}");
 }
 
 /// No claim names it. The transaction's identifier must still be above that controller's floor.
@@ -214,12 +305,12 @@ fn what_does_not_fit_in_the_answers_is_gathered_later_until_the_limit_is_met() {
 
 /// The program never goes there, so only the answer to its fetch can turn it away.
 #[test]
-fn a_controller_whose_disk_is_nearly_full_takes_no_new_work_that_has_prefetched() {
+fn a_controller_with_two_disks_nearly_full_takes_no_new_work_that_has_prefetched() {
     let mut world = stage_with(BOURSE, 3);
     let traders = open_traders(&mut world, 30);
-    let [full, ..] = world.replicas(ControllerId(2));
+    let replicas = world.replicas(ControllerId(2));
     let mut pay = |staff: &[String], key: &str| {
-        world.nearly_fill_disk(full);
+        replicas[..2].iter().for_each(|&full| world.nearly_fill_disk(full));
         world.run_for(ms(35));
         let pay = call(&traders[0], "payAll", json!({"staff": staff, "wage": 1}), key);
         let Request::Send { call, timeout, .. } = pay else { unreachable!() };

@@ -49,3 +49,21 @@ fn it_finds_room_to_wait_beside_requests_that_will_be_sent_again() {
     world.run_for(ms(2_000));
     assert_eq!(history(&mut world, &cell), ["open"]);
 }
+
+/// Prepares are sent again, but they come first, and there is room for only one errand.
+#[test]
+fn an_outcome_that_finds_no_leader_is_not_crowded_out() {
+    let limits = Limits { stranded_requests: 1, ..Limits::default() };
+    let mut world = stage_planned(Plan { limits, ..Plan::ordinary(1, 3) });
+    let preferred = leader(&world, 0);
+    world.crash(preferred, Death::Killed, ms(1_500));
+    world.run_for(ms(2_000));
+    assert_ne!(leader(&world, 0), preferred);
+    for cell in cells(&world, 0).take(600) {
+        world.request(GATEWAY, send(&cell, probe::OPEN, &[], "open"));
+        world.run_for(ms(10));
+    }
+    assert_eq!(leader(&world, 0), preferred);
+    world.run_for(ms(2_000));
+    assert_eq!(world.coverage().times(Counter::RecoveredCommit), 0);
+}

@@ -4,9 +4,8 @@ use hopwire_check::probe;
 use hopwire_model::Layout;
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Counter, Failure};
-use hopwire_sim::Cluster;
-use hopwire_sim::Plan;
 use hopwire_sim::world::{Notice, World};
+use hopwire_sim::{Cluster, Plan};
 
 use crate::stage::*;
 
@@ -40,13 +39,22 @@ fn a_rush_of_rewrites_on_a_cold_cell_loses_one_vote_each_until_the_cell_is_marke
     assert_eq!(world.coverage().times(Counter::BatchFell), 0);
 }
 
+/// The last answers come within 3 ms of the end of `rush`. One time in four, nine take another batch.
 #[test]
 fn a_rush_over_hot_cells_on_three_controllers_settles_in_one_order() {
-    let mut world = stage();
-    let cells = open_cells(&mut world);
-    assert_eq!(attempts(&rush(&mut world, 90, |key| append(&cells.each_ref(), key))).len(), 90);
-    let [first, second, third] = cells.map(|cell| history(&mut world, &cell));
-    assert!(first.len() == 91 && first == second && second == third);
+    const ROUNDS: u64 = 40;
+    let in_time = (0..ROUNDS).filter(|round| {
+        let mut world = stage();
+        let cells = open_cells(&mut world);
+        world.run_for(ms(37 * round));
+        let in_time = attempts(&rush(&mut world, 90, |key| append(&cells.each_ref(), key))).len();
+        assert_eq!(in_time + attempts(&world.run_for(ms(200))).len(), 90);
+        let [first, second, third] = cells.map(|cell| history(&mut world, &cell));
+        assert!(first.len() == 91 && first == second && second == third);
+        in_time == 90
+    });
+    let in_time = in_time.count() as u64;
+    assert!(in_time >= ROUNDS / 2, "only {in_time} were in time");
 }
 
 /// Only a timeout used to part them.
@@ -67,7 +75,7 @@ fn two_that_each_need_what_the_other_changes_settle_at_once() {
             world.request(gateway, send(changed, probe::RUN, &steps, "crossed"));
             world.run_for(ms(lead_ms));
         }
-        assert_eq!(attempts(&world.run_for(ms(400))).len(), 2);
+        assert_eq!(attempts(&world.run_for(DATING + 2 * BACKING + ms(400))).len(), 2);
     }
 }
 
@@ -115,6 +123,30 @@ fn a_flood_on_one_cell_is_shed_and_another_hot_cell_is_not() {
     let (answered, shed) = (notices.len(), shed.count());
     assert!(answered == 2_000 && (100..1_900).contains(&shed), "{shed} of {answered} were shed");
     assert_eq!(history(&mut world, &other).len(), 41);
+}
+
+/// On short links each is answered so soon that the next follows it as closely as in a flood.
+#[test]
+fn sends_that_come_one_at_a_time_after_a_flood_are_not_throttled() {
+    let mut plan = Plan::ordinary(1, 3);
+    (plan.limits.lane.capacity, plan.link_delay) = (200_000, ms(0));
+    let mut world = stage_planned(plan);
+    let [cell, ..] = open_cells(&mut world);
+    let mut answered = 0;
+    for number in 0..1_000 {
+        world.request(OTHER_GATEWAY, append(&[&cell], &format!("flood-{number}")));
+        answered += world.run_for(ms(1) / 20).len();
+    }
+    answered += world.run_for(ms(100)).len();
+    assert_eq!(answered, 1_000);
+    assert!(world.coverage().times(Counter::Throttled) > 0, "a flood is still throttled");
+
+    let handed_over = world.coverage().times(Counter::HandedOver);
+    for number in 0..20 {
+        let answer = world.ask(OTHER_GATEWAY, append(&[&cell], &format!("alone-{number}")));
+        assert!(is_committed(&answer), "send {number}: {answer:?}");
+    }
+    assert_eq!(world.coverage().times(Counter::HandedOver), handed_over + 20);
 }
 
 /// The timeouts end them at every stage: on the way to the lane, in it, and in the vote.

@@ -114,6 +114,30 @@ fn a_controller_that_is_cut_off_stalls_the_lane_only_until_its_batch_is_withdraw
     }
 }
 
+/// At every moment of a batch. The loss of its own controller costs the lane a second more.
+#[test]
+fn whichever_controller_is_lost_and_whenever_the_cells_of_the_others_are_served() {
+    for (step, phase_ms) in (0..3).flat_map(|step| (0..130).step_by(10).map(move |p| (step, p))) {
+        let (mut stream, lane) = Stream::begin();
+        let lost = (usize::from(controller_on(&stream.world, lane)) + step) % 3;
+        let sets = [&[(lost + 1) % 3, (lost + 2) % 3][..], &[(lost + 1) % 3, lost]];
+        stream.run(&sets, 20);
+        stream.wait(ms(phase_ms));
+        for node in spread(lost as u16) {
+            stream.world.crash(node, Death::PowerCut, FOR_GOOD);
+        }
+        stream.run(&sets, 100);
+        stream.wait(ms(5_000));
+        let longest = ms(if step == 0 { 2_500 } else { 1_500 });
+        let is_spared =
+            |key: &String| key.parse().is_ok_and(|key: u8| key > 20 && key.is_multiple_of(2));
+        for (key, answer, took) in stream.answers.iter().filter(|(key, ..)| is_spared(key)) {
+            let is_served = is_committed(answer) && *took < longest;
+            assert!(is_served, "{lost} lost at {phase_ms} ms. {key}: {answer:?} after {took:?}");
+        }
+    }
+}
+
 /// It has lost the directory. It still grants, but says No to everything, and names nobody.
 #[test]
 fn a_controller_that_takes_no_more_votes_stops_only_the_transactions_that_need_it() {
@@ -136,7 +160,7 @@ fn a_controller_that_takes_no_more_votes_stops_only_the_transactions_that_need_i
     }
 }
 
-/// The others have sealed their votes by then, so only its own controller can still say No.
+/// Its participants have taken it to the directory by then.
 #[test]
 fn a_lane_that_is_late_can_still_withdraw_a_batch_that_a_lost_controller_left_in_doubt() {
     let host = withdraw_late(None);
@@ -234,18 +258,21 @@ fn transactions_that_a_cut_held_back_for_seconds_hold_up_no_hot_cell() {
     let far = Vec::from_iter(
         world.placement().nodes().filter(|&n| !world.placement().share_a_region(n, gateway)),
     );
-    world.sever(&[gateway], &far, Cut { until: world.now() + ms(4_000), holds_messages: true });
     for number in 0..5 {
         world.request(gateway, append(&cells.each_ref(), &format!("held {number}")));
     }
+    world.run_for(DATING / 2);
+    let released = world.now() + ms(4_000);
+    world.sever(&[gateway], &far, Cut { until: released, holds_messages: true });
     run_until_shown(&mut world, Sign::HandOver, 5);
     world.crash(gateway, Death::PowerCut, FOR_GOOD);
-    world.run_for(ms(4_070));
+    // The new one has its date just after they have come.
+    world.run_for(released + ms(70) - DATING - world.now());
 
     let (asked_at, other) = (world.now(), DIRECTORY[usize::from(gateway.0 + 1) % 3]);
     let answer = world.ask(other, append(&[&cells[0]], "new"));
     assert!(is_committed(&answer), "{answer:?}");
-    assert!(world.now() - asked_at < ms(200), "it took {:?}", world.now() - asked_at);
+    assert!(world.now() - asked_at < DATING + ms(200), "it took {:?}", world.now() - asked_at);
 }
 
 /// Stops the world when one is on its way, and returns it with its lane's node.

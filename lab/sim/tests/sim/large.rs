@@ -1,7 +1,9 @@
 //! Large transactions, many at once.
 
 use hopwire_check::probe;
+use hopwire_model::{Caller, ControllerId, NodeId, Role};
 use hopwire_protocol::Answer;
+use hopwire_sim::await_drained;
 use hopwire_sim::world::Notice;
 
 use crate::stage::*;
@@ -24,4 +26,35 @@ fn commands_made_in_one_turn_travel_in_messages_of_bounded_size() {
     }
     assert_eq!(settled, TRANSACTIONS);
     assert!(largest < 2 << 20, "a message of {largest} bytes");
+}
+
+/// All the prepares are waiting when the leader wakes, and the flooder's came first.
+#[test]
+fn a_burst_of_large_prepares_is_judged_over_many_turns_and_keeps_no_other_caller_waiting() {
+    const BURST: usize = 20;
+    let mut world = stage();
+    let (leader, map) = (leader(&world, 0), world.placement());
+    let is_far = |node: &NodeId| map.region(*node) != map.region(leader);
+    let gateway = DIRECTORY.into_iter().find(is_far).unwrap();
+    let mut cells = cells(&world, 0);
+    let mut request = |name: &str, bytes| {
+        let caller = Caller { role: Role::Operator, name: name.into() };
+        let steps = ["refuse".to_owned(), "x".repeat(bytes)];
+        send_as(caller, &cells.next().unwrap(), probe::OPEN, &steps, &format!("key of {name}"))
+    };
+    (0..BURST).for_each(|_| _ = world.request(gateway, request("flooder", 300_000)));
+    world.run_for(ms(20));
+    world.request(gateway, request("large", 300_000));
+    world.request(gateway, request("small", 1));
+    world.pause(leader, DATING + ms(90));
+    let is_settled = |n: &&Notice| matches!(n, Notice::Answered(_, Answer::Settled { .. }));
+    assert_eq!(world.run_for(ms(1_000)).iter().filter(is_settled).count(), BURST + 2);
+
+    let entries = world.log(leader, ControllerId(0).into()).entries.into_iter();
+    let log: String =
+        entries.map(|entry| String::from_utf8_lossy(&entry.data).into_owned()).collect();
+    let votes = Vec::from_iter(log.split("key of ").skip(1).map(|rest| &rest[..5]));
+    let place = |name| votes.iter().position(|vote| *vote == name).unwrap();
+    assert!(place("small") < place("large") && place("large") < votes.len() / 3, "{votes:?}");
+    await_drained(&mut world);
 }

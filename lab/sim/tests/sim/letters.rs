@@ -1,12 +1,11 @@
 //! Letters that must not hold up others: those for a lost controller, and those of a greedy firm.
 
 use hopwire_check::probe;
-use hopwire_model::{Caller, Layout, Role};
-use hopwire_node::Request;
+use hopwire_model::{Caller, ControllerId, Layout, Role};
+use hopwire_node::{Limits, NamedCall, Priority, Request};
 use hopwire_protocol::{Counter, Letters};
-use hopwire_sim::Cluster;
 use hopwire_sim::world::{Death, Notice, World};
-use hopwire_sim::{Plan, await_drained};
+use hopwire_sim::{Cluster, Plan, await_drained};
 use serde_json::json;
 
 use crate::auction::{call, open, stage_auction};
@@ -65,7 +64,14 @@ fn the_transactions_of_one_batch_share_the_room_for_letters() {
     }
     world.run_for(ms(3_000));
     assert!(world.coverage().times(Counter::BatchCommitted) > 0);
-    assert_eq!(replica_on(&world, leader(&world, 0)).letters.waiting, 8);
+    let waiting = |world: &World| replica_on(world, leader(world, 0)).letters.waiting;
+    assert!((2..=8).contains(&waiting(&world)), "{} letters wait", waiting(&world));
+    // A batch that has too many falls as a whole, so how much room is left is a matter of luck.
+    for key in 40..48 {
+        world.ask(GATEWAY, send(&cell, probe::RUN, &steps, &key.to_string()));
+    }
+    world.run_for(ms(1_000));
+    assert_eq!(waiting(&world), 8);
 }
 
 #[test]
@@ -119,4 +125,109 @@ fn a_letter_whose_handler_takes_seconds_arrives_while_what_it_reads_is_rewritten
     assert_eq!(replica_on(&world, leader(&world, 0)).letters.waiting, 0);
     assert_eq!([0, 99].map(|number| history(&mut world, &purses[number]).len()), [2, 2]);
     assert!(notices.iter().all(|n| matches!(n, Notice::Answered(_, a) if is_committed(a))));
+}
+
+/// The first transaction's vote waits for controller 1, and is then withdrawn.
+#[test]
+fn a_letter_behind_a_pending_vote_is_looked_at_again_only_when_that_is_resolved() {
+    let mut world = stage();
+    let [sender, far, target] = open_cells(&mut world);
+    world.replicas(ControllerId(1)).into_iter().for_each(|node| world.stall_disk(node, ms(5_000)));
+    let post = format!("post {target} now append {target}");
+    let steps = [post.clone(), format!("append {far}")];
+    world.request(GATEWAY, send(&sender, probe::RUN, &steps, "stuck"));
+    world.run_for(ms(200));
+    assert!(is_committed(&world.ask(GATEWAY, send(&sender, probe::RUN, &[post], "second"))));
+    world.run_for(ms(3_000));
+    assert_eq!(world.coverage().times(Counter::LetterWaited), 1);
+    assert_eq!(history(&mut world, &target).len(), 2);
+}
+
+fn homed_auction(limits: Limits) -> World {
+    let cluster = Cluster::apart(3, Layout::Homed);
+    stage_auction(Plan { cluster, limits, ..Plan::ordinary(1, 3) })
+}
+
+#[test]
+fn one_firms_slow_letters_leave_a_place_for_anothers() {
+    let mut world = homed_auction(Limits { deliveries: 4, ..Limits::default() });
+    let [cell, ..] = open_cells(&mut world);
+    let (lots, purses) = (open(&mut world, "lot", 12), open(&mut world, "purse", 200));
+    for lot in lots.iter().step_by(3) {
+        let request = call(lot, "touchLater", json!({"purses": purses}), "slow");
+        assert!(is_committed(&world.ask(GATEWAY, request)));
+    }
+    assert!(is_committed(&world.ask(GATEWAY, timers("other", &cell, 1, 0, "one"))));
+    world.run_for(ms(700));
+    assert_eq!(history(&mut world, &cell).len(), 2);
+}
+
+#[test]
+fn so_do_the_slow_letters_of_many_firms() {
+    let mut world = homed_auction(Limits { deliveries: 4, ..Limits::default() });
+    let [cell, ..] = open_cells(&mut world);
+    let (lots, purses) = (open(&mut world, "lot", 24), open(&mut world, "purse", 200));
+    for (firm, lot) in lots.iter().step_by(3).enumerate() {
+        let firm = Caller { role: Role::Operator, name: firm.to_string().into() };
+        let json = json!({"purses": purses}).to_string();
+        let call = NamedCall::new(lot.parse().unwrap(), "touchLater", json, firm, "slow".into());
+        let request =
+            Request::Send { call, priority: Priority::FIRST, timeout: ms(5_000), is_traced: false };
+        assert!(is_committed(&world.ask(GATEWAY, request)));
+    }
+    assert!(is_committed(&world.ask(GATEWAY, timers("other", &cell, 1, 0, "one"))));
+    world.run_for(ms(700));
+    assert_eq!(history(&mut world, &cell).len(), 2);
+}
+
+/// The first tries are lost without a word, and take their 5 s. Each other letter then has one.
+#[test]
+fn letters_whose_handlers_need_a_lost_controller_delay_no_others_and_arrive_when_it_returns() {
+    post_behind_letters_that_need_a_lost_controller(8_000);
+}
+
+#[test]
+fn nor_do_they_delay_others_before_their_first_tries_have_failed() {
+    post_behind_letters_that_need_a_lost_controller(0);
+}
+
+fn post_behind_letters_that_need_a_lost_controller(after_ms: u64) {
+    let mut world = stage();
+    let [sender, near, _] = open_cells(&mut world);
+    let lost = Vec::from_iter(cells(&world, 2).skip(1).take(40));
+    for cell in &lost {
+        assert!(is_committed(&world.ask(GATEWAY, send(cell, probe::OPEN, &[], "open"))));
+    }
+    cut_off(&mut world, 2);
+    let steps = Vec::from_iter(lost.iter().map(|cell| format!("post {near} 0 append {cell}")));
+    for key in 0..20 {
+        assert!(is_committed(
+            &world.ask(GATEWAY, send(&sender, probe::RUN, &steps, &key.to_string()))
+        ));
+    }
+    world.run_for(ms(after_ms));
+    let steps = [format!("post {near} 0 append {near}")];
+    assert!(is_committed(&world.ask(GATEWAY, send(&sender, probe::RUN, &steps, "near"))));
+    world.run_for(ms(700));
+    assert_eq!(history(&mut world, &near).len(), 2, "the letter is held up");
+
+    world.heal();
+    world.run_for(ms(30_000));
+    await_drained(&mut world);
+    assert!(lost.iter().all(|cell| history(&mut world, cell).len() == 21));
+}
+
+/// No leader lasts for a first try of 5 s and a whole second one.
+#[test]
+fn a_slow_letter_arrives_although_its_controller_keeps_changing_leader() {
+    let mut world = homed_auction(Limits::default());
+    let (lots, purses) = (open(&mut world, "lot", 1), open(&mut world, "purse", 200));
+    let later = call(&lots[0], "touchLater", json!({"purses": purses}), "slow");
+    assert!(is_committed(&world.ask(GATEWAY, later)));
+    for _ in 0..4 {
+        world.run_for(ms(16_000));
+        world.crash(leader(&world, 0), Death::Killed, ms(2_000));
+    }
+    world.run_for(ms(3_000));
+    assert_eq!(history(&mut world, &purses[199]).len(), 2);
 }

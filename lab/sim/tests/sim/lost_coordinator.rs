@@ -1,10 +1,12 @@
 //! A coordinator dies in the middle of thousands of commits, and never comes back.
 
 use hopwire_check::probe;
+use hopwire_lane::ProgramId;
 use hopwire_model::ControllerId;
 use hopwire_model::encoding::encode;
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, AttemptStatus, Found, LeaderRequest, Report, Task};
+use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 
 use crate::stage::*;
@@ -69,8 +71,20 @@ fn lose_coordinator_after(sign: Sign, times: u32) -> usize {
 }
 
 #[test]
-fn amid_its_prepares_those_that_reached_every_participant_commit_and_the_rest_abort() {
-    assert_eq!(lose_coordinator_after(Sign::Prepare, 2 * 3_500 + 1), 3_500);
+fn amid_its_prepares_all_abort() {
+    assert_eq!(lose_coordinator_after(Sign::Prepare, 2 * 3_500 + 1), 0);
+}
+
+#[test]
+fn amid_its_seals_those_that_reached_every_participant_commit_and_the_rest_abort() {
+    assert_eq!(lose_coordinator_after(Sign::Seal, 2 * 3_500), 3_500);
+}
+
+/// That one goes the way of the first referral. The others are as before.
+#[test]
+fn one_whose_seal_reached_only_one_participant_has_one_outcome() {
+    let committed = lose_coordinator_after(Sign::Seal, 2 * 3_500 + 1);
+    assert!((3_500..=3_501).contains(&committed), "{committed}");
 }
 
 #[test]
@@ -85,6 +99,7 @@ fn a_yes_that_was_withdrawn_does_not_count_when_it_reaches_a_participant_in_doub
     let mut world = stage();
     let [first, second, _] = open_cells(&mut world);
     let (in_doubt, withdrawn) = (leader(&world, 0), leader(&world, 1));
+    world.lose_all(Sign::Referral);
     world.request(GATEWAY, append(&[&first, &second], "withdrawn"));
     run_until_shown(&mut world, Sign::Prepare, 2);
     let attempt = prepare_in_flight(&world, Sign::Prepare).1.attempt;
@@ -102,4 +117,27 @@ fn a_yes_that_was_withdrawn_does_not_count_when_it_reaches_a_participant_in_doub
 
     world.run_for(ms(2_000));
     assert_eq!([history(&mut world, &first), history(&mut world, &second)], [["open"], ["open"]]);
+}
+
+/// An idle gateway finds each dead replica only by handing over to it, which takes half a second.
+#[test]
+fn a_gateway_that_finds_one_host_of_the_lane_lost_after_another_tries_the_next() {
+    let mut world = stage_planned(Plan::ordinary(1, 4));
+    let program = ProgramId::named(&hopwire_vm::inspect(probe::MODULE).unwrap().name);
+    let hosts = Vec::from_iter(program.hosts(&world.placement()));
+    let cell = cells(&world, hosts[3].0).next().unwrap();
+    settled(world.ask(GATEWAY, send(&cell, probe::OPEN, &[], "open")));
+    for host in &hosts[..3] {
+        let leader = leader(&world, host.0);
+        for node in [leader, sibling(&world, leader, 1)] {
+            world.crash(node, Death::PowerCut, FOR_GOOD);
+        }
+    }
+    world.run_for(ms(3_000));
+    for key in ["one", "other"] {
+        world.request(GATEWAY, append(&[&cell], key));
+    }
+    let notices = world.run_for(ms(5_100));
+    let is_done = |notice: &Notice| matches!(notice, Notice::Answered(_, it) if is_committed(it));
+    assert!(notices.len() == 2 && notices.iter().all(is_done), "{notices:?}");
 }

@@ -6,9 +6,8 @@ use std::time::Duration;
 use hopwire_model::{ControllerId, Layout, Verdict, value};
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Counter, Receipt};
-use hopwire_sim::Cluster;
-use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use hopwire_sim::{Cluster, Plan};
 use serde_json::json;
 
 use crate::auction::{call, open, stage_auction};
@@ -175,6 +174,7 @@ fn they_settle_across_a_leap() {
     let mut world = stage_auction(plan(Layout::Homed, 30));
     let (lots, purses) = (open(&mut world, "lot", 101), open(&mut world, "purse", 808));
     let leap = Duration::from_secs(29 * 86_400);
+    world.allow_leap();
     world.placement().nodes().for_each(|node| world.set_wall_error(node, leap.as_nanos() as i64));
     world.run_for(ms(15_000));
     let touch = |number: usize, key: &str| {
@@ -197,4 +197,40 @@ fn one_waits_for_no_more_than_the_next_poll_at_a_gateway_whose_clock_stood_still
     let asked_at = world.now();
     check(&world.ask(gateway, call(&lots[0], "touch", json!({"purses": []}), "woken")));
     assert!(world.now() - asked_at < ms(1_000), "it took {:?}", world.now() - asked_at);
+}
+
+/// Its leader cannot tell when the date has passed, and no sibling could do better.
+#[test]
+fn a_controller_without_the_time_lets_go_of_what_a_dated_commit_holds() {
+    let mut world = stage_auction(plan(Layout::Homed, 30));
+    let (lots, purses) = (open(&mut world, "lot", 1), open(&mut world, "purse", 2));
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.sever(&world.replicas(ControllerId(1)), &DIRECTORY, cut);
+    world.run_for(ms(8_000));
+    assert!(!world.status(leader(&world, 1)).unwrap().ready);
+    for key in ["first", "second"] {
+        let bid = call(&lots[0], "bid", json!({"purse": purses[1]}), key);
+        check(&world.ask(leader(&world, 0), bid));
+        world.run_for(ms(1_000));
+        assert_eq!(pending(&world, 1), 0);
+    }
+}
+
+/// After one slow vote the lane expects more, and dates its batches further ahead than voters allow.
+#[test]
+fn a_batch_that_is_dated_too_far_ahead_waits_instead_of_falling() {
+    let mut world = stage_auction(plan(Layout::Spread, 1));
+    let (lots, purses) = (open(&mut world, "lot", 1), open(&mut world, "purse", 1));
+    let bid = |_, key: &str| call(&lots[0], "bid", json!({"purse": purses[0]}), key);
+    let stream = |world: &mut World, count| {
+        for number in 0..count {
+            world.request(GATEWAY, bid(number, &format!("{:?}", world.now())));
+            world.run_for(ms(2));
+        }
+        world.coverage().times(Counter::Mistimed)
+    };
+    let before = stream(&mut world, 500);
+    world.stall_disk(leader(&world, 0), ms(450));
+    let after = stream(&mut world, 2_000);
+    assert!(after - before <= 2, "{before} misses before the stall, and {after} after it");
 }

@@ -6,17 +6,17 @@ use hopwire_check::probe;
 use hopwire_consensus::Tuning;
 use hopwire_model::ControllerId;
 use hopwire_node::{Request, Timing};
-use hopwire_protocol::Answer;
+use hopwire_protocol::{Answer, Failure};
 use hopwire_sim::Plan;
-use hopwire_sim::world::{Cut, Death, Sign, World};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 
 use crate::stage::*;
 
-const RETENTION: Duration = Duration::from_secs(20);
+pub const RETENTION: Duration = Duration::from_secs(20);
 /// Covers the grace for requests under way, the closing of the attempt, and an election.
-const SLACK: Duration = Duration::from_secs(14);
+pub const SLACK: Duration = Duration::from_secs(14);
 
-fn stage_with_short_retention() -> (World, [String; 3]) {
+pub fn stage_with_short_retention() -> (World, [String; 3]) {
     let tuning = Tuning { checkpoint_every: ms(1_000), ..Tuning::default() };
     let timing = Timing { receipt_retention: RETENTION, ..Timing::default() };
     let mut world = stage_planned(Plan { timing, tuning, ..Plan::ordinary(1, 3) });
@@ -25,13 +25,13 @@ fn stage_with_short_retention() -> (World, [String; 3]) {
 }
 
 /// Sends the payment to the first two cells, and says how often it has then been made.
-fn pay(world: &mut World, [first, second, _]: &[String; 3]) -> usize {
+pub fn pay(world: &mut World, [first, second, _]: &[String; 3]) -> usize {
     assert!(is_committed(&world.ask(OTHER_GATEWAY, append(&[first, second], "pay"))));
     history(world, first).iter().filter(|key| *key == "pay").count()
 }
 
 /// With other transactions all the while, since time is told by what commits.
-fn pass(world: &mut World, span: Duration) {
+pub fn pass(world: &mut World, span: Duration) {
     let (end, cell) = (world.now() + span, cells(world, 0).nth(1).unwrap());
     while world.now() + ms(1_000) <= end {
         let key = format!("{:?}", world.now());
@@ -76,13 +76,15 @@ fn neither_a_leap_nor_an_outage_expires_a_key() {
 #[test]
 fn a_payment_that_was_long_in_doubt_is_remembered_from_when_it_was_resolved() {
     let (mut world, cells) = stage_with_short_retention();
+    world.lose_all(Sign::Referral);
     world.request(GATEWAY, append(&[&cells[0], &cells[1]], "pay"));
-    run_until_shown(&mut world, Sign::Report, 2);
+    run_until_shown(&mut world, Sign::Seal, 2);
     world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
     let cut = Cut { until: world.now() + 3 * RETENTION, holds_messages: false };
     world.isolate(&world.replicas(ControllerId(1)), cut);
     pass(&mut world, 3 * RETENTION);
     assert_eq!(pending(&world, 0), 1);
+    world.heal();
     pass(&mut world, RETENTION);
     assert_eq!(history(&mut world, &cells[0]), ["open", "pay"]);
     assert_eq!(pay(&mut world, &cells), 1);
@@ -155,6 +157,7 @@ fn a_send_that_comes_during_a_leap_is_not_too_old() {
     let (mut world, [cell, ..]) = stage_with_short_retention();
     pass(&mut world, RETENTION + SLACK);
     let day = Duration::from_secs(24 * 60 * 60);
+    world.allow_leap();
     world.placement().nodes().for_each(|node| world.set_wall_error(node, day.as_nanos() as i64));
     let has_stopped = (0..30_000).any(|_| {
         world.run_for(ms(1));
@@ -178,4 +181,63 @@ fn a_request_may_take_as_long_as_its_gateway_tries_however_short_the_retention()
     history(&mut world, &cell);
     world.run_for(ms(2_000));
     assert_eq!(history(&mut world, &cell), ["open", "held up"]);
+}
+
+/// With a retention of seconds, a post that finds no room grows too old while it is tried again.
+#[test]
+fn a_post_that_grows_old_for_want_of_room_is_told_of_the_contention() {
+    let mut plan = with_retention(ms(3_000), with_room_for_letters(4, Plan::ordinary(1, 3)));
+    (plan.timing.vote_cutoff, plan.timing.give_up_after) = (ms(1_500), ms(20_000));
+    let mut world = stage_planned(plan);
+    let [cell, ..] = open_cells(&mut world);
+    let steps = [format!("post {cell} 3600000 read {cell}")];
+    let post = |key: u32| send(&cell, probe::RUN, &steps, &key.to_string());
+    let full = (0..5).find(|&key| !is_committed(&world.ask(GATEWAY, post(key)))).unwrap();
+    let Request::Send { call, priority, .. } = post(full + 1) else { unreachable!() };
+    let ticket = world
+        .request(GATEWAY, Request::Send { call, priority, timeout: ms(20_000), is_traced: false });
+    let mut others = cells(&world, 0).skip(1).take(50);
+    // Time is told by what commits.
+    let answer = others.find_map(|other| {
+        world.request(OTHER_GATEWAY, send(&other, probe::OPEN, &[], "open"));
+        world.run_for(ms(300)).into_iter().find_map(|notice| match notice {
+            Notice::Answered(to, answer) if Some(to) == ticket => Some(answer),
+            _ => None,
+        })
+    });
+    assert!(matches!(answer, Some(Answer::Failed(Failure::Contended(_)))), "{answer:?}");
+}
+
+/// Keys have expired, and the room for letters is full. Returns the answer to one more post.
+fn post_without_room(timeout: Duration) -> Answer {
+    let mut plan = with_retention(ms(3_000), with_room_for_letters(5, Plan::ordinary(1, 3)));
+    (plan.timing.vote_cutoff, plan.timing.give_up_after) = (ms(1_500), ms(60_000));
+    let mut world = stage_planned(plan);
+    let [cell, other, _] = open_cells(&mut world);
+    let steps = [format!("append {other}"), format!("post {cell} 3600000 read {cell}")];
+    for key in 0..4 {
+        assert!(is_committed(
+            &world.ask(GATEWAY, send(&cell, probe::RUN, &steps, &key.to_string()))
+        ));
+    }
+    pass(&mut world, SLACK);
+    let Request::Send { call, priority, .. } = send(&cell, probe::RUN, &steps, "more") else {
+        panic!()
+    };
+    world.request(GATEWAY, Request::Send { call, priority, timeout, is_traced: false });
+    let answers = world.run_for(timeout.min(ms(10_000)) + ms(100));
+    let mut failures = answers.into_iter().filter_map(|notice| match notice {
+        Notice::Answered(_, answer @ Answer::Failed(_)) => Some(answer),
+        _ => None,
+    });
+    failures.next().expect("it is turned away")
+}
+
+/// The last one grows too old first.
+#[test]
+fn a_send_that_keeps_losing_is_told_of_the_contention_and_not_left_in_doubt() {
+    for timeout in (1_000..1_200).step_by(13).chain([30_000]).map(ms) {
+        let answer = post_without_room(timeout);
+        assert!(matches!(answer, Answer::Failed(Failure::Contended(_))), "{timeout:?}: {answer:?}");
+    }
 }

@@ -1,11 +1,13 @@
 //! The world changes between a transaction's first run and its run in a lane, or at a cut.
 
 use hopwire_check::probe;
+use hopwire_lane::ProgramId;
 use hopwire_model::encoding::encode;
 use hopwire_model::{Verdict, value};
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Counter, Found, Message, ToGateway};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use hopwire_sim::{Plan, await_drained};
 use serde_json::Value;
 
 use crate::gathering::stage_with;
@@ -54,6 +56,34 @@ fn a_second_run_may_change_what_the_first_only_read() {
         assert_eq!([payer, payee, donor].map(|cell| balance(&mut world, &cell)), [-50, 150, -100]);
         assert_eq!(world.coverage().times(way), 1);
     }
+}
+
+/// The first run pays, and is handed to a node that no longer leads. The second finds too little, and
+/// so is a query. But its key is still reserved, for longer than its gateway goes on trying.
+#[test]
+fn a_second_run_is_not_kept_out_by_what_was_reserved_for_the_first() {
+    let mut plan = Plan { link_delay: ms(5), ..Plan::ordinary(1, 3) };
+    plan.timing.give_up_after = ms(320);
+    let mut world = stage_planned(plan);
+    let all = open_cells(&mut world);
+    let host = ProgramId::named("probe").hosts(&world.placement()).next().unwrap().0;
+    let [hosted, payer, payee] = [0, 1, 2].map(|step| &all[usize::from(host + step) % 3]);
+    world.crash(leader(&world, host), Death::Killed, ms(3_000));
+    world.run_for(ms(2_000));
+    settled(world.ask(GATEWAY, append(&[hosted], "learn of the stand-in")));
+    world.run_for(ms(5_000));
+    await_drained(&mut world);
+
+    let offer = || [format!("offer {payer} {payee} 80")];
+    world.request(GATEWAY, send(payer, probe::RUN, &offer(), "late"));
+    run_until_shown(&mut world, Sign::Hop, 1);
+    let cut = Cut { until: world.now() + ms(100), holds_messages: true };
+    world.sever(&[GATEWAY], &[1, 2].map(|step| leader(&world, (host + step) % 3)), cut);
+    settled(world.ask(OTHER_GATEWAY, send(payer, probe::RUN, &offer(), "rival")));
+    await_commit(&mut world);
+    assert_eq!([payer, payee].map(|cell| balance(&mut world, cell)), [-80, 80]);
+    let ways = [Counter::HandOverReturned, Counter::RanAtSnapshot];
+    assert!(ways.iter().all(|&way| world.coverage().times(way) > 0), "the scene was missed");
 }
 
 #[test]
@@ -141,6 +171,27 @@ fn a_snapshot_transaction_whose_gateway_dies_is_not_committed() {
     world.run_for(ms(3_000));
     assert_eq!(observations(&world.ask(OTHER_GATEWAY, query()))[1], "100");
     assert_eq!(world.coverage().times(Counter::SnapshotInquired), 1);
+}
+
+/// One gift holds the cell for longer than a bookmark is kept, and is over by the time that the
+/// query's gateway knows it to have lapsed. By then the gateway would usually stop trying.
+#[test]
+fn a_query_whose_only_bookmark_has_lapsed_is_tried_again() {
+    let mut plan = Plan::ordinary(1, 3);
+    (plan.timing.withdraw_after, plan.timing.inquire_after) = (ms(250), ms(500));
+    plan.timing.give_up_after = ms(500);
+    let mut world = stage_planned(plan);
+    let [cell, other, donor] = open_cells(&mut world);
+    let gift = send(&donor, probe::RUN, &[format!("force {donor} {cell} 100")], "gift");
+    world.request(OTHER_GATEWAY, gift);
+    while pending(&world, 0) == 0 {
+        assert!(world.run_for(ms(1)).is_empty());
+    }
+    world.crash(OTHER_GATEWAY, Death::PowerCut, FOR_GOOD);
+    let answer =
+        world.ask(GATEWAY, send(&other, probe::RUN, &[format!("balance {cell}")], "query"));
+    assert!(is_committed(&answer), "{answer:?}");
+    assert_eq!(world.coverage().times(Counter::RanAtSnapshot), 2, "the scene was missed");
 }
 
 /// A delivery whose target has gone still changes its letter, but goes nowhere near the tally.

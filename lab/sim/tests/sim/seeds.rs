@@ -3,10 +3,25 @@
 use hopwire_protocol::Counter;
 use hopwire_sim::{Batch, Plan, fresh_seeds, simulate};
 
+use crate::stage::*;
+
 /// A seed replays its bug only at the commit that names it, since a change to the code changes what
 /// a seed does. So each bug also has a scenario of its own.
-const SEEDS_THAT_ONCE_FAILED: &[u64] =
-    &[5, 54, 2550, 5559, 6566, 7119, 8414, 8855, 19377, 7005139, 3217419450331, 3490958771626];
+const SEEDS_THAT_ONCE_FAILED: &[u64] = &[
+    5,
+    54,
+    2550,
+    5559,
+    6566,
+    7119,
+    8414,
+    8855,
+    19377,
+    2009630,
+    7005139,
+    3217419450331,
+    3490958771626,
+];
 
 #[test]
 fn fresh_seeds_keep_every_promise_and_reach_every_rare_path() {
@@ -41,6 +56,12 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+/// This seed need no longer draw what it once did. `broken_links::doubts_do_not_gather_in_a_partial_partition` is the guard.
+#[test]
+fn doubts_do_not_gather_while_some_replica_can_carry_an_inquiry() {
+    simulate(Plan::draw(3217419450331));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let fingerprint = |seed| simulate(Plan::draw(seed)).fingerprint;
@@ -49,4 +70,12 @@ fn a_seed_replays_exactly() {
     for seed in seeds {
         assert_eq!(fingerprint(seed), fingerprint(seed), "seed {seed}");
     }
+}
+
+/// Nor need this one. The guard is `retention::a_post_that_grows_old_for_want_of_room_is_told_of_the_contention`.
+#[test]
+fn a_send_that_grew_old_for_want_of_room_is_told_of_the_contention() {
+    let mut plan = with_room_for_letters(4, Plan::draw(3528805888036));
+    plan.cells.letters = true;
+    simulate(plan);
 }

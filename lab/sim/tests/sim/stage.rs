@@ -6,13 +6,13 @@ use std::time::Duration;
 use hopwire_check::{Call, probe};
 use hopwire_consensus::Tuning;
 use hopwire_model::encoding::encode;
-use hopwire_model::{Caller, ControllerId, HistoryId, NodeId, Role, Verdict};
+use hopwire_model::{Caller, ControllerId, HistoryId, NodeId, RegionId, Role, Verdict};
 use hopwire_node::{NamedCall, Priority, Request};
 use hopwire_protocol::{
     Address, Answer, Found, LeaderRequest, Message, Prepare, Receipt, ReplicaStatus, Task,
-    ToReplica,
+    ToGateway, ToReplica,
 };
-use hopwire_sim::world::{Cut, Notice, Sign, World, request_in};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World, request_in};
 use hopwire_sim::{Plan, await_drained, interface};
 use serde_json::json;
 
@@ -21,6 +21,13 @@ pub const FOR_GOOD: Duration = Duration::from_secs(3_600);
 pub const DIRECTORY: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 pub const GATEWAY: NodeId = DIRECTORY[1];
 pub const OTHER_GATEWAY: NodeId = DIRECTORY[2];
+
+/// The round trip in which the witnesses date a request, before anything else is done for it.
+pub const DATING: Duration = Duration::from_millis(60);
+/// The round trip in which several participants seal their votes.
+pub const SEALING: Duration = Duration::from_millis(60);
+/// The crossing in which a follower hears that the third disk has a vote, or a seal.
+pub const BACKING: Duration = Duration::from_millis(30);
 
 pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -35,9 +42,17 @@ pub fn stage_tuned(tuning: Tuning) -> World {
 }
 
 pub fn stage_with_room_for_letters(letters: usize, controllers: u16) -> World {
-    let mut plan = Plan::ordinary(1, controllers);
+    stage_planned(with_room_for_letters(letters, Plan::ordinary(1, controllers)))
+}
+
+pub fn with_room_for_letters(letters: usize, mut plan: Plan) -> Plan {
     plan.limits.letters = letters;
-    stage_planned(plan)
+    plan
+}
+
+pub fn with_retention(retention: Duration, mut plan: Plan) -> Plan {
+    plan.timing.receipt_retention = retention;
+    plan
 }
 
 /// With `SIM_TRACE` set, it prints every message, write, answer and fault.
@@ -139,9 +154,17 @@ pub fn run_until_sent(world: &mut World, sign: Sign) {
     }
 }
 
+pub fn for_good(world: &World) -> Cut {
+    Cut { until: world.now() + FOR_GOOD, holds_messages: false }
+}
+
 pub fn cut_off(world: &mut World, controller: u16) {
-    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
-    world.isolate(&world.replicas(ControllerId(controller)), cut);
+    world.isolate(&world.replicas(ControllerId(controller)), for_good(world));
+}
+
+/// Cuts their power, until they are started or the world is healed.
+pub fn stop(world: &mut World, nodes: impl IntoIterator<Item = NodeId>) {
+    nodes.into_iter().for_each(|node| world.crash(node, Death::PowerCut, FOR_GOOD));
 }
 
 /// The most votes that any replica of `controller` holds with no outcome.
@@ -174,6 +197,27 @@ pub fn replica_on(world: &World, node: NodeId) -> ReplicaStatus {
     replica
 }
 
+/// The node so many places after `node` in the only group that `node` serves.
+pub fn sibling(world: &World, node: NodeId, steps: u8) -> NodeId {
+    let map = world.placement();
+    let group = map.groups_on(node).next().expect("it has one");
+    map.replicas(group).starting_at(node).nth(steps.into()).expect("the group is so large")
+}
+
+/// Those of `controller` when it is spread, for where no world is at hand.
+pub const fn spread(controller: u16) -> [NodeId; 3] {
+    let first = 3 * (controller + 1);
+    [NodeId(first), NodeId(first + 1), NodeId(first + 2)]
+}
+
+pub fn region_of(world: &World, node: NodeId) -> u8 {
+    world.placement().region(node).0
+}
+
+pub fn region(world: &World, number: u8) -> Vec<NodeId> {
+    world.placement().nodes_in(RegionId(number)).collect()
+}
+
 pub fn controller_on(world: &World, node: NodeId) -> u16 {
     world.placement().groups_on(node).find_map(|group| group.controller()).expect("it has one").0
 }
@@ -190,6 +234,13 @@ pub fn prepare_in_flight(world: &World, sign: Sign) -> (ControllerId, Box<Prepar
     let (.., message) = in_flight(world, |message| Sign::of(message) == Some(sign));
     let Some((voter, LeaderRequest::Prepare(prepare))) = request_in(&message) else { panic!() };
     (voter, Box::new(Prepare::clone(prepare)))
+}
+
+/// A program that is on its way back to its gateway, encoded, with its sender.
+pub fn homecoming(world: &World) -> Option<(NodeId, Vec<u8>)> {
+    let is_home = |it: &Message| matches!(it, Message::Gateway(_, ToGateway::RunResult(_)));
+    let (from, _, message) = world.messages_in_flight().find(|(.., it)| is_home(it))?;
+    Some((from, encode(&message)))
 }
 
 /// Hands the leader of `controller` a request that `sender` never made.
