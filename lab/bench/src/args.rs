@@ -39,9 +39,14 @@ pub struct Args {
     /// Arrivals a second, over all generators [default: the scale's]. With 0, only --beside is sent
     #[arg(long, value_parser = between(0.0, 1e7))]
     pub rate: Option<f64>,
+    // Gains the sustained rate, which one run cannot give; there is no figure to measure. Off
+    // because it takes many runs. Turn it on for the headline figure. See journal/the-main-job.md.
     /// Search for the sustained rate from --rate, and confirm it over --seconds, or 30 if that is more
     #[arg(long, conflicts_with_all = ["generator", "start_at"])]
     pub find_rate: bool,
+    // Gains load that meets members' checks and fair shares; that was not measured, and tokens took
+    // no CPU that could be seen. Off because most recorded figures were taken without it. Turn it
+    // on to measure admission. See journal/what-tls-costs.md.
     /// Issue each firm a token, and send its trades with that and not the operator's
     #[arg(long)]
     pub members: bool,
@@ -49,8 +54,11 @@ pub struct Args {
     #[arg(long)]
     pub seed: Option<u64>,
 
+    // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
+    // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
+    // 30 ms. See journal/the-main-job.md.
     /// One way, between regions
-    #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0ms", value_parser = hopwire_model::parse_span)]
     #[arg(conflicts_with = "url", help_heading = OWN)]
     pub link_delay: Duration,
     /// spread or homed
@@ -74,6 +82,9 @@ pub struct Args {
     /// Each node's memory budget [default: 512 MiB for each of its replicas, and 1 GiB at least]
     #[arg(long, value_name = "SIZE", conflicts_with = "url", help_heading = OWN)]
     pub node_memory: Option<ByteSize>,
+    // Gains the cost of a real cluster's TLS: 3% of CPU, and with --members 12.8% of the sustained
+    // rate. Off because most recorded figures were taken without it. Turn it on to size a cluster.
+    // See journal/what-tls-costs.md.
     /// Use TLS between its nodes, and to them
     #[arg(long, conflicts_with = "url", help_heading = OWN)]
     pub tls: bool,
@@ -82,7 +93,7 @@ pub struct Args {
     #[arg(conflicts_with = "url", help_heading = OWN)]
     pub archive: Option<ArchiveUrl>,
     /// How far from its date an order's id can be created [default: 1h]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     #[arg(conflicts_with = "url", help_heading = OWN)]
     pub dated_id_window: Option<Duration>,
     /// Keep the cluster here, or resume the one that is here [default: a temporary folder]
@@ -108,6 +119,9 @@ pub struct Args {
     /// Put all of this generator's clients in one region [default: an even share in each]
     #[arg(long, value_name = "NAME", help_heading = RUNNING)]
     pub region: Option<String>,
+    // This and --skip-load gain one loading for many runs; the time saved was not measured. Off
+    // because a lone run must both load and send. Turn them on for several runs or generators on
+    // one cluster. See journal/sixty-controllers.md.
     /// Load the objects, and stop
     #[arg(long, conflicts_with = "skip_load", help_heading = RUNNING)]
     pub load_only: bool,
@@ -122,6 +136,9 @@ pub struct Args {
     #[arg(long, value_enum, conflicts_with_all = ["url", "find_rate", "merge"])]
     #[arg(help_heading = FAULTS)]
     pub fault: Option<FaultKind>,
+    // Gains how long a fault of yours left transactions in doubt. Off because it polls every node;
+    // neither gain nor cost was measured. Turn it on before --fault-at. See
+    // journal/faults-on-real-machines.md.
     /// Ask every node ten times a second what is in doubt, for --fault-at to report later
     #[arg(long, help_heading = FAULTS)]
     pub watch_doubt: bool,
@@ -146,6 +163,9 @@ pub struct Args {
     /// be repeated. docs/benchmark.md lists the shapes
     #[arg(long, value_name = "SHAPE:RATE", value_delimiter = ',', help_heading = TUNING)]
     pub beside: Vec<Stream>,
+    // Gains the hardest case for a writer: a write to the rulebook waited 430 ms at worst, at
+    // 4d4ea7f. Off because the standard workloads do not share one. Turn it on with --awkward, to
+    // look for starvation. See journal/adds-share-an-object.md.
     /// Load all firms with one rulebook, which every transaction then reads
     #[arg(long, help_heading = TUNING)]
     pub shared_rulebook: bool,
@@ -160,15 +180,24 @@ pub struct Args {
     #[arg(long, default_value = "10", value_parser = value_parser!(u64).range(2..=600))]
     #[arg(value_name = "SECONDS", help_heading = TUNING)]
     pub patience: u64,
+    // Gains an offered load that stays fixed above the limit; the gain was not measured by itself.
+    // Off because real clients resend. Turn it on to compare what a full cluster settles. See
+    // journal/overload.md.
     /// Do not resend a request that is told `overloaded`, so that the load stays what --rate says
     #[arg(long, help_heading = TUNING)]
     pub accept_overloaded: bool,
+    // Gains the worst clients: after 120,000 a second the cluster had not recovered within 8 s,
+    // against 1 to 5 s without it (docs/results-overload.md). Off because the project's clients
+    // obey Retry-After. Turn it on to test overload. See journal/overload.md.
     /// Resend such a request after 0.2 to 0.6 s, with no regard for Retry-After or for a budget
     #[arg(long, conflicts_with = "accept_overloaded", help_heading = TUNING)]
     pub impolite: bool,
     /// Beside the traffic, one more firm sends this many resends and status queries a second
     #[arg(long, value_name = "RATE", value_parser = between(1.0, 1e7), help_heading = TUNING)]
     pub flood: Option<f64>,
+    // Gains a check that nobody starves: the worst of the five waited 1,196 ms
+    // (docs/results-one-machine.md). Off because they disturb the traffic that is measured. Turn it
+    // on after a change to locks or tallies. See journal/adds-share-an-object.md.
     /// Beside the traffic, keep sending five transactions that it could starve, and time them
     #[arg(long, help_heading = TUNING)]
     pub awkward: bool,

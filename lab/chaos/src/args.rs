@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, default_value_t = 0.5, value_parser = parse_share, value_name = "SHARE")]
     pub(crate) generated: f64,
     /// How long a healed cluster may take to become ready and drop its holds
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = hopwire_model::parse_span)]
     pub(crate) settle: Duration,
     /// Fail with fewer commits than this [default: 10 for each second]
     #[arg(long)]
@@ -68,14 +68,20 @@ pub struct Args {
     /// Each has replicas on three of the nodes
     #[arg(long, default_value_t = 4, help_heading = "A cluster of its own")]
     controllers: u16,
+    // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
+    // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
+    // 30 ms. See journal/the-main-job.md.
     /// Added one way between regions, such as 30ms
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = hopwire_model::parse_span)]
     #[arg(help_heading = "A cluster of its own")]
     link_delay: Duration,
     /// `spread` puts a controller's replicas in three regions, `homed` in one
     #[arg(long, default_value = "spread", value_parser = parse_placement)]
     #[arg(help_heading = "A cluster of its own")]
     placement: Layout,
+    // Gains faults on connections that must shake hands again; whether that finds more was not
+    // measured. Off because the cluster is on loopback. Turn it on after a change to connections.
+    // See journal/what-tls-costs.md and journal/the-checker.md.
     /// Use TLS between its nodes, and to them
     #[arg(long, help_heading = "A cluster of its own")]
     tls: bool,

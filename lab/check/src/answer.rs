@@ -80,10 +80,17 @@ pub struct FeedPage {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Settled {
     pub history_id: String,
+    pub object: String,
+    pub message: String,
+    pub arguments: Value,
+    pub caller: Value,
+    /// Its key.
+    pub request: String,
+    pub outcome: String,
     result: Value,
     /// Why it was refused.
     pub code: Option<String>,
-    entries: Vec<Append>,
+    pub entries: Vec<Append>,
     #[serde(default)]
     pub leased: Vec<LeasedRead>,
 }
@@ -95,9 +102,10 @@ pub struct LeasedRead {
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
-struct Append {
-    object: String,
-    fields: Value,
+pub struct Append {
+    pub object: String,
+    pub seq: u64,
+    pub fields: Value,
 }
 
 impl Settled {
@@ -105,6 +113,12 @@ impl Settled {
     pub fn observations(&self) -> Option<Vec<String>> {
         let result = Vec::<String>::deserialize(&self.result).ok()?;
         Some(result.into_iter().filter(|word| !is_letter(word)).collect())
+    }
+
+    /// The ids of the letters in the result, in order.
+    pub fn letters(&self) -> Vec<String> {
+        let result = Vec::<String>::deserialize(&self.result).unwrap_or_default();
+        result.into_iter().filter(|word| is_letter(word)).collect()
     }
 
     /// What it left in each object but letters. `None` if it destroyed it.
@@ -153,7 +167,7 @@ fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
     Some(match (call, status, outcome) {
         (_, 429 | 503, Some("aborted")) => {
             let code = body["code"].as_str()?;
-            ["contended", "unreachable", "overloaded", "archive_unavailable"]
+            ["contended", "unreachable", "overloaded", "archive_unavailable", "too_old"]
                 .contains(&code)
                 .then_some(Answer::Aborted)?
         }
@@ -186,7 +200,7 @@ fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
     })
 }
 
-fn is_letter(id: &str) -> bool {
+pub(crate) fn is_letter(id: &str) -> bool {
     id.starts_with("letter:")
 }
 

@@ -11,12 +11,16 @@ use crate::{Coverage, Plan, Summary, simulate};
 
 /// From this many seeds on, every rare path is all but sure to be reached.
 const SEEDS_FOR_COVERAGE: usize = 200;
+/// A path that fewer than one seed in so many reaches may be missed by chance, and needs a fault of its own.
+const SELDOM: u64 = 35;
 
 #[derive(Default)]
 pub struct Batch {
     pub passed: usize,
     pub failed: Vec<u64>,
     pub coverage: Coverage,
+    /// How many seeds reached each path.
+    reached_by: Coverage,
     settled: usize,
     calls: usize,
     simulated: Duration,
@@ -36,14 +40,14 @@ impl Batch {
 
     pub fn run_plans(
         seeds: &[u64],
-        draw: fn(u64) -> Plan,
+        draw: impl Fn(u64) -> Plan + Sync,
         threads: Option<NonZero<usize>>,
     ) -> Self {
         let threads = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let (next, batch) = (AtomicUsize::new(0), Mutex::new(Self::default()));
         let work = || {
             while let Some(&seed) = seeds.get(next.fetch_add(1, Ordering::Relaxed)) {
-                let summary = run_apart(seed, draw);
+                let summary = run_apart(draw(seed));
                 batch.lock().expect("counting does not panic").count(seed, summary);
             }
         };
@@ -65,6 +69,7 @@ impl Batch {
         };
         self.passed += 1;
         self.coverage.merge(&coverage);
+        self.reached_by.count_reached(&coverage);
         self.settled += counts.committed + counts.refused;
         self.calls += counts.exchanges;
         self.simulated += simulated;
@@ -72,17 +77,21 @@ impl Batch {
 }
 
 /// On a thread named for the seed, so that any panic names it, even one that aborts the process.
-fn run_apart(seed: u64, draw: fn(u64) -> Plan) -> Option<Summary> {
-    let thread = thread::Builder::new().name(format!("seed {seed}"));
-    thread.spawn(move || simulate(draw(seed))).expect("a thread can be started").join().ok()
+fn run_apart(plan: Plan) -> Option<Summary> {
+    let thread = thread::Builder::new().name(format!("seed {}", plan.seed));
+    thread.spawn(move || simulate(plan)).expect("a thread can be started").join().ok()
 }
 
 impl fmt::Display for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { passed, failed, coverage, settled, calls, simulated } = self;
+        let Self { passed, failed, coverage, reached_by, settled, calls, simulated } = self;
         let hours = simulated.as_secs_f64() / 3_600.0;
         write!(f, "{coverage}{passed} seeds passed: {calls} calls, {settled} transactions, ")?;
         write!(f, "{hours:.1} simulated hours")?;
+        let seldom = reached_by.reached_less_than(*passed as u64 / SELDOM);
+        if !seldom.is_empty() {
+            write!(f, "\nReached by few seeds: {seldom:?}")?;
+        }
         if !self.paths_missed().is_empty() {
             write!(f, "\nNEVER REACHED: {:?}", self.paths_missed())?;
         }

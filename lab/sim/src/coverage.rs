@@ -22,6 +22,13 @@ pub const REPLICA_RESTARTED: &str = "replicas_restarted";
 /// The directory has carried out an order that changed its members.
 pub const DIRECTORY_MOVED: &str = "directory_moved";
 
+/// Two nodes' disks forgot, and every group went on by itself.
+pub const LOSS_MADE_GOOD: &str = "losses_made_good";
+/// One stopped until a real disk was back.
+pub const STOPPED_FOR_A_LOSS: &str = "stops_for_a_loss";
+
+const NOTED: [&str; 5] =
+    [KEY_USED_AGAIN, REPLICA_RESTARTED, DIRECTORY_MOVED, LOSS_MADE_GOOD, STOPPED_FOR_A_LOSS];
 const DISK: [&str; 5] = [
     "cold_reads",
     "files_repaired",
@@ -39,7 +46,7 @@ impl Default for Coverage {
         let names = (Counter::ALL.iter().map(|counter| format!("{counter:?}")))
             .chain(consensus.map(|(name, _)| name.to_owned()))
             .chain(DISK.map(String::from))
-            .chain([KEY_USED_AGAIN, REPLICA_RESTARTED, DIRECTORY_MOVED].map(String::from));
+            .chain(NOTED.map(String::from));
         Self(names.map(|name| (name, 0)).collect())
     }
 }
@@ -80,13 +87,22 @@ impl Coverage {
         other.0.iter().for_each(|(name, times)| self.add(name, *times));
     }
 
+    /// Counts each path that `seed` reached, once.
+    pub(crate) fn count_reached(&mut self, seed: &Self) {
+        seed.0.iter().for_each(|(name, times)| self.add(name, (*times).min(1)));
+    }
+
     pub fn times(&self, counter: Counter) -> u64 {
         self.0[&format!("{counter:?}")]
     }
 
     pub fn never_reached(&self) -> Vec<&str> {
-        let unreached = self.0.iter().filter(|(_, times)| **times == 0).map(|(name, _)| &**name);
-        unreached.filter(|name| !OUT_OF_REACH.contains(name)).collect()
+        self.reached_less_than(1).into_iter().map(|(name, _)| name).collect()
+    }
+
+    pub(crate) fn reached_less_than(&self, least: u64) -> Vec<(&str, u64)> {
+        let paths = self.0.iter().map(|(name, times)| (&**name, *times));
+        paths.filter(|(name, times)| *times < least && !OUT_OF_REACH.contains(name)).collect()
     }
 
     fn add(&mut self, name: &str, times: u64) {

@@ -1,17 +1,19 @@
 //! The storm: which harm is done, to whom, and for how long.
 //!
-//! Harm befalls a node with all its replicas. It keeps to the limits under which the promises hold: in each group, at most one replica at
-//! a time has a disk that lost what it had synced, until that replica is ready again. And no two
-//! clocks stand still within 15 seconds of each other.
+//! Harm befalls a node with all its replicas. In each group, at most one replica at a time has a
+//! disk that lost what it had synced, until that replica is ready again. Two are the business of
+//! [`Storm::make_forget`]. Clocks keep their rate, and no two stand still within 15 seconds of each
+//! other, except in [`Fault::WildClocks`].
 //! History rots on any replica at any time, though only where both others have a sound copy.
 
+mod clocks;
 mod disks;
+mod links;
 mod moves;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_clock::DRIFT_LIMIT_PPM;
 use hopwire_directory::{Address, Command};
 use hopwire_model::{GroupId, NodeId};
 use hopwire_node::Request;
@@ -19,18 +21,15 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::clocks::WILD_DRIFTS_PPM;
 pub use self::moves::pause_balancer;
 use crate::chance::{Chance, ms};
 use crate::disk::{Ailment, Disk};
 use crate::plan::{Plan, Stream};
-use crate::world::{Cut, Death, FOUNDER, Sign, Weather, World};
+use crate::world::{Death, FOUNDER, Sign, World};
 
-const SECOND_NS: i64 = 1_000_000_000;
-const HOUR_NS: i64 = 3_600 * SECOND_NS;
-const DAY_NS: i64 = 24 * HOUR_NS;
 /// Around each timeout: resends, elections, inquiries, and the closing of old attempts.
 const OUTAGES_MS: [u64; 8] = [5, 100, 400, 400, 1_000, 1_000, 2_500, 8_000];
-const FREEZES_APART: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -63,15 +62,23 @@ pub enum Fault {
     Rot,
     /// Entries are lost from the middle of a log.
     LogGap,
+    /// A leader writes what reaches no peer. At the next strike, entries before the last are lost.
+    LoneEnd,
+    /// Many programs are lost or late, so that votes on what they sent ahead get home before them.
+    SlowHops,
     /// The directory starts again with nobody to tell it the time, and with wall clocks that may
     /// be off by anything.
     ColdStart,
     /// Lanes are granted what no leader has set aside.
     FalseHints,
+    /// Any clocks stand still, jump ahead or run at a wrong rate, however many and however often.
+    WildClocks,
+    /// Of one, two or three replicas of a group. On some, writes wait for room.
+    FullDisks,
 }
 
 impl Fault {
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 29] = [
         Self::Crash,
         Self::MassCrash,
         Self::BadDisk,
@@ -99,6 +106,8 @@ impl Fault {
         Self::Ambush(Sign::Write),
         Self::Ambush(Sign::Acknowledgement),
         Self::SlowDisk,
+        Self::Ambush(Sign::Seal),
+        Self::Ambush(Sign::Referral),
     ];
 }
 
@@ -114,6 +123,10 @@ pub struct Storm {
     backups: BTreeMap<NodeId, Vec<Disk>>,
     /// In each group, the replica whose disk has lied and that may not have caught up.
     liars: BTreeMap<GroupId, NodeId>,
+    /// The victim of a [`Fault::LoneEnd`] that has yet to lose its entries.
+    writes_alone: Option<NodeId>,
+    /// Only [`Self::make_forget`] harms a disk.
+    spares_disks: bool,
     next_freeze: Duration,
 }
 
@@ -131,6 +144,8 @@ impl Storm {
             moves: plan.has_moves.then(|| plan.random(Stream::Moves)),
             backups: placement.nodes().map(founding).collect(),
             liars: BTreeMap::new(),
+            writes_alone: None,
+            spares_disks: false,
             next_freeze: Duration::ZERO,
         };
         for node in placement.nodes() {
@@ -167,6 +182,9 @@ impl Storm {
         }
         let backed_up = self.any_node(world);
         self.backups.entry(backed_up).or_default().push(world.machine(backed_up).disk.clone());
+        if let Some(node) = self.writes_alone.take().filter(|_| !self.spares_disks) {
+            self.make_gap(node, &[0], ms(1), world);
+        }
         if !self.faults.is_empty() {
             let (fault, victim) = (self.random.pick(&self.faults), self.victim(world));
             self.inflict(fault, victim, world);
@@ -190,6 +208,9 @@ impl Storm {
         let witnesses =
             Vec::from_iter(world.placement().replicas(GroupId::Directory).hosted.nodes());
         match fault {
+            Fault::BadDisk | Fault::LogGap | Fault::Rot if self.spares_disks => {
+                self.crash(&[victim], span, world);
+            }
             Fault::Crash => self.crash(&[victim], span, world),
             Fault::MassCrash => {
                 let crowd = self.crowd(victim, world);
@@ -197,7 +218,11 @@ impl Storm {
             }
             Fault::BadDisk => self.spoil_disk(victim, span, world),
             Fault::Rot => self.rot(victim, world),
-            Fault::LogGap => self.make_gap(victim, span, world),
+            Fault::LogGap => self.make_gap(victim, &[0, 0, 1, 5, 50], span, world),
+            Fault::LoneEnd => self.let_write_alone(victim, world),
+            Fault::FullDisks => self.fill_disks(victim, 2 * span, world),
+            Fault::SlowHops => self.begrudge_hops(world),
+            Fault::WildClocks => self.upset_clocks(victim, span, world),
             Fault::Pause => world.pause(victim, span),
             Fault::Freeze if witnesses.contains(&victim) => world.pause(victim, span),
             Fault::Freeze => self.freeze(victim, span, world),
@@ -267,45 +292,6 @@ impl Storm {
         }
     }
 
-    fn freeze(&mut self, node: NodeId, span: Duration, world: &mut World) {
-        if world.now() >= self.next_freeze {
-            self.next_freeze = world.now() + span + FREEZES_APART;
-            world.freeze(node, span);
-        }
-    }
-
-    /// One that `may_sever` sometimes leaves no detour, even if it spares some nodes.
-    fn partition(&mut self, side: &[NodeId], span: Duration, may_sever: bool, world: &mut World) {
-        let cut = Cut { until: world.now() + span, holds_messages: self.random.random_bool(0.4) };
-        let mut others = world.others(side);
-        if self.random.random_bool(0.25) {
-            others.retain(|_| self.random.random_bool(0.5));
-        }
-        let (outward, inward) =
-            self.random.pick(&[(true, true), (true, true), (true, false), (false, true)]);
-        let part =
-            if may_sever && self.random.random_bool(0.3) { World::sever } else { World::cut };
-        if outward {
-            part(world, side, &others, cut);
-        }
-        if inward {
-            part(world, &others, side, cut);
-        }
-    }
-
-    fn break_links(&mut self, node: NodeId, span: Duration, world: &mut World) {
-        for _ in 0..self.random.pick(&[1, 2, 5]) {
-            let holds_messages = self.random.random_bool(0.4);
-            let cut = Cut { until: world.now() + span, holds_messages };
-            let ends = [self.victim(world), self.victim(world)];
-            let (one, other) = (self.random.pick(&[node, ends[0]]), ends[1]);
-            world.cut(&[one], &[other], cut);
-            if self.random.random_bool(0.6) {
-                world.cut(&[other], &[one], cut);
-            }
-        }
-    }
-
     fn remove_for_long(&mut self, member: NodeId, world: &mut World) {
         let group = world.members(self.group_on(member, world));
         let group = self.random.pick(&[group, vec![member]]);
@@ -313,8 +299,8 @@ impl Storm {
         self.remove(&group, span, world);
     }
 
-    /// Takes away a group, its majority or a region.
-    pub fn strike_lastingly(&mut self, span: Duration, world: &mut World) {
+    /// Takes away a group, its majority or a region, and returns its nodes.
+    pub fn strike_lastingly(&mut self, span: Duration, world: &mut World) -> Vec<NodeId> {
         if self.has_tokens {
             self.replace_token(world);
         }
@@ -324,9 +310,10 @@ impl Storm {
         let region = placement.nodes_in(placement.region(member));
         let crowd = self.random.pick(&[group.clone(), group, majority, region.collect()]);
         self.remove(&crowd, span, world);
+        crowd
     }
 
-    fn remove(&mut self, nodes: &[NodeId], span: Duration, world: &mut World) {
+    pub fn remove(&mut self, nodes: &[NodeId], span: Duration, world: &mut World) {
         match self.random.random_range(0..3) {
             0 => self.crash(nodes, span, world),
             1 => self.partition(nodes, span, false, world),
@@ -334,51 +321,9 @@ impl Storm {
         }
     }
 
-    fn change_weather(&mut self, world: &mut World) {
-        let random = &mut self.random;
-        let mut grudges = Vec::from(Sign::MESSAGES.map(|sign| (sign, random.pick(&[0.2, 0.8]))));
-        grudges.retain(|_| random.random_bool(0.25));
-        let weather = Weather {
-            jitter: ms(random.pick(&[0, 1, 10, 60])),
-            loss: random.pick(&[0.0, 0.0, 0.01, 0.1]),
-            duplication: random.pick(&[0.0, 0.02, 0.2]),
-            straggling: random.pick(&[0.0, 0.01, 0.1]),
-            grudges,
-        };
-        world.trace(format_args!("FAULT {weather:?}"));
-        world.network.weather = weather;
-    }
-
     fn mislead_lanes(&mut self, world: &mut World) {
         world.false_hints = self.random.pick(&[0.1, 0.5, 1.0]);
         world.trace(format_args!("FAULT {} of the hints are false", world.false_hints));
-    }
-
-    fn change_drift(&mut self, node: NodeId, world: &mut World) {
-        let (limit, now) = (DRIFT_LIMIT_PPM as i32, world.now());
-        let between = self.random.random_range(-limit..=limit);
-        world.machine_mut(node).clocks.set_drift(self.random.pick(&[-limit, between, limit]), now);
-    }
-
-    fn step_wall_clocks(&mut self, around: NodeId, world: &mut World) {
-        let error_ns = self.random.random_range(-9 * HOUR_NS..9 * HOUR_NS);
-        for node in self.crowd(around, world) {
-            world.set_wall_error(node, error_ns);
-        }
-    }
-
-    fn start_cold(&mut self, span: Duration, world: &mut World) {
-        let scale =
-            self.random.pick(&[60 * SECOND_NS, 3 * DAY_NS, 45 * DAY_NS, 250 * 365 * DAY_NS]);
-        let error_ns = self.random.random_range(scale / 3..scale) * self.random.pick(&[-1, 1, 1]);
-        let witnesses = world.members(GroupId::Directory);
-        let spared = self.random.pick(&witnesses);
-        let spared = self.random.pick(&[None, Some(spared)]);
-        for node in witnesses.iter().copied().filter(|&node| Some(node) != spared) {
-            world.set_wall_error(node, error_ns);
-        }
-        let crowd = self.random.pick(&[witnesses, world.others(&[])]);
-        self.crash(&crowd, span, world);
     }
 
     fn replace_token(&mut self, world: &mut World) {

@@ -10,7 +10,8 @@ use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Query, Scan};
 use serde_json::{Value, json};
 
-use crate::interface::entry_view;
+use crate::interface::{entry_view, kind_of};
+use crate::keys::is_use_of_lapsed_key;
 
 pub fn request(keys: KeyRange, after: Option<&str>, at: &str, timeout: Duration) -> Request {
     let cut = |text: &str| text.parse::<HistoryId>().expect("one that we gave");
@@ -33,7 +34,7 @@ pub fn page(stretches: &[Stretch], at: HistoryId) -> Reply {
         let items = rows.iter().map(|(_, item)| decode::<Item>(item).expect("a sound item"));
         view(&Transaction::of(rows[0].0, items))
     });
-    let transactions: Vec<_> = transactions.collect();
+    let transactions: Vec<_> = transactions.filter(|view| !is_use_of_lapsed_key(view)).collect();
     let (next, caught_up) = (through.to_string(), through == at);
     let body = json!({ "transactions": transactions, "next": next, "caught_up": caught_up });
     Reply::Http { status: 200, body }
@@ -41,15 +42,24 @@ pub fn page(stretches: &[Stretch], at: HistoryId) -> Reply {
 
 fn view(transaction: &Transaction) -> Value {
     let [record] = &transaction.records[..] else { panic!("not one record: {transaction:?}") };
-    let (result, code) = match &record.verdict {
-        Verdict::Returned(result) => (value::render(result), None),
-        Verdict::Refused { code, .. } => (Value::Null, Some(code)),
+    let (outcome, result, code) = match &record.verdict {
+        Verdict::Returned(result) => ("committed", value::render(result), None),
+        Verdict::Refused { code, .. } => ("refused", Value::Null, Some(code)),
     };
+    let call = &record.call;
+    let message = kind_of(call.object.as_str()).message(&call.message);
     let entries = transaction.entries.iter().map(|(object, entry)| {
-        json!({ "object": object, "fields": entry_view(object.as_str(), entry)["fields"].take() })
+        let fields = entry_view(object.as_str(), entry)["fields"].take();
+        json!({ "object": object, "seq": entry.seq.0, "fields": fields })
     });
     json!({
         "history_id": transaction.id.to_string(),
+        "object": call.object,
+        "message": call.message,
+        "arguments": message.map(|message| message.render_arguments(&call.arguments)),
+        "caller": call.caller,
+        "request": call.key,
+        "outcome": outcome,
         "result": result,
         "code": code,
         "entries": entries.collect::<Vec<_>>(),

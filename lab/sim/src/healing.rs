@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_model::NodeId;
+use hopwire_model::{GroupId, NodeId};
 use hopwire_protocol::{Counter, ReplicaStatus, Status};
 
 use crate::chance::ms;
@@ -19,6 +19,8 @@ const DELIVERY_WITHIN: Duration = ms(5_000);
 const DELIVERIES_END_WITHIN: Duration = ms(300_000);
 /// Covers the longest rest after a failure of the archive, and then the backlog.
 const ARCHIVED_WITHIN: Duration = ms(60_000);
+/// Of the directory's replicas, after the faults have ended. More would mean a balancer that never rests.
+const FURTHER_ORDERS_MAX: u32 = 2;
 const LOOK_EVERY: Duration = ms(250);
 
 /// Runs for as long as letters keep arriving. They are load that outlasts the clients, and those of
@@ -26,10 +28,13 @@ const LOOK_EVERY: Duration = ms(250);
 /// only for what load can explain.
 pub fn await_end_of_deliveries(world: &mut World, mut on_notice: impl FnMut(Notice, &mut World)) {
     let delivered = |world: &World| world.coverage().times(Counter::DeliverySettled);
-    let deadline = world.now() + DELIVERIES_END_WITHIN;
+    let (began, deadline) = (world.now(), world.now() + DELIVERIES_END_WITHIN);
     await_no_complaint(world, SERVICE_WITHIN, &mut on_notice, |world| complain(world, unwell));
     loop {
         assert!(world.now() < deadline, "after {DELIVERIES_END_WITHIN:?} letters still arrive");
+        if world.now() > began + SERVICE_WITHIN {
+            complain(world, long_in_doubt).inspect(|complaint| panic!("amid letters, {complaint}"));
+        }
         let before = delivered(world);
         await_no_complaint(world, SERVICE_WITHIN, &mut on_notice, |world| {
             complain(world, out_of_service).filter(|_| delivered(world) == before)
@@ -87,6 +92,13 @@ fn unwell(world: &World, status: &Status) -> Option<&'static str> {
     ])
 }
 
+/// Load keeps some holds in place at all times, but never the same ones.
+fn long_in_doubt(_: &World, status: &Status) -> Option<&'static str> {
+    let is_old =
+        |replica: &ReplicaStatus| replica.in_doubt.iter().any(|it| it.waited > SERVICE_WITHIN);
+    any(status, is_old).then_some("still has an old hold")
+}
+
 fn out_of_service(world: &World, status: &Status) -> Option<&'static str> {
     unwell(world, status).or(first([
         (any(status, |replica| replica.pending > 0), "still has holds"),
@@ -102,7 +114,7 @@ fn undrained(world: &World, status: &Status) -> Option<&'static str> {
     first([
         (any(status, is_misled), "has not got its preferred leader back"),
         (!status.is_idle, "still has work"),
-        (!status.detours.is_empty(), "still takes a detour"),
+        (!status.detours.is_empty() && !world.network.has_cuts(world.now()), "still takes a detour"),
         (any(status, |replica| replica.remembered > 0), "still remembers outcomes"),
         (any(status, is_exporting), "still keeps a checkpoint for a peer"),
     ])
@@ -129,13 +141,20 @@ fn await_no_complaint(
     mut on_notice: impl FnMut(Notice, &mut World),
     complaint: impl Fn(&mut World) -> Option<String>,
 ) {
-    let deadline = world.now() + within;
+    let order = |world: &World| world.placement().replicas(GroupId::Directory).epoch;
+    let (mut deadline, first_order) = (world.now() + within, order(world));
+    let mut last_order = first_order;
     loop {
         let look_at = world.now() + LOOK_EVERY;
         while let Some(notice) = world.run_until(look_at) {
             on_notice(notice, world);
         }
         let Some(complaint) = complaint(world) else { return };
+        // A move of the directory takes up to three leases. The balancer may order another for
+        // safety only when that has ended, so each order has its own time.
+        if (last_order + 1..=first_order + FURTHER_ORDERS_MAX).contains(&order(world)) {
+            (last_order, deadline) = (order(world), world.now() + within);
+        }
         assert!(world.now() < deadline, "after {within:?} of calm, {complaint}");
     }
 }

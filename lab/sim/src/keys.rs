@@ -10,11 +10,19 @@ use hopwire_check::{Call, probe};
 use hopwire_model::{Caller, NodeId, ReceiptKey, Role};
 use hopwire_node::Priority;
 use hopwire_protocol::{Answer, Found};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::interface;
 use crate::plan::Plan;
 use crate::world::World;
+
+/// No request of the workload has this tag.
+const SECOND_USE_TAG: i64 = 0;
+
+/// Whether a transaction of the feed is from [`Keys::use_again`], of which the checker knows nothing.
+pub fn is_use_of_lapsed_key(transaction: &Value) -> bool {
+    transaction["arguments"]["tag"] == SECOND_USE_TAG && transaction["entries"] == json!([])
+}
 
 pub struct Keys {
     pub caller: Caller,
@@ -50,7 +58,7 @@ impl Keys {
     /// runs, it changes nothing that the checker reads.
     pub fn use_again(&self, call: &Call, node: NodeId, world: &mut World) {
         let Call::Send { object, key, .. } = call.clone() else { return };
-        let arguments = json!(probe::Request { tag: 0, steps: Vec::new() });
+        let arguments = json!(probe::Request { tag: SECOND_USE_TAG, steps: Vec::new() });
         let call = Call::Send { object, message: probe::RUN.into(), arguments, key };
         let timeout = self.retention / 2;
         world.request(

@@ -10,6 +10,8 @@ use rand::Rng;
 use crate::chance::{Chance, ms};
 use crate::plan::{Plan, Stream};
 
+pub(crate) const SMALL_LANE: u64 = 200_000;
+
 impl Plan {
     /// Each of the three is drawn by itself, and a quarter of the seeds keep all the defaults.
     pub(crate) fn with_knobs_turned(mut self) -> Self {
@@ -19,6 +21,7 @@ impl Plan {
         }
         if random.random_bool(0.6) {
             self.timing = draw_timing(self.slowest_vote(), random);
+            self.has_drawn_timing = true;
             self.has_mixed_timing = random.random_bool(0.3);
         }
         if random.random_bool(0.6) {
@@ -112,7 +115,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         letters: usual.letters,
         lane_fuel_per_turn: random.pick(&[1, 80_000, 200_000, usual.lane_fuel_per_turn]),
         lane: hopwire_lane::Limits {
-            capacity: random.pick(&[200_000, usual.lane.capacity, usual.lane.capacity]),
+            capacity: random.pick(&[SMALL_LANE, usual.lane.capacity, usual.lane.capacity]),
             batch_transactions: random.pick(&[1, 3, usual.lane.batch_transactions]),
             batch_bytes: random.pick(&[500, usual.lane.batch_bytes]),
         },

@@ -4,6 +4,7 @@
 //! the [`world`] of machines, threads, clocks, disks and links. A seed draws a [`Plan`], and [`simulate`]
 //! carries it out: clients call the probe and generated programs while a storm of faults rages, the faults end,
 //! the cluster must heal unaided and give its memory back, and the clients' record goes to the checker.
+//! Some seeds go through a harder [`Trial`] as well.
 //!
 //! A seed replays exactly. Whatever goes wrong is a panic, be it a node's own assertion or one
 //! of the simulator's demands.
@@ -26,6 +27,7 @@ mod memory;
 mod plan;
 mod simulation;
 mod splitting;
+mod trials;
 pub mod world;
 
 pub use batch::{Batch, fresh_seeds};
@@ -36,3 +38,4 @@ pub use healing::{await_drained, await_service};
 pub use plan::Plan;
 pub use simulation::rate::{Figures, Throughput, simulate_at_rate};
 pub use simulation::{Summary, simulate};
+pub use trials::Trial;

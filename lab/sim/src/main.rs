@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use clap::{ArgGroup, Parser};
 use hopwire_check::Programs;
-use hopwire_sim::{Batch, Plan, fresh_seeds, simulate, simulate_at_rate};
+use hopwire_sim::{Batch, Plan, Trial, fresh_seeds, simulate, simulate_at_rate};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +25,8 @@ struct Args {
     /// Run one seed.
     #[arg(long, group = "which")]
     seed: Option<u64>,
+    // Gains the whole story of a seed; there is no figure to measure. Off because it is very long.
+    // Turn it on to explain a seed that fails. See journal/the-simulator.md.
     /// Print every message, write, answer and fault.
     #[arg(long, requires = "seed")]
     trace: bool,
@@ -32,6 +34,17 @@ struct Args {
     /// and print how they fare.
     #[arg(long, requires = "seed")]
     rate: Option<NonZero<u32>>,
+    // Gains one sort of bug sooner: with wild clocks, 38 of 100 seeds failed on the old rule for
+    // dates. Off because a mix of seeds covers more. Turn it on after a change to what the trial
+    // tests. See journal/bug-stale-reads-by-clocks.md and journal/storms-of-forgetful-disks.md.
+    /// Put every seed through this trial, and not just some. May be given several times.
+    #[arg(long, value_enum)]
+    trial: Vec<Trial>,
+    // Gains seeds at a fraction of the cost. Off because it skips the storm's checks. Turn it on to
+    // hunt stalls. See journal/progress-during-a-fault.md.
+    /// Skip the first storm, and go on to the trials that follow it.
+    #[arg(long, requires = "trial")]
+    no_storm: bool,
     /// Use this many threads, instead of one for each core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -52,13 +65,19 @@ fn main() -> ExitCode {
         print!("{}", simulate_at_rate(plan, rate.get().into(), Duration::from_secs(5)));
         return ExitCode::SUCCESS;
     }
+    let draw = |seed| {
+        let plan = args.trial.iter().copied().fold(Plan::draw(seed), Plan::with);
+        if args.no_storm { plan.without_storm() } else { plan }
+    };
     if let Some(seed) = args.seed {
-        println!("{:#?}", simulate(Plan { is_traced: args.trace, ..Plan::draw(seed) }));
+        println!("{:#?}", simulate(Plan { is_traced: args.trace, ..draw(seed) }));
         return ExitCode::SUCCESS;
     }
-    let seeds = args.seeds.or(args.fresh.map(fresh_seeds)).expect("clap demands one");
+    let seeds = args.seeds.clone().or(args.fresh.map(fresh_seeds)).expect("clap demands one");
     println!("seeds {seeds:?}");
-    let batch = Batch::run(&Vec::from_iter(seeds), args.threads);
+    let batch = Batch::run_plans(&Vec::from_iter(seeds), draw, args.threads);
     println!("{batch}");
-    if batch.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    // Many paths are reached only in a whole storm.
+    let is_clean = if args.no_storm { batch.failed.is_empty() } else { batch.is_clean() };
+    if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -9,7 +9,7 @@ use crate::world::World;
 const LIMITED: [&str; 5] =
     ["early reports", "letters", "letters on agendas", "posters", "hot objects"];
 /// These also wait for as long as a controller is away, up to a limit.
-const LIMITED_DURING_A_FAULT: [&str; 3] = ["letters in lines", "letters tried", "backlogged adds"];
+const LIMITED_DURING_A_FAULT: [&str; 2] = ["letters in lines", "backlogged adds"];
 /// Letters that cannot be delivered are tried all the time, so no table is quite at rest.
 const ENTRIES_PER_DELIVERY: usize = 2;
 /// In entries of the log.
@@ -58,6 +58,14 @@ impl Census {
             for (table, &entries) in footprint {
                 let before = before.get(table).unwrap_or(&0);
                 let is_limited = LIMITED.contains(table) || LIMITED_DURING_A_FAULT.contains(table);
+                if *table == "letters tried" {
+                    let letters = footprint["letters"];
+                    assert!(
+                        entries <= letters,
+                        "{node:?} has tried {entries} of {letters} letters"
+                    );
+                    continue;
+                }
                 // Each recent try that failed leaves an entry for some seconds.
                 let slack = match *table {
                     "outcomes" | "lane objects" => slack + aborts,

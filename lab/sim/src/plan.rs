@@ -17,6 +17,8 @@ use crate::chance::{Chance, ms, us};
 use crate::cluster::Cluster;
 use crate::disk::StoragePlan;
 use crate::faults::Fault;
+use crate::knobs::SMALL_LANE;
+use crate::trials::Trial;
 
 /// A balancer that sees no load, and gives nobody up.
 const IMPASSIVE: Rules =
@@ -42,6 +44,7 @@ pub struct Plan {
     pub threads: usize,
     pub tuning: Tuning,
     pub timing: Timing,
+    pub has_drawn_timing: bool,
     /// Every other node has the usual timing, as in the middle of a change to it.
     pub has_mixed_timing: bool,
     pub limits: Limits,
@@ -82,6 +85,7 @@ pub struct Plan {
     pub split_chance: f64,
     /// After the storm, one fault goes on for this long under load.
     pub lasting_fault: Option<Duration>,
+    pub trials: Vec<Trial>,
     pub is_traced: bool,
 }
 
@@ -100,6 +104,12 @@ impl Plan {
                 (plan.storage.memory_bytes, plan.storage.segment_bytes) = (0, 2 << 10);
             }
         }
+        if matches!(seed % 19, 6..10) {
+            plan.faults.extend([Fault::LoneEnd; 2]);
+        }
+        if seed % 24 == 11 {
+            plan.faults.extend([Fault::SlowHops; 3]);
+        }
         if seed % 40 == 9 {
             // Witnesses agree to within a far trip only if that takes some time.
             plan.redraw_cluster(plan.cluster.controllers, 3);
@@ -109,7 +119,9 @@ impl Plan {
         } else if seed % 4 == 1 {
             plan.faults.push(Fault::Freeze);
         }
+        let plan = plan.with_trials_drawn();
         match seed % 10 {
+            7 if matches!(seed % 60, 7 | 17 | 47) => plan.tangled().flooded(),
             7 => plan.tangled(),
             0 | 2 | 4 | 6 | 8 => plan.with_programs(Programs::draw(seed)).perhaps_with_dated_ids(),
             _ => plan,
@@ -178,6 +190,12 @@ impl Plan {
         Self { cells, burst: 40, ..self }
     }
 
+    /// A lane then sheds so much that gateways hold back.
+    fn flooded(mut self) -> Self {
+        self.limits.lane.capacity = SMALL_LANE;
+        Self { burst: 150, ..self }
+    }
+
     fn redraw_cluster(&mut self, controllers: u16, regions: u8) {
         self.cluster = Cluster::draw(controllers, regions, &mut self.random(Stream::Cluster));
     }
@@ -195,6 +213,7 @@ impl Plan {
             threads: random.pick(&[1, 2, 4]),
             tuning: draw_tuning(&mut random),
             timing: Timing::default(),
+            has_drawn_timing: false,
             has_mixed_timing: false,
             limits: Limits::default(),
             link_delay: ms(random.pick(&[0, 1, 5, 15, 30, 30])),
@@ -230,6 +249,7 @@ impl Plan {
             switches_leases: false,
             split_chance: 0.0,
             lasting_fault: None,
+            trials: Vec::new(),
             is_traced: false,
         }
     }
@@ -300,6 +320,7 @@ pub(crate) enum Stream {
     Switches,
     Splits,
     DatedIds = 25,
+    Progress,
 }
 
 /// Tiny limits force the paths that a real cluster takes once an hour.

@@ -1,13 +1,18 @@
 //! One seed from end to end: found, storm, heal, audit, drain, check.
 
+mod forgetting;
+mod progress;
 pub mod rate;
+mod reach;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopwire_check::{Call, Counts, Exchange, Reply, probe};
-use hopwire_node::Limits;
+use hopwire_model::{GroupId, NodeId};
+use hopwire_node::{Limits, Request};
 use hopwire_protocol::Counter;
+use hopwire_task::timing::DATED_AHEAD_MAX;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -21,6 +26,7 @@ use crate::leases::Switcher;
 use crate::memory::Census;
 use crate::plan::{Plan, Stream};
 use crate::splitting::Splitting;
+use crate::trials::Trial;
 use crate::world::{Notice, World};
 
 const STORM_LONGEST: Duration = ms(30_000);
@@ -30,6 +36,8 @@ const CALLS_AFTER_HEALING: usize = 12;
 const RESENDS_AFTER_HEALING: usize = 20;
 /// Covers the last call, the closing of its attempt, and the word of that going round.
 const PAUSE: Duration = ms(15_000);
+/// Outlasts a node's last reading of the time.
+const DETOUR_WITHIN: Duration = ms(8_000);
 const LEAP_MIN: Duration = ms(1_000);
 const AUDITORS: usize = 200;
 /// The most that a healed cluster may take over one of the audit's reads, on average.
@@ -67,9 +75,20 @@ pub fn simulate(plan: Plan) -> Summary {
         simulation.endure(span);
         simulation.heal();
     }
-    simulation.demand_new_work();
+    if simulation.plan.trials.contains(&Trial::ForgetfulDisks) {
+        simulation.suffer_forgetful_disks();
+        simulation.heal();
+    }
+    simulation.demand_new_work("a healed cluster");
+    if simulation.plan.trials.contains(&Trial::BrokenLinks) {
+        simulation.go_round_broken_links();
+        simulation.heal();
+    }
     let counts = simulation.judge();
-    let Simulation { world, .. } = simulation;
+    let Simulation { plan, mut world, .. } = simulation;
+    if plan.trials.contains(&Trial::Progress) {
+        progress::demand_progress(&plan, &mut world);
+    }
     Summary {
         counts,
         coverage: world.coverage(),
@@ -135,7 +154,7 @@ impl Simulation {
     fn endure(&mut self, span: Duration) {
         self.begin_burst(30);
         let (began, end) = (self.world.now(), self.world.now() + span);
-        self.storm.strike_lastingly(span, &mut self.world);
+        let lost = self.storm.strike_lastingly(span, &mut self.world);
         let failures = |world: &World| {
             let times = |counter| world.coverage().times(counter) as usize;
             (times(Counter::Retried) + times(Counter::BatchFell), times(Counter::HandOverReturned))
@@ -150,10 +169,44 @@ impl Simulation {
                 self.listen_until(pause_at + PAUSE / 2);
                 let before = failures(&self.world);
                 self.listen_until(pause_at + PAUSE - ms(1));
+                self.demand_no_doubt_for_want_of(&lost);
                 let after = failures(&self.world);
                 (Census::take(&self.world), after.0 - before.0, after.1 - before.1)
             });
         second.demand_no_growth_since(&first, recent_aborts, recent_returns);
+    }
+
+    /// While the directory is whole, the holds of a controller that is whole wait for no other.
+    fn demand_no_doubt_for_want_of(&self, lost: &[NodeId]) {
+        let is_whole = |group| self.world.members(group).iter().all(|node| !lost.contains(node));
+        let statuses = self.world.others(lost).into_iter().filter_map(|it| self.world.status(it));
+        for status in statuses.filter(|_| is_whole(GroupId::Directory)) {
+            let replicas = status.replicas.iter().filter(|replica| is_whole(replica.group));
+            let stuck = replicas.flat_map(|it| &it.in_doubt).find(|it| it.waited > PAUSE / 2);
+            assert!(stuck.is_none(), "{:?} waits for {lost:?}: {stuck:?}", status.node);
+        }
+    }
+
+    /// Links break under load, and are not mended. The cluster must come to rest all the same, with
+    /// every node ready and nothing held, and then take work at every node.
+    fn go_round_broken_links(&mut self) {
+        // A detour is twice as long, and the timeouts that were drawn may have no room for that.
+        self.world.set_link_delay(self.plan.link_delay / 2);
+        self.begin_burst(30);
+        self.storm.break_links_for_good(&mut self.world);
+        // An idle link is not known to be broken until it has lost something, so all are used once.
+        for node in self.world.placement().nodes() {
+            self.world.request(node, Request::Survey);
+        }
+        let end = self.world.now() + DETOUR_WITHIN;
+        while self.world.now() < end {
+            self.begin_burst(4);
+            self.run_for(ms(400));
+        }
+        self.arrivals.clear();
+        self.await_calm();
+        (0..3).for_each(|_| self.demand_new_work("a cluster with broken links"));
+        self.world.set_link_delay(self.plan.link_delay);
     }
 
     /// Takes answers, and makes no calls.
@@ -192,6 +245,7 @@ impl Simulation {
 
     /// Clients then do as they are told to after an outage, and ask again where they heard nothing.
     fn heal(&mut self) {
+        self.storm.end(&mut self.world);
         let calm_at = self.world.heal();
         self.listen_until(calm_at);
         self.await_calm();
@@ -204,9 +258,10 @@ impl Simulation {
     }
 
     fn await_calm(&mut self) {
+        let awaits_deliveries = self.may_deliveries_be_in_the_way();
         let Self { world, clients, .. } = self;
         pause_balancer(world);
-        if self.plan.cells.programs.is_some() {
+        if awaits_deliveries {
             await_end_of_deliveries(world, |notice, world| hand_to(clients, notice, world));
         }
         await_service(world, |notice, world| hand_to(clients, notice, world));
@@ -214,7 +269,7 @@ impl Simulation {
 
     /// With nothing in its way, a call has no excuse. But distant timers keep a tiny room full,
     /// which excuses a call that sends a letter, if the room is seen to turn it away.
-    fn demand_new_work(&mut self) {
+    fn demand_new_work(&mut self, who: &str) {
         self.clients.keys.least_timeout = ms(2_000);
         let may_be_full = self.plan.limits.letters < Limits::default().letters;
         let turned_away = |world: &World| world.coverage().times(Counter::LettersTurnedAway);
@@ -248,7 +303,7 @@ impl Simulation {
             let is_excused = may_be_full
                 && is_contended_post(exchange)
                 && turned_away(&self.world) > turned_away_before;
-            assert!(is_conclusive || is_excused, "a healed cluster turned work away: {exchange}");
+            assert!(is_conclusive || is_excused, "{who} turned work away: {exchange}");
         }
     }
 
@@ -262,13 +317,19 @@ impl Simulation {
         report.counts
     }
 
-    /// The letters of one generated call may want the objects of the next.
+    /// The letters of one generated call may want the objects of the next. And any delivery may be
+    /// dated ahead, and hold its object for longer than the shortest patience that is drawn.
+    fn may_deliveries_be_in_the_way(&self) -> bool {
+        self.plan.cells.programs.is_some() || self.plan.timing.give_up_after < 2 * DATED_AHEAD_MAX
+    }
+
     fn has_deliveries_under_way(&self) -> bool {
         let placement = self.world.placement();
-        let footprints = placement.nodes().filter_map(|node| self.world.footprint(node));
-        let mut lines =
-            footprints.filter_map(|footprint| footprint.get("letters in lines").copied());
-        self.plan.cells.programs.is_some() && lines.any(|letters| letters > 0)
+        let mut tables = placement.nodes().filter_map(|node| self.world.footprint(node)).flatten();
+        // A timer is in no line.
+        let is_of_letters = |table| ["letters in lines", "deliveries"].contains(&table);
+        self.may_deliveries_be_in_the_way()
+            && tables.any(|(table, entries)| is_of_letters(table) && entries > 0)
     }
 
     /// With few auditors, reads queue. So each new one puts off the deadline by what it may keep the

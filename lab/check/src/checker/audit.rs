@@ -15,7 +15,9 @@ pub struct Audit<'a> {
     pub trails: BTreeMap<&'a str, &'a [Stamp]>,
     /// The letters that the cut waited for.
     pub awaited: BTreeSet<&'a str>,
-    /// By identifier.
+    /// Every object whose history was asked for, even if it has none.
+    pub objects: BTreeSet<&'a str>,
+    /// By identifier, so without its order and its repeats, which only its pages show.
     pub feed: BTreeMap<&'a str, &'a Settled>,
 }
 
@@ -30,7 +32,11 @@ impl<'a> Audit<'a> {
         let (mut trails, mut awaited) = (BTreeMap::new(), BTreeSet::new());
         let (mut feed, mut is_caught_up) = (BTreeMap::new(), false);
         let (mut unread_keys, mut unread_cells) = subjects(transactions);
+        let mut objects = BTreeSet::new();
         for event in events.iter().filter(|event| event.exchange.audit) {
+            if let Call::History { object, .. } = &event.exchange.call {
+                objects.insert(object.as_str());
+            }
             match (&event.exchange.call, &event.answer) {
                 (_, Answer::Now(history_id)) => cut = Some(history_id.as_str()),
                 (_, Answer::Feed(page)) => {
@@ -57,7 +63,7 @@ impl<'a> Audit<'a> {
         }
         if let (Some(cut), 0, 0, true) = (cut, unread_cells.len(), unread_keys.len(), is_caught_up)
         {
-            return Some(Audit { cut, histories, trails, awaited, feed });
+            return Some(Audit { cut, histories, trails, awaited, objects, feed });
         }
         let last_failure =
             events.iter().rfind(|event| event.exchange.audit && event.answer.is_inconclusive());

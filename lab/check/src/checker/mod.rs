@@ -56,7 +56,7 @@ pub fn check(record: &Record) -> Report {
     letters::check(&letters, &audit, &model, &mut report);
     versions::check(&events, &mut report);
     histories::check(&audit, &transactions, &model, &mut report);
-    feed::check(&transactions, &audit, &mut report);
+    feed::check(&events, &transactions, &audit, &mut report);
     feed::check_leased_reads(&audit, &mut report);
     reads::check(&events, &transactions, &letters, &audit, &mut report);
     cycles::check(&lists::operations(&events, &transactions, &letters), &mut report);

@@ -14,7 +14,7 @@ use crate::answer::{Answer, Entry, Object};
 use crate::record::{Call, Exchange};
 use crate::report::{Promise, Report};
 
-/// A page may stop short of its limit once its entries are this large in all.
+/// A page may stop short of its limit, before the entry that would make it this large in all.
 const LARGE_PAGE_BYTES: usize = 1 << 20;
 
 pub fn check(
@@ -124,10 +124,9 @@ impl Reads<'_> {
         let history = at.map_or(self.audit.history(object), |at| self.audit.history_at(object, at));
         let mut expected = history.iter().copied().skip(after as usize).take(limit as usize);
         let matches = page.iter().all(|entry| expected.next() == Some(entry));
-        let texts = page.iter().flat_map(|entry| &entry.fields).map(|cell| cell.text.len());
         match (matches, expected.next(), at) {
             (true, None, _) => {}
-            (true, ..) if texts.sum::<usize>() >= LARGE_PAGE_BYTES => {}
+            (true, Some(next), _) if has_no_room(page, next) => {}
             (true, Some(next), None) => {
                 self.check_may_miss(read, &next.history_id, Promise::FreshReads);
             }
@@ -172,5 +171,32 @@ impl Reads<'_> {
     ) {
         let evidence = format_args!("{read}\nmisses {missed}, but came after\n{}", known.exchange);
         self.report.violate(promise, evidence);
+    }
+}
+
+/// An empty page says that the history has ended, so it always has room.
+fn has_no_room(page: &[Entry], next: &Entry) -> bool {
+    let texts = page.iter().chain([next]).flat_map(|entry| &entry.fields);
+    !page.is_empty() && texts.map(|cell| cell.text.len()).sum::<usize>() >= LARGE_PAGE_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::probe::Cell;
+
+    fn entry(bytes: usize) -> Entry {
+        let fields = Some(Cell { text: "m".repeat(bytes), ..Cell::default() });
+        Entry { seq: 1, history_id: String::new(), request: String::new(), fields }
+    }
+
+    /// As at seed 46009106.
+    #[test]
+    fn a_page_may_stop_only_before_an_entry_that_does_not_fit() {
+        let page = vec![entry(250_000); 4];
+        assert!(has_no_room(&page, &entry(250_000)));
+        assert!(!has_no_room(&page, &entry(40_000)));
+        assert!(!has_no_room(&page[..3], &entry(250_000)));
+        assert!(!has_no_room(&[], &entry(LARGE_PAGE_BYTES)));
     }
 }

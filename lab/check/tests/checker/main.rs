@@ -1,5 +1,6 @@
 //! The checker must pass a cluster that keeps the promises, and name the one that another breaks.
 
+mod feed;
 mod generated;
 mod reference;
 

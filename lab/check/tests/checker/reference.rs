@@ -8,6 +8,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
+const FEED_PAGE: usize = 500;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
     None,
@@ -53,7 +55,7 @@ struct Reference {
     past: (Model, String),
     clock: u64,
     receipts: BTreeMap<(String, String), (Value, Reply)>,
-    feed: Vec<Value>,
+    feed: BTreeMap<String, Value>,
     is_healed: bool,
 }
 
@@ -100,7 +102,7 @@ impl Reference {
             past: (Model::default(), identifier(0)),
             clock: 0,
             receipts: BTreeMap::new(),
-            feed: Vec::new(),
+            feed: BTreeMap::new(),
             is_healed: false,
         }
     }
@@ -160,10 +162,12 @@ impl Reference {
                 http(200, json!({"history_id": past}))
             }
             Call::Now => http(200, json!({"history_id": now})),
-            Call::Feed { at, .. } => {
-                let is_below = |item: &&Value| item["history_id"].as_str() <= Some(at);
-                let page: Vec<_> = self.feed.iter().filter(is_below).collect();
-                http(200, json!({"transactions": page, "next": at, "caught_up": true}))
+            Call::Feed { after, at } => {
+                let unread =
+                    self.feed.range(..=at.clone()).filter(|(id, _)| Some(*id) > after.as_ref());
+                let (ids, page): (Vec<_>, Vec<_>) = unread.take(FEED_PAGE).unzip();
+                let next = ids.get(FEED_PAGE - 1).copied().unwrap_or(at);
+                http(200, json!({"transactions": page, "next": next, "caught_up": next == at}))
             }
             Call::Deploy { .. } => unreachable!("the workload does not deploy"),
         }
@@ -204,7 +208,10 @@ impl Reference {
         };
         if !self.strikes(Flaw::LosesACommit) {
             if !self.strikes(Flaw::OmitsFromTheFeed) {
-                self.feed.push(feed_item(&history_id, &effect));
+                let mut item = feed_item(&history_id, &effect, &self.model);
+                (item["object"], item["request"]) = (object.into(), key.into());
+                (item["message"], item["arguments"]) = (message.into(), arguments.clone());
+                self.feed.insert(history_id.clone(), item);
             }
             self.model.apply(&history_id, key, effect);
             self.receipts.insert(name, (arguments.clone(), reply.clone()));
@@ -291,14 +298,23 @@ fn entry((version, seq): (&Version, u64)) -> Value {
     json!({"seq": seq, "history_id": version.history_id, "request": version.key, "fields": version.cell})
 }
 
-fn feed_item(history_id: &str, effect: &Effect) -> Value {
-    let (result, code) = match &effect.verdict {
-        Verdict::Returned(result) => (Some(result), None),
-        Verdict::Refused { code, .. } => (None, Some(code)),
+/// Without the call. `before` does not have the effect yet.
+fn feed_item(history_id: &str, effect: &Effect, before: &Model) -> Value {
+    let (outcome, result, code) = match &effect.verdict {
+        Verdict::Returned(result) => ("committed", Some(result), None),
+        Verdict::Refused { code, .. } => ("refused", None, Some(code)),
     };
-    let entries = effect.changes.iter().map(|(id, cell)| json!({"object": id, "fields": cell}));
-    let entries: Vec<_> = entries.collect();
-    json!({"history_id": history_id, "result": result, "code": code, "entries": entries})
+    let entries = effect.changes.iter().map(
+        |(id, cell)| json!({"object": id, "seq": before.history(id).len() + 1, "fields": cell}),
+    );
+    json!({
+        "history_id": history_id,
+        "caller": {"role": "member", "name": "load"},
+        "outcome": outcome,
+        "result": result,
+        "code": code,
+        "entries": entries.collect::<Vec<_>>(),
+    })
 }
 
 fn http(status: u16, body: Value) -> Reply {

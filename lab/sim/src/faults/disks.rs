@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use super::Storm;
 use crate::chance::{Chance, ms};
 use crate::disk::{Disk, Harm, StoredFile};
-use crate::world::World;
+use crate::world::{Backup, Cut, World};
 
 impl Storm {
     pub(super) fn rot(&mut self, member: NodeId, world: &mut World) {
@@ -51,7 +51,72 @@ impl Storm {
         }
     }
 
-    pub(super) fn make_gap(&mut self, victim: NodeId, span: Duration, world: &mut World) {
+    pub(super) fn fill_disks(&mut self, first: NodeId, span: Duration, world: &mut World) {
+        let (group, count) = (self.group_on(first, world), self.random.pick(&[1, 1, 2, 2, 3]));
+        for node in world.placement().replicas(group).starting_at(first).take(count) {
+            world.fill_disk(node, span + self.random.up_to(span));
+            if self.random.random_bool(0.25) {
+                world.stall_disk(node, span);
+            }
+        }
+    }
+
+    pub(super) fn let_write_alone(&mut self, member: NodeId, world: &mut World) {
+        let group = self.group_on(member, world);
+        let leader = world.leader(group).unwrap_or(member);
+        let peers = Vec::from_iter(world.placement().replicas(group).other_than(leader));
+        world.sever(
+            &[leader],
+            &peers,
+            Cut { until: world.now() + ms(1_000), holds_messages: false },
+        );
+        self.writes_alone = Some(leader);
+    }
+
+    /// For a cluster that has healed. Its backups begin afresh, since the earlier ones may hold rot.
+    pub fn spare_disks(&mut self, world: &World) {
+        self.spares_disks = true;
+        let back_up = |node| (node, vec![world.machine(node).disk.clone()]);
+        self.backups = world.placement().node_ids().map(back_up).collect();
+    }
+
+    /// Restarts `node` on a disk that has lost something, whatever its peers have. Returns the real disk.
+    pub fn make_forget(&mut self, node: NodeId, world: &mut World) -> Backup {
+        let span = self.random.span(&[1, 100, 1_000]);
+        self.crash(&[node], span, world);
+        let (real, backups) = (world.backup(node), &self.backups[&node]);
+        let any = self.random.pick(backups);
+        let old = self.random.pick(&[&any, &backups[backups.len() - 1]]).clone();
+        let kind = self.random.random_range(0..9);
+        world.trace(format_args!("FAULT {node:?}'s disk forgets, in way {kind}"));
+        match kind {
+            0..3 => world.machine_mut(node).disk = old,
+            3..5 => world.empty_disk(node),
+            _ => {
+                for group in world.placement().groups_on(node) {
+                    let last =
+                        world.log(node, group).entries.last().map_or(0, |it| it.position.index);
+                    let end = last.saturating_sub(self.random.pick(&[0, 0, 1, 5, 50]));
+                    let start = end.saturating_sub(self.random.pick(&[0, 1, 3, 100, u64::MAX]));
+                    match kind {
+                        5 => world.machine(node).disk.replace_store(group, &old),
+                        6..8 => world.lose_entries(node, group, start..u64::MAX),
+                        _ => world.lose_entries(node, group, start.saturating_sub(1)..end),
+                    }
+                }
+            }
+        }
+        real
+    }
+
+    /// One of `depths` says how far before the last entry the gap ends.
+    pub(super) fn make_gap(
+        &mut self,
+        victim: NodeId,
+        depths: &[u64],
+        span: Duration,
+        world: &mut World,
+    ) {
         let (liar, groups) = self.stop_liar(victim, span, world);
         if self.random.random_bool(0.4) && self.enlist_whole_disk(liar, world) {
             let (harm, disk) = (self.random.pick(&Harm::ALL), &mut world.machine_mut(liar).disk);
@@ -62,7 +127,7 @@ impl Storm {
         for group in groups {
             let log = world.log(liar, group);
             let last = log.entries.last().map_or(0, |entry| entry.position.index);
-            let end = last.saturating_sub(self.random.pick(&[0, 0, 1, 5, 50]));
+            let end = last.saturating_sub(self.random.pick(depths));
             let start = end.saturating_sub(self.random.pick(&[1, 3, 100]));
             world.lose_entries(liar, group, start..end);
         }

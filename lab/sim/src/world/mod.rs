@@ -5,6 +5,7 @@
 
 mod assumptions;
 mod clocks;
+mod commits;
 mod durability;
 mod harm;
 mod hints;
@@ -39,6 +40,7 @@ use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3;
 
 use self::assumptions::Assumptions;
+use self::commits::Commits;
 pub use self::harm::Death;
 use self::machine::Machine;
 use self::network::Network;
@@ -86,6 +88,7 @@ pub struct World {
     archive: Arc<MemoryBucket>,
     archive_ails_until: Duration,
     assumptions: Assumptions,
+    watched: Option<Commits>,
     settlements: Settlements,
     revocations: Revocations,
     /// Of the lives that have ended.
@@ -143,6 +146,7 @@ impl World {
             archive: Arc::default(),
             archive_ails_until: Duration::ZERO,
             assumptions: Assumptions::default(),
+            watched: None,
             settlements: Settlements::default(),
             revocations: Revocations::default(),
             coverage: Coverage::default(),
@@ -370,6 +374,10 @@ impl World {
             coverage.count_disk(&process.wal, &process.storage, process.stores.values());
         }
         coverage
+    }
+
+    pub(crate) fn note(&mut self, path: &str) {
+        self.coverage.note(path);
     }
 
     /// A hash of every message and its time. Two runs that agree on it did the same.

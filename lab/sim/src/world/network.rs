@@ -115,6 +115,10 @@ impl Network {
         departure(self.detour_cuts.get(&(from, to)), now)
     }
 
+    pub fn has_cuts(&self, now: Duration) -> bool {
+        self.cuts.values().any(|cut| now < cut.until)
+    }
+
     pub fn heal(&mut self) {
         self.weather = Weather::default();
         self.deaf_to.clear();

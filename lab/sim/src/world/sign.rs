@@ -35,7 +35,7 @@ pub enum Sign {
 }
 
 impl Sign {
-    pub const MESSAGES: [Self; 14] = [
+    pub const MESSAGES: [Self; 16] = [
         Self::Hop,
         Self::Prepare,
         Self::HandOver,
@@ -47,6 +47,8 @@ impl Sign {
         Self::Outcome,
         Self::Withdrawal,
         Self::Inquiry,
+        Self::Seal,
+        Self::Referral,
         Self::LeaseTable,
         Self::LeaseRenewal,
         Self::Recall,

@@ -23,6 +23,7 @@ pub struct Timekeeping {
 
 impl World {
     pub fn set_drift(&mut self, node: NodeId, drift_ppm: i32) {
+        self.trace(format_args!("FAULT {node:?}'s clock drifts by {drift_ppm} ppm"));
         let now = self.now;
         self.machine_mut(node).clocks.set_drift(drift_ppm, now);
     }

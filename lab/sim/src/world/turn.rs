@@ -89,6 +89,7 @@ impl World {
             let cost = TURN_COST_MIN + self.random.up_to(self.plan.turn_cost);
             self.call(node, |process, io| process.work(now, cost, io));
             self.note_settlements(node);
+            self.demand_commits_of_a_leader(node);
             self.demand_revocations(node);
             self.obey(node);
         }

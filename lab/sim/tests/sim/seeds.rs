@@ -1,7 +1,7 @@
 //! Random storms.
 
 use hopwire_protocol::Counter;
-use hopwire_sim::{Batch, Plan, fresh_seeds, simulate};
+use hopwire_sim::{Batch, Plan, Trial, fresh_seeds, simulate};
 
 use crate::stage::*;
 
@@ -17,6 +17,7 @@ const SEEDS_THAT_ONCE_FAILED: &[u64] = &[
     8414,
     8855,
     19377,
+    302371,
     2009630,
     7005139,
     3217419450331,
@@ -42,6 +43,33 @@ fn storms_that_fill_the_room_for_letters_keep_every_promise() {
         simulate(plan).coverage.times(Counter::LettersTurnedAway)
     });
     assert!(turned_away.sum::<u64>() > 0);
+}
+
+#[track_caller]
+fn assert_passes(trial: Trial, seeds: u64) {
+    let draw = |seed| Plan::draw(seed).with(trial);
+    let batch = Batch::run_plans(&Vec::from_iter(0..seeds), draw, None);
+    assert!(batch.failed.is_empty(), "{batch}");
+}
+
+#[test]
+fn storms_of_forgetful_disks_lose_nothing_in_silence() {
+    assert_passes(Trial::ForgetfulDisks, 40);
+}
+
+#[test]
+fn storms_of_full_disks_keep_every_promise() {
+    assert_passes(Trial::FullDisks, 40);
+}
+
+#[test]
+fn work_goes_on_round_links_that_stay_broken() {
+    assert_passes(Trial::BrokenLinks, 40);
+}
+
+#[test]
+fn work_that_does_not_need_what_has_failed_goes_on_while_the_fault_lasts() {
+    assert_passes(Trial::Progress, 40);
 }
 
 #[test]

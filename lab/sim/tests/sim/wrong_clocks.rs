@@ -5,8 +5,8 @@ use hopwire_directory::{Command, Credential};
 use hopwire_model::{Caller, Digest, HistoryId, NodeId, Role, Time};
 use hopwire_node::{Priority, Request, Tolerance};
 use hopwire_protocol::{Answer, Failure, Found};
-use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Death, FOUNDER, Notice, World};
+use hopwire_sim::{Batch, Plan, Trial};
 
 use crate::stage::*;
 
@@ -263,10 +263,9 @@ fn no_two_sends_bear_the_same_time() {
     assert_eq!(std::collections::BTreeSet::from_iter(times).len(), 4_200);
 }
 
-#[cfg(awaits = "dates")]
 #[test]
 fn storms_of_wild_clocks_keep_every_promise() {
-    let draw = |seed| Plan::draw(seed).with_wild_clocks();
+    let draw = |seed| Plan::draw(seed).with(Trial::WildClocks);
     let batch = Batch::run_plans(&Vec::from_iter(0..100), draw, None);
     assert!(batch.failed.is_empty(), "{batch}");
 }

@@ -6,7 +6,7 @@ use hopwire_model::NodeId;
 use hopwire_sim::await_service;
 use hopwire_sim::world::{Backup, Death, Notice, World};
 
-use super::{GROUP, assert_stops_and_says_so, says_that_it_lacks_commits, stop_all};
+use super::{GROUP, assert_stops_and_says_so, stop_all};
 use crate::stage::*;
 
 /// Those of [`GROUP`].
@@ -315,7 +315,7 @@ fn a_power_cut_of_everything_loses_no_answer_in_silence_whichever_two_disks_forg
         world.restore(set_back, old);
         world.heal();
         world.run_for(ms(15_000));
-        if !says_that_it_lacks_commits(&replica_on(&world, emptied).consensus) {
+        if !world.has_stopped_for_a_loss(GROUP.into()) {
             await_service(&mut world, |_, _| {});
             assert_eq!(history(&mut world, &own), ["open", "last"], "at {gateway:?}");
         }

@@ -1,6 +1,7 @@
 //! Two disks of a directory of five forget its very last moment. Each commit is on three disks, so
 //! one that remembers is left, and no other node need remember anything.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopwire_check::probe;
@@ -17,7 +18,7 @@ const FIVE: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(12), NodeId(1
 
 fn stage_five() -> World {
     let world = stage_planned(Plan::ordinary(1, 3).with_a_directory_of_five());
-    assert_eq!(world.members(GroupId::Directory), FIVE);
+    assert_eq!(BTreeSet::from_iter(world.members(GroupId::Directory)), FIVE.into());
     world
 }
 

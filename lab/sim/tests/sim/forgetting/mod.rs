@@ -24,19 +24,12 @@ fn restart_everything(world: &mut World) {
     world.placement().nodes().for_each(|node| world.start_now(node));
 }
 
-fn says_that_it_lacks_commits(log: &hopwire_consensus::Status) -> bool {
-    log.gap.is_some_and(|gap| gap.is_stuck)
-}
-
 #[track_caller]
 fn assert_stops_and_says_so(world: &mut World, group: impl Into<GroupId>) {
     let group = group.into();
     world.run_for(ms(8_000));
-    let nodes = world.members(group).into_iter();
-    let replicas = Vec::from_iter(nodes.filter_map(|node| world.replica(node, group)));
-    assert!(replicas.iter().all(|replica| replica.leader.is_none()), "it went on");
-    let says_so = replicas.iter().any(|replica| says_that_it_lacks_commits(&replica.consensus));
-    assert!(says_so, "it has stopped, but does not say why");
+    assert_eq!(world.leader(group), None, "it went on");
+    assert!(world.has_stopped_for_a_loss(group), "it has stopped, but does not say why");
 }
 
 /// On each node, whether it is revoked, if it is known.
