@@ -20,6 +20,10 @@ const SMOOTHING: f64 = 0.25;
 /// A node is suspected of being slow only if it is this busy, and this much busier than most.
 const PRESSED: f64 = 0.5;
 const PRESSED_OVER_MEDIAN: f64 = 1.15;
+/// A node's requests count against it once it is this busy, and until it is this idle. The gap keeps
+/// a replica from going to and fro.
+const BUSY: f64 = 0.25;
+const IDLE: f64 = 0.05;
 /// Machines of one kind differ by this much, and from minute to minute.
 const SLOWNESS_NOTED: f64 = 1.25;
 const SLOWNESS_MAX: f64 = 20.0;
@@ -60,6 +64,7 @@ struct NodeLoad {
     cores: f64,
     busy: f64,
     requests: f64,
+    is_busy: bool,
     slowness: f64,
     /// Since its replicas last changed. Copying keeps a node busy, and averages take time to follow.
     rounds_settled: u32,
@@ -91,10 +96,18 @@ impl Loads {
         map.controllers().for_each(|controller| self.smooth_group(controller, map));
         for (&node, report) in &self.latest {
             let (busy, requests) = (sane(report.busy), f64::from(report.requests_per_second));
-            let first = NodeLoad { cores: 1.0, busy, requests, slowness: 1.0, rounds_settled: 0 };
+            let first = NodeLoad {
+                cores: 1.0,
+                busy,
+                requests,
+                is_busy: false,
+                slowness: 1.0,
+                rounds_settled: 0,
+            };
             let load = self.nodes.entry(node).or_insert(first);
             load.cores = report.cores.max(1).into();
             load.busy += SMOOTHING * (busy - load.busy);
+            load.is_busy = load.busy > if load.is_busy { IDLE } else { BUSY };
             load.requests += SMOOTHING * (requests - load.requests);
             load.rounds_settled = load.rounds_settled.saturating_add(1);
         }
@@ -129,7 +142,8 @@ impl Loads {
     }
 
     fn judge_speeds(&mut self, map: &Placement) {
-        let mut work = BTreeMap::from_iter(self.latest.keys().map(|&it| (it, self.of_gateway(it))));
+        let mut work =
+            BTreeMap::from_iter(self.latest.keys().map(|&it| (it, self.of_requests(it))));
         for group in map.groups() {
             let replicas = map.replicas(group);
             for node in replicas.nodes() {
@@ -167,8 +181,14 @@ impl Loads {
         self.idle_work + beyond_idle * if leads { 1.0 + LEADING } else { 1.0 }
     }
 
-    /// Clients choose their nodes, so this part cannot be moved.
+    /// Clients choose their nodes, so this part cannot be moved. On a node with time to spare it
+    /// counts for nothing, or a few hundred requests a second would keep every idle replica away.
     pub fn of_gateway(&self, node: NodeId) -> f64 {
+        let is_busy = self.nodes.get(&node).is_some_and(|load| load.is_busy);
+        if is_busy { self.of_requests(node) } else { 0.0 }
+    }
+
+    fn of_requests(&self, node: NodeId) -> f64 {
         let requests = self.nodes.get(&node).map_or(0.0, |load| load.requests);
         (requests * REQUEST_BYTES - self.idle_work).max(0.0)
     }

@@ -20,6 +20,7 @@ struct Cluster {
     balancer: Balancer,
     work: Vec<f64>,
     speeds: BTreeMap<NodeId, f64>,
+    requests_per_second: BTreeMap<NodeId, u32>,
     dead: BTreeSet<NodeId>,
     is_paused: bool,
     under_way: BTreeMap<GroupId, u32>,
@@ -28,13 +29,23 @@ struct Cluster {
 
 impl Cluster {
     fn new(nodes: u16, controllers: u16, layout: Layout) -> Self {
-        let (speeds, dead, is_paused, under_way) = Default::default();
+        let (speeds, requests_per_second, dead, is_paused, under_way) = Default::default();
         let (map, balancer) = (
             Placement::even(nodes, 3, controllers, layout).unwrap(),
             Balancer::new(Rules::default()),
         );
         let (work, random) = (vec![USUAL_WORK; controllers.into()], ChaCha8Rng::seed_from_u64(1));
-        Self { map, balancer, work, speeds, dead, is_paused, under_way, random }
+        Self {
+            map,
+            balancer,
+            work,
+            speeds,
+            requests_per_second,
+            dead,
+            is_paused,
+            under_way,
+            random,
+        }
     }
 
     fn busy(&self, node: NodeId) -> f64 {
@@ -62,7 +73,8 @@ impl Cluster {
         };
         let replicas = here.into_iter().map(replica).collect();
         let busy = (self.busy(node) * self.random.random_range(0.85..1.15)) as f32;
-        Report { is_ready: true, cores: CORES, busy, requests_per_second: 0, replicas }
+        let requests_per_second = self.requests_per_second.get(&node).copied().unwrap_or_default();
+        Report { is_ready: true, cores: CORES, busy, requests_per_second, replicas }
     }
 
     fn run(&mut self, rounds: u32) -> Vec<Action> {
@@ -333,4 +345,15 @@ fn the_directory_grows_to_five_with_the_cluster_and_shrinks_when_five_would_depe
     cluster.map.set_standing(NodeId(1), Standing::Draining).unwrap();
     assert_eq!(by_region(&mut cluster), [1, 1, 1]);
     assert_eq!(cluster.map.standing(NodeId(1)), Standing::Retired);
+}
+
+#[test]
+fn a_new_node_that_is_not_busy_gets_replicas_although_it_takes_all_the_requests() {
+    let mut cluster = Cluster::new(6, 3, Layout::Spread);
+    cluster.work.fill(1e3);
+    let added = cluster.grow(1);
+    cluster.requests_per_second.insert(added[0], 331);
+    cluster.run(200);
+    assert!(added.iter().all(|&node| cluster.map.groups_on(node).count() > 0));
+    assert_eq!(moves(cluster.run(200)), 0);
 }

@@ -20,7 +20,8 @@ async fn await_requests(node: &Client) {
 async fn joined_nodes_take_over_replicas_and_clients_under_load_and_the_old_ones_exit() {
     let cluster = secure_cluster().await;
     let ledger = Ledger::open(&cluster, 24).await;
-    let client = cluster.client_of("east-2").following_nodes();
+    // One that followed the nodes might settle on a new one, whose requests would then be its share.
+    let client = cluster.client_of("east-2");
     let traffic = ledger.start_traffic(&client, 8);
     ledger.wait_for_commits(10).await;
     let added = join_all(["east", "west", "north"].map(|region| cluster.add_node(region))).await;
@@ -33,6 +34,10 @@ async fn joined_nodes_take_over_replicas_and_clients_under_load_and_the_old_ones
         eventually("a replica on a new node", async || serves(name).await).await;
     }
 
+    traffic.stop().await;
+    let client = client.following_nodes();
+    let traffic = ledger.start_traffic(&client, 8);
+    ledger.wait_for_commits(10).await;
     let old = ["east-2", "west-2", "north-2"];
     for name in old {
         client.drain(name, false).await.unwrap();
