@@ -35,11 +35,16 @@ pub struct Args {
     /// They are named east, west, north and so on [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     regions: Option<u8>,
+    // Gains faults that strike one replica and no other; there is no figure to measure. Off because
+    // it takes many processes, and hides what sharing a node breaks. See journal/join-tests.md.
+    /// Give every replica a node to itself, named for it as c0-a or dir-a, and move none unasked
+    #[arg(long, conflicts_with_all = ["nodes", "regions"])]
+    apart: bool,
     /// Each has replicas on three of the nodes [default: 3]
     #[arg(long)]
     controllers: Option<u16>,
     /// Added one way between regions, such as 30ms [default: none]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = hopwire_model::parse_span)]
     link_delay: Option<Duration>,
     /// `spread` puts a controller's replicas in different regions, `homed` in one [default: spread]
     #[arg(long, value_parser = parse_layout)]
@@ -51,7 +56,7 @@ pub struct Args {
     #[arg(long, value_name = "URL", value_parser = ArchiveUrl::from_argument)]
     archive: Option<ArchiveUrl>,
     /// How far from its date a dated id can be created. It can never be changed [default: 1h]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     dated_id_window: Option<Duration>,
     /// Do not deploy Tallyhall
     #[arg(long)]
@@ -101,6 +106,7 @@ async fn serve(args: Args) -> Result<()> {
         layout: args.placement.unwrap_or(before.layout),
         dated_id_window: args.dated_id_window.unwrap_or(before.dated_id_window),
         small_directory: before.small_directory,
+        is_apart: args.apart || (before.is_apart && args.nodes.is_none()),
         tls: args.tls.unwrap_or(before.tls),
         is_empty: args.empty,
         threads: args.threads,

@@ -18,6 +18,7 @@ use crate::{ClusterFolder, DevManifest, DevNode, LocalError, Machine, PortPair, 
 const READY_WITHIN: Duration = Duration::from_secs(180);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const INVITATION_LASTS: Duration = Duration::from_secs(600);
+const NEVER: Duration = Duration::from_hours(365 * 24);
 const LAST_WORDS_LINES: usize = 5;
 
 /// Its nodes are killed when it is dropped, or when this process ends in any way. That is safe:
@@ -85,10 +86,13 @@ impl LocalCluster {
             let _ = cluster.client.relocate(name, &address.peer, &address.url).await;
         }
         cluster.wait_ready().await?;
+        if shape.is_apart {
+            cluster.client.set_switch("balancer", false).await?;
+        }
         if !shape.is_empty {
             cluster.deploy_tallyhall().await?;
         }
-        cluster.manifest().save(&cluster.folder.manifest_path())?;
+        cluster.manifest().save(&cluster.folder.manifest_path(), shape)?;
         Ok(cluster)
     }
 
@@ -134,7 +138,7 @@ impl LocalCluster {
             if has_ended { self.is_expected(&name) } else { Ok(true) }
         });
         let ready = ready.await;
-        self.state().manifest.save(&folder.manifest_path())?;
+        self.state().manifest.save(&folder.manifest_path(), self.shape)?;
         ready.map(|()| node)
     }
 
@@ -175,7 +179,7 @@ impl LocalCluster {
         edit(&mut command);
         let spawned = processes.spawn(name, &command, &self.folder.log_path(name));
         node.pid = spawned.map_err(LocalError::process(name))?;
-        manifest.save(&self.folder.manifest_path())
+        manifest.save(&self.folder.manifest_path(), self.shape)
     }
 
     /// Waits until every node that has not been killed is ready. Fails if one of them stops.
@@ -200,7 +204,9 @@ impl LocalCluster {
                 manifest.nodes.retain(|node| node.name != name);
                 let path = self.folder.manifest_path();
                 // Scripts take that file for a sign that the cluster is ready.
-                exits.extend(path.exists().then(|| manifest.save(&path)).and_then(Result::err));
+                exits.extend(
+                    path.exists().then(|| manifest.save(&path, self.shape)).and_then(Result::err),
+                );
             } else {
                 exits.push(LocalError::Exited { name, status, last_words, log });
             }
@@ -271,6 +277,9 @@ fn found(
     config.dated_id_window = shape.dated_id_window;
     config.lease_reads_per_second =
         shape.lease_reads_per_second.unwrap_or(config.lease_reads_per_second);
+    if shape.is_apart {
+        config.replace_after = NEVER;
+    }
     config.set_tls(shape.tls.then_some(true));
     folder.found(&mut config, &token)?;
     Ok((config, ports))

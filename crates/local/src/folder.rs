@@ -117,7 +117,7 @@ pub(crate) fn write_privately(path: &Path, bytes: &[u8]) -> Result<(), LocalErro
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
-        Ok(())
+        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     };
     write().map_err(LocalError::file(path))
 }

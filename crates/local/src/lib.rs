@@ -1,6 +1,7 @@
 //! Founds a cluster, and runs one on this machine with a process per node. `hopwire dev`, the
 //! benchmark and the tests all get their clusters here.
 
+mod apart;
 mod cluster;
 mod control;
 mod error;

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 
 use hopwire_client::{Client, Trust};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use crate::LocalError;
 use crate::folder::write_privately;
+use crate::{LocalError, Shape, apart};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DevManifest {
@@ -33,7 +34,11 @@ pub struct DevNode {
 
 impl DevManifest {
     pub fn load(path: &Path) -> Result<Self, LocalError> {
-        let read = || Ok(serde_json::from_slice(&fs::read(path)?)?);
+        let read = || {
+            let mut manifest: Value = serde_json::from_slice(&fs::read(path)?)?;
+            entries(&mut manifest).for_each(apart::name_region);
+            Ok(serde_json::from_value(manifest)?)
+        };
         read().map_err(LocalError::file(path))
     }
 
@@ -57,9 +62,14 @@ impl DevManifest {
         Ok(Trust::load(self.ca.as_deref())?)
     }
 
-    pub(crate) fn save(&self, path: &Path) -> Result<(), LocalError> {
-        let text = serde_json::to_vec_pretty(self)
-            .map_err(|cause| LocalError::file(path)(cause.into()))?;
-        write_privately(path, &text)
+    pub(crate) fn save(&self, path: &Path, shape: Shape) -> Result<(), LocalError> {
+        let mut manifest =
+            serde_json::to_value(self).map_err(|cause| LocalError::file(path)(cause.into()))?;
+        entries(&mut manifest).filter(|_| shape.is_apart).for_each(apart::number);
+        write_privately(path, format!("{manifest:#}").as_bytes())
     }
+}
+
+fn entries(manifest: &mut Value) -> impl Iterator<Item = &mut Value> {
+    manifest.get_mut("nodes").and_then(Value::as_array_mut).into_iter().flatten()
 }

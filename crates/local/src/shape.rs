@@ -7,10 +7,12 @@ use std::time::Duration;
 use hopwire_model::{DATED_ID_WINDOW_DEFAULT, Layout, Placement, PlacementError, REPLICAS};
 use hopwire_server::config::ClusterConfig;
 
+use crate::apart;
+
 /// Small enough that a laptop holds all the nodes, and the tests several clusters.
 const MEMORY_EACH: u64 = 1 << 30;
 
-/// The first six are fixed when a cluster is founded. The rest may change when it resumes.
+/// The first seven are fixed when a cluster is founded. The rest may change when it resumes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
     /// Processes, dealt out to the regions in turn. See [`Self::node_count`] for the default.
@@ -21,6 +23,8 @@ pub struct Shape {
     pub dated_id_window: Duration,
     /// See [`ClusterConfig::small_directory`].
     pub small_directory: bool,
+    /// Every replica has a node to itself, and none is ever moved unasked. `nodes` and `regions` are ignored.
+    pub is_apart: bool,
     /// One way, between regions.
     pub link_delay: Duration,
     pub tls: bool,
@@ -43,6 +47,7 @@ impl Default for Shape {
             layout: Layout::Spread,
             dated_id_window: DATED_ID_WINDOW_DEFAULT,
             small_directory: false,
+            is_apart: false,
             link_delay: Duration::ZERO,
             tls: false,
             is_empty: false,
@@ -55,7 +60,9 @@ impl Default for Shape {
 
 impl Shape {
     pub fn of(config: &ClusterConfig) -> Self {
+        let apart = apart::nodes(config.controllers, config.layout);
         Self {
+            is_apart: config.nodes.iter().map(|it| &it.name).eq(apart.iter().map(|(name, _)| name)),
             nodes: Some(config.nodes.len() as u16),
             regions: config.placement().regions().len() as u8,
             controllers: config.controllers,
@@ -70,12 +77,18 @@ impl Shape {
 
     /// By default there are so many that no node holds every controller, and so programs travel.
     pub fn node_count(self) -> u16 {
+        if self.is_apart {
+            return apart::nodes(self.controllers, self.layout).len() as u16;
+        }
         let each = if self.layout == Layout::Homed { REPLICAS.into() } else { 2 };
         self.nodes.unwrap_or((each * u16::from(self.regions)).max(2 * u16::from(REPLICAS)))
     }
 
     /// The map that a cluster of this shape is founded with.
     pub fn placement(self) -> Result<Placement, PlacementError> {
+        if self.is_apart {
+            return apart::placement(self.controllers, self.layout);
+        }
         let placement =
             Placement::even(self.node_count(), self.regions, self.controllers, self.layout)?;
         Ok(placement.with_small_directory(self.small_directory))
@@ -87,7 +100,8 @@ impl Shape {
             let regions = shape.node_count().min(shape.regions.into());
             (shape.node_count(), regions, shape.controllers, shape.layout, shape.dated_id_window)
         };
-        fixed(self) == fixed(Self::of(config))
+        let founded = Self::of(config);
+        fixed(self) == fixed(founded) && self.is_apart == founded.is_apart
     }
 
     pub(crate) fn threads_each(self) -> usize {
@@ -105,10 +119,11 @@ impl fmt::Display for Shape {
         let Self { regions, controllers, .. } = *self;
         let layout = if self.layout == Layout::Homed { "homed" } else { "spread" };
         let nodes = self.node_count();
-        write!(
-            f,
-            "--nodes {nodes} --regions {regions} --controllers {controllers} --placement {layout}"
-        )?;
+        match self.is_apart {
+            true => f.write_str("--apart")?,
+            false => write!(f, "--nodes {nodes} --regions {regions}")?,
+        }
+        write!(f, " --controllers {controllers} --placement {layout}")?;
         match self.dated_id_window {
             DATED_ID_WINDOW_DEFAULT => Ok(()),
             window => write!(f, " --dated-id-window {}s", window.as_secs()),

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use hopwire_local::{DevManifest, DevNode};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{Background, PATIENCE, committed, eventually, field, hopwire, run, turn};
 
@@ -58,6 +58,31 @@ async fn dev_leaves_a_dead_node_dead_and_its_command_brings_it_back() {
     assert_eq!(revived.0.try_wait().unwrap(), None, "dev stops only its own");
     kill_process(Pid::from_child(&revived.0), Signal::TERM).unwrap();
     assert!(revived.0.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn dev_apart_gives_each_replica_a_node_named_for_it_and_resumes_so() {
+    let _turn = turn().await;
+    let dir = tempfile::tempdir().unwrap();
+    for flags in [&["--apart", "--controllers", "1"][..], &[]] {
+        let (mut dev, manifest) = start_dev(dir.path(), flags).await;
+        let client = manifest.client().unwrap().with_patience(PATIENCE);
+        let mut placement = client.placement().await.unwrap();
+        placement.directory.replicas.sort();
+        assert_eq!(placement.directory.replicas, ["dir-a", "dir-b", "dir-c", "dir-d", "dir-e"]);
+        assert_eq!(placement.controllers[0].replicas, ["c0-a", "c0-b", "c0-c"]);
+        assert!(!client.switches().await.unwrap()["balancer"]);
+        let text = std::fs::read(dir.path().join("dev.json")).unwrap();
+        let nodes = serde_json::from_slice::<Value>(&text).unwrap()["nodes"].take();
+        let describe =
+            |node: &Value| json!([node["name"], node.get("controller").unwrap(), node["region"]]);
+        assert_eq!(
+            [1, 5].map(|it| describe(&nodes[it])),
+            [json!(["dir-b", null, 1]), json!(["c0-c", 0, 2])]
+        );
+        kill_process(Pid::from_child(&dev.0), Signal::TERM).unwrap();
+        assert!(dev.0.wait().unwrap().success());
+    }
 }
 
 #[tokio::test]
