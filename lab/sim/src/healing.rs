@@ -114,7 +114,10 @@ fn undrained(world: &World, status: &Status) -> Option<&'static str> {
     first([
         (any(status, is_misled), "has not got its preferred leader back"),
         (!status.is_idle, "still has work"),
-        (!status.detours.is_empty() && !world.network.has_cuts(world.now()), "still takes a detour"),
+        (
+            !status.detours.is_empty() && !world.network.has_cuts(world.now()),
+            "still takes a detour",
+        ),
         (any(status, |replica| replica.remembered > 0), "still remembers outcomes"),
         (any(status, is_exporting), "still keeps a checkpoint for a peer"),
     ])

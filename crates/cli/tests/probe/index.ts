@@ -83,11 +83,11 @@
 function visit(cells: Ref<Cell>[], index: i32, carried: i64, trail: string[]): i64 {
   if (index == cells.length) return carried;
   const cell = cells[index].get();
-  const mixed = carried * 31 + cell.value;
+  const mixed = (carried * 31 + cell.value) | 0;
   trail.push(mixed.toString());
   const rest = visit(cells, index + 1, mixed, trail);
   cell.value = rest ^ mixed;
-  return rest + index;
+  return (rest + index) | 0;
 }
 
 function plunge(depth: i64): i64 {

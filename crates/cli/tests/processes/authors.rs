@@ -90,6 +90,7 @@ fn a_new_program_passes_its_tests_until_it_is_broken() {
 fn assemblyscript_means_what_it_seems_to() {
     let dir = tempfile::tempdir().unwrap();
     copy_dir("../../sdk/assemblyscript/test/meaning".as_ref(), dir.path());
+    fs::rename(dir.path().join("packages"), dir.path().join("node_modules")).unwrap();
     run_in(dir.path(), hopwire(["test"])).expect_code(0);
 }
 
@@ -116,6 +117,95 @@ fn rust_keeps_equal_references_once_and_gives_each_object_its_own_defaults() {
         get box:c => floor=-3000000000 seats=[1,2]"#;
     program.write("tests/jar.test", steps);
     program.hopwire("test").expect_code(0);
+}
+
+const SWAPS_IN_RUST: &str = "
+use std::mem::swap;
+use hopwire::*;
+#[object] struct Jar { lid: i32, sweets: Tally, nuts: Tally }
+#[messages] impl Jar {
+    #[create] fn open(&mut self, n: i32) { self.lid = n; self.sweets.add(n.into()) }
+    #[message] fn lids(&mut self, with: Ref<Jar>) { swap(&mut self.lid, &mut with.get_mut().lid) }
+    #[message] fn sweets(&mut self, with: Ref<Jar>) { swap(&mut self.sweets, &mut with.get_mut().sweets) }
+    #[message] fn jars(&mut self, with: Ref<Jar>) { swap(self, &mut with.get_mut()) }
+    #[message] fn within(&mut self) { swap(&mut self.sweets, &mut self.nuts) }
+}";
+
+#[test]
+fn rust_refuses_to_swap_tallies() {
+    let program = Program::new("swaps", &["--rust"]);
+    program.write("src/lib.rs", SWAPS_IN_RUST);
+    let steps = "test it
+        send jar:a open n=100
+        send jar:b open n=7
+        send jar:a sweets with=jar:b => refused trapped
+        send jar:a jars with=jar:b => refused trapped
+        send jar:a within => refused trapped
+        send jar:a lids with=jar:b
+        get jar:a => lid=7 sweets=100 nuts=0";
+    program.write("tests/jar.test", steps);
+    program.hopwire("test").expect_code(0);
+}
+
+#[test]
+fn rust_is_built_from_its_dependencies_as_they_are_now() {
+    let program = Program::new("dependent", &["--rust"]);
+    let mut manifest = fs::read_to_string(program.dir.join("Cargo.toml")).unwrap();
+    for (name, is_macro) in [("fees", false), ("rates", true)] {
+        fs::create_dir_all(program.dir.join(name).join("src")).unwrap();
+        let package =
+            format!("[package]\nname='{name}'\nedition='2024'\n[lib]\nproc-macro={is_macro}");
+        program.write(&format!("{name}/Cargo.toml"), &package);
+        manifest += &format!("\n[dependencies.{name}]\npath='{name}'\n");
+    }
+    program.write("Cargo.toml", &manifest);
+    let source = "use hopwire::*; #[object] struct A {} #[messages] impl A {
+        #[create] fn open(&self) -> Vec<i32> { vec![fees::FEE, rates::rate!()] } }";
+    program.write("src/lib.rs", source);
+    let rates = r#"use proc_macro::TokenStream;
+        #[proc_macro] pub fn rate(_: TokenStream) -> TokenStream { "EDITION".parse().unwrap() }"#;
+    for edition in ["1", "2"] {
+        for (file, text) in
+            [("fees/src/lib.rs", "pub const FEE: i32 = EDITION;"), ("rates/src/lib.rs", rates)]
+        {
+            // As when a file is put back from a backup.
+            program.write(file, &text.replace("EDITION", edition));
+            let edited = fs::File::open(program.dir.join(file)).unwrap();
+            edited.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        }
+        program
+            .write("tests/jar.test", &format!("test it\nsend a:a open => [{edition},{edition}]"));
+        program.hopwire("test").expect_code(0);
+    }
+}
+
+/// People copy these. Each is taken as it is, with only a message added that opens an account.
+#[test]
+fn no_program_on_a_front_page_lets_a_member_steal() {
+    let in_assemblyscript =
+        "@create start(firm: string): void { this.firm = firm; this.balance.add(1000); } }";
+    let in_rust = "#[create] fn start(&mut self, firm: String) { self.firm = firm; self.balance.add(1000) } }";
+    let steps = "test theft
+        send account:acme start firm=acme
+        send account:mallory start firm=mallory
+        as mallory
+        send account:mallory pay to=account:acme amount=-500 => refused bad_amount
+        send account:acme pay to=account:mallory amount=500 => refused not_found
+        send account:mallory pay to=account:acme amount=1001 => refused insufficient_funds
+        send account:mallory pay to=account:acme amount=1
+        get account:mallory => balance=999";
+    for (page, fence, flags, file, opening) in [
+        ("README.md", "```ts\n", &[][..], "index.ts", in_assemblyscript),
+        ("sdk/assemblyscript/README.md", "```ts\n", &[][..], "index.ts", in_assemblyscript),
+        ("sdk/rust/README.md", "```rust\n", &["--rust"][..], "src/lib.rs", in_rust),
+    ] {
+        let text = fs::read_to_string(Path::new("../..").join(page)).unwrap();
+        let (source, _) = text.split_once(fence).unwrap().1.split_once("}\n```").unwrap();
+        let program = Program::new("front_page", flags);
+        program.write(file, &format!("{source}{opening}"));
+        program.write("tests/jar.test", steps);
+        program.hopwire("test").expect_code(0);
+    }
 }
 
 #[tokio::test]

@@ -65,6 +65,25 @@ async fn a_machine_whose_clock_stood_still_sees_what_was_acknowledged_meanwhile(
 }
 
 #[tokio::test]
+async fn a_witness_whose_clock_stands_still_is_named_by_the_status_the_metrics_and_the_log() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    let mut witness = Shimmed::restart(&cluster, "north-1", 0);
+    cluster.wait_ready().await.unwrap();
+    let client = cluster.client_of("east-2");
+    eventually("the clock to be named", async || {
+        witness.freeze(sleep(Duration::from_millis(1_000))).await;
+        sleep(Duration::from_millis(1_500)).await;
+        let status = run(&mut cluster.hopwire(["status"])).stdout;
+        let is_logged = |line: &str| line.contains("a monotonic clock") && line.contains("north-1");
+        let is_named = status.contains("The monotonic clock of north-1 seems wrong")
+            && client.metrics().await.ok()?.contains("hopwire_wrong_clock{of=\"north-1\"} 1")
+            && cluster.log_of("east-2").lines().any(is_logged);
+        is_named.then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_not_for_two_centuries() {
     let cluster = TestCluster::start_shaped(apart(1)).await;
     cold_start(&cluster, |name| if ["east-1", "west-1"].contains(&name) { 25 } else { 0 }).await;
@@ -111,4 +130,11 @@ async fn status_and_the_logs_name_a_machine_whose_clock_runs_too_fast() {
         () = named => {}
         never = fast.drift(5_000) => match never {},
     }
+}
+
+#[tokio::test]
+async fn the_command_allows_no_leap_of_more_than_a_minute_past_the_time_that_it_is_given() {
+    let cluster = TestCluster::start_small().await;
+    let said = run(&mut cluster.hopwire(["leap", "--to", "2001-05-17T12:00:00Z"])).expect_code(0);
+    assert!(said.stdout.contains("up to 2001-05-17T12:01:00Z"), "{}", said.stdout);
 }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use axum::http::StatusCode;
+use axum::{Json, Router};
 use hopwire_local::{PortPair, TALLYHALL};
 use serde_json::json;
 
@@ -66,6 +68,43 @@ async fn exit_codes_tell_a_refusal_from_bad_input_and_from_an_outage() {
     run(&mut hopwire(["status"])).expect_code(1).expect_text("HOPWIRE_URL");
 }
 
+/// The URL of a node that takes every request, and answers with this status, or else hangs up.
+async fn failing_node(status: Option<StatusCode>) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let answer = async move || {
+        let Some(status) = status else { std::panic::resume_unwind(Box::new(())) };
+        (status, Json(json!({"outcome": "unknown", "code": "internal", "message": "it failed"})))
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_only_reads_never_says_that_it_may_have_been_applied() {
+    let reads =
+        "export out,audit,digest,get account:a,history account:a,status,token list,quota list";
+    let failures = [
+        (None, 4),
+        (Some(StatusCode::GATEWAY_TIMEOUT), 4),
+        (Some(StatusCode::INTERNAL_SERVER_ERROR), 1),
+    ];
+    let mut wrong = Vec::new();
+    for (status, of_a_read) in failures {
+        let (url, folder) = (failing_node(status).await, tempfile::tempdir().unwrap());
+        let lines = reads.split(',').map(|line| (line, of_a_read));
+        for (line, code) in lines.chain([("token issue member a", 5)]) {
+            let mut command = hopwire(line.split(' '));
+            command.args(["--url", &url, "--token", "any", "--patience", "0s"]);
+            let found = command.current_dir(&folder).output().unwrap().status.code();
+            if found != Some(code) {
+                wrong.push(format!("`{line}` after {status:?} exits with {found:?}, not {code}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
 #[tokio::test]
 async fn a_fresh_program_builds_deploys_and_runs_on_every_node() {
     let cluster = TestCluster::start().await;
@@ -116,4 +155,22 @@ async fn init_and_node_make_a_working_cluster_with_private_keys() {
         let mut command = hopwire(line.split(' '));
         run(command.args(["--cluster", ".", "--patience", "90s"]).current_dir(&dir)).expect_code(0);
     }
+}
+
+#[tokio::test]
+async fn a_command_whose_output_is_lost_fails_and_names_the_tokens_that_it_could_not_show() {
+    let cluster = TestCluster::start().await;
+    cluster.commit("account:a", "open", json!({"balance": 1})).await;
+    let full = || fs::File::options().write(true).open("/dev/full").unwrap();
+    for line in ["digest", "history account:a --json", "audit --json"] {
+        run(cluster.hopwire(line.split(' ')).stdout(full())).expect_code(1).expect_text("was lost");
+    }
+    run(cluster.hopwire(["get", "account:nobody"]).stdout(full())).expect_code(3);
+
+    let closed = || std::io::pipe().unwrap().1;
+    run(cluster.hopwire(["history", "account:a"]).stdout(closed())).expect_code(0);
+    let issued = run(cluster.hopwire(["token", "issue", "member", "acme"]).stdout(closed()));
+    let tokens = cluster.client.tokens().await.unwrap();
+    let lost = tokens.iter().find(|token| token.name == "acme").unwrap();
+    issued.expect_code(1).expect_text(&format!("revoke them: {}", lost.id));
 }

@@ -34,7 +34,7 @@ pub const MILL: &str = r#"
 
 function grind(rounds: i32): i64 {
   let value: i64 = 1;
-  for (let round = 0; round < rounds; round++) value = value * 31 + round;
+  for (let round = 0; round < rounds; round++) value = (value * 31 + round) | 0;
   return value;
 }
 "#;

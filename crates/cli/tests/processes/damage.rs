@@ -1,6 +1,7 @@
 //! Things that happen to a disk while its node is down, or under a node that runs.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -40,11 +41,17 @@ pub fn flip_a_bit_in_place_in_every_file(disk: &Path, number: usize) {
 /// first segment that holds `text`.
 pub fn zero_a_page_of_history(text: &str, store: &Path) {
     let path = &files_named("segment-0.", store)[0];
-    let (bytes, mut start) = (fs::read(path).unwrap(), 0);
+    let block = block_with(text, &fs::read(path).unwrap());
+    zero_a_page_at(block.start.midpoint(block.end), path);
+}
+
+/// Where a segment has the block that holds `text`.
+pub fn block_with(text: &str, bytes: &[u8]) -> Range<usize> {
+    let mut start = 0;
     loop {
         let length = zstd::zstd_safe::find_frame_compressed_size(&bytes[start..]).unwrap();
         if find(text, &zstd::decode_all(&bytes[start..][..length]).unwrap()).is_some() {
-            return zero_a_page_at(start + length / 2, path);
+            return start..start + length;
         }
         start += length;
     }

@@ -91,13 +91,13 @@ async fn a_restored_disk_and_a_lagging_peer_do_not_outvote_a_commit() {
 }
 
 #[tokio::test]
-async fn a_full_disk_stops_its_node_cleanly_and_the_rest_carry_on() {
+async fn a_write_that_fails_stops_its_node_cleanly_and_the_rest_carry_on() {
     let cluster = TestCluster::start().await;
     let ledger = Ledger::open(&cluster, 24).await;
     let traffic = ledger.start_traffic(&cluster.client, 6);
     ledger.wait_for_commits(20).await;
 
-    // A write past this limit fails as it would on a full disk.
+    // A write past this limit fails, and no room would help it.
     let pid = Pid::from_raw(cluster.manifest().node("west-1").unwrap().pid.cast_signed());
     prlimit(pid, Resource::Fsize, Rlimit { current: Some(64 << 10), maximum: None }).unwrap();
     let exit = eventually("the node to stop", async || cluster.take_exits().pop()).await;

@@ -1,4 +1,8 @@
-//! A controller is lost together with a gateway, which leaves payments in doubt until it returns.
+//! A controller is lost together with a gateway, and the payer's referrals do not reach the directory.
+//! That leaves payments in doubt until the controller returns.
+//!
+//! The payers are spread over a payment's four round trips, but may fall into step. So the kill may find
+//! none that is sealed, or even none with a vote. Such a scene proves nothing, and is set again.
 
 use std::fs;
 use std::time::{Duration, Instant};
@@ -10,16 +14,24 @@ use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, apart, committed, eventually};
 
+const SCENES_MAX: usize = 10;
+
 async fn start() -> TestCluster {
     // The delay keeps many commits in flight at any instant.
     TestCluster::start_shaped(Shape { link_delay: Duration::from_millis(30), ..apart(3) }).await
 }
 
-/// Pays through controller 2, and kills it. Returns the keys that were left without an answer.
-async fn leave_in_doubt(cluster: &TestCluster, payer: &str, payment: &Value) -> Vec<String> {
+/// Pays through controller 2, and kills it. Returns the keys that were left without an answer, if
+/// any payment was left in doubt.
+async fn leave_in_doubt(
+    cluster: &TestCluster,
+    payer: &str,
+    payment: &Value,
+) -> Option<Vec<String>> {
+    cluster.drop_referrals_of(&[0]).await;
     let gateway = cluster.client_of("east-4").with_patience(Duration::ZERO);
     let pay = async |client: u64| {
-        tokio::time::sleep(Duration::from_millis(2 * client)).await;
+        tokio::time::sleep(Duration::from_millis(7 * client)).await;
         for key in (0..).map(|number| format!("{client}-{number}")) {
             if !gateway.send_with_key(payer, "pay", payment, &key).await.is_settled() {
                 return key;
@@ -35,12 +47,16 @@ async fn leave_in_doubt(cluster: &TestCluster, payer: &str, payment: &Value) -> 
         cluster.replicas(2).iter().for_each(|name| cluster.kill(name).unwrap());
     };
     let (keys, ()) = tokio::join!(join_all((0..40).map(pay)), kill);
-    eventually("a doubt", async || {
-        let mut replicas = cluster.survey().await.into_iter().flat_map(|node| node.replicas);
-        replicas.any(|replica| !replica.in_doubt.is_empty()).then_some(())
-    })
-    .await;
-    keys
+    let is_in_doubt = eventually("a doubt, or no vote", async || match has_doubt(cluster).await {
+        true => Some(true),
+        false => (gauge(cluster, "hopwire_pending_votes ").await? == 0).then_some(false),
+    });
+    is_in_doubt.await.then_some(keys)
+}
+
+async fn has_doubt(cluster: &TestCluster) -> bool {
+    let mut replicas = cluster.survey().await.into_iter().flat_map(|node| node.replicas);
+    replicas.any(|replica| !replica.in_doubt.is_empty())
 }
 
 async fn open_payer(cluster: &TestCluster) -> (String, Value) {
@@ -50,17 +66,27 @@ async fn open_payer(cluster: &TestCluster) -> (String, Value) {
 }
 
 async fn remembered(cluster: &TestCluster) -> Option<u64> {
+    gauge(cluster, "hopwire_remembered_outcomes ").await
+}
+
+async fn gauge(cluster: &TestCluster, prefix: &str) -> Option<u64> {
     let metrics =
         cluster.client_of("east-2").request(Method::GET, "/metrics", None, "").await.ok()?;
     let metrics = String::from_utf8_lossy(&metrics.body);
-    metrics.lines().find_map(|line| line.strip_prefix("hopwire_remembered_outcomes ")?.parse().ok())
+    metrics.lines().find_map(|line| line.strip_prefix(prefix)?.parse().ok())
 }
 
 #[tokio::test]
 async fn the_others_go_on_forgetting_their_own_outcomes() {
-    let cluster = start().await;
-    let (payer, payment) = open_payer(&cluster).await;
-    leave_in_doubt(&cluster, &payer, &payment).await;
+    let mut scenes = 0..SCENES_MAX;
+    let cluster = loop {
+        scenes.next().expect("no kill left a doubt");
+        let cluster = start().await;
+        let (payer, payment) = open_payer(&cluster).await;
+        if leave_in_doubt(&cluster, &payer, &payment).await.is_some() {
+            break cluster;
+        }
+    };
     // What it shared with the lost controller must stay.
     let shared = remembered(&cluster).await.unwrap();
 
@@ -69,11 +95,21 @@ async fn the_others_go_on_forgetting_their_own_outcomes() {
     let pay = |_| cluster.commit(&from, "pay", json!({"to": to, "amount": 1}));
     join_all((0..200).map(pay)).await;
     eventually("forgetting", async || (remembered(&cluster).await? <= shared).then_some(())).await;
+    assert!(has_doubt(&cluster).await);
 }
 
 #[tokio::test]
-#[ignore = "waits out the shortest retention, which is a minute"]
 async fn a_doubt_that_outlasts_the_retention_lets_no_key_pay_twice() {
+    for _ in 0..SCENES_MAX {
+        if outlast_the_retention().await > 0 {
+            return;
+        }
+    }
+    panic!("no payment that was left in doubt committed");
+}
+
+/// Returns how many payments had committed before they were sent again.
+async fn outlast_the_retention() -> usize {
     let cluster = start().await;
     cluster.kill_all();
     let path = cluster.folder().config_path();
@@ -84,21 +120,31 @@ async fn a_doubt_that_outlasts_the_retention_lets_no_key_pay_twice() {
     cluster.wait_ready().await.unwrap();
 
     let (payer, payment) = open_payer(&cluster).await;
-    let keys = leave_in_doubt(&cluster, &payer, &payment).await;
+    let Some(keys) = leave_in_doubt(&cluster, &payer, &payment).await else { return 0 };
     let (other, since) = (cluster.open_account(0, "other", 0).await, Instant::now());
     while since.elapsed() < Duration::from_secs(90) {
         cluster.commit(&other, "freeze", json!({})).await;
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+    assert!(has_doubt(&cluster).await);
     cluster.replicas(2).iter().for_each(|name| cluster.restart(name).unwrap());
+    for name in cluster.replicas(0) {
+        cluster.cut(&name, &[]).await;
+    }
     cluster.wait_ready().await.unwrap();
 
+    let before =
+        eventually("the history", async || cluster.client.history(&payer, None).await.ok()).await;
+    let had_committed = |key: &String| before.iter().any(|entry| entry.request == *key);
     let resend =
         async |key: &String| cluster.client.send_with_key(&payer, "pay", &payment, key).await;
     let resent: Vec<Outcome> = join_all(keys.iter().map(resend)).await;
-    assert!(resent.into_iter().map(committed).any(|commit| commit.from_receipt));
+    for (key, outcome) in keys.iter().zip(resent) {
+        assert!(committed(outcome).from_receipt || !had_committed(key), "{key}");
+    }
     let history = cluster.client.history(&payer, None).await.unwrap();
     for key in &keys {
         assert_eq!(history.iter().filter(|entry| entry.request == *key).count(), 1, "{key}");
     }
+    keys.iter().filter(|key| had_committed(key)).count()
 }

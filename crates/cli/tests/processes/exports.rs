@@ -286,7 +286,11 @@ async fn an_export_with_transactions_after_a_kept_digest_is_refused() {
     books.cut.time = books.cut.time.next();
     let idle = original.scratch.path().join("idle");
     books.export(&idle);
-    original.audit(&idle, &[]).expect_code(0);
+    // These are also the bytes of an export from which all later transactions were left out.
+    for flags in [&[][..], &["--to", &kept_cut]] {
+        original.audit(&idle, flags).expect_code(6).expect_text("after the kept digest's cut");
+    }
+    original.audit(&idle, &["--allow-later"]).expect_code(0).expect_text("does NOT vouch");
 
     // Alice's account is opened again, under another name.
     let (mut minted, mallory) = (books.transactions[0].clone(), "account:mallory");
@@ -327,4 +331,41 @@ async fn every_part_of_a_long_export_is_checked_wherever_the_reading_stops() {
     let second = ENTRIES.replace("0.", "1.");
     tamper(&dir, &second, |path| fs::write(path, fs::read(dir.join(ENTRIES)).unwrap()).unwrap());
     digest(&["--to", &early]).expect_code(1).expect_text("belongs in another part");
+}
+
+#[tokio::test]
+async fn a_work_folder_remembers_a_digest_only_if_it_matched_and_only_at_its_own_cut() {
+    let original = Original::make().await;
+    let early = Books::load(&original.dir).transactions[1].id.to_string();
+    let mut digest = hopwire(["digest", "--to", &early, "--export"]);
+    let early = run(digest.arg(&original.dir)).expect_code(0).stdout.trim().to_owned();
+    let against = |cut_of: &str, root_of: &str| {
+        let [(cut, _), (_, root)] = [cut_of, root_of].map(|line| line.split_once(':').unwrap());
+        let mut audit = hopwire(["audit", "--allow-later", "--against", &format!("{cut}:{root}")]);
+        audit.arg("--work").arg(original.scratch.path().join("work"));
+        run(audit.arg("--export").arg(&original.dir))
+    };
+    against(&early, &original.kept).expect_code(6);
+    against(&early, &original.kept).expect_code(6);
+    against(&early, &early).expect_code(0);
+    against(&original.kept, &early).expect_code(6);
+    against(&original.kept, &original.kept).expect_code(0);
+}
+
+#[tokio::test]
+async fn the_documented_query_leaves_out_objects_that_were_destroyed() {
+    let cluster = TestCluster::start().await;
+    cluster.commit("account:acme", "open", json!({"balance": 1000})).await;
+    cluster.commit("escrow:deal", "open", json!({"cap": 5000})).await;
+    cluster
+        .commit("account:acme", "deposit", json!({"escrow": "escrow:deal", "amount": 600}))
+        .await;
+    cluster.commit("escrow:deal", "expire", json!({"refundTo": "account:acme"})).await;
+    let scratch = tempfile::tempdir().unwrap();
+    run(cluster.hopwire(["export"]).arg(scratch.path().join("q3"))).expect_code(0);
+
+    let page = include_str!("../../../../docs/audit.md").split_once("Every balance").unwrap().1;
+    let query = page.split("```").nth(1).unwrap().trim_start_matches("sql");
+    assert_eq!(duckdb(scratch.path(), query), json!([["account:acme", 1000]]));
+    assert_eq!(duckdb(scratch.path(), &query.replace("'account'", "'escrow'")), json!([]));
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
-use hopwire_client::{Client, Cursor, Transaction};
-use serde_json::json;
+use hopwire_client::{Client, Cursor, Method, Transaction};
+use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, apart};
+use crate::harness::{TestCluster, apart, compile, eventually};
 use crate::ledger::Ledger;
 
 /// Reads at the very edge of the present, where a transaction is easiest to miss.
@@ -118,4 +118,87 @@ async fn a_list_has_exactly_the_objects_that_lived_at_its_cut() {
     }
     let unknown = cluster.client.list("cel", Cursor::default()).await.unwrap_err();
     assert_eq!(unknown.problem().unwrap().code, "unknown_kind");
+}
+
+#[tokio::test]
+async fn a_place_in_the_future_is_rejected_and_one_beyond_a_pinned_cut_is_not() {
+    let cluster = TestCluster::start().await;
+    let first = cluster.commit("account:a", "open", json!({"balance": 1})).await.history_id;
+    let second = cluster.commit("account:b", "open", json!({"balance": 1})).await.history_id;
+    let beyond = Cursor { after: Some(&second), limit: None, at: Some(&first) };
+    assert!(cluster.client.feed(beyond).await.unwrap().transactions.is_empty());
+
+    let mut future: hopwire_model::HistoryId = second.parse().unwrap();
+    future.time = future.time + std::time::Duration::from_secs(3600);
+    let future = future.to_string();
+    for at in [None, Some(first.as_str())] {
+        let page = cluster.client.feed(Cursor { after: Some(&future), limit: None, at }).await;
+        assert_eq!(page.unwrap_err().problem().unwrap().code, "future_identifier");
+    }
+}
+
+/// A version that comes later makes one transaction longer in JSON than all of a node's places.
+#[tokio::test]
+async fn a_long_default_stops_no_feed_history_or_list() {
+    const SEATS: usize = 2000;
+    // Each is six bytes of JSON.
+    let (cluster, terms) = (TestCluster::start_small().await, "\u{1}".repeat(14_000));
+    let program = |added: &str| {
+        compile(&format!(
+            r#"@object class Seat {{ taken: bool = false; {added} }}
+            @object class Hall {{
+              visits: i32 = 0; {added}
+              @create open(seats: i32): void {{
+                for (let i = 0; i < seats; i++) Ref.named<Seat>(i.toString() + "@hall").create();
+              }}
+              @message visit(): void {{ this.visits++; }}
+            }}"#
+        ))
+    };
+    let (hall, visits) = ("hall:a@hall", 120);
+    cluster.client.deploy(program("")).await.unwrap();
+    cluster.commit(hall, "open", json!({"seats": SEATS})).await;
+    for _ in 0..visits {
+        cluster.commit(hall, "visit", json!({})).await;
+    }
+    cluster.client.deploy(program(&format!("terms: string = {};", json!(terms)))).await.unwrap();
+
+    let token = cluster.client.issue_tokens("auditor", &["audrey"], None).await.unwrap().remove(0);
+    let auditor = cluster.client.clone().with_token(&token.token).unwrap();
+    // Gives the member `list` of each page.
+    let follow = async |path: &str, list: &str, next: fn(&Value) -> Option<String>| {
+        let (mut after, mut pages) = (Some(String::new()), Vec::new());
+        while let Some(query) = after {
+            let path = format!("{path}?limit=1000{query}");
+            let reply = eventually("a page", async || {
+                let reply = auditor.request(Method::GET, &path, None, "").await.ok()?;
+                (reply.status != 503).then_some(reply)
+            });
+            let reply = reply.await;
+            let mut page: Value = reply.json().unwrap();
+            assert_eq!(reply.status, 200, "{page}");
+            after = next(&page).map(|next| format!("&after={next}"));
+            pages.push(page[list].take().as_array().unwrap().clone());
+        }
+        assert!(pages.iter().filter(|page| !page.is_empty()).count() > 1, "{path} was not cut");
+        pages.concat()
+    };
+    let distinct = |items: &[Value], name: &str| {
+        assert!(items.iter().all(|item| item["fields"]["terms"] == terms));
+        let names = BTreeMap::from_iter(items.iter().map(|item| (item[name].to_string(), ())));
+        (items.len(), names.len())
+    };
+
+    let next = |page: &Value| {
+        page["next"].as_str().filter(|_| page["caught_up"] != true).map(str::to_owned)
+    };
+    let feed = follow("/v1/feed", "transactions", next).await;
+    assert_eq!(feed.len(), 1 + visits);
+    assert_eq!(distinct(feed[0]["entries"].as_array().unwrap(), "object"), (1 + SEATS, 1 + SEATS));
+    drop(feed);
+    let seats = follow("/v1/kinds/seat/objects", "objects", next).await;
+    assert_eq!(distinct(&seats, "id"), (SEATS, SEATS));
+    let last = |page: &Value| Some(page["entries"].as_array()?.last()?["seq"].to_string());
+    let history = follow(&format!("/v1/objects/{hall}/history"), "entries", last).await;
+    assert_eq!(distinct(&history, "seq"), (1 + visits, 1 + visits));
 }

@@ -64,9 +64,10 @@ impl Scene {
             assert!(cluster.client.send(from, "pay", &arguments).await.is_settled());
         }
         let dir = tempfile::tempdir().unwrap();
-        run(cluster.hopwire(["digest", "--save", "kept"]).current_dir(&dir)).expect_code(0);
         run(cluster.hopwire(["export", "sound"]).current_dir(&dir)).expect_code(0);
         let books = Books::load(&dir.path().join("sound"));
+        let keep = ["digest", "--save", "kept", "--at", &books.cut.to_string()];
+        run(cluster.hopwire(keep).current_dir(&dir)).expect_code(0);
         Self { cluster, dir, books, alice, bob, carol, dave, erin }
     }
 

@@ -233,7 +233,16 @@ impl TestCluster {
     /// Makes `from` drop what it would send to `to`, until it restarts or is told otherwise.
     /// It will soon find a way round through a third node, if there is one.
     pub async fn cut(&self, from: &str, to: &[&str]) {
-        let (client, body) = (self.client_of(from), json!({"nodes": to}).to_string());
+        self.rehearse(from, json!({"nodes": to})).await;
+    }
+
+    /// Also drops what it would send them by way of other nodes.
+    pub async fn sever(&self, from: &str, to: &[&str]) {
+        self.rehearse(from, json!({"nodes": to, "every_way": true})).await;
+    }
+
+    async fn rehearse(&self, node: &str, cuts: Value) {
+        let (client, body) = (self.client_of(node), cuts.to_string());
         let response = client.request(Method::PUT, "/v1/rehearsal/cuts", None, body).await;
         response.unwrap().success().unwrap();
     }
@@ -250,6 +259,14 @@ impl TestCluster {
     /// Ends every cut. All nodes must be up.
     pub async fn heal(&self) {
         self.isolate(&[]).await;
+    }
+
+    /// Keeps these controllers from having the directory decide what they doubt. A cut would not
+    /// do, since a leader that loses the directory hands over.
+    pub async fn drop_referrals_of(&self, controllers: &[u16]) {
+        for name in controllers.iter().flat_map(|&controller| self.replicas(controller)) {
+            self.rehearse(&name, json!({"nodes": [], "referrals": true})).await;
+        }
     }
 
     /// The command, told by its environment where this cluster is.

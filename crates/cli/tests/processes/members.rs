@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use hopwire_client::{Client, Method, Outcome, Page};
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, committed, eventually, run};
+use crate::harness::{TestCluster, apart, committed, eventually, run};
 
 const ACME: &str = "account:main@acme";
 const BOLT: &str = "account:main@bolt";
@@ -69,6 +69,25 @@ async fn a_firm_pays_from_its_own_account_and_cannot_tell_anothers_from_nothing(
     assert_eq!(auditor.history(BOLT, None).await.unwrap().len(), 2);
     assert_eq!(auditor.send(ACME, "pay", &payment).await.code(), Some("forbidden"));
     assert_eq!(cluster.field(ACME, "balance").await, 70);
+}
+
+/// Nothing proves that a module was instrumented, so it matters who can bring one.
+#[tokio::test]
+async fn nobody_but_an_operator_can_give_a_node_a_module() {
+    let cluster = TestCluster::start().await;
+    let modules =
+        async || cluster.client.request(Method::GET, "/v1/modules", None, "").await.unwrap().body;
+    let (before, module) = (modules().await, hopwire_check::probe::MODULE);
+    let stranger = cluster.client_of("north-2").with_token("forged").unwrap();
+    let [member, auditor] =
+        ["member", "auditor"].map(|role| client_for(&cluster, role, "operator"));
+    for (client, status) in [(stranger, 401), (member.await, 403), (auditor.await, 403)] {
+        let response = client.request(Method::POST, "/v1/programs", None, module).await;
+        assert_eq!(response.unwrap().status, status);
+    }
+    assert_eq!(modules().await, before);
+    cluster.client.deploy(module).await.unwrap();
+    assert_ne!(modules().await, before);
 }
 
 #[tokio::test]
@@ -138,6 +157,18 @@ async fn a_node_cut_off_from_the_directory_stops_honouring_a_token_that_was_revo
 
     cluster.heal().await;
     eventually("a 401", async || (status_of_owner(&acme).await == 401).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_just_lost_the_directory_calls_no_new_token_unknown() {
+    let cluster = TestCluster::start_shaped(apart(3)).await;
+    cluster.sever("north-4", &["east-1", "west-1", "north-1"]).await;
+    let issuer = cluster.client_of("east-1");
+    let issued = issuer.issue_tokens("member", &["acme"], None).await.unwrap().remove(0);
+    let acme = cluster.client_of("north-4").with_token(&issued.token).unwrap();
+    // The later two wait for the enquiry that the first has begun.
+    let ask = || status_of_owner(&acme);
+    assert_eq!(tokio::join!(ask(), ask(), ask()), (503, 503, 503));
 }
 
 #[tokio::test]

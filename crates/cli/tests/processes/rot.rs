@@ -221,6 +221,59 @@ async fn a_sector_that_each_disk_refuses_to_read_is_written_again_from_the_other
     check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
 }
 
+/// Gives each replica of controller 1 the faults of `worn_device.c`, and waits until none is left.
+async fn check_that_worn_devices_are_mended(faults: impl Fn(usize, &[u8], &Library) -> String) {
+    let cluster = start().await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let library = Library::fill(&cluster).await;
+    REPLICAS.iter().for_each(|name| cluster.kill(name).unwrap());
+    let list_of = |name: &str| cluster.folder().path().join(format!("{name}.worn"));
+    for (number, name) in REPLICAS.iter().enumerate() {
+        let history = &damage::files_named("segment-0.", &cluster.replica_dir(name, 1))[0];
+        fs::write(list_of(name), faults(number, &fs::read(history).unwrap(), &library)).unwrap();
+        cluster.restart_preloading(
+            name,
+            "worn_device",
+            format!("WORN={}", list_of(name).display()),
+        );
+    }
+    cluster.wait_ready().await.unwrap();
+    for name in REPLICAS {
+        await_repaired(&cluster.client_of(name)).await;
+        let list = fs::read_to_string(list_of(name)).unwrap();
+        assert!(list.lines().all(|line| line.contains("mended")), "{list}");
+    }
+    check_nothing_was_thrown_away(&cluster, &library, &ledger).await;
+}
+
+#[tokio::test]
+async fn unreadable_sectors_in_one_entry_and_at_the_edges_of_frames_are_written_again() {
+    check_that_worn_devices_are_mended(|number, history, library| {
+        let start = |text: &str| damage::block_with(text, history).start;
+        let in_one_entry = start(library.text(0)) + 4096 * (number + 1);
+        let at_an_edge = start(library.text(number + 1)) - 512;
+        [in_one_entry, at_an_edge].map(|at| format!("{} unreadable\n", at / 512 * 512)).concat()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rot_under_a_cached_page_is_found_and_mended_from_the_cache() {
+    check_that_worn_devices_are_mended(|_, _, _| "0 rotten\n".into()).await;
+}
+
+#[tokio::test]
+async fn a_stamp_that_rots_under_a_cached_page_is_written_again() {
+    let cluster = start().await;
+    let list = cluster.folder().path().join("worn.stamp");
+    fs::write(&list, "0 rotten\n").unwrap();
+    cluster.kill("east-3").unwrap();
+    cluster.restart_preloading("east-3", "worn_device", format!("WORN={}", list.display()));
+    let is_found =
+        async || cluster.log_of("east-3").contains("a stamp is unreadable").then_some(());
+    eventually("the rot to be found", is_found).await;
+}
+
 #[tokio::test]
 async fn the_only_copy_of_a_history_is_mended_by_a_laggard_that_its_log_brings_forward() {
     let cluster = start().await;

@@ -53,6 +53,7 @@ async fn holds_that_must_stay_are_listed_with_what_they_wait_for_and_then_drain(
     let shape = Shape { link_delay: Duration::from_millis(30), ..apart(3) };
     let cluster = TestCluster::start_shaped(shape).await;
     let ledger = Ledger::open(&cluster, 300).await;
+    cluster.drop_referrals_of(&[0, 1]).await;
     let coordinator = cluster.client_of("east-4").with_patience(Duration::ZERO);
     let traffic = ledger.start_traffic(&coordinator, 64);
     ledger.wait_for_commits(100).await;
@@ -66,6 +67,9 @@ async fn holds_that_must_stay_are_listed_with_what_they_wait_for_and_then_drain(
     })
     .await;
 
+    for name in [cluster.replicas(0), cluster.replicas(1)].concat() {
+        cluster.cut(&name, &[]).await;
+    }
     cluster.replicas(2).iter().for_each(|name| cluster.restart(name).unwrap());
     cluster.wait_ready().await.unwrap();
     eventually("the holds to drain", async || {
