@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hopwire_consensus::Event;
-use hopwire_model::{Checkpoint, Store, StoreResult};
+use hopwire_model::{AttemptId, Checkpoint, Store, StoreResult};
 use hopwire_protocol::{
-    AttemptStatus, Counter, LeaderRequest, Message, Outcome, Report, ToReplica,
+    AttemptStatus, Counter, LeaderRequest, Message, Outcome, ReplyTo, Report, Task, ToReplica,
 };
 use hopwire_task::{Outputs, View};
 
@@ -134,11 +134,37 @@ impl<S: Store> Replica<S> {
                 leading.dispatcher.handle_news(letter, waiting, self.state.outbox(), view);
             }
         }
-        let Some((asker, attempt)) = command.asker() else { return Ok(()) };
-        // A lane's reporter is only a guess, and its batches are few, so the leader reports too.
-        let is_batch = matches!(&command, Command::Yes(vote) if vote.lane().is_some());
+        // Its coordinator may be alive, and waiting for a seal that will never come.
+        let recovered = resolved.filter(|vote| {
+            self.leading.as_ref().is_some_and(|leading| leading.recovery.has_settled(vote.attempt))
+        });
+        let recovered =
+            recovered.map(|it| (ReplyTo::via_leader(it.coordinator.address), it.attempt));
+        if let Some((asker, attempt)) = command.asker().or(recovered) {
+            self.report(command, attempt, asker, view, out);
+        }
+        Ok(())
+    }
+
+    /// Invariant: every report comes from here or from `answer_from_state`, and so from committed
+    /// entries alone.
+    fn report(
+        &self,
+        command: Command,
+        attempt: AttemptId,
+        asker: ReplyTo,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        // A lane's reporter is only a guess, and its batches are few, so the leader reports too. So it
+        // does for a No, since only the first report of that has all its reasons.
+        let is_for_leader_too = matches!(asker.address.task, Task::Lanes(_))
+            || matches!(
+                command,
+                Command::Abort { .. } | Command::Mistimed { .. } | Command::Misrouted { .. }
+            );
         let is_reporter = asker.reporter == Some(view.me)
-            || (self.leading.is_some() && (asker.reporter.is_none() || is_batch));
+            || (self.leading.is_some() && (asker.reporter.is_none() || is_for_leader_too));
         // A replica that is replaying its log has no news for anyone.
         if is_reporter && self.group.is_ready() {
             if self.leading.is_none() {
@@ -156,6 +182,5 @@ impl<S: Store> Replica<S> {
             let report = Report { from: self.controller, attempt, status };
             out.send(asker.address.node, asker.address.task.report(report));
         }
-        Ok(())
     }
 }

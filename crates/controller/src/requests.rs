@@ -28,7 +28,7 @@ impl<S: Store> Replica<S> {
                     out.send(sender.node, Message::Node(ToNode::LeaderIs(self.controller, leader)));
                     out.send(leader, self.for_leader(sender, request));
                 }
-                _ if self.stranded.len() < room_to_wait(&request, view) => {
+                _ if self.stranded.len() < self.room_to_wait(&request, view) => {
                     self.stranded.push_back((view.now, from, sender, request));
                 }
                 _ => {}
@@ -48,6 +48,7 @@ impl<S: Store> Replica<S> {
             LeaderRequest::Prepare(prepare) => prepare.attempt,
             LeaderRequest::Outcome(attempt, _)
             | LeaderRequest::CommitSnapshot(attempt, ..)
+            | LeaderRequest::Seal(attempt, ..)
             | LeaderRequest::Withdraw(attempt)
             | LeaderRequest::Inquire(attempt) => *attempt,
             LeaderRequest::Reserve(_)
@@ -61,12 +62,12 @@ impl<S: Store> Replica<S> {
             (_, None)
             | (
                 LeaderRequest::Outcome(..) | LeaderRequest::CommitSnapshot(..),
-                Some(AttemptStatus::Yes(_) | AttemptStatus::Sealed(_)),
+                Some(AttemptStatus::Yes(_) | AttemptStatus::Sealed(_) | AttemptStatus::Doubting),
             )
-            | (
-                LeaderRequest::Withdraw(_) | LeaderRequest::Inquire(_),
-                Some(AttemptStatus::Yes(_)),
-            ) => return false,
+            | (LeaderRequest::Withdraw(_), Some(AttemptStatus::Yes(_) | AttemptStatus::Doubting))
+            | (LeaderRequest::Seal(..) | LeaderRequest::Inquire(_), Some(AttemptStatus::Yes(_))) => {
+                return false;
+            }
             (LeaderRequest::Outcome(..), Some(_)) => {}
             (_, Some(status)) => {
                 if let (LeaderRequest::Prepare(_), AttemptStatus::Aborted(_)) = (request, &status) {
@@ -103,11 +104,14 @@ impl<S: Store> Replica<S> {
             LeaderRequest::CommitSnapshot(attempt, record, asker) => {
                 locks.commit_snapshot(attempt, record, asker, committed)?
             }
+            LeaderRequest::Seal(attempt, time, asker) => {
+                locks.handle_seal(attempt, time, asker, out)
+            }
             LeaderRequest::Withdraw(attempt) => {
                 locks.handle_withdraw(attempt, ReplyTo::via_leader(sender))
             }
             LeaderRequest::Inquire(attempt) => {
-                locks.handle_inquiry(attempt, ReplyTo::via_leader(sender), view, out)
+                locks.handle_inquiry(attempt, ReplyTo::via_leader(sender), out)
             }
             LeaderRequest::Reserve(reserve) => locks.handle_reserve(reserve, view, out),
             LeaderRequest::Recall(recall) => locks.handle_recall(recall, view, out),
@@ -133,17 +137,24 @@ impl<S: Store> Replica<S> {
                 out.send(leader, self.for_leader(sender, request));
             }
         }
-        if view.now >= self.ask_leader_at {
-            for request in self.waiting.requests() {
+        let is_reminder = view.now >= self.ask_leader_at;
+        for request in self.waiting.take_requests(is_reminder) {
+            if is_reminder {
                 self.ask_leader_at = view.now + view.timing.resend_after;
-                out.send(leader, self.for_leader(self.address(view), request));
             }
+            out.send(leader, self.for_leader(self.address(view), request));
         }
     }
-}
 
-/// An outcome is sent once, so it has room that other requests cannot take.
-fn room_to_wait(request: &LeaderRequest, view: &View) -> usize {
-    let shares = if matches!(request, LeaderRequest::Outcome(..)) { 2 } else { 1 };
-    view.limits.stranded_requests.saturating_mul(shares)
+    /// An outcome is sent only once, and frees holds. So the requests that are sent again must leave
+    /// it room.
+    fn room_to_wait(&self, request: &LeaderRequest, view: &View) -> usize {
+        let usual = view.limits.stranded_requests;
+        match request {
+            LeaderRequest::Outcome(..) => {
+                usual.saturating_mul(2).saturating_add(self.state.pending().len())
+            }
+            _ => usual,
+        }
+    }
 }

@@ -1,11 +1,12 @@
 //! Where programs and reads wait when they cannot go on yet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{Moment, ObjectId, RequestKey, Subject, Time};
 use hopwire_protocol::{Job, LeaderRequest, Read};
+use hopwire_task::timing::CLOSE_TIMESTAMP_EVERY;
 use hopwire_task::{Footprint, Obstacle, View};
 
 /// A store does not say whose read it has finished, so all that wait for it try again. Resting this
@@ -31,6 +32,8 @@ pub enum Cause {
 pub struct WaitQueue {
     waiting: BTreeMap<Cause, Vec<Waiter>>,
     count: usize,
+    /// The closed timestamps that are waited for, and that the leader has not been asked for.
+    unasked: BTreeSet<Time>,
     /// Worth trying again.
     roused: Vec<Waiter>,
     /// Those that wait for [`Cause::NotReady`] should try again, but not before `rests_until`.
@@ -51,14 +54,16 @@ impl From<Obstacle> for Cause {
 }
 
 impl WaitQueue {
-    /// Returns whether the leader must be asked for more than it has been.
+    /// Returns whether the leader must be reminded at once.
     pub fn wait(&mut self, cause: Cause, waiter: Waiter, view: &View) -> bool {
-        let is_news = match cause {
-            Cause::Open(time) => Some(time) > self.highest_time(),
-            Cause::Deployment(deployment) => Some(deployment) > self.latest_deployment(),
-            Cause::Subject(_) | Cause::NotReady => false,
-        };
+        let is_news = matches!(cause, Cause::Deployment(it) if Some(it) > self.latest_deployment());
         if self.count < view.limits.waiters {
+            if let Cause::Open(time) = cause
+                && !self.waiting.contains_key(&cause)
+                && self.unasked.len() < view.limits.waiters
+            {
+                self.unasked.insert(time);
+            }
             self.count += 1;
             self.waiting.entry(cause).or_default().push(waiter);
         }
@@ -126,10 +131,24 @@ impl WaitQueue {
         })
     }
 
-    /// What the leader must put in the log for the waiters to go on.
-    pub fn requests(&self) -> impl Iterator<Item = LeaderRequest> + use<> {
-        let deployment = self.latest_deployment().map(LeaderRequest::RequireDeployment);
-        self.highest_time().map(LeaderRequest::CloseTimestamp).into_iter().chain(deployment)
+    /// What the leader must put in the log for the waiters to go on. Each time is asked for by itself,
+    /// since the leader closes none before it has passed: a read at a future cut would delay the rest.
+    pub fn take_requests(&mut self, is_reminder: bool) -> Vec<LeaderRequest> {
+        let mut times = std::mem::take(&mut self.unasked);
+        let mut requests = Vec::new();
+        if is_reminder {
+            times.extend(self.times().next().into_iter().chain(self.times().next_back()));
+            requests.extend(self.latest_deployment().map(LeaderRequest::RequireDeployment));
+        }
+        let mut asked = Time::MAX;
+        for time in times.into_iter().rev() {
+            if time + CLOSE_TIMESTAMP_EVERY < asked {
+                requests.push(LeaderRequest::CloseTimestamp(time));
+                asked = time;
+            }
+        }
+        requests.reverse();
+        requests
     }
 
     fn latest_deployment(&self) -> Option<CatalogVersion> {
@@ -139,11 +158,11 @@ impl WaitQueue {
         }
     }
 
-    fn highest_time(&self) -> Option<Time> {
-        match self.waiting.range(..=Cause::Open(Time::MAX)).next_back() {
-            Some((Cause::Open(time), _)) => Some(*time),
+    fn times(&self) -> impl DoubleEndedIterator<Item = Time> {
+        self.waiting.range(..=Cause::Open(Time::MAX)).filter_map(|(cause, _)| match cause {
+            Cause::Open(time) => Some(*time),
             _ => None,
-        }
+        })
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {

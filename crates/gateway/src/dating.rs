@@ -51,8 +51,8 @@ impl Dating {
         Self { since: now, called_at: None, lead: None, misses: 0 }
     }
 
-    pub fn lead(&self, call: &Call, leads: &Leads) -> Duration {
-        self.lead.unwrap_or_else(|| leads.of(call))
+    pub fn lead(&self, call: &Call, leads: &Leads, view: &View) -> Duration {
+        self.lead.unwrap_or_else(|| leads.of(call)).max(view.least_lead())
     }
 
     pub fn note_run(&mut self, invocation: &Invocation, journey: &Journey, is_dated: bool) {
@@ -70,7 +70,8 @@ impl Dating {
         // More than the transaction has lasted is a jump of time, and says nothing of the next run.
         let most = view.now.since(self.since) + FUTURE_SLACK;
         let needed = self.called_at.map(|called| reached.since(called)).filter(|&it| it <= most);
-        self.lead = needed.map(|needed| leads.note_miss(call, needed)).or(self.lead);
+        self.lead =
+            needed.map(|needed| leads.note_miss(call, needed) + view.spare_lead()).or(self.lead);
         self.misses += 1;
         self.misses <= MISSES_EXCUSED
     }

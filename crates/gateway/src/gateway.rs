@@ -10,6 +10,7 @@ use hopwire_task::{Footprint, Outputs, View};
 use crate::commit_wait::{CommitWait, Final};
 use crate::memory::Memory;
 use crate::read::Reads;
+use crate::transaction::Turn;
 use crate::transactions::Transactions;
 use crate::{NamedCall, Requester};
 
@@ -37,7 +38,12 @@ impl Gateway {
         view: &View,
         out: &mut Outputs,
     ) {
-        self.transactions.begin(requester, call, timeout, &mut self.memory, view, out);
+        self.transactions.begin(
+            requester,
+            call,
+            timeout,
+            &mut Turn { memory: &mut self.memory, view, out },
+        );
     }
 
     /// Without `at`, at a cut that covers everything acknowledged so far. Without `query`, it only
@@ -57,15 +63,15 @@ impl Gateway {
         let Self { memory, transactions, reads, .. } = self;
         match message {
             ToGateway::RunResult(result) if result.is_well_formed(view.placement()) => {
-                transactions.handle_run_result(*result, memory, view, out);
+                transactions.handle_run_result(*result, &mut Turn { memory, view, out });
             }
             ToGateway::RunResult(_) => {}
             ToGateway::Report(report) => {
                 memory.reminders.note_report(report.from, report.attempt);
-                transactions.handle_report(report, memory, view, out);
+                transactions.handle_report(report, &mut Turn { memory, view, out });
             }
             ToGateway::LaneReply(id, reply) => {
-                transactions.handle_lane_reply(id, reply, memory, view, out)
+                transactions.handle_lane_reply(id, reply, &mut Turn { memory, view, out })
             }
             ToGateway::Found { read, found } => reads.handle_found(read, *found, view.now),
             ToGateway::Misrouted { read } => reads.handle_misrouted(read, view.now),
@@ -73,7 +79,7 @@ impl Gateway {
             ToGateway::ArchiveFailed { read } => reads.handle_archive_failed(read, view.now),
             ToGateway::Opinion(opinion) => {
                 if let Some(serials) = memory.second_clock.hear(opinion, view) {
-                    transactions.wake(serials.clone(), memory, view, out);
+                    transactions.wake(serials.clone(), &mut Turn { memory, view, out });
                     reads.wake(serials, memory, view, out);
                 }
             }
@@ -88,7 +94,11 @@ impl Gateway {
         view: &View,
         out: &mut Outputs,
     ) {
-        self.transactions.handle_refreshed(serial, is_fresh, &mut self.memory, view, out);
+        self.transactions.handle_refreshed(
+            serial,
+            is_fresh,
+            &mut Turn { memory: &mut self.memory, view, out },
+        );
     }
 
     /// Ends a turn, and says when it wants the next.
@@ -97,7 +107,7 @@ impl Gateway {
         if view.now >= self.next_tick {
             self.next_tick = view.now + TICK;
             memory.lanes.throttle.forget(view.now);
-            transactions.tick(memory, view, out);
+            transactions.tick(&mut Turn { memory, view, out });
             reads.tick(memory, view, out);
             commit_wait.tick(view, out);
         }
@@ -111,11 +121,9 @@ impl Gateway {
         }
         commit_wait.release_passed(view, out);
         memory.second_clock.ask_if_wanted(memory.index, &mut memory.random, view, out);
-        if self.is_idle() {
-            Moment::MAX
-        } else {
-            self.next_tick.min(self.commit_wait.next_wakeup(view))
-        }
+        let is_idle = self.is_idle();
+        self.memory.pauses.end_turn(is_idle, view);
+        if is_idle { Moment::MAX } else { self.next_tick.min(self.commit_wait.next_wakeup(view)) }
     }
 
     pub fn is_idle(&self) -> bool {

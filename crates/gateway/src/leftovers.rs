@@ -1,9 +1,10 @@
-//! Attempts whose clients have stopped waiting.
+//! Attempts whose clients have stopped waiting, or that were sent ahead and not taken up.
 //!
 //! Dropping one would be safe, but its holds would stay until the participants inquire. That makes
 //! other clients time out in turn, so the votes are still counted and the outcome announced.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hopwire_model::{AttemptId, Moment};
 use hopwire_protocol::Report;
@@ -14,13 +15,25 @@ use crate::coordinator::Reminders;
 
 #[derive(Default)]
 pub struct Leftovers {
-    /// Each with the moment from which the participants see to it themselves.
-    commits: BTreeMap<AttemptId, (Box<Commit>, Moment)>,
+    commits: BTreeMap<AttemptId, Leftover>,
+}
+
+struct Leftover {
+    commit: Box<Commit>,
+    /// From then on the participants see to it themselves.
+    until: Moment,
+    /// It still counts against its caller.
+    _place: Arc<()>,
 }
 
 impl Leftovers {
-    pub fn adopt(&mut self, commit: Box<Commit>, view: &View) {
-        self.commits.insert(commit.attempt(), (commit, view.now + view.timing.inquire_after));
+    pub fn adopt(&mut self, commit: Box<Commit>, place: Arc<()>, view: &View) {
+        let until = view.now + view.timing.inquire_after;
+        self.commits.insert(commit.attempt(), Leftover { commit, until, _place: place });
+    }
+
+    pub fn has(&self, attempt: AttemptId) -> bool {
+        self.commits.contains_key(&attempt)
     }
 
     pub fn handle_report(
@@ -29,15 +42,15 @@ impl Leftovers {
         view: &View,
         out: &mut Outputs,
     ) {
-        let Some((commit, _)) = self.commits.get_mut(&attempt) else { return };
+        let Some(Leftover { commit, .. }) = self.commits.get_mut(&attempt) else { return };
         if commit.count(from, status, view, out).is_some() {
             self.commits.remove(&attempt);
         }
     }
 
     pub fn tick(&mut self, reminders: &mut Reminders, view: &View, out: &mut Outputs) {
-        self.commits.retain(|_, (_, until)| view.now < *until);
-        self.commits.values_mut().for_each(|(commit, _)| commit.tick(reminders, view, out));
+        self.commits.retain(|_, leftover| view.now < leftover.until);
+        self.commits.values_mut().for_each(|leftover| leftover.commit.tick(reminders, view, out));
     }
 
     pub fn count(&self) -> usize {

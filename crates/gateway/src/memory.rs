@@ -9,6 +9,7 @@ use crate::coordinator::Reminders;
 use crate::hand_over::LaneHints;
 use crate::leads::Leads;
 use crate::second_clock::SecondClock;
+use crate::transaction::Pauses;
 
 pub struct Memory {
     /// Among its node's gateways.
@@ -17,18 +18,20 @@ pub struct Memory {
     pub leads: Leads,
     pub lanes: LaneHints,
     pub reminders: Reminders,
+    pub pauses: Pauses,
     pub random: ChaCha8Rng,
 }
 
 impl Memory {
     pub fn new(index: u8, seed: u64) -> Self {
-        let (second_clock, leads, lanes, reminders) = Default::default();
+        let (second_clock, leads, lanes, reminders, pauses) = Default::default();
         Self {
             index,
             second_clock,
             leads,
             lanes,
             reminders,
+            pauses,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
     }

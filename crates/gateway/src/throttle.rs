@@ -3,7 +3,9 @@
 //! Reading a hand-over costs a lane a good part of running it, and clients send again when they are
 //! told `contended`. So for an object whose hand-overs are being shed, a gateway passes on only a
 //! little more than was lately accepted (client-side adaptive throttling, as in Google's SRE book).
+//! It refuses only while an earlier one is still with the lane. Else the flood may be long over.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -26,6 +28,8 @@ struct Counts {
     accepted: f64,
     faded_at: Moment,
     shed_at: Moment,
+    /// Shared with each transaction that awaits a lane's reply.
+    company: Arc<()>,
 }
 
 impl Throttle {
@@ -41,6 +45,19 @@ impl Throttle {
         counts.asked += 1.0;
         counts.accepted += f64::from(u8::from(passes));
         passes
+    }
+
+    /// Whether one that did not pass should be handed over after all, since no other is awaited.
+    pub fn passes_alone(&mut self, object: &ObjectId) -> bool {
+        let Some(counts) = self.0.get_mut(object) else { return true };
+        let is_alone = Arc::strong_count(&counts.company) == 1;
+        counts.accepted += f64::from(u8::from(is_alone));
+        is_alone
+    }
+
+    /// To be kept for as long as the reply to a hand-over is awaited.
+    pub fn company(&self, object: &ObjectId) -> Option<Arc<()>> {
+        self.0.get(object).map(|counts| Arc::clone(&counts.company))
     }
 
     pub fn note_shed(&mut self, object: &ObjectId, now: Moment) {

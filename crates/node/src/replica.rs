@@ -134,7 +134,10 @@ impl<S: Store> Hosted<S> {
             (Input::Message(from, Message::Replica(_, message)), _) => {
                 self.handle_message(from, message, view, out)?
             }
-            (Input::Synced(number, took), _) => self.group_mut().handle_synced(number, took),
+            (Input::Synced(number, took), _) => {
+                view.peers.note_sync(took);
+                self.group_mut().handle_synced(number, took)
+            }
             (Input::Peer(node, news), _) => self.handle_peer_news(node, news, view.now),
             (Input::StoreNews, Duty::Controller(replica)) => replica.handle_store_news(),
             (Input::StoreNews, Duty::Directory(..)) => {}
@@ -147,8 +150,10 @@ impl<S: Store> Hosted<S> {
             (Input::Local(Local::Delivered { serial, result, .. }), Duty::Controller(replica)) => {
                 replica.handle_delivered(serial, result, view, out)
             }
-            (Input::Local(Local::Decided { .. }), Duty::Controller(_)) => {}
             (Input::Local(Local::FromDirectory(..)), Duty::Controller(_)) => {}
+            (Input::Local(Local::Decided { decisions, .. }), Duty::Controller(replica)) => {
+                replica.handle_decided(decisions, view, out)?
+            }
             _ => unreachable!("a replica is sent nothing else"),
         }
         Ok(())

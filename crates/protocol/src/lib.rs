@@ -32,7 +32,7 @@ pub use status::{
 };
 pub use vote::{
     AttemptStatus, LeaderRequest, NewReceipt, Objection, Origin, Outcome, Part, Participants,
-    Prepare, ReplyTo, Report,
+    Prepare, Reason, ReplyTo, Report,
 };
 
 /// Nodes talk only if they agree on this. Raise it whenever a message is encoded differently: the

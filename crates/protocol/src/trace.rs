@@ -45,6 +45,7 @@ pub enum Event {
 #[derive(Clone, Debug)]
 pub enum Vote {
     Yes,
+    Sealed,
     /// With the first object that was in the way, if any was.
     No(Option<ObjectId>),
 }
@@ -92,11 +93,12 @@ impl Journey {
 impl Vote {
     pub fn of(status: &AttemptStatus) -> Self {
         match status {
-            AttemptStatus::Yes(_) | AttemptStatus::Sealed(_) | AttemptStatus::Committed(_) => {
+            AttemptStatus::Yes(_) | AttemptStatus::Doubting | AttemptStatus::Committed(_) => {
                 Self::Yes
             }
+            AttemptStatus::Sealed(_) => Self::Sealed,
             AttemptStatus::Aborted(objections) => {
-                Self::No(objections.iter().find_map(|no| no.object.clone()))
+                Self::No(objections.iter().find_map(|no| no.object().cloned()))
             }
             AttemptStatus::Forgotten | AttemptStatus::Mistimed(_) | AttemptStatus::Misrouted(_) => {
                 Self::No(None)

@@ -20,9 +20,11 @@ pub enum LeaderRequest {
     Prepare(Arc<Prepare>),
     /// From the coordinator, or from a participant that worked it out.
     Outcome(AttemptId, Outcome),
-    /// From a coordinator that will never announce a commit: make your vote No unless it is sealed.
+    /// From a coordinator that has every Yes: log that, with the highest proposal, and tell the asker.
+    Seal(AttemptId, Time, ReplyTo),
+    /// From a coordinator that will never ask for a seal: make your vote No unless it is sealed.
     Withdraw(AttemptId),
-    /// From a participant in doubt: seal your Yes, or if you have not voted, vote No.
+    /// From a participant in doubt: take no seal from now on, or if you have not voted, vote No.
     Inquire(AttemptId),
     /// Commit this snapshot transaction with this record, and tell the asker.
     CommitSnapshot(AttemptId, Box<Record>, ReplyTo),
@@ -86,6 +88,8 @@ pub struct Part {
     /// Of the transaction in its attempt.
     pub place: u16,
     pub request: RequestKey,
+    /// The last that the gateway had heard of when it launched the program.
+    pub deployment: CatalogVersion,
     pub claims: Vec<Claim>,
     /// Only for the owner of the addressed object.
     pub receipt: Option<Box<NewReceipt>>,
@@ -98,13 +102,12 @@ pub struct NewReceipt {
     pub charge: Option<Charge>,
     /// When the request came to its gateway.
     pub began: Time,
-    /// The last that the gateway had heard of when it launched the program.
-    pub deployment: CatalogVersion,
 }
 
-impl Objection {
-    pub fn new(place: u16, object: Option<ObjectId>) -> Self {
-        Self { place, object, leased_until: None }
+impl Part {
+    /// Whether its commit would take room on this participant's disks.
+    pub fn stores(&self) -> bool {
+        self.receipt.is_some() || self.claims.iter().any(Claim::appends)
     }
 }
 
@@ -125,6 +128,11 @@ impl Prepare {
         self.parts.iter().flat_map(|part| &part.claims)
     }
 
+    /// The latest of its parts'. Those of a Yes all have the same.
+    pub fn deployment(&self) -> CatalogVersion {
+        self.parts.iter().map(|part| part.deployment).max().unwrap_or_default()
+    }
+
     pub fn receipt_keys(&self) -> impl Iterator<Item = ReceiptKey> {
         self.parts.iter().filter_map(|part| Some(part.receipt.as_ref()?.key))
     }
@@ -142,11 +150,39 @@ pub enum Outcome {
 pub struct Objection {
     /// Of the transaction in its attempt.
     pub place: u16,
-    /// Where it met a conflict. `None` if the request itself was refused: its key is taken, its
-    /// program superseded, or there is no room for its letters.
-    pub object: Option<ObjectId>,
-    /// It was no conflict, but a lease on that object, which has been recalled and ends then.
-    pub leased_until: Option<Time>,
+    pub reason: Reason,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// What it read of this object is stale, or another attempt holds or has reserved the object. In
+    /// a lane's batch, a key that is taken counts as a conflict over the addressed object.
+    Conflict(ObjectId),
+    /// It would append to a leased object. The lease has been recalled, and ends then.
+    Leased(ObjectId, Time),
+    /// The request itself: its key is taken, its program has been replaced, or its payer has no room
+    /// for its letters or on the disk.
+    Refused,
+    /// The receipt of an earlier send of its key may have expired while it was on its way.
+    TooOld,
+    /// This controller's disks are nearly full.
+    DiskFull(ControllerId),
+}
+
+impl Objection {
+    /// The object that was in the way, if any was.
+    pub fn object(&self) -> Option<&ObjectId> {
+        match &self.reason {
+            Reason::Conflict(object) | Reason::Leased(object, _) => Some(object),
+            Reason::Refused | Reason::TooOld | Reason::DiskFull(_) => None,
+        }
+    }
+
+    /// The leased object that was in the way, and the end of its lease.
+    pub fn lease(&self) -> Option<(ObjectId, Time)> {
+        let Reason::Leased(object, end) = &self.reason else { return None };
+        Some((object.clone(), *end))
+    }
 }
 
 /// Always drawn from the controller's committed log.
@@ -162,8 +198,10 @@ pub enum AttemptStatus {
     /// Yes, at this time or later. Only the coordinator may count it, since only the coordinator
     /// knows that it has not withdrawn.
     Yes(Time),
-    /// A Yes that can no longer be withdrawn.
+    /// The same Yes, from a participant that knows of every other. It can no longer be withdrawn.
     Sealed(Time),
+    /// A Yes that will never be sealed. It is not a No: the directory may yet uphold another's seal.
+    Doubting,
     Committed(HistoryId),
     /// One No aborts the attempt, so a No and an abort are the same thing.
     Aborted(Vec<Objection>),

@@ -13,6 +13,7 @@ mod leases;
 mod limits;
 mod local;
 mod outputs;
+mod patience;
 mod peers;
 mod programs;
 pub mod timing;

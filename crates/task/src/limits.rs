@@ -19,8 +19,9 @@ pub struct Limits {
     pub waiters: usize,
     /// Requests that wait for a leader. The same goes for these.
     pub stranded_requests: usize,
-    /// Adds that may pile up behind one that is in doubt, before the object takes no more.
-    pub backlogged_adds: usize,
+    /// Of the adds that may pile up behind those in doubt, on all of a controller's objects. Each
+    /// counts with its whole object, since all their entries are written at once when the doubt ends.
+    pub backlog_bytes: usize,
     /// To each controller, so that one that is unreachable delays no letter but its own.
     pub deliveries: usize,
     /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
@@ -83,7 +84,7 @@ impl Default for Limits {
             early_reports: 256,
             waiters: 16_384,
             stranded_requests: 16_384,
-            backlogged_adds: 100_000,
+            backlog_bytes: 64 << 20,
             deliveries: 32,
             inquiries_per_tick: 64,
             votes_without_time: 1_000_000,

@@ -11,7 +11,7 @@ const fn ms(milliseconds: u64) -> Duration {
 
 /// How often waiting work is looked at, while there is any.
 pub const TICK: Duration = ms(10);
-/// The least time between two raisings of the closed timestamp for readers.
+/// Readers whose cuts are this close together share one raising of the closed timestamp.
 pub const CLOSE_TIMESTAMP_EVERY: Duration = ms(2);
 
 /// How often a busy node measures how long its work waits.
@@ -67,7 +67,8 @@ pub struct Timing {
     /// How long a replica that lost its leader expects an election to bring a new one.
     pub election_patience: Duration,
 
-    /// How long a coordinator waits for votes before it withdraws.
+    /// How long a coordinator waits for votes before it withdraws. On long links it waits longer:
+    /// see [`View::vote_patience`](crate::View::vote_patience).
     pub withdraw_after: Duration,
     /// How long a participant waits for an outcome before it asks the others.
     pub inquire_after: Duration,
@@ -101,7 +102,7 @@ pub struct Timing {
     pub dated_id_window: Duration,
 
     /// How long a leader first bars half of its keys, for what is pending there to end before it
-    /// splits. Its next tries are up to four times as long.
+    /// splits. Four round trips are added, and its next tries are up to four times as long.
     pub split_bar: Duration,
     /// How long it lifts the bar between two tries.
     pub split_rest: Duration,

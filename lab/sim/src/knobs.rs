@@ -106,7 +106,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         early_reports: random.pick(&[1, usual.early_reports]),
         waiters: random.pick(&[2, 8, usual.waiters]),
         stranded_requests: random.pick(&[1, 4, usual.stranded_requests]),
-        backlogged_adds: random.pick(&[1, 4, usual.backlogged_adds]),
+        backlog_bytes: random.pick(&[1, 4_000, usual.backlog_bytes]),
         deliveries,
         inquiries_per_tick: random.pick(&[1, usual.inquiries_per_tick]),
         votes_without_time: random.pick(&[1, 4, usual.votes_without_time]),

@@ -35,10 +35,11 @@ impl LockManager {
 
     /// A commit raises the closed timestamp. One that is dated ahead would push every later identifier into
     /// the future too, so it waits here, whether it came from its coordinator or from recovery. A
-    /// lane has done that waiting itself, since its next batch must find this one gone.
+    /// lane has done that waiting itself, since its next batch must find this one gone. A leader
+    /// without the time would wait for as long as it lacked it, and so does not wait at all.
     pub(super) fn is_early(&self, attempt: AttemptId, id: HistoryId, view: &View) -> bool {
         self.vote(attempt).is_some_and(|vote| vote.is_dated && vote.lane().is_none())
-            && view.passed_time() < Some(id.time)
+            && view.passed_time().is_some_and(|passed| passed < id.time)
     }
 
     /// The time that must pass before the next of those is entered.

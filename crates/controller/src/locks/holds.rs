@@ -98,6 +98,10 @@ impl Holds {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        !self.has_writer && self.sharers == 0
+    }
+
     pub fn has_writer(&self) -> bool {
         self.has_writer
     }

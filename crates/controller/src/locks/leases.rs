@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hopwire_directory::Switch;
 use hopwire_model::{Archive, Moment, ObjectId, RequestKey, Seq, StoreResult, Time};
-use hopwire_protocol::{Counter, LeaseTable, Objection, Prepare, Recall, Standing};
+use hopwire_protocol::{Counter, LeaseTable, Objection, Prepare, Reason, Recall, Standing};
 use hopwire_task::{Footprint, Outputs, View};
 
 use super::LockManager;
@@ -151,10 +151,10 @@ impl LockManager {
         for part in &prepare.parts {
             for claim in part.claims.iter().filter(|claim| claim.appends()) {
                 let end = self.recall(&claim.object, &part.request, Duration::ZERO, view, out);
-                if end.is_some_and(|end| self.proposal(prepare) <= end) {
+                if let Some(end) = end.filter(|&end| self.proposal(prepare) <= end) {
                     out.count(Counter::AppendMetLease);
-                    let object = Some(claim.object.clone());
-                    objections.push(Objection { place: part.place, object, leased_until: end });
+                    let reason = Reason::Leased(claim.object.clone(), end);
+                    objections.push(Objection { place: part.place, reason });
                 }
             }
         }

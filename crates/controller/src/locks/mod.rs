@@ -7,6 +7,7 @@
 mod closed_timestamp;
 mod dating;
 mod demand;
+mod deployments;
 mod escrow;
 mod holders;
 mod holds;
@@ -14,6 +15,7 @@ mod leases;
 mod ownership;
 mod reservations;
 mod room;
+mod stances;
 mod table;
 mod uses;
 
@@ -26,11 +28,12 @@ use hopwire_model::{
     Archive, AttemptId, ControllerId, HistoryId, Moment, ObjectId, ReceiptKey, Record, StoreResult,
     Time, Upkeep,
 };
-use hopwire_protocol::{Counter, NewReceipt, Objection, Origin, Outcome, Part, Prepare, ReplyTo};
+use hopwire_protocol::{Counter, NewReceipt, Objection, Outcome, Part, Prepare, Reason, ReplyTo};
 use hopwire_task::timing::FUTURE_SLACK;
 use hopwire_task::{Footprint, Outputs, View};
 use smallvec::SmallVec;
 
+use self::closed_timestamp::WantedClosings;
 use self::holds::Mode;
 use self::leases::Leases;
 use self::ownership::Ownership;
@@ -60,8 +63,7 @@ pub struct LockManager {
     room: Room,
     /// Commits whose identifiers have yet to pass.
     early: BTreeSet<(HistoryId, AttemptId)>,
-    /// The lowest and highest times that readers want the closed timestamp to reach.
-    closing_wanted: Option<(Time, Time)>,
+    closings_wanted: WantedClosings,
     /// Commands that close a timestamp and are in the log, but not yet in the state machine.
     closings_in_flight: u32,
     /// Since this leader could last tell the time.
@@ -76,6 +78,8 @@ struct Held {
     /// One for each object, in order of row.
     holds: SmallVec<[(RowId, Mode); 3]>,
     append_rows: AppendRows,
+    /// A later deployment has been heard of since.
+    is_superseded: bool,
 }
 
 impl LockManager {
@@ -95,7 +99,7 @@ impl LockManager {
             receipts: HashSet::default(),
             room: Room::default(),
             early: BTreeSet::new(),
-            closing_wanted: None,
+            closings_wanted: WantedClosings::default(),
             closings_in_flight: 0,
             votes_without_time: 0,
             commands: Vec::new(),
@@ -106,8 +110,9 @@ impl LockManager {
             let (uses, append_rows) =
                 Uses::pin(claims.iter().map(|(place, claim)| (*place, claim)), &mut locks.table);
             let holds = locks.take_holds(uses, &append_rows, vote.lane().is_some());
-            locks.keep(Held { pending, holds, append_rows });
+            locks.keep(Held { pending, holds, append_rows, is_superseded: false });
         }
+        locks.mark_superseded();
         Ok(locks)
     }
 
@@ -146,6 +151,7 @@ impl LockManager {
         if self.has_ruled(attempt) || self.vote_if_misrouted(&prepare, out) {
             return Ok(());
         }
+        self.require_deployment(prepare.deployment());
         let claims =
             prepare.parts.iter().flat_map(|part| part.claims.iter().map(|it| (part.place, it)));
         let (uses, append_rows) = Uses::pin(claims, &mut self.table);
@@ -175,11 +181,8 @@ impl LockManager {
             let holds = self.take_holds(uses, &append_rows, prepare.lane().is_some());
             let vote = Arc::new(Vote::new(prepare, proposal));
             self.commands.push(Command::Yes(vote.clone()));
-            self.keep(Held {
-                pending: Pending { vote, sealed: false, since: view.now },
-                holds,
-                append_rows,
-            });
+            let pending = Pending::open(vote, view.now);
+            self.keep(Held { pending, holds, append_rows, is_superseded: false });
         }
         Ok(())
     }
@@ -200,22 +203,17 @@ impl LockManager {
         }
         for used in uses.iter() {
             if !self.admits_use(used, prepare, committed, view)? {
-                let object = self.table[used.row()].object.clone();
-                objections.push(Objection::new(used.place(), Some(object)));
+                let reason = Reason::Conflict(self.table[used.row()].object.clone());
+                objections.push(Objection { place: used.place(), reason });
             }
         }
         let mut keys = HashSet::default();
         for part in &prepare.parts {
             let key = part.receipt.as_ref().map(|receipt| receipt.key);
             let is_twin = prepare.parts.len() > 1 && key.is_some_and(|key| !keys.insert(key));
-            if is_twin || !self.admits_request(part, prepare, committed, view)? {
-                objections.push(Objection::new(part.place, None));
-            } else if self.room.admits(&part.claims, committed.state.outbox(), view.limits.letters)
-            {
-                self.room.promise(prepare.attempt, &part.claims);
-            } else {
-                out.count(Counter::LettersTurnedAway);
-                objections.push(Objection::new(part.place, None));
+            match self.refusal(part, is_twin, prepare, committed, view, out)? {
+                Some(reason) => objections.push(Objection { place: part.place, reason }),
+                None => self.room.promise(prepare.attempt, &part.claims),
             }
         }
         Ok(objections)
@@ -229,31 +227,49 @@ impl LockManager {
         committed: &mut Committed<impl Archive>,
         view: &View,
     ) -> StoreResult<bool> {
+        let promised = self.table.promised(used.row());
         let row = &mut self.table[used.row()];
         let reserved = self.reservations.barring(&row.object, prepare.lane());
-        let is_clogged = used.appends()
-            && committed.state.appends().backlog(&row.object) >= view.limits.backlogged_adds;
+        let has_room = !used.appends()
+            || committed.state.appends().has_room(&row.object, promised, view.limits.backlog_bytes);
+        let is_open = has_room && row.superseded == 0;
         let (holds, latest) = row.load(committed)?;
-        Ok(!is_clogged
-            && used.is_valid(latest)
-            && holds.admit(&used.mode(), reserved.as_ref(), latest))
+        Ok(is_open && used.is_valid(latest) && holds.admit(&used.mode(), reserved.as_ref(), latest))
     }
 
-    /// A request is settled once, and not by a version of its program that has been shut out.
-    fn admits_request(
+    /// What speaks against the request itself. It is settled once, and not by a version of its
+    /// program that has been shut out. It `is_twin` if an earlier part of its batch has its key.
+    fn refusal(
         &self,
         part: &Part,
+        is_twin: bool,
         prepare: &Prepare,
         committed: &mut Committed<impl Archive>,
         view: &View,
-    ) -> StoreResult<bool> {
-        let Some(receipt) = &part.receipt else { return Ok(true) };
-        let NewReceipt { key, deployment, .. } = **receipt;
-        Ok(deployment >= self.deployment
-            && !self.receipts.contains(&key)
-            && !self.reservations.bars_key(key, prepare.lane())
-            && !committed.archive.has_receipt(key)?
-            && !self.may_have_outlived_its_receipt(receipt, committed.state, view))
+        out: &mut Outputs,
+    ) -> StoreResult<Option<Reason>> {
+        if part.deployment < self.deployment {
+            return Ok(Some(Reason::Refused));
+        }
+        if let Some(receipt @ NewReceipt { key, record, .. }) = part.receipt.as_deref() {
+            let is_taken = is_twin
+                || self.receipts.contains(key)
+                || self.reservations.bars_key(*key, prepare.lane())
+                || committed.archive.has_receipt(*key)?;
+            // A lane takes a No that names no object for a lack of room.
+            if is_taken && prepare.lane().is_some() {
+                return Ok(Some(Reason::Conflict(record.call.object.clone())));
+            } else if is_taken {
+                return Ok(Some(Reason::Refused));
+            } else if self.may_have_outlived_its_receipt(receipt, committed.state, view) {
+                return Ok(Some(Reason::TooOld));
+            }
+        }
+        if !self.room.admits(&part.claims, committed.state.outbox(), view.limits.letters) {
+            out.count(Counter::LettersTurnedAway);
+            return Ok(Some(Reason::Refused));
+        }
+        Ok(None)
     }
 
     /// By when it began, since its time may be from a first stop that it was long in reaching. A
@@ -288,7 +304,7 @@ impl LockManager {
                 self.reservations.spend(&self.table[*id].object, mode);
             }
         }
-        append_rows.iter().for_each(|&id| self.table.pin_again(id));
+        append_rows.iter().for_each(|&id| self.table.pin_append(id));
         uses.unpin(&mut self.table);
         holds
     }
@@ -300,9 +316,10 @@ impl LockManager {
         self.pending.insert(vote.attempt, held);
     }
 
-    fn release(&mut self, holds: &[(RowId, Mode)]) {
-        for (id, mode) in holds {
+    fn release(&mut self, held: &Held) {
+        for (id, mode) in &held.holds {
             let row = &mut self.table[*id];
+            row.superseded -= u32::from(held.is_superseded);
             row.holds.release(mode);
             if std::mem::take(&mut row.is_awaited) {
                 self.freed.push(row.object.clone());
@@ -338,26 +355,24 @@ impl LockManager {
         closing: Option<(Box<Record>, ReplyTo)>,
         committed: &mut Committed<impl Archive>,
     ) -> StoreResult<()> {
-        let Some(Held { pending, holds, append_rows }) = self.pending.remove(&attempt) else {
-            return Ok(());
-        };
+        let Some(held) = self.pending.remove(&attempt) else { return Ok(()) };
         self.closed_timestamp = self.closed_timestamp.max(id.time);
-        for (claim, &row) in pending.vote.appends().zip(&append_rows) {
+        for (claim, &row) in held.pending.vote.appends().zip(&held.append_rows) {
             let (_, latest) = self.table[row].load(committed)?;
             *latest = claim.applied_to(latest);
         }
-        self.leases.note_commit(&pending.vote, id.time);
-        self.release(&holds);
-        self.deciding.insert(attempt, append_rows);
+        self.leases.note_commit(&held.pending.vote, id.time);
+        self.release(&held);
+        self.deciding.insert(attempt, held.append_rows);
         self.commands.push(Command::Commit { attempt, id, closing });
         Ok(())
     }
 
     fn abort(&mut self, attempt: AttemptId, asker: Option<ReplyTo>, objections: Vec<Objection>) {
-        if let Some(Held { pending, holds, append_rows }) = self.pending.remove(&attempt) {
-            self.release(&holds);
-            append_rows.into_iter().for_each(|row| self.table.unpin(row));
-            self.release_keys(&pending.vote);
+        if let Some(held) = self.pending.remove(&attempt) {
+            self.release(&held);
+            held.append_rows.iter().for_each(|&row| self.table.unpin_append(row));
+            self.release_keys(&held.pending.vote);
         }
         self.deciding.insert(attempt, AppendRows::new());
         self.commands.push(Command::Abort { attempt, asker, objections });
@@ -405,50 +420,6 @@ impl LockManager {
         self.commit(attempt, attempt.committed_at(vote.proposal), Some((record, asker)), committed)
     }
 
-    /// For an attempt that the state machine has neither decided nor sealed.
-    pub fn handle_withdraw(&mut self, attempt: AttemptId, asker: ReplyTo) {
-        match self.pending.get(&attempt).map(|held| &held.pending) {
-            Some(Pending { sealed: true, .. }) => {}
-            Some(_) => self.abort(attempt, Some(asker), Vec::new()),
-            None => self.fence(attempt, Some(asker)),
-        }
-    }
-
-    /// For an attempt that the state machine has neither decided nor sealed.
-    pub fn handle_inquiry(
-        &mut self,
-        attempt: AttemptId,
-        asker: ReplyTo,
-        view: &View,
-        out: &mut Outputs,
-    ) {
-        match self.pending.get_mut(&attempt).map(|held| &mut held.pending) {
-            Some(pending) if matches!(pending.vote.origin, Origin::Snapshot(_)) => {
-                out.count(Counter::SnapshotInquired);
-                self.abort(attempt, Some(asker), Vec::new());
-            }
-            // A lane on this node is alive if we are, and can withdraw only what is not sealed.
-            Some(pending)
-                if pending
-                    .vote
-                    .lane()
-                    .is_some_and(|lane| lane.host == self.controller && lane.node == view.me)
-                    && view.now
-                        < pending.since
-                            + view.timing.withdraw_after
-                            + view.timing.inquire_after =>
-            {
-                out.count(Counter::SealWithheld);
-            }
-            Some(pending) => {
-                out.count(Counter::Sealed);
-                pending.sealed = true;
-                self.commands.push(Command::Seal { attempt, asker });
-            }
-            None => self.fence(attempt, Some(asker)),
-        }
-    }
-
     /// The state machine has caught up with one of our commands, which resolved `vote`.
     pub fn handle_applied(&mut self, command: &Command, vote: Option<&Vote>) {
         if let Some(vote) = vote {
@@ -468,22 +439,13 @@ impl LockManager {
                 .remove(attempt)
                 .into_iter()
                 .flatten()
-                .for_each(|row| self.table.unpin(row));
+                .for_each(|row| self.table.unpin_append(row));
             self.release_keys(vote);
         }
     }
 
     pub fn vote(&self, attempt: AttemptId) -> Option<&Vote> {
         self.pending.get(&attempt).map(|held| &*held.pending.vote)
-    }
-
-    /// A resend that no longer fits its program is about to be rejected. Its first send may still
-    /// be on its way with the older version, and must not commit afterwards.
-    pub fn require_deployment(&mut self, deployment: CatalogVersion) {
-        if deployment > self.deployment {
-            self.deployment = deployment;
-            self.commands.push(Command::RequireDeployment(deployment));
-        }
     }
 
     pub fn is_creating_receipt(&self, key: ReceiptKey) -> bool {

@@ -74,6 +74,8 @@ impl LockManager {
     }
 
     /// Whether no Yes without an outcome in the log reads, appends or leaves a receipt in `keys`.
+    /// Invariant: a sealed or doubted Yes counts like an open one. Its outcome will be asked for, and
+    /// told, under this controller's name, so its objects must still be here then.
     pub fn is_drained(&self, keys: KeyRange) -> bool {
         self.pending.values().all(|held| {
             let claimed = held.holds.iter().map(|&(row, _)| &self.table[row].object);

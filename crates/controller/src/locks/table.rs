@@ -12,7 +12,7 @@ use hashbrown::hash_table::Entry;
 use hopwire_model::{Archive, ObjectId, StoreResult, Version};
 
 use super::holds::Holds;
-use crate::state::Committed;
+use crate::state::{Committed, Promised, bytes_of_add};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RowId(u32);
@@ -23,6 +23,8 @@ pub struct Table {
     vacant: Vec<RowId>,
     index: HashTable<(u64, RowId)>,
     hasher: RandomState,
+    /// The sum of [`Row::promised_bytes`].
+    promised_bytes: usize,
 }
 
 pub struct Row {
@@ -32,6 +34,12 @@ pub struct Row {
     pub is_awaited: bool,
     /// The object as the whole log has it, committed or not, once that has been asked for.
     latest: Option<Version>,
+    /// How many superseded votes hold it.
+    pub superseded: u32,
+    /// Those that have a Yes, and have neither been aborted nor reached the state machine.
+    appends: u32,
+    /// Of each of them, by the object's size at the last Yes.
+    append_bytes: u32,
     hash: u64,
     pins: u32,
 }
@@ -51,8 +59,17 @@ impl Table {
                     RowId(rows.len() as u32 - 1)
                 });
                 let (object, holds) = (object.clone(), Holds::default());
-                rows[id.0 as usize] =
-                    Some(Row { object, holds, is_awaited: false, latest: None, hash, pins: 0 });
+                rows[id.0 as usize] = Some(Row {
+                    object,
+                    holds,
+                    is_awaited: false,
+                    latest: None,
+                    superseded: 0,
+                    appends: 0,
+                    append_bytes: 0,
+                    hash,
+                    pins: 0,
+                });
                 place.insert((hash, id)).get().1
             }
         };
@@ -72,6 +89,28 @@ impl Table {
             self.index.find_entry(hash, |&(_, other)| other == id).expect("it is indexed").remove();
             self.vacant.push(id);
         }
+    }
+
+    /// Pins it for an append that has a Yes, which counts against the room for backlogs from now on.
+    pub fn pin_append(&mut self, id: RowId) {
+        self.promised_bytes -= self[id].promised_bytes();
+        let row = &mut self[id];
+        (row.pins, row.appends) = (row.pins + 1, row.appends + 1);
+        row.append_bytes = row.latest.as_ref().map_or(0, bytes_of_add) as u32;
+        self.promised_bytes += self[id].promised_bytes();
+    }
+
+    pub fn unpin_append(&mut self, id: RowId) {
+        self.promised_bytes -= self[id].promised_bytes();
+        self[id].appends -= 1;
+        self.promised_bytes += self[id].promised_bytes();
+        self.unpin(id);
+    }
+
+    /// An object that nobody holds has nothing for its adds to wait for.
+    pub fn promised(&self, id: RowId) -> Promised {
+        let to_object = if self[id].holds.is_empty() { 0 } else { self[id].promised_bytes() };
+        Promised { to_object, in_all: self.promised_bytes }
     }
 
     pub fn find(&self, object: &ObjectId) -> Option<RowId> {
@@ -102,6 +141,11 @@ impl Table {
 }
 
 impl Row {
+    /// The add that is decided last has nothing to wait for.
+    fn promised_bytes(&self) -> usize {
+        self.appends.saturating_sub(1) as usize * self.append_bytes as usize
+    }
+
     /// Its holds, and the object as the whole log has it. Whoever changes that must keep the row
     /// pinned until the state machine has caught up.
     pub fn load(

@@ -78,7 +78,9 @@ impl<S: Store> Replica<S> {
         let SplitOrder { parent, child, at } = order;
         if tries.bar.is_none() && view.now >= tries.end {
             tries.bar = at.or_else(|| locks.median());
-            tries.end = view.now + view.timing.split_bar * (1 << tries.failed.min(DOUBLINGS_MAX));
+            // A hold lasts for the vote, the seal and the outcome.
+            let first_bar = view.timing.split_bar + 4 * view.round_trip();
+            tries.end = view.now + first_bar * (1 << tries.failed.min(DOUBLINGS_MAX));
             locks.set_bar(tries.bar);
         }
         let Some(at) = tries.bar else { return };

@@ -13,6 +13,9 @@ use hopwire_task::Footprint;
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 
+/// About what a backlogged add takes of memory, its copies in a checkpoint included.
+const BYTES_PER_ADD: usize = 512;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Appends {
     /// Rebuilt from the pending votes.
@@ -20,6 +23,9 @@ pub struct Appends {
     pending: HashMap<ObjectId, Proposals>,
     #[serde(serialize_with = "in_order")]
     backlogs: HashMap<ObjectId, Backlog>,
+    /// The sum of their [`Backlog::bytes`].
+    #[serde(skip)]
+    backlog_bytes: usize,
     /// Of the objects that were copied into histories, since it was last taken.
     #[serde(skip)]
     bytes_stored: u64,
@@ -39,6 +45,24 @@ struct Backlog {
     adds: BTreeMap<HistoryId, (Claim, RequestKey)>,
     /// The object after all of them.
     latest: Version,
+}
+
+/// The bytes of adds that have a Yes, and may yet enter a backlog.
+#[derive(Clone, Copy)]
+pub struct Promised {
+    pub to_object: usize,
+    pub in_all: usize,
+}
+
+impl Backlog {
+    fn bytes(&self) -> usize {
+        self.adds.len() * bytes_of_add(&self.latest)
+    }
+}
+
+/// What one add to this object takes of memory while it waits, and then of the disk.
+pub fn bytes_of_add(object: &Version) -> usize {
+    BYTES_PER_ADD + object.state.as_ref().map_or(0, |state| state.plain.len())
 }
 
 impl Appends {
@@ -80,8 +104,10 @@ impl Appends {
                 self.backlogs.entry(object.clone()).or_insert(empty)
             }
         };
+        self.backlog_bytes -= backlog.bytes();
         backlog.latest = claim.applied_to(&backlog.latest);
         backlog.adds.insert(id, (claim.clone(), request.clone()));
+        self.backlog_bytes += backlog.bytes();
         Ok(())
     }
 
@@ -94,6 +120,7 @@ impl Appends {
             && first.key().time < lowest_pending
         {
             let (id, (claim, request)) = first.remove_entry();
+            self.backlog_bytes -= bytes_of_add(&backlog.latest);
             self.bytes_stored += archive.append_claim(&claim, id, request)?;
         }
         if backlog.adds.is_empty() {
@@ -124,8 +151,16 @@ impl Appends {
         self.pending.get(object).is_some_and(|proposals| proposals.is_write)
     }
 
-    pub fn backlog(&self, object: &ObjectId) -> usize {
-        self.backlogs.get(object).map_or(0, |backlog| backlog.adds.len())
+    /// An object's backlog may take no more than it leaves free. So the objects behind a doubt are
+    /// stopped while brief backlogs still fit.
+    pub fn has_room(&self, object: &ObjectId, promised: Promised, bytes_max: usize) -> bool {
+        let free = bytes_max.saturating_sub(self.backlog_bytes + promised.in_all);
+        self.backlogs.get(object).map_or(0, Backlog::bytes) + promised.to_object <= free
+    }
+
+    /// After they were read from a checkpoint.
+    pub fn weigh_backlogs(&mut self) {
+        self.backlog_bytes = self.backlogs.values().map(Backlog::bytes).sum();
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {

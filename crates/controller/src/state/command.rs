@@ -13,7 +13,14 @@ use super::{Aging, LeaseCommand, SplitCommand, Vote};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Yes(Arc<Vote>),
+    /// Every vote is Yes, and the highest proposal is `time`.
     Seal {
+        attempt: AttemptId,
+        time: Time,
+        asker: ReplyTo,
+    },
+    /// This Yes will never be sealed.
+    Doubt {
         attempt: AttemptId,
         asker: ReplyTo,
     },
@@ -39,7 +46,7 @@ pub enum Command {
         asker: ReplyTo,
         reached: Time,
     },
-    /// No request that was launched before this deployment will get a Yes for its receipt.
+    /// No request that was launched before this deployment will get a Yes.
     RequireDeployment(CatalogVersion),
     /// Time has passed, and receipts may expire.
     Age(Aging),
@@ -63,7 +70,8 @@ impl Command {
     pub fn asker(&self) -> Option<(ReplyTo, AttemptId)> {
         match self {
             Self::Yes(vote) => Some((vote.coordinator, vote.attempt)),
-            Self::Seal { attempt, asker }
+            Self::Seal { attempt, asker, .. }
+            | Self::Doubt { attempt, asker }
             | Self::Mistimed { attempt, asker, .. }
             | Self::Misrouted { attempt, asker, .. } => Some((*asker, *attempt)),
             Self::Abort { attempt, asker, .. } => asker.zip(Some(*attempt)),

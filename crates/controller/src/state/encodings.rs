@@ -12,13 +12,13 @@ use hopwire_model::{
     Time, Verdict, Version, Write,
 };
 use hopwire_protocol::{
-    Address, NewReceipt, Objection, Origin, Part, Prepare, ReplyTo, Standing, Task,
+    Address, NewReceipt, Objection, Origin, Part, Prepare, Reason, ReplyTo, Standing, Task,
 };
 
 use super::entries;
 use super::outbox::{Poster, Waiting};
 use super::retention::Aging;
-use super::{Command, LeaseCommand, SplitCommand, StateMachine, Vote};
+use super::{Command, LeaseCommand, SplitCommand, Stance, StateMachine, Vote};
 
 const ATTEMPT: AttemptId = AttemptId { time: Time(1), serial: 2 };
 const ID: HistoryId = HistoryId { time: Time(3), serial: 4 };
@@ -69,9 +69,14 @@ fn vote(origin: Origin) -> Arc<Vote> {
         record,
         charge: Some(Charge { member: "acme".into(), entry_bytes: 41 }),
         began: Time(29),
-        deployment: CatalogVersion(34),
     }));
-    let part = Part { place: 15, request: "key".into(), claims: claims.into(), receipt };
+    let part = Part {
+        place: 15,
+        request: "key".into(),
+        deployment: CatalogVersion(34),
+        claims: claims.into(),
+        receipt,
+    };
     let prepare = Prepare {
         attempt: ATTEMPT,
         coordinator: ASKER,
@@ -92,15 +97,20 @@ fn every_command() -> Vec<Command> {
     vec![
         Command::Yes(vote(Origin::Snapshot(Duration::from_millis(16)))),
         Command::Yes(vote(Origin::Lane(ProgramId::named("program")))),
-        Command::Seal { attempt, asker: ASKER },
+        Command::Seal { attempt, time: Time(56), asker: ASKER },
+        Command::Doubt { attempt, asker: ASKER },
         Command::Abort {
             attempt,
             asker,
-            objections: vec![Objection {
-                place: 12,
-                object: Some(object.clone()),
-                leased_until: Some(Time(42)),
-            }],
+            objections: [
+                Reason::Conflict(object.clone()),
+                Reason::Leased(object.clone(), Time(42)),
+                Reason::Refused,
+                Reason::TooOld,
+                Reason::DiskFull(ControllerId(58)),
+            ]
+            .map(|reason| Objection { place: 12, reason })
+            .into(),
         },
         Command::Commit { attempt, id: ID, closing: Some((Box::new(refused), ASKER)) },
         Command::Lease(LeaseCommand::Renew(Time(43))),
@@ -123,7 +133,7 @@ fn every_command() -> Vec<Command> {
 /// Spelled out part by part, with something in each of the state machine's tables.
 fn checkpoint() -> Vec<u8> {
     let (closed_timestamp, vote_cutoff) = (Time(22), Time(23));
-    let pending = vec![(ATTEMPT, (vote(Origin::Gateway), true))];
+    let pending = vec![(ATTEMPT, (vote(Origin::Gateway), Stance::Sealed(Time(57))))];
     let committed = (ATTEMPT, 0_u8, ID, vec![ControllerId(24)]);
     let aborted = (AttemptId { serial: 25, ..ATTEMPT }, 1_u8);
     let decided = (2_u8, committed, aborted);
@@ -160,7 +170,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (16, "4b92780eeec5794d30b9931f7fe19e86a6960f803ced780ac021656f2ee825e2"),
+        (17, "e70bbdfe135aabf2a9609328e1a3ade9c0351db17e5c38c746aab882cc763ffa"),
         "{advice}"
     );
 }

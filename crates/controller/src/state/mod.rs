@@ -24,11 +24,12 @@ use hopwire_model::{
     Archive, AttemptId, ControllerId, HistoryId, KeyRange, Moment, ObjectId, ReceiptKey, Record,
     StoreResult, StoredBytes, Subject, Time, Version, decode_stored,
 };
-use hopwire_protocol::{AttemptStatus, LeaseTable, Participants};
+use hopwire_protocol::{AttemptStatus, LeaseTable, Objection, Participants};
 use hopwire_task::Footprint;
 use serde::{Deserialize, Serialize};
 
 use self::appends::Appends;
+pub use self::appends::{Promised, bytes_of_add};
 pub use self::command::Command;
 pub use self::entries::replay;
 pub use self::leases::LeaseCommand;
@@ -36,22 +37,16 @@ pub use self::lineage::{Lineage, SplitCommand};
 use self::outbox::{Outbox, Waiting};
 use self::retention::Retention;
 pub use self::retention::{Aging, Stopwatch, grace};
-pub use self::vote::{Effects, Vote};
-
-/// A Yes whose outcome is not known here.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Pending {
-    pub vote: Arc<Vote>,
-    pub sealed: bool,
-    /// When this replica learned of it.
-    #[serde(skip)]
-    pub since: Moment,
-}
+pub use self::vote::{Effects, Pending, Stance, Vote};
 
 #[derive(Serialize, Deserialize)]
 enum Decided {
     Committed(HistoryId, Participants),
-    Aborted,
+    Aborted {
+        /// The first reason for a No, for a coordinator that has missed the reports. It is only a hint.
+        #[serde(skip)]
+        reason: Option<Box<Objection>>,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -104,9 +99,10 @@ impl StateMachine {
     pub fn restore(memory: &[u8], now: Moment) -> StoreResult<Self> {
         let mut state: Self = decode_stored(memory, "the checkpoint")?;
         for pending in std::mem::take(&mut state.pending).into_values() {
-            state.add_pending(Pending { since: now, ..pending });
+            state.add_pending(Pending { since: now, stance_since: now, ..pending });
         }
         state.outbox.count_shares();
+        state.appends.weigh_backlogs();
         Ok(state)
     }
 
@@ -118,16 +114,19 @@ impl StateMachine {
         now: Moment,
     ) -> StoreResult<Option<Arc<Vote>>> {
         match command {
-            Command::Yes(vote) => {
-                self.add_pending(Pending { vote: vote.clone(), sealed: false, since: now });
+            Command::Yes(vote) => self.add_pending(Pending::open(vote.clone(), now)),
+            Command::Seal { attempt, time, .. } => {
+                self.take_stance(*attempt, Stance::Sealed(*time), now)
             }
-            Command::Seal { attempt, .. } => {
-                self.pending.get_mut(attempt).expect("only a Yes is sealed").sealed = true;
-            }
+            Command::Doubt { attempt, .. } => self.take_stance(*attempt, Stance::Doubting, now),
             Command::Abort { attempt, .. }
             | Command::Mistimed { attempt, .. }
             | Command::Misrouted { attempt, .. } => {
-                self.decided.insert(*attempt, Decided::Aborted);
+                let reason = match command {
+                    Command::Abort { objections, .. } => objections.first().cloned().map(Box::new),
+                    _ => None,
+                };
+                self.decided.insert(*attempt, Decided::Aborted { reason });
                 let vote = self.remove_pending(*attempt);
                 for claim in vote.iter().flat_map(|vote| vote.appends()) {
                     self.appends.sequence(&claim.object, archive)?;
@@ -224,6 +223,11 @@ impl StateMachine {
         self.lineage.keys.is_some_and(|keys| keys.contains(object.key()))
     }
 
+    fn take_stance(&mut self, attempt: AttemptId, stance: Stance, now: Moment) {
+        let pending = self.pending.get_mut(&attempt).expect("only a Yes is sealed or doubted");
+        pending.take_stance(stance, now);
+    }
+
     fn add_pending(&mut self, pending: Pending) {
         let vote = pending.vote.clone();
         vote.appends().for_each(|claim| self.appends.propose(claim, vote.proposal));
@@ -243,14 +247,14 @@ impl StateMachine {
 
     /// `None` if the attempt may still get a vote.
     pub fn status(&self, attempt: AttemptId) -> Option<AttemptStatus> {
-        if let Some(Pending { vote, sealed, .. }) = self.pending.get(&attempt) {
-            return Some(if *sealed { AttemptStatus::Sealed } else { AttemptStatus::Yes }(
-                vote.proposal,
-            ));
+        if let Some(pending) = self.pending.get(&attempt) {
+            return Some(pending.status());
         }
         match self.decided.get(&attempt) {
             Some(Decided::Committed(id, _)) => Some(AttemptStatus::Committed(*id)),
-            Some(Decided::Aborted) => Some(AttemptStatus::Aborted(Vec::new())),
+            Some(Decided::Aborted { reason }) => {
+                Some(AttemptStatus::Aborted(Vec::from_iter(reason.as_deref().cloned())))
+            }
             None => (attempt.time < self.vote_cutoff).then_some(AttemptStatus::Forgotten),
         }
     }
@@ -342,7 +346,7 @@ impl StateMachine {
     pub fn forget(&mut self, is_settled: impl Fn(ControllerId, Time) -> bool) {
         let cut_off = ..AttemptId { time: self.vote_cutoff, serial: 0 };
         let is_unneeded = |attempt: &AttemptId, decided: &mut Decided| match decided {
-            Decided::Aborted => true,
+            Decided::Aborted { .. } => true,
             Decided::Committed(_, participants) => {
                 participants.iter().all(|&participant| is_settled(participant, attempt.time))
             }

@@ -3,14 +3,17 @@
 //! A follower needs only what the attempt would append. What it merely read matters to whoever
 //! leads, and stays encoded unless this replica comes to.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use hopwire_directory::CatalogVersion;
 use hopwire_lane::LaneId;
 use hopwire_model::encoding::{decode_prefix, encode_into};
 use hopwire_model::{
-    AttemptId, Charge, Claim, ObjectId, ReceiptKey, Record, RequestKey, StoreError, StoreResult,
-    Subject, Time,
+    AttemptId, Charge, Claim, Moment, ObjectId, ReceiptKey, Record, RequestKey, StoreError,
+    StoreResult, Subject, Time,
 };
-use hopwire_protocol::{Origin, Part, Participants, Prepare, ReplyTo};
+use hopwire_protocol::{AttemptStatus, Origin, Part, Participants, Prepare, ReplyTo};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -24,6 +27,7 @@ pub struct Vote {
     pub coordinator: ReplyTo,
     pub participants: Participants,
     pub origin: Origin,
+    pub deployment: CatalogVersion,
     /// A program called `now()`, so its commit may be ahead of the clock.
     pub is_dated: bool,
     /// In order. Only a lane's batch has more than one.
@@ -43,12 +47,59 @@ pub struct Effects {
     pub receipt: Option<Box<(ReceiptKey, Record, Option<Charge>)>>,
 }
 
+/// A Yes whose outcome is not known here.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pending {
+    pub vote: Arc<Vote>,
+    pub stance: Stance,
+    /// When this replica learned of it.
+    #[serde(skip)]
+    pub since: Moment,
+    /// When it learned of its stance.
+    #[serde(skip)]
+    pub stance_since: Moment,
+}
+
+/// Invariant: a Yes leaves `Open` at most once, and then never changes. So a participant refers only
+/// one outcome to the directory, whichever of its replicas leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    Open,
+    /// Every participant has voted Yes, and this is the highest proposal.
+    Sealed(Time),
+    /// It will never be sealed, so no coordinator has announced a commit, or ever will.
+    Doubting,
+}
+
+impl Pending {
+    pub fn open(vote: Arc<Vote>, now: Moment) -> Self {
+        Self { vote, stance: Stance::Open, since: now, stance_since: now }
+    }
+
+    /// A stance is logged again for each asker that comes before it has been applied.
+    pub fn take_stance(&mut self, stance: Stance, now: Moment) {
+        if self.stance != stance {
+            assert_eq!(self.stance, Stance::Open, "a Yes is sealed or doubted, and never both");
+            (self.stance, self.stance_since) = (stance, now);
+        }
+    }
+
+    pub fn status(&self) -> AttemptStatus {
+        match self.stance {
+            Stance::Open => AttemptStatus::Yes(self.vote.proposal),
+            Stance::Sealed(_) => AttemptStatus::Sealed(self.vote.proposal),
+            Stance::Doubting => AttemptStatus::Doubting,
+        }
+    }
+}
+
 impl Vote {
     pub fn new(prepare: Prepare, proposal: Time) -> Self {
+        let deployment = prepare.deployment();
         let Prepare { attempt, coordinator, participants, origin, now_ms, parts, .. } = prepare;
         let claims = parts.iter().flat_map(|part| &part.claims);
         let mut reads = Vec::with_capacity(READ_BYTES * claims.filter(|it| !it.appends()).count());
-        let effects = |Part { place, request, mut claims, receipt }| {
+        let effects = |Part { place, request, mut claims, receipt, .. }| {
             for read in claims.extract_if(.., |claim| !claim.appends()) {
                 encode_into(&(place, read), &mut reads);
             }
@@ -62,6 +113,7 @@ impl Vote {
             coordinator,
             participants,
             origin,
+            deployment,
             is_dated,
             parts,
             reads: reads.into(),

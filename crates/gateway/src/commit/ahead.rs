@@ -5,7 +5,9 @@
 //! quick. The attempt cannot commit without them. So still nothing commits unless the gateway has
 //! taken it up, and a gateway that has not may launch another run, or say `aborted`.
 //!
-//! If the result is lost, the holds stay until their owners inquire, as if a gateway had died.
+//! A gateway that does not take it up ends it, or a caller that never waits for its answers could
+//! hold objects for good. If the result is lost, the holds stay until their owners inquire, as if a
+//! gateway had died.
 
 use hopwire_model::{ControllerId, Record};
 use hopwire_protocol::{Address, Ahead, Counter, Prepare, Run};
@@ -56,6 +58,22 @@ impl Commit {
     ) -> Self {
         let coordinator = plan.divide(&record, owners, me, view);
         coordinator.ask(is_near_gateway, view, out);
+        Self { plan, record, coordinator, snapshot: None }
+    }
+
+    /// Ends an attempt that the last stop began, by a No from a participant that was left to us. It
+    /// only inquires: this result may have come before, and been taken up and sealed.
+    pub fn turn_down(
+        mut plan: Plan,
+        ahead: &Ahead,
+        me: Address,
+        view: &View,
+        out: &mut Outputs,
+    ) -> Self {
+        out.count(Counter::TurnedDown);
+        let record = plan.record(ahead.attempt, 1);
+        let mut coordinator = plan.divide(&record, &ahead.owners, me, view);
+        coordinator.inquire(is_near_gateway, view, out);
         Self { plan, record, coordinator, snapshot: None }
     }
 }

@@ -4,6 +4,7 @@ mod ahead;
 mod plan;
 mod snapshot;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{AttemptId, ControllerId, Moment, Record, Time};
 use hopwire_protocol::{Address, AttemptStatus, Undated};
 use hopwire_task::{Outputs, View};
@@ -51,7 +52,7 @@ impl Commit {
         out: &mut Outputs,
     ) -> Option<Decision> {
         let is_a_vote = matches!(status, AttemptStatus::Yes(_) | AttemptStatus::Sealed(_));
-        let decision = self.coordinator.count(from, status)?;
+        let decision = self.coordinator.count(from, status, view, out)?;
         match (&decision, &self.snapshot) {
             (&Decision::Committed(cut), Some(_)) if is_a_vote => {
                 self.read_at(cut, view, out);
@@ -71,6 +72,10 @@ impl Commit {
     /// Until then [`Self::tick`] does nothing.
     pub fn next_due(&self) -> Moment {
         if self.snapshot.is_some() { Moment::default() } else { self.coordinator.next_due() }
+    }
+
+    pub fn deployment(&self) -> CatalogVersion {
+        self.plan.journey.deployment
     }
 
     pub fn lease_end(&self) -> Option<Time> {

@@ -90,11 +90,11 @@ impl Plan {
         let now_ms = self.finished.called_now.then(|| self.invocation.now.millisecond());
         let mut attempt = Attempt::new(record.attempt, Origin::Gateway, now_ms)
             .not_after(self.finished.not_after);
-        self.sources().for_each(|source| _ = attempt.enlist(source));
         attempt.note_leasing(&self.journey.leasing);
         self.finished.claims = attempt.push(
             (record, self.charge()),
             (std::mem::take(&mut self.finished.claims), owners),
+            self.journey.sources().map(|stop| stop.controller),
             self.journey.transaction.began,
             self.journey.deployment,
         );

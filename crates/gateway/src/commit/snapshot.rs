@@ -26,12 +26,12 @@ pub enum Snapshot {
     Placing(Duration),
     Reading {
         cut: HistoryId,
+        /// If it is still away by then, it has probably found other controllers than before.
+        close_all_at: Moment,
         withdraw_at: Moment,
     },
     /// The owner has been asked to commit it, which an inquiry may yet forestall.
-    Closing {
-        resend_at: Moment,
-    },
+    Closing { resend_at: Moment },
     /// With what stopped the run at the cut, if anything did.
     Withdrawn(Option<Failure>),
     /// At the cut, the program wanted to write after all.
@@ -50,12 +50,16 @@ impl Commit {
         out: &mut Outputs,
     ) -> Self {
         out.count(Counter::RanAtSnapshot);
-        let patience = 2 * took;
+        // At the cut it may wait for a whole vote of a lane, which on long links outlasts the usual.
+        let usual = view.timing.withdraw_after;
+        let patience =
+            2 * took + view.stretched(usual).saturating_sub(usual).min(view.timing.run_patience);
         let mut attempt = Attempt::new(record.attempt, Origin::Snapshot(patience), None);
         let home = view.placement().owner(&record.call.object);
         attempt.push(
             (&record, plan.charge()),
             (Vec::new(), &[home]),
+            [],
             plan.journey.transaction.began,
             plan.journey.deployment,
         );
@@ -67,7 +71,10 @@ impl Commit {
     pub(super) fn read_at(&mut self, cut: HistoryId, view: &View, out: &mut Outputs) {
         let Some(Snapshot::Placing(patience)) = self.snapshot else { return };
         let withdraw_at = view.now + view.timing.withdraw_after + patience;
-        self.snapshot = Some(Snapshot::Reading { cut, withdraw_at });
+        let is_first_try = self.plan.journey.launch <= 1;
+        let close_all_at =
+            if is_first_try { view.now + view.timing.resend_after } else { view.now };
+        self.snapshot = Some(Snapshot::Reading { cut, close_all_at, withdraw_at });
         let me = self.coordinator.address();
         // Otherwise the program would wait for one closed timestamp after another.
         let mut sources = Vec::from_iter(self.plan.sources());
@@ -77,8 +84,9 @@ impl Commit {
             out.tell_leader(source, me, LeaderRequest::CloseTimestamp(cut.time), view);
         }
         let leasing = Leasing::new(LeaseUse::Wherever);
+        let Journey { transaction, deployment, .. } = self.plan.journey;
         let journey =
-            Journey { cut: Some(cut), leasing, ..Journey::new(self.plan.journey.transaction, 0) };
+            Journey { cut: Some(cut), leasing, deployment, ..Journey::new(transaction, 0) };
         let invocation = Invocation { now: cut.time, ..self.plan.invocation.clone() };
         let run = Run::new(me, invocation, journey);
         if let Some(first_stop) = view.nearest_alive(view.placement().owner(run.next_object())) {
@@ -126,6 +134,13 @@ impl Commit {
             Some(Snapshot::Reading { withdraw_at, .. }) if view.now >= *withdraw_at => {
                 self.drop_snapshot(Snapshot::Withdrawn(None), view, out);
             }
+            Some(Snapshot::Reading { cut, close_all_at, .. }) if view.now >= *close_all_at => {
+                *close_all_at = Moment::MAX;
+                let me = self.coordinator.address();
+                for controller in view.placement().controllers() {
+                    out.tell_leader(controller, me, LeaderRequest::CloseTimestamp(cut.time), view);
+                }
+            }
             Some(Snapshot::Closing { resend_at }) if view.now >= *resend_at => {
                 *resend_at = view.now + view.timing.resend_after;
                 self.close(ReplyTo::via_leader(self.coordinator.address()), view, out);
@@ -137,6 +152,15 @@ impl Commit {
     /// Whether it was a snapshot transaction whose program turned out to write.
     pub fn was_no_query(&self) -> bool {
         matches!(self.snapshot, Some(Snapshot::NoQuery))
+    }
+
+    /// For an attempt that was aborted: whether it was a snapshot transaction that was placed, and then
+    /// ran out of time, here or at its owner.
+    pub fn has_lapsed(&self) -> bool {
+        matches!(
+            self.snapshot,
+            Some(Snapshot::Reading { .. } | Snapshot::Closing { .. } | Snapshot::Withdrawn(None))
+        )
     }
 
     /// What stopped a snapshot transaction's run.

@@ -8,7 +8,7 @@ use hopwire_protocol::{
 use hopwire_task::View;
 use smallvec::SmallVec;
 
-use super::{Coordinator, Share, Stage};
+use super::{Coordinator, Share, Stage, Standing};
 
 const PARTICIPANTS_USUALLY: usize = 6;
 
@@ -60,42 +60,49 @@ impl Attempt {
         &mut self.shares[place].1
     }
 
-    /// Adds the next transaction, divided by its [`owners`]. That is done once, and no share is ever
-    /// sent elsewhere: recovery counts the participants that the attempt began with.
+    /// Adds the next transaction, divided by its [`owners`]. Invariant: that is done once, and no
+    /// share is ever sent elsewhere, whatever splits. Seals and recovery count these participants.
     ///
-    /// Gives back the claims that need no vote, since the record names them as leased.
+    /// It has a part on each of its `sources`, even where it claims nothing, so that they too can refuse
+    /// a replaced version. Gives back the claims that need no vote, since the record names them as leased.
     pub fn push(
         &mut self,
         (record, charge): (&Record, Option<Charge>),
         (claims, owners): (Vec<Claim>, &[ControllerId]),
+        sources: impl IntoIterator<Item = ControllerId>,
         began: Time,
         deployment: CatalogVersion,
     ) -> Vec<Claim> {
+        sources.into_iter().for_each(|source| _ = self.part(source, record, deployment));
         let receipt = Box::new(NewReceipt {
             key: record.call.receipt_key(),
             record: record.clone(),
             charge,
             began,
-            deployment,
         });
-        self.part(owners[0], record).receipt = Some(receipt);
+        self.part(owners[0], record, deployment).receipt = Some(receipt);
         let mut leased = Vec::new();
         for (claim, &owner) in claims.into_iter().zip(&owners[1..]) {
             match record.leased.binary_search_by(|read| read.object.cmp(&claim.object)) {
                 Ok(_) => leased.push(claim),
-                Err(_) => self.part(owner, record).claims.push(claim),
+                Err(_) => self.part(owner, record, deployment).claims.push(claim),
             }
         }
         self.transactions += 1;
         leased
     }
 
-    fn part(&mut self, controller: ControllerId, record: &Record) -> &mut Part {
+    fn part(
+        &mut self,
+        controller: ControllerId,
+        record: &Record,
+        deployment: CatalogVersion,
+    ) -> &mut Part {
         let place = self.transactions;
         let parts = self.enlist(controller);
         if parts.last().is_none_or(|part| part.place != place) {
             let request = record.call.key.clone();
-            parts.push(Part { place, request, claims: Vec::new(), receipt: None });
+            parts.push(Part { place, request, deployment, claims: Vec::new(), receipt: None });
         }
         parts.last_mut().expect("there is one now")
     }
@@ -125,10 +132,11 @@ impl Attempt {
                 parts,
             };
             let resend_at = view.now + view.timing.resend_after;
-            Share { controller, prepare: prepare.into(), proposal: None, resend_at }
+            Share { controller, prepare: prepare.into(), standing: Standing::Asked, resend_at }
         };
-        let stage = Stage::Voting { withdraw_at: view.now + view.timing.withdraw_after };
-        Coordinator { attempt, address, shares: shares.into_iter().map(share).collect(), stage }
+        let stage = Stage::Voting { withdraw_at: view.now + view.vote_patience() };
+        let shares = shares.into_iter().map(share).collect();
+        Coordinator { attempt, address, shares, stage, has_stood_still: false }
     }
 }
 

@@ -53,7 +53,9 @@ impl Lanes {
             }
             ToLane::Report(report) if view.placement().has_controller(report.from) => {
                 self.reminders.note_report(report.from, report.attempt);
-                self.hosted.values_mut().for_each(|hosted| hosted.votes.handle_report(&report));
+                self.hosted
+                    .values_mut()
+                    .for_each(|hosted| hosted.votes.handle_report(&report, view, out));
             }
             ToLane::RunResult(result) if result.is_well_formed(view.placement()) => {
                 self.handle_scout(*result, view)

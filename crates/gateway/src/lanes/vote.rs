@@ -2,7 +2,7 @@
 
 use hopwire_lane::{Batch, Executed, Lane, LaneId, Setback};
 use hopwire_model::{AttemptId, Claim, Moment, Record, Time};
-use hopwire_protocol::{Address, Counter, Origin, Report, Task};
+use hopwire_protocol::{Address, Counter, Objection, Origin, Report, Task};
 use hopwire_task::{Outputs, View};
 use hopwire_vm::Invocation;
 
@@ -54,22 +54,27 @@ impl Votes {
                 hops,
             };
             let owners = owners(&record, &claims, view.placement());
-            attempt.push((&record, charge), (claims, &owners), began, deployment);
+            attempt.push((&record, charge), (claims, &owners), [], began, deployment);
             records.push(record);
         }
         // The leaders report as well, so a follower that does not costs little.
         let reporter = |controller| Some(view.nearest(controller)).filter(|&it| view.is_near(it));
         let coordinator =
             attempt.coordinate(Address { node, task: Task::Lanes(host) }, reporter, view);
-        coordinator.ask_directly(view, out);
+        coordinator.ask(|_| true, view, out);
         self.current = Some(Vote { coordinator, records, began: view.now, decision: None });
     }
 
-    pub fn handle_report(&mut self, Report { from, attempt, status }: &Report) {
+    pub fn handle_report(
+        &mut self,
+        Report { from, attempt, status }: &Report,
+        view: &View,
+        out: &mut Outputs,
+    ) {
         let is_open =
             |vote: &&mut Vote| vote.coordinator.attempt() == *attempt && vote.decision.is_none();
         let Some(vote) = self.current.as_mut().filter(is_open) else { return };
-        vote.decision = vote.coordinator.count(*from, status.clone());
+        vote.decision = vote.coordinator.count(*from, status.clone(), view, out);
         // A No that names nobody may come again and again, so the next batch does without its voter.
         if let Some(Decision::Aborted { objections, silent }) = &mut vote.decision
             && objections.is_empty()
@@ -87,7 +92,9 @@ impl Votes {
         view: &View,
         out: &mut Outputs,
     ) {
-        if let Some(Vote { coordinator, decision: None, .. }) = &mut self.current {
+        if let Some(Vote { coordinator, began, decision: None, .. }) = &mut self.current {
+            // A whole lane waits for it.
+            coordinator.mind_silence(*began, view, out);
             coordinator.tick(reminders, view, out);
         }
         if view.now < self.next_wakeup(view) {
@@ -107,6 +114,7 @@ impl Votes {
                 return;
             }
             Decision::Forgotten => return lane.handle_unknown(),
+            Decision::Overruled => Setback::default(),
             Decision::Mistimed(..) => Setback { was_late: true, ..Setback::default() },
             Decision::Misrouted(at, places) => {
                 let places = places.iter().map(|&place| place.into()).collect();
@@ -114,9 +122,8 @@ impl Votes {
             }
             Decision::Aborted { objections, silent } => {
                 let losers =
-                    objections.iter().map(|no| (no.place.into(), no.object.clone())).collect();
-                let leased =
-                    objections.iter().filter_map(|no| no.object.clone().zip(no.leased_until));
+                    objections.iter().map(|no| (no.place.into(), no.object().cloned())).collect();
+                let leased = objections.iter().filter_map(Objection::lease);
                 Setback {
                     losers,
                     leased: leased.collect(),

@@ -203,6 +203,7 @@ impl<'a> Builder<'a> {
         let asked = self.spans[attempt].start_us;
         let (name, lost) = match vote {
             Vote::Yes => (format!("c{} votes Yes", from.0), None),
+            Vote::Sealed => (format!("c{} seals", from.0), None),
             Vote::No(lost) => (format!("c{} votes No", from.0), lost.as_ref()),
         };
         let failed = matches!(vote, Vote::No(_));

@@ -105,7 +105,7 @@ impl Assumptions {
             AttemptStatus::Aborted(_)
             | AttemptStatus::Mistimed(_)
             | AttemptStatus::Misrouted(_) => None,
-            AttemptStatus::Forgotten => return,
+            AttemptStatus::Doubting | AttemptStatus::Forgotten => return,
         };
         hold(&mut self.outcomes, attempt, outcome, "an attempt has one outcome");
     }

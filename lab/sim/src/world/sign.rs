@@ -76,6 +76,7 @@ impl Sign {
                 LeaderRequest::Prepare(prepare) if prepare.lane().is_some() => Self::Batch,
                 LeaderRequest::Prepare(_) => Self::Prepare,
                 LeaderRequest::Outcome(..) | LeaderRequest::CommitSnapshot(..) => Self::Outcome,
+                LeaderRequest::Seal(..) => Self::Seal,
                 LeaderRequest::Withdraw(_) => Self::Withdrawal,
                 LeaderRequest::Inquire(_) => Self::Inquiry,
                 LeaderRequest::Reserve(_) => Self::Reserve,

@@ -26,11 +26,12 @@ fn doubts_do_not_gather_between_two_leaders_that_have_no_link() {
         cut_between(&mut world, &[leader], &[next]);
     }
     world.run_for(ms(2_000));
+    world.lose_all(Sign::Referral);
     let gateway = world.replicas(ControllerId(2))[0];
     let payment = [format!("force {first} {second} 1")];
     for key in 0..12 {
         world.request(gateway, send(&first, "run", &payment, &key.to_string()));
-        run_until_shown(&mut world, Sign::Prepare, 2);
+        run_until_shown(&mut world, Sign::Seal, 2);
         world.crash(gateway, Death::PowerCut, ms(100));
         world.run_for(ms(500));
         assert_eq!([0, 1].map(|controller| pending(&world, controller)), [1, 1]);

@@ -1,13 +1,14 @@
 //! A controller is lost together with a coordinator, at every moment of a commit.
 
-use hopwire_protocol::Counter;
-use hopwire_sim::await_drained;
+use hopwire_check::probe;
+use hopwire_node::Limits;
+use hopwire_protocol::{Answer, Counter, Failure};
 use hopwire_sim::world::{Death, Notice, Sign};
+use hopwire_sim::{Plan, await_drained};
 
 use crate::stage::*;
 
 /// The gateway is a replica of a participant, or the directory's leader. One or two controllers go.
-#[cfg(awaits = "commit")]
 #[test]
 fn the_others_decide_without_them_and_they_agree_when_they_return() {
     let mut decided = [0, 0];
@@ -114,7 +115,6 @@ fn the_directory_forgets_a_decision_about_a_controller_that_stays_idle() {
 }
 
 /// The directory cannot be asked either, so the doubt lasts.
-#[cfg(awaits = "commit")]
 #[test]
 fn adds_behind_a_doubt_share_one_limit_and_leave_room_for_other_objects() {
     let limits = Limits { backlog_bytes: 50_000, ..Limits::default() };
@@ -153,7 +153,6 @@ fn adds_behind_a_doubt_share_one_limit_and_leave_room_for_other_objects() {
 }
 
 /// The limit on adds behind a doubt is not reached, since the doubt does not last.
-#[cfg(awaits = "commit")]
 #[test]
 fn an_account_goes_on_taking_adds_after_one_was_left_in_doubt() {
     let limits = Limits { backlog_bytes: 50_000, ..Limits::default() };

@@ -185,7 +185,7 @@ fn withdraw_late(spared: Option<usize>) -> usize {
         .into_iter()
         .for_each(|node| world.crash(node, Death::PowerCut, FOR_GOOD));
     world.run_for(ms(2_000));
-    assert!(world.coverage().times(Counter::SealWithheld) > 0);
+    assert!(world.coverage().times(Counter::Doubted) > 0);
     assert_eq!(pending(&world, (lost + 1) % 3) + pending(&world, (lost + 2) % 3), 0);
     controller_on(&world, lane).into()
 }

@@ -208,5 +208,5 @@ fn a_no_for_a_used_key_is_not_taken_for_one_about_room() {
     else {
         panic!("its key was used twice")
     };
-    assert_eq!(objections[0].object, Some(cell.parse().unwrap()));
+    assert_eq!(objections[0].object(), Some(&cell.parse().unwrap()));
 }

@@ -79,14 +79,23 @@ fn a_writer_waits_outside_and_delays_nobody_else() {
     let neighbour = cells(&play.world, 0).nth(1).unwrap();
     settled(play.world.ask(GATEWAY, send(&neighbour, hopwire_check::probe::OPEN, &[], "open")));
     await_lease(&mut play);
-    let writer = play.begin(gateway, 0, &["append $0", "append $2"]);
-    play.read_for(ms(200));
-    for _ in 0..3 {
-        // It shares a controller with the lease, and an object with the writer.
+    // It shares a controller with the lease, and an object with the writer.
+    let other = |play: &mut Play| {
         let other = play.begin(GATEWAY, 2, &["append $2", &format!("append {neighbour}")]);
-        play.read_for(ms(150));
+        while !play.is_answered(other) {
+            play.read_for(ms(10));
+        }
         let (receipt, took) = play.receipt(other);
-        assert!(receipt.record.attempts == 1 && took < ms(100), "{took:?}");
+        assert_eq!(receipt.record.attempts, 1);
+        play.read_for(ms(80));
+        took
+    };
+    let alone = other(&mut play);
+    let writer = play.begin(gateway, 0, &["append $0", "append $2"]);
+    play.read_for(ms(100));
+    for _ in 0..3 {
+        let took = other(&mut play);
+        assert!(took < alone + ms(30), "{took:?}, and {alone:?} with no writer");
     }
     assert!(!play.is_answered(writer) && play.slowest(&[writer]) < ms(1_300));
     play.end();

@@ -289,7 +289,7 @@ fn a_region_keeps_its_leases_when_it_loses_the_owners_follower() {
     let readers = play.read_for(ms(1_000));
     let is_at_home = |record: &&Record| !record.leased.is_empty() && record.hops == 0;
     assert!(play.records(&readers).iter().filter(is_at_home).count() > 475);
-    assert!(play.slowest(&readers) < ms(200));
+    assert!(play.slowest(&readers) < ms(200) + SEALING);
     play.end();
 }
 
@@ -307,7 +307,9 @@ fn a_lane_reads_under_no_lease_and_its_writer_waits_outside() {
         play.stream(&contend, ms(1_000));
         let writer = play.begin(gateway, 1, &["append $1", "append $0"]);
         let others = play.stream(&contend, ms(2_000));
-        assert!(play.slowest(&[writer]) < ms(2_000) && play.slowest(&others) < ms(500));
+        assert!(
+            play.slowest(&[writer]) < ms(2_000) && play.slowest(&others) < ms(500) + 3 * SEALING
+        );
         assert_eq!(play.share_leased(&others), 0.0);
         assert_eq!(play.times(Counter::BatchFell), u64::from(!knows));
         play.end();

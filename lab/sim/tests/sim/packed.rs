@@ -30,7 +30,7 @@ fn a_program_never_leaves_a_node_that_has_all_it_reads() {
     let asked_at = world.now();
     let answer = world.ask(GATEWAY, append(&cells.each_ref(), "append"));
     // Half a round trip to the voter that is its second clock, and one for that voter's time to pass.
-    assert!(world.now() - asked_at < ms(100), "it took {:?}", world.now() - asked_at);
+    assert!(world.now() - asked_at < ms(100) + SEALING, "it took {:?}", world.now() - asked_at);
     let Answer::Settled { route, .. } = answer else { panic!("{answer:?}") };
     assert_eq!(route, [0, 1, 2].map(|controller| (GATEWAY, ControllerId(controller))));
     assert_eq!(world.coverage().times(Counter::Hopped), 0);

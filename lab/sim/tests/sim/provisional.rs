@@ -60,7 +60,7 @@ fn assert_expiry_is_noticed(world: &mut World, changed: &String, mut request: Re
 #[test]
 fn it_takes_a_round_trip_and_a_half_unless_the_gateway_leads_every_participant() {
     let (mut world, here, [away, _]) = stage_cells();
-    for (cells, within_ms) in [(&[&away][..], 100), (&[&here, &away], 100), (&[&here], 130)] {
+    for (cells, within_ms) in [(&[&away][..], 100), (&[&here, &away], 160), (&[&here], 130)] {
         let asked_at = world.now();
         settled(world.ask(GATEWAY, append(cells, &format!("{cells:?}"))));
         let took = world.now() - asked_at;

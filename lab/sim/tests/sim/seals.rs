@@ -2,7 +2,8 @@
 
 use hopwire_check::{Programs, probe};
 use hopwire_model::{ControllerId, Layout, NodeId};
-use hopwire_protocol::Counter;
+use hopwire_node::Limits;
+use hopwire_protocol::{Answer, Counter, Found};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Cluster, Figures, Plan, simulate_at_rate};
 
@@ -74,7 +75,6 @@ fn no_batch_is_referred_without_a_fault_on_the_longest_links() {
 }
 
 /// They all have their Yes before the first is in the backlog. Each will copy the whole object.
-#[cfg(awaits = "commit")]
 #[test]
 fn adds_that_come_together_keep_to_the_limit_behind_a_doubt() {
     let limits = Limits { backlog_bytes: 50_000, ..Limits::default() };

@@ -77,6 +77,8 @@ fn the_child_of_an_old_disk_asks_before_it_votes() {
 fn until_the_child_is_confirmed_a_parent_that_lags_is_sent_the_split_and_not_a_snapshot() {
     let (mut world, Cells { lower, .. }) = stage_forgetful();
     let nodes @ [.., lagging] = leader_first(&world, 0);
+    // So that the followers have the order before the leader carries it out.
+    keep_in_the_dark(&mut world, nodes[0], ms(500));
     order_split(&mut world);
     run_until(&mut world, |world| nodes.iter().all(|&it| map_of(world, it).is_being_born(CHILD)));
     assert!(!has_split(&world), "it was too quick to tell");

@@ -7,17 +7,23 @@ use hopwire_sim::{Cluster, Plan};
 
 use super::*;
 
-/// Its gateway dies with all its prepares sent, so it commits only when its participants inquire.
+/// Its gateway dies with all its seals sent, so it commits only when its participants recover it.
 fn leave_in_doubt(world: &mut World, request: Request) {
     world.request(GATEWAY, request);
-    run_until_shown(world, Sign::Prepare, 2);
+    run_until_shown(world, Sign::Seal, 2);
     world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
-    run_until(world, |world| pending(world, 0) == 1);
+    run_until(world, |world| world.coverage().times(Counter::Sealed) >= 2);
+    assert_eq!(pending(world, 0), 1);
 }
 
-/// For a vote that stays pending until controller 1 can be asked about it.
-fn assert_that_the_split_waits(world: &mut World) {
+/// Until the world heals, neither controller 1 nor the arbiter can be asked about a vote.
+fn keep_in_doubt(world: &mut World) {
     cut_off(world, 1);
+    world.lose_all(Sign::Referral);
+}
+
+fn assert_that_the_split_waits(world: &mut World) {
+    keep_in_doubt(world);
     order_split(world);
     run_until(world, |world| has_split(world) || world.coverage().times(Counter::SplitPutOff) > 0);
     assert!(!has_split(world) && pending(world, 0) == 1);
@@ -61,6 +67,24 @@ fn a_split_waits_for_an_append_in_the_childs_half_and_the_child_has_it() {
     leave_in_doubt(&mut world, append(&[&other, &upper], "pending"));
     assert_that_the_split_waits(&mut world);
     assert_eq!(history(&mut world, &upper), ["open", "pending"]);
+}
+
+/// The arbiter may yet uphold the other participant's seal, and here it does.
+#[test]
+fn a_split_waits_for_a_doubted_vote_in_the_childs_half_and_the_child_has_its_commit() {
+    let (mut world, Cells { upper, other, .. }) = stage_with_halves();
+    let parent = world.replicas(PARENT);
+    world.network.deaf_to.extend(parent.map(|node| (node, Sign::Seal)));
+    world.network.deaf_to.extend(parent.map(|node| (node, Sign::Referral)));
+    world.request(GATEWAY, append(&[&other, &upper], "doubted"));
+    run_until_shown(&mut world, Sign::Seal, 2);
+    world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
+    world.network.deaf_to.extend(parent.map(|node| (node, Sign::Report)));
+    world.sever(&parent, &DIRECTORY, losing_for(&world, ms(1_200)));
+    run_until(&mut world, |world| world.coverage().times(Counter::ArbitratedCommit) == 1);
+    assert_eq!(world.coverage().times(Counter::Doubted), 1);
+    assert_that_the_split_waits(&mut world);
+    assert_eq!(history(&mut world, &upper), ["open", "doubted"]);
 }
 
 /// Or the child could commit a write below the reader's identifier.
@@ -125,7 +149,7 @@ fn a_no_for_the_bar_binds_the_next_leader_which_has_no_bar() {
     world.heal();
     run_until(&mut world, |world| world.has_current_catalog(GATEWAY));
     leave_in_doubt(&mut world, append(&[&other, &upper], "pending"));
-    cut_off(&mut world, 1);
+    keep_in_doubt(&mut world);
     order_split(&mut world);
     run_until(&mut world, |world| world.coverage().times(Counter::SplitPutOff) == 1);
     world.run_for(ms(1_100));
@@ -198,9 +222,11 @@ fn the_parent_still_tells_a_participant_in_doubt_that_an_attempt_committed() {
     world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
     let [parent, doubter] = [0, 1].map(|it| world.replicas(ControllerId(it)));
     world.sever(&doubter, &parent, losing_for(&world, FOR_GOOD));
+    world.lose_all(Sign::Referral);
     split(&mut world);
     assert_eq!((pending(&world, 0), pending(&world, 1)), (0, 1));
     world.heal();
+    world.lose_all(Sign::Referral);
     assert_eq!(history(&mut world, &other), ["open", "told"]);
 }
 
@@ -236,7 +262,7 @@ fn an_order_that_cannot_drain_is_given_up_and_the_next_is_carried_out() {
     let (mut world, Cells { upper, other, .. }) = stage_with_halves();
     let second = upper_cells(&world).nth(1).unwrap();
     leave_in_doubt(&mut world, append(&[&other, &upper], "stuck"));
-    cut_off(&mut world, 1);
+    keep_in_doubt(&mut world);
     order_split(&mut world);
     run_until(&mut world, |world| world.coverage().times(Counter::SplitPutOff) == 1);
     settled(world.ask(OTHER_GATEWAY, send(&second, probe::OPEN, &[], "between tries")));
@@ -260,7 +286,7 @@ fn a_leader_whose_map_lacks_the_child_recovers_an_attempt_that_names_it() {
     let mut others = world.replicas(ControllerId(2)).into_iter();
     let gateway = others.find(|&it| world.placement().share_a_region(it, first)).unwrap();
     world.request(gateway, append(&[&other, &upper], "named"));
-    run_until_shown(&mut world, Sign::Prepare, 2);
+    run_until_shown(&mut world, Sign::Seal, 2);
     world.crash(gateway, Death::PowerCut, FOR_GOOD);
     run_until(&mut world, |world| world.replica(first, ControllerId(1)).unwrap().pending == 1);
     world.crash(first, Death::Killed, FOR_GOOD);

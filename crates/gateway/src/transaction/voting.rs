@@ -1,0 +1,216 @@
+//! Putting what a program has brought home to the vote, and acting on the decision.
+
+use hopwire_model::{AttemptId, ControllerId, Record, Time};
+use hopwire_protocol::trace::{Event, Vote};
+use hopwire_protocol::{Ahead, AttemptStatus, Counter, Failure, Objection, Reason};
+
+use super::{Phase, Request, Resting, Turn};
+use crate::commit::{Commit, Plan};
+use crate::coordinator::Decision;
+use crate::dating::Timeliness;
+use crate::leasing::Barrier;
+
+pub struct Voting {
+    pub commit: Box<Commit>,
+}
+
+/// The program is back, dated too far ahead to be voted on yet. It holds nothing meanwhile.
+pub struct Early {
+    plan: Box<Plan>,
+    until: Time,
+}
+
+impl Early {
+    pub fn tick(self, request: &mut Request, turn: &mut Turn) -> Phase {
+        match turn.view.fresh_time() {
+            Some(fresh) if fresh < self.until => Phase::Early(self),
+            _ => request.commit(*self.plan, None, turn),
+        }
+    }
+}
+
+impl Voting {
+    pub fn begin(commit: Commit) -> Phase {
+        Phase::Voting(Self { commit: Box::new(commit) })
+    }
+
+    pub fn tick(mut self, Turn { memory, view, out }: &mut Turn) -> Phase {
+        self.commit.tick(&mut memory.reminders, view, out);
+        Phase::Voting(self)
+    }
+
+    pub fn count(
+        mut self,
+        from: ControllerId,
+        status: AttemptStatus,
+        request: &mut Request,
+        turn: &mut Turn,
+    ) -> Phase {
+        request.trace(turn, || Event::Heard(from, Vote::of(&status)));
+        match self.commit.count(from, status, turn.view, turn.out) {
+            Some(decision) => self.conclude(decision, request, turn),
+            None => Phase::Voting(self),
+        }
+    }
+
+    fn conclude(self, decision: Decision, request: &mut Request, turn: &mut Turn) -> Phase {
+        match decision {
+            Decision::Committed(id) => {
+                request.dating.note_commit(&request.call, &mut turn.memory.leads, turn.view);
+                request.answer_committed(id, self.commit.into_record(), turn)
+            }
+            Decision::Aborted { objections, silent } => {
+                turn.out.count(Counter::Retried);
+                self.try_again(&objections, silent.first().copied(), request, turn)
+            }
+            // There is no obstacle to tell the client of, however long it has taken.
+            Decision::Overruled => {
+                turn.out.count(Counter::Retried);
+                request.patience.renew(turn.view.now, turn.view);
+                Resting::briefly(turn)
+            }
+            Decision::Mistimed(_, reached)
+                if self.commit.lease_end().is_some_and(|end| reached > end) =>
+            {
+                request.miss_lease(turn)
+            }
+            Decision::Mistimed(at, reached) => request.date_again(at, reached, turn),
+            // That controller is healthy, and takes the work again once it has split.
+            Decision::Misrouted(at, _) => request.rest(Failure::Overloaded(Some(at)), turn),
+            Decision::Forgotten => {
+                turn.out.count(Counter::HeardForgotten);
+                request.look_for_receipt(turn)
+            }
+        }
+    }
+
+    /// After an abort. `silent` had not answered in time.
+    fn try_again(
+        self,
+        objections: &[Objection],
+        silent: Option<ControllerId>,
+        request: &mut Request,
+        turn: &mut Turn,
+    ) -> Phase {
+        let Self { commit } = self;
+        let leases =
+            Vec::from_iter(objections.iter().filter_map(Objection::lease).map(Barrier::recalled));
+        if !leases.is_empty() {
+            return request.await_leases(leases, turn);
+        }
+        let full = objections.iter().find_map(|no| match no.reason {
+            Reason::DiskFull(controller) => Some(controller),
+            _ => None,
+        });
+        if full.is_some() {
+            return request.fail(Failure::DiskFull(full));
+        }
+        if silent.is_some() {
+            request.patience.excuse_slow_vote(turn.view);
+        }
+        let is_refused = objections.iter().any(|no| no.object().is_none());
+        request.contention.note_abort(&commit, is_refused);
+        let met = objections.iter().find_map(Objection::object);
+        let known = request.contention.object.as_ref().filter(|_| commit.was_no_query());
+        let contended = Failure::Contended(met.unwrap_or(&request.call.object).clone());
+        match met.or(known).cloned() {
+            Some(object) if !is_refused => request.contend(commit.into_plan(), object, turn),
+            _ if is_refused && request.patience.excuses_refusal(commit.deployment()) => {
+                request.back_off(contended, turn)
+            }
+            // One slow rival is enough for that, and is probably gone by now.
+            None if !is_refused
+                && silent.is_none()
+                && commit.has_lapsed()
+                && request.contention.excuses_lapse()
+                && !request.patience.is_too_late_to_try(turn.view.now) =>
+            {
+                request.back_off(contended, turn)
+            }
+            _ => request.rest(
+                commit.obstacle().or(silent.map(Failure::Unreachable)).unwrap_or(contended),
+                turn,
+            ),
+        }
+    }
+}
+
+impl Request {
+    /// Finds the way to commit what the program brought home. Its last stop may have begun an attempt
+    /// `ahead`.
+    pub(super) fn commit(
+        &mut self,
+        plan: Plan,
+        ahead: Option<Box<Ahead>>,
+        turn: &mut Turn,
+    ) -> Phase {
+        let (view, me) = (turn.view, turn.memory.address(turn.view));
+        let Plan { invocation, finished, journey } = &plan;
+        self.dating.note_run(invocation, journey, finished.called_now);
+        if let Some(ahead) = ahead {
+            let record = self.record(&plan, ahead.attempt, turn);
+            return Voting::begin(Commit::take_up(plan, record, &ahead.owners, me, view, turn.out));
+        }
+        let barriers = Barrier::all_before(&finished.claims, view);
+        if !barriers.is_empty() {
+            return self.await_leases(barriers, turn);
+        }
+        if let Some(object) = journey.doomed_by.clone() {
+            turn.out.count(Counter::SkippedVote);
+            return self.contend(plan, object, turn);
+        }
+        match finished.called_now.then(|| Timeliness::of(invocation, view)) {
+            Some(Timeliness::Early(until)) => {
+                return Phase::Early(Early { plan: plan.into(), until });
+            }
+            Some(Timeliness::Late(reached)) => {
+                return self.date_again(view.placement().owner(&self.call.object), reached, turn);
+            }
+            Some(Timeliness::Due) | None => {}
+        }
+        match Plan::name_attempt((invocation, journey), finished.called_now, view) {
+            Some(attempt) if journey.leasing.end().is_some_and(|end| attempt.time > end) => {
+                self.miss_lease(turn)
+            }
+            Some(attempt) => {
+                let record = self.record(&plan, attempt, turn);
+                Voting::begin(Commit::begin(plan, record, None, me, view, turn.out))
+            }
+            None => self.rest(Failure::NoClock, turn),
+        }
+    }
+
+    /// Puts a provisional run to the vote, if a participant can be its second clock.
+    pub(super) fn commit_provisional(&mut self, plan: Plan, turn: &mut Turn) -> Option<Phase> {
+        let (view, me) = (turn.view, turn.memory.address(turn.view));
+        let voter = plan.second_clock(view).filter(|_| plan.journey.doomed_by.is_none())?;
+        let attempt = Plan::name_attempt((&plan.invocation, &plan.journey), false, view)?;
+        self.route = plan.journey.route();
+        let record = self.record(&plan, attempt, turn);
+        let second_clock = Some((voter, self.times.to_check(view)));
+        Some(Voting::begin(Commit::begin(plan, record, second_clock, me, view, turn.out)))
+    }
+
+    /// Of the next attempt.
+    pub(super) fn record(&mut self, plan: &Plan, attempt: AttemptId, turn: &Turn) -> Record {
+        self.attempts += 1;
+        let record = plan.record(attempt, self.attempts);
+        self.trace(turn, || Event::Asked { changes: record.appended.clone() });
+        record
+    }
+
+    /// Runs the program again with a better lead. Nobody stood in its way, so it has lost nothing.
+    fn date_again(&mut self, missed_at: ControllerId, reached: Time, turn: &mut Turn) -> Phase {
+        match self.dating.note_miss(&self.call, reached, &mut turn.memory.leads, turn.view) {
+            true => self.launch(None, turn),
+            false => self.rest(Failure::Overloaded(Some(missed_at)), turn),
+        }
+    }
+
+    /// A lease that it read under has ended. That is no conflict, so it runs again at once.
+    fn miss_lease(&mut self, turn: &mut Turn) -> Phase {
+        turn.out.count(Counter::LeaseMissed);
+        self.leases.note_miss(self.trip, turn.view);
+        self.launch(None, turn)
+    }
+}

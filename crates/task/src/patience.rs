@@ -1,0 +1,59 @@
+//! How the waits in [`Timing`](crate::Timing) grow on long links and slow disks. None of it bears
+//! on safety.
+
+use std::time::Duration;
+
+use crate::View;
+
+/// Beyond this round trip between regions, waits for rivals grow in proportion.
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// The longest on a single link that the defaults suit.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
+/// The most that the wait for votes allows for syncs. With four of the longest round trips it makes
+/// the second within which a stuck transaction lets go of its objects.
+pub(crate) const VOTE_SYNCS_MAX: Duration = Duration::from_millis(200);
+/// The most that any wait grows by. A hand-over is remembered for as long as its wait lasts.
+const STRETCH_MAX: Duration = Duration::from_secs(5);
+
+impl View<'_> {
+    /// To another region, without any queue. The clock's uncertainty measures it, since that is the
+    /// quickest round trip to a majority of the witnesses. A detour doubles it.
+    pub fn round_trip(&self) -> Duration {
+        let bounds = self.fresh_time().zip(self.passed_time());
+        let direct = bounds.map_or(Duration::ZERO, |(fresh, passed)| fresh.since(passed));
+        direct.min(ROUND_TRIP_MAX) * if self.peers.has_detours() { 2 } else { 1 }
+    }
+
+    /// A wait for rivals, which lasts so many of their round trips.
+    pub fn stretched(&self, usual: Duration) -> Duration {
+        let round_trip = self.round_trip().max(USUAL_ROUND_TRIP);
+        let in_proportion =
+            usual * round_trip.as_millis() as u32 / USUAL_ROUND_TRIP.as_millis() as u32;
+        in_proportion.min(usual + STRETCH_MAX)
+    }
+
+    /// How long a coordinator waits for votes. The other participants hold their objects meanwhile,
+    /// so it grows by two thirds at most.
+    ///
+    /// But a group that is short of a replica needs three round trips: to its leader, to its follower
+    /// and to the directory. A shorter wait would abort every try, so it is at least four. That group
+    /// also needs four syncs in a row, and each may wait for one that is under way.
+    pub fn vote_patience(&self) -> Duration {
+        let usual = self.timing.withdraw_after;
+        let syncs = (8 * self.peers.usual_sync()).min(VOTE_SYNCS_MAX);
+        let least = 4 * self.round_trip().min(ROUND_TRIP_MAX) + syncs;
+        self.stretched(usual).min(usual * 5 / 3).max(least)
+    }
+
+    /// What to add to a lead that has proved too short. On long links another miss would cost much
+    /// more than a wait.
+    pub fn spare_lead(&self) -> Duration {
+        Some(self.round_trip()).filter(|&it| it > USUAL_ROUND_TRIP).unwrap_or_default()
+    }
+
+    /// How far ahead everything that calls `now()` is dated. On a long detour a miss costs a second
+    /// or more, and the votes outlast this lead anyway.
+    pub fn least_lead(&self) -> Duration {
+        self.round_trip().saturating_sub(ROUND_TRIP_MAX)
+    }
+}
