@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::walls::Walls;
 use crate::witness::{Surroundings, Witness};
-use crate::{Census, Motion, POLL_INTERVAL, PollId, Reading, Roster, WallOffset};
+use crate::{Census, Motion, POLL_INTERVAL, PollId, Reading, Roster, SEATS, Testimony, WallOffset};
 
 /// A keeper that has a seat waits this long before it asks for another, so that one with none is first.
 const COURTESY: Duration = Duration::from_secs(1);
@@ -27,6 +27,12 @@ pub struct Keeper {
     me: ReplicaId,
     witnesses: BTreeMap<u8, Witness>,
     walls: Walls,
+    /// How many moves it has followed, and the seats that it may answer for since.
+    moves: u64,
+    keeps: [bool; SEATS],
+    /// The highest that it has testified to, in case its monotonic clock should ever go back.
+    shown: [Time; SEATS],
+    next_acknowledgement: Moment,
     /// `None` while no seat is open to it.
     next_claim: Option<Moment>,
     random: ChaCha8Rng,
@@ -37,12 +43,43 @@ impl Keeper {
     /// `seed` must differ each time a process starts.
     pub fn new(me: ReplicaId, seed: u64) -> Self {
         let (witnesses, walls, next_claim, events) = Default::default();
-        Self { me, witnesses, walls, next_claim, random: ChaCha8Rng::seed_from_u64(seed), events }
+        let (moves, keeps, shown, next_acknowledgement) = Default::default();
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        Self {
+            me,
+            witnesses,
+            walls,
+            moves,
+            keeps,
+            shown,
+            next_acknowledgement,
+            next_claim,
+            random,
+            events,
+        }
     }
 
     /// The answer to a poll. A seat that is silent has none.
     pub fn readings(&self, now: Moment) -> Vec<Reading> {
         self.witnesses.values().filter_map(|witness| witness.reading(now)).collect()
+    }
+
+    /// A lease lets a witness tell the time for seconds without its log. It dates nothing for most
+    /// of those, so that work does not run far ahead of the landmarks that the directory has logged.
+    pub fn testify(&mut self, now: Moment) -> Testimony {
+        let mut shown = [None; SEATS];
+        let current = self.witnesses.values().filter(|witness| !witness.is_overdue(now));
+        for reading in current.filter_map(|witness| witness.reading(now)) {
+            let highest = &mut self.shown[usize::from(reading.seat)];
+            *highest = reading.shown.max(*highest);
+            shown[usize::from(reading.seat)] = Some(*highest);
+        }
+        Testimony { moves: self.moves, keeps: self.keeps, shown }
+    }
+
+    /// Whether each of its seats that has shown a time still does, and will go on doing so.
+    pub fn is_dependable(&self, now: Moment) -> bool {
+        self.witnesses.values().all(|witness| !witness.has_faltered(now))
     }
 
     /// Whether it keeps a seat, and each that it keeps shows a time.
@@ -72,10 +109,11 @@ impl Keeper {
     pub fn advance(&mut self, now: Moment, roster: Option<(&Roster, &Census)>) {
         if let Some((roster, census)) = roster {
             self.follow(roster, now);
+            self.acknowledge_moves(roster, now);
             self.claim_a_seat(roster, census, now);
         }
-        let walls = &self.walls;
-        let around = roster.map(|(roster, census)| Surroundings { roster, census, walls });
+        let (me, walls) = (self.me.node, &self.walls);
+        let around = roster.map(|(roster, census)| Surroundings { me, roster, census, walls });
         let first_new = self.events.len();
         for witness in self.witnesses.values_mut() {
             witness.advance(now, around, &mut self.events);
@@ -97,6 +135,8 @@ impl Keeper {
     }
 
     fn follow(&mut self, roster: &Roster, now: Moment) {
+        self.moves = roster.moves;
+        self.keeps = roster.seats.map(|seat| seat.keeper == self.me && seat.released_by.is_none());
         self.witnesses.retain(|&seat, _| roster.seats_of(self.me).any(|own| own == seat));
         for seat in roster.seats_of(self.me) {
             let random = &mut self.random;
@@ -104,6 +144,15 @@ impl Keeper {
                 self.next_claim = None;
                 Witness::new(seat, random.random(), now)
             });
+        }
+    }
+
+    fn acknowledge_moves(&mut self, roster: &Roster, now: Moment) {
+        if now >= self.next_acknowledgement
+            && let Some(motion) = roster.acknowledgement(self.me)
+        {
+            self.next_acknowledgement = now + POLL_INTERVAL;
+            self.events.push_back(KeeperEvent::Propose(motion));
         }
     }
 

@@ -73,7 +73,7 @@ impl Offset {
             |last: &Self| Duration::from_nanos(last.steady_at.abs_diff(nanos)) < AGREEMENT;
         let (steady_at, since) =
             last.filter(is_steady).map_or((nanos, now), |last| (last.steady_at, last.since));
-        Self { nanos, is_too_far: wall > furthest, steady_at, since }
+        Self { nanos, is_too_far: wall > furthest.max(shown + LEAP_MIN), steady_at, since }
     }
 
     /// At its limit it makes up for the worst crystals.

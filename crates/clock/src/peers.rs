@@ -14,6 +14,8 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 const SAMPLES_TO_START: u32 = 8;
 /// Steering would take longer to close a wider gap than being set afresh does.
 const FAR_OFF: Duration = Duration::from_millis(2);
+/// A witness that is outvoted falls silent for about as long as it was ahead.
+const FAR_AHEAD: Duration = Duration::from_millis(250);
 
 /// The other witnesses that are showing a time, at one moment.
 pub(crate) struct Peers {
@@ -66,6 +68,12 @@ impl Peers {
         let is_outnumbered = 1 + self.count(own, Ordering::is_le) < MAJORITY;
         self.count(own, Ordering::is_lt) >= MAJORITY
             || (is_outnumbered && self.count(own, Ordering::is_gt) > 0)
+    }
+
+    /// Whether `own` will be outvoted, and must then wait long for the others to reach it.
+    pub fn lag_far_behind(&self, own: Time) -> bool {
+        let lags = |peer: &&Bounds| own.since(peer.upper(self.now)) > FAR_AHEAD;
+        self.speaking.iter().filter(lags).count() >= MAJORITY
     }
 
     fn count(&self, own: Time, is_counted: fn(Ordering) -> bool) -> usize {

@@ -23,6 +23,42 @@ pub(crate) struct Walls {
     heard: BTreeMap<NodeId, (Time, Moment)>,
 }
 
+/// What the wall clock of each other directory machine last said while a witness showed a time, and
+/// that time. What counts is how far such a clock has moved since, so it may be wrong.
+#[derive(Debug, Default)]
+pub(crate) struct Bearings(BTreeMap<NodeId, (Time, Time)>);
+
+impl Bearings {
+    /// The witness's own wall clock is left out, since it may jump with its monotonic clock.
+    pub fn take(
+        &mut self,
+        others: impl Iterator<Item = NodeId>,
+        walls: &Walls,
+        shown: Time,
+        now: Moment,
+    ) {
+        let bearing = |node| {
+            let fresh = walls.of(node, now).map(|wall| (wall, shown));
+            Some((node, fresh.or(self.0.get(&node).copied())?))
+        };
+        self.0 = others.filter_map(bearing).collect();
+    }
+
+    /// How far the time that was last shown may have got, by what one of `others` has seen pass.
+    pub fn bear_out(
+        &self,
+        others: impl Iterator<Item = NodeId>,
+        walls: &Walls,
+        now: Moment,
+    ) -> Option<Time> {
+        let by = |node| {
+            let (wall, shown) = self.0.get(&node).copied().unwrap_or_default();
+            Some(shown + walls.of(node, now)?.since(wall) + AGREEMENT)
+        };
+        others.filter_map(by).max()
+    }
+}
+
 impl Walls {
     pub fn record(&mut self, node: NodeId, wall: Time, now: Moment) {
         self.heard.insert(node, (wall, now));

@@ -20,6 +20,8 @@ pub enum Command {
     Machine(MachineChange),
     /// Issues the credentials that are new, and expires or revokes those that are known.
     Record(Vec<Credential>),
+    /// Expires or revokes a token, even a founding one that is not listed yet. It needs no room.
+    Curtail(Credential),
     /// Replaces what was set for a member, or with `None` the defaults for all.
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     /// Lets cluster time follow the wall clocks up to this time, however far ahead it is.
@@ -39,6 +41,7 @@ pub(crate) enum Change {
     Deploy(Program),
     Relocate { node: NodeId, address: Address },
     Record(Vec<Credential>),
+    Curtail(Credential),
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     AllowLeap(Time),
     Place(Step),
@@ -52,7 +55,9 @@ pub enum DirectoryError {
     #[error(transparent)]
     Rejected(#[from] Rejection),
     /// A command may or may not have taken effect. Giving it again is safe.
-    #[error("the directory did not answer in time; check that two of its nodes are up, then retry")]
+    #[error(
+        "the directory did not answer in time; check that most of its nodes are up, then retry"
+    )]
     Unavailable,
 }
 
@@ -93,6 +98,13 @@ pub enum Rejection {
     Placement(#[from] PlacementError),
 }
 
+impl Change {
+    /// Whether requests must go by it from the moment that it is answered.
+    pub fn concerns_access(&self) -> bool {
+        matches!(self, Self::Deploy(_) | Self::Record(_) | Self::Curtail(_))
+    }
+}
+
 impl Command {
     pub(crate) fn check(self, catalog: &Catalog) -> Result<Change, Rejection> {
         match self {
@@ -106,6 +118,7 @@ impl Command {
                 Ok(Change::Deploy(Program { hash, schema, module }))
             }
             Self::Record(credentials) => Ok(Change::Record(credentials)),
+            Self::Curtail(credential) => Ok(Change::Curtail(credential)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
             Self::Machine(change) => Ok(Change::Machine(change)),
             Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),

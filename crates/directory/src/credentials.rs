@@ -71,23 +71,30 @@ impl Credentials {
         changed_in: CatalogVersion,
     ) -> Result<bool, Rejection> {
         let new = credentials.iter().filter(|given| self.get(&given.hash).is_none()).count();
-        if self.table.len() + new > CREDENTIALS_MAX {
+        if new > CREDENTIALS_MAX.saturating_sub(self.table.len()) {
             return Err(Rejection::TooManyTokens);
         }
         let mut has_changed = false;
         for given in credentials {
-            let known = self.get(&given.hash);
-            let credential = Credential {
-                expires: known.map_or(given.expires, |known| known.expires.min(given.expires)),
-                revoked: given.revoked || known.is_some_and(|known| known.revoked),
-                ..known.cloned().unwrap_or(given)
-            };
-            if known != Some(&credential) {
-                self.adopt([Dated { credential, changed_in }]);
-                has_changed = true;
-            }
+            has_changed |= self.merge(given, changed_in);
         }
         Ok(has_changed)
+    }
+
+    /// The same for one, however full the table is. The only unknown token that comes this way is a
+    /// founding one, and each node's configuration has at most one of those.
+    pub fn merge(&mut self, given: Credential, changed_in: CatalogVersion) -> bool {
+        let known = self.get(&given.hash);
+        let credential = Credential {
+            expires: known.map_or(given.expires, |known| known.expires.min(given.expires)),
+            revoked: given.revoked || known.is_some_and(|known| known.revoked),
+            ..known.cloned().unwrap_or(given)
+        };
+        let is_change = known != Some(&credential);
+        if is_change {
+            self.adopt([Dated { credential, changed_in }]);
+        }
+        is_change
     }
 
     pub fn last_change(&self) -> CatalogVersion {
@@ -111,6 +118,8 @@ pub(crate) mod tests {
     use hopwire_model::Role;
 
     use super::*;
+    use crate::Catalog;
+    use crate::command::Change;
 
     pub fn credential(firm: &str) -> Credential {
         Credential {
@@ -133,6 +142,21 @@ pub(crate) mod tests {
             .map(|given| credentials.record(vec![given.clone()], CatalogVersion(1)).unwrap());
         assert_eq!(changes, [true, true, false, false]);
         assert_eq!(credentials.get(&issued.hash), Some(&curtailed));
+    }
+
+    #[test]
+    fn a_full_table_still_curtails_the_founding_token() {
+        let mut catalog = Catalog::example();
+        catalog.record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
+        let founding = Credential { issued: Time(0), ..credential("founder") };
+        let revoked = Credential { revoked: true, ..founding.clone() };
+        for (curtailed, ended_by) in [(founding, Time(100)), (revoked, Time(0))] {
+            let before = catalog.version();
+            assert_eq!(catalog.apply(Change::Curtail(curtailed.clone()), before), Ok(()));
+            assert!(catalog.has_ended(&curtailed.hash, ended_by) && catalog.version() > before);
+        }
+        assert_eq!(catalog.record(vec![credential("7")]), Ok(()), "an issue that is repeated");
+        assert_eq!(catalog.record(vec![credential("late")]), Err(Rejection::TooManyTokens));
     }
 
     #[test]

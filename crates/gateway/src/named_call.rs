@@ -9,7 +9,7 @@ use std::ops::Deref;
 use bytes::Bytes;
 use hopwire_directory::{Catalog, Program};
 use hopwire_model::schema::{ArgumentError, Field, Message, Senders};
-use hopwire_model::{Call, Caller, Digest, ObjectId, Record, RequestKey, Role, letter};
+use hopwire_model::{Call, Caller, Digest, ObjectId, Record, RequestKey, Role, Sent, Time, letter};
 use hopwire_protocol::Misfit;
 use serde_json::Value as Json;
 
@@ -21,6 +21,11 @@ pub struct NamedCall {
     call: Call,
     /// The hash of the token that it came with, which is checked again against later catalogs.
     pub token: Option<Digest>,
+    /// When its client says that it sent it. Without that, a copy may turn up after any time, so its
+    /// receipt is kept for good.
+    pub sent: Option<Sent>,
+    /// For a timer, when it is due. Its dispatcher's clock may be ahead, and a refusal is for good.
+    pub not_before: Time,
     /// `None` for a delivery, whose arguments are in its letter.
     json: Option<Bytes>,
     /// The version that `call` was last encoded for, and how that went.
@@ -48,13 +53,23 @@ impl NamedCall {
         key: RequestKey,
     ) -> Self {
         let call = Call { object, message: message.into(), arguments: Bytes::new(), caller, key };
-        Self { call, token: None, json: Some(json.into()), encoded: None, as_resend: Vec::new() }
+        Self {
+            call,
+            token: None,
+            sent: None,
+            not_before: Time(0),
+            json: Some(json.into()),
+            encoded: None,
+            as_resend: Vec::new(),
+        }
     }
 
     pub fn delivery(letter: &ObjectId) -> Self {
         Self {
             call: letter::delivery(letter),
             token: None,
+            sent: None,
+            not_before: Time(0),
             json: None,
             encoded: None,
             as_resend: Vec::new(),

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use hopwire_directory::{Catalog, Command, SettledMark, Subscriber, SubscriberEvent};
+use hopwire_directory::{
+    Catalog, CatalogVersion, Command, SettledMark, Subscriber, SubscriberEvent,
+};
 use hopwire_model::{Digest, GroupId, Moment, NodeId, Placement, Store, Time};
 use hopwire_protocol::{Answer, Message, Ticket, ToNode, ToReplica};
 use hopwire_task::timing::MEASURE_LAG_EVERY;
@@ -87,6 +89,8 @@ impl Housekeeping {
         }
         Snapshot {
             clock: subscriber.clock().clone(),
+            said: subscriber.said_time(),
+            wrong_clock: subscriber.wrong_clock(now),
             outlook: subscriber.outlook(),
             started: self.started,
             catalog: subscriber.catalog().clone(),
@@ -150,11 +154,10 @@ impl Housekeeping {
             }
             Input::Request(ticket, request, _) => match *request {
                 Request::Command(command, token) => {
-                    let is_deployment = matches!(command, Command::Deploy { .. });
-                    let petitioner =
-                        if is_deployment { Petitioner::Deployer } else { Petitioner::Client };
-                    let own = self.enrol(petitioner(ticket), view);
-                    self.subscriber.submit(own, command, token, view.now);
+                    self.submit_for_client(ticket, (command, token), None, view)
+                }
+                Request::Replace { command, token, seen } => {
+                    self.submit_for_client(ticket, (command, token), Some(seen), view)
                 }
                 Request::Refresh => self.refresh(Petitioner::Client(ticket), view),
                 Request::Survey => self.surveys.begin(ticket),
@@ -263,10 +266,23 @@ impl Housekeeping {
         }
     }
 
+    fn submit_for_client(
+        &mut self,
+        ticket: Ticket,
+        (command, token): (Command, Digest),
+        seen: Option<CatalogVersion>,
+        view: &View,
+    ) {
+        let is_deployment = matches!(command, Command::Deploy { .. });
+        let petitioner = if is_deployment { Petitioner::Deployer } else { Petitioner::Client };
+        let own = self.enrol(petitioner(ticket), view);
+        self.subscriber.submit(own, (command, token), seen, view.now);
+    }
+
     /// It bears no token, which the directory takes for one that has not ended.
     fn submit_own(&mut self, petitioner: Petitioner, command: Command, view: &View) {
         let own = self.enrol(petitioner, view);
-        self.subscriber.submit(own, command, Digest::default(), view.now);
+        self.subscriber.submit(own, (command, Digest::default()), None, view.now);
     }
 
     fn is_petitioning(&self, petitioner: Petitioner) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopwire_balancer::Rules;
 use hopwire_consensus::Tuning;
-use hopwire_directory::{Catalog, Command};
+use hopwire_directory::{Catalog, CatalogVersion, Command};
 use hopwire_gateway::NamedCall;
 use hopwire_model::{
     Checkpoint, Digest, GroupId, HistoryId, LogWrite, Moment, NodeId, Placement, SavedLog,
@@ -66,10 +66,12 @@ pub enum Request {
     Read { query: Query, at: Option<HistoryId>, priority: Priority, timeout: Duration },
     /// Asks for a cut that covers everything acknowledged so far.
     Now { timeout: Duration },
-    /// Asks only whether a second machine finds this node's catalog fresh enough, as a read does.
+    /// Waits until this node's catalog has every token and program that was acknowledged by now.
     Confirm { timeout: Duration },
     /// Changes the directory, unless the token with this hash was revoked or has expired.
     Command(Command, Digest),
+    /// The same, but it replaces only what has not changed since that version of the catalog.
+    Replace { command: Command, token: Digest, seen: CatalogVersion },
     /// Brings this node's catalog up to date.
     Refresh,
     /// Asks every node for its status.

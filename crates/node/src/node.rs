@@ -175,7 +175,9 @@ impl<S: Store> Node<S> {
         }
         self.meter.add_work(1);
         let task = match request {
-            Request::Command(..) | Request::Refresh | Request::Survey => HOUSEKEEPING,
+            Request::Command(..) | Request::Replace { .. } | Request::Refresh | Request::Survey => {
+                HOUSEKEEPING
+            }
             _ => self.tasks.gateway_for(ticket.0),
         };
         self.scheduler.post(task, Some(Input::Request(ticket, Box::new(request), now)), now);
@@ -192,7 +194,8 @@ impl<S: Store> Node<S> {
                 None
             }
             // The other commands are small, and a revocation must always get through.
-            Request::Command(Command::Deploy { .. }, _) => {
+            Request::Command(Command::Deploy { .. }, _)
+            | Request::Replace { command: Command::Deploy { .. }, .. } => {
                 let view = self.knowledge.view(|| now);
                 view.has_full_disk(GroupId::Directory).then_some(Failure::DiskFull(None))
             }

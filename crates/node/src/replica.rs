@@ -247,10 +247,10 @@ impl<S: Store> Hosted<S> {
     }
 
     /// Whoever restarts nodes in turn must wait for this, before the group can spare the next.
-    pub fn counts(&self) -> bool {
+    pub fn counts(&self, now: Moment) -> bool {
         self.group().is_ready()
             && !self.group().awaits_promotion()
-            && self.directory().is_none_or(Directory::has_spoken)
+            && self.directory().is_none_or(|it| it.is_dependable(now))
     }
 
     pub fn status(&self, view: &View) -> ReplicaStatus {

@@ -208,7 +208,7 @@ impl<S: Store> Node<S> {
                 let is_stalled = consensus.is_disk_stalled(view.now);
                 slot.is_disk_stalled.store(is_stalled, Relaxed);
                 slot.leads.store(hosted.leads(view.now), Relaxed);
-                slot.is_ready.store(hosted.counts(), Relaxed);
+                slot.is_ready.store(hosted.counts(view.now), Relaxed);
                 return wakeup;
             }
             Err(error) => error,
@@ -317,7 +317,7 @@ fn begin_request(
         Request::Now { timeout } => ((None, None), timeout),
         // A cut that is long past, for which there is nothing to wait but a second clock.
         Request::Confirm { timeout } => ((None, Some(HistoryId::default())), timeout),
-        Request::Command(..) | Request::Refresh | Request::Survey => {
+        Request::Command(..) | Request::Replace { .. } | Request::Refresh | Request::Survey => {
             unreachable!("for housekeeping")
         }
     };

@@ -60,6 +60,8 @@ pub enum Failure {
     DiskFull(Option<ControllerId>),
     #[error("not decided in time; send again with the same key")]
     Unknown,
+    #[error("this send was so long on its way that its key may have been forgotten; send again")]
+    TooOld,
     #[error("this key was already used with another message or other arguments")]
     KeyReused,
     /// Nothing is settled under its key, and no earlier send can be unless a program is deployed.

@@ -16,6 +16,8 @@ pub struct Status {
     pub ready: bool,
     /// On a node that holds a replica of the directory.
     pub wall_offset: Option<WallOffset>,
+    /// The node whose monotonic clock has lately stood still, jumped or run fast, as seen from here.
+    pub wrong_clock: Option<NodeId>,
     /// The peers whose clocks part from its own faster than is assumed, each with its gain in ppm.
     pub drifts: Vec<(NodeId, i32)>,
     /// Its groups take no new work meanwhile.

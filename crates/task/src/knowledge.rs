@@ -13,7 +13,7 @@ use hopwire_model::{
 use hopwire_protocol::Undated;
 
 use crate::timing::FUTURE_SLACK;
-use crate::{Leases, Limits, Peers, Programs, Timing};
+use crate::{Dates, Leases, Limits, Peers, Programs, Timing};
 
 /// A serial is a node's id, of up to 14 bits, and a count, which starts in the lower half of its
 /// range. That leaves the top bit free.
@@ -26,6 +26,7 @@ pub struct Knowledge {
     pub peers: Peers,
     pub programs: Programs,
     pub leases: Leases,
+    pub dates: Dates,
     snapshot: ArcSwap<Snapshot>,
     newest_catalog: AtomicU64,
     last_serial: Apart<AtomicU64>,
@@ -38,6 +39,10 @@ struct Apart<T>(T);
 /// What the directory has said so far.
 pub struct Snapshot {
     pub clock: Clock,
+    /// By the polls alone. See [`View::said_time`].
+    pub said: Time,
+    /// The node whose monotonic clock has lately seemed wrong from here.
+    pub wrong_clock: Option<NodeId>,
     /// The last time that this node heard of, plus any leap that was then due.
     pub outlook: Time,
     /// A time that had not passed when this process started.
@@ -79,6 +84,7 @@ impl Knowledge {
             peers: Peers::new(),
             programs: Programs::default(),
             leases: Leases::default(),
+            dates: Dates::default(),
             newest_catalog: snapshot.freshness.version.0.into(),
             snapshot: ArcSwap::from_pointee(snapshot),
             last_serial: Apart(serial.into()),
@@ -123,6 +129,16 @@ impl View<'_> {
     /// A time below every fresh time from now on, on any node.
     pub fn passed_time(&self) -> Option<Time> {
         self.passed
+    }
+
+    /// A majority of the witnesses has shown this, so it has come, whatever any clock says. Zero
+    /// until they have been heard.
+    pub fn said_time(&self) -> Time {
+        self.knowledge.dates.said().max(self.snapshot.said)
+    }
+
+    pub fn dates(&self) -> &Dates {
+        &self.knowledge.dates
     }
 
     /// The latest time that an attempt may bear, since it is remembered until after that time. A

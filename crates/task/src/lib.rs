@@ -7,6 +7,7 @@
 //! The simulator replays tasks from a seed, so nothing in one may depend on the order of a hash map.
 //! Hash maps are for lookups; whatever is walked is ordered.
 
+mod dates;
 pub mod fuel;
 mod knowledge;
 mod leases;
@@ -18,6 +19,7 @@ mod peers;
 mod programs;
 pub mod timing;
 
+pub use dates::{Dates, Wants};
 pub use knowledge::{Knowledge, Snapshot, View};
 pub use leases::{HeldLease, Leased, Leases, RenewedTo};
 pub use limits::{Footprint, LeaseLimits, Limits};

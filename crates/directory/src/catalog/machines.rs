@@ -166,8 +166,7 @@ impl Catalog {
 
     fn install(&mut self, node: NodeId, machine: Machine, address: Option<Address>) {
         let setting = self.next_setting(machine);
-        let since = setting.since;
-        self.listing.addresses.extend(address.map(|value| (node, Setting { value, since })));
+        self.listing.addresses.extend(address.map(|address| (node, setting.with(address))));
         self.listing.machines.by_node.insert(node, setting);
     }
 

@@ -218,7 +218,9 @@ impl From<Failure> for Problem {
             Failure::ArchiveUnavailable(controller) => {
                 Code::ArchiveUnavailable.because(&failure).at(Some(*controller))
             }
-            Failure::NoClock | Failure::OutOfDate => Code::Unreachable.because(failure).at(None),
+            Failure::NoClock | Failure::OutOfDate | Failure::TooOld => {
+                Code::Unreachable.because(failure).at(None)
+            }
             Failure::Overloaded(by) => Code::Overloaded.because(&failure).or_at(|| *by),
             Failure::OverFuelQuota { on, for_seconds } => {
                 let seconds = (*for_seconds).min(RETRY_AFTER_SECONDS_MAX.into()) as u16;

@@ -78,6 +78,9 @@ impl Changes {
                 let name = before.placement().name(*node);
                 vec![format!("moved node {name} to {:?} and {:?}", address.peer, address.url)]
             }
+            Command::Curtail(credential) => {
+                return Self::of(&Command::Record(vec![credential.clone()]), before);
+            }
             Command::Place(step) => vec![format!("changed the placement: {step:?}")],
             Command::SetStanding { node, standing } => {
                 let standing = format!("{standing:?}").to_lowercase();

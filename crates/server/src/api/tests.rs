@@ -122,6 +122,7 @@ fn status_without_replicas(node: NodeId) -> Status {
     Status {
         load: Default::default(),
         findings: None,
+        wrong_clock: None,
         node,
         certificate: None,
         ready: false,

@@ -124,7 +124,8 @@ fn a_deployed_program_reaches_every_node_even_one_that_starts_later() {
     cluster.run_for(seconds(1));
     for catalog in everyone().map(|node| cluster.catalog(node).unwrap()) {
         assert_eq!(catalog.program_for("account").unwrap().hash, Digest::of(&module));
-        assert_eq!(catalog.version().0, 1);
+        // The second changed no program, and only shut out older commands.
+        assert_eq!((catalog.last_deployment().0, catalog.version().0), (1, 2));
     }
 }
 

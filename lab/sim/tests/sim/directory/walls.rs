@@ -31,6 +31,11 @@ fn offset(cluster: &Cluster) -> WallOffset {
     cluster.status(WITNESSES[0]).unwrap().wall_offset.unwrap()
 }
 
+fn allow_leap(cluster: &mut Cluster, nanos: i64) {
+    let to = Time(cluster.true_time().0.strict_add_signed(nanos));
+    assert_eq!(ask(cluster, NodeId(4), Some(Command::AllowLeap(to))), Ok(()));
+}
+
 #[test]
 fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
     for seed in 0..6 {
@@ -41,23 +46,55 @@ fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
         assert!(cluster.error() < seconds(2), "seed {seed}: off by {:?}", cluster.error());
         cluster.run_for(seconds(60));
         assert!(cluster.error() < seconds(2), "seed {seed}: off by {:?}", cluster.error());
+        cluster.step_walls(WITNESSES, 2 * DAY_NANOS);
+        restart_all(&mut cluster);
+        assert_ahead_by(&cluster, 2 * DAY_NANOS);
+        allow_leap(&mut cluster, 30 * DAY_NANOS);
         cluster.step_walls(WITNESSES, 29 * DAY_NANOS);
         restart_all(&mut cluster);
         assert_ahead_by(&cluster, 29 * DAY_NANOS);
     }
 }
 
+/// See journal/bug-wall-clocks-fire-timers.md.
 #[test]
-fn a_leap_of_over_thirty_days_waits_for_an_operator() {
-    for days in [31, 200 * 365] {
+#[should_panic(expected = "it followed wrong clocks")]
+fn a_cold_start_does_not_follow_wall_clocks_that_are_all_an_hour_ahead() {
+    let mut cluster = settled_cluster(0);
+    cluster.step_walls(everyone(), HOUR_NANOS);
+    restart_all(&mut cluster);
+    assert!(cluster.tells_time());
+    assert!(cluster.error() < seconds(60), "it followed wrong clocks");
+}
+
+#[test]
+fn wall_clocks_alone_move_a_running_cluster_by_a_minute_at_most() {
+    const SECOND_NANOS: i64 = 1_000_000_000;
+    for steps in [&[0, 29 * 86_400][..], &[0, 61], &[25, 50, 75]] {
+        let mut cluster = settled_cluster(0);
+        for step in steps {
+            cluster.step_walls(everyone(), step * SECOND_NANOS);
+            cluster.run_for(seconds(60));
+        }
+        let &[.., followed, last] = steps else { unreachable!() };
+        assert_ahead_by(&cluster, followed * SECOND_NANOS);
+        assert!(offset(&cluster).needs_operator);
+        allow_leap(&mut cluster, last * SECOND_NANOS + HOUR_NANOS);
+        cluster.run_for(seconds(10));
+        assert_ahead_by(&cluster, last * SECOND_NANOS);
+    }
+}
+
+#[test]
+fn a_leap_of_over_three_days_waits_for_an_operator() {
+    for days in [4, 31, 200 * 365] {
         let mut cluster = settled_cluster(0);
         cluster.step_walls(everyone(), days * DAY_NANOS);
         restart_all(&mut cluster);
         for allowed_days in [days - 1, days + 1] {
             cluster.run_for(seconds(60));
             assert!(cluster.error() < seconds(2) && offset(&cluster).needs_operator);
-            let to = Time(cluster.true_time().0.strict_add_signed(allowed_days * DAY_NANOS));
-            assert_eq!(ask(&mut cluster, NodeId(4), Some(Command::AllowLeap(to))), Ok(()));
+            allow_leap(&mut cluster, allowed_days * DAY_NANOS);
         }
         cluster.run_for(seconds(10));
         assert_ahead_by(&cluster, days * DAY_NANOS);
@@ -70,6 +107,9 @@ fn a_cluster_that_started_behind_catches_up_once_and_hardly_stops_for_it() {
     for seed in 0..24 {
         let mut cluster = settled_cluster(seed);
         let behind = [5_000_000_000, HOUR_NANOS][seed as usize % 2];
+        if behind == HOUR_NANOS {
+            allow_leap(&mut cluster, 2 * HOUR_NANOS);
+        }
         // As after an outage of that length, from which one witness came back with a wrong date.
         cluster.step_walls(everyone(), behind);
         cluster.step_walls([cluster.victim()], -DAY_NANOS);
@@ -88,6 +128,7 @@ fn a_cluster_that_started_behind_catches_up_once_and_hardly_stops_for_it() {
 #[test]
 fn wall_clocks_that_are_few_or_soon_put_right_move_nothing() {
     let mut cluster = settled_cluster(0);
+    allow_leap(&mut cluster, 2 * DAY_NANOS);
     cluster.step_walls(everyone().take(4), DAY_NANOS);
     cluster.run_for(seconds(60));
     cluster.step_walls(everyone(), DAY_NANOS);
@@ -101,6 +142,11 @@ fn wall_clocks_that_are_few_or_soon_put_right_move_nothing() {
 fn no_fault_makes_a_leap_break_the_promise_or_go_too_far() {
     for_each_seed(|seed| {
         let mut cluster = rough_cluster(seed);
+        let weather = cluster.network.weather.clone();
+        cluster.set_weather(ms(0), 0.0);
+        cluster.run_for(seconds(5));
+        allow_leap(&mut cluster, DAY_NANOS);
+        cluster.network.weather = weather;
         let (mut nemesis, mut ahead) = (Nemesis::new(&mut cluster), 0);
         for _ in 0..4 {
             ahead += cluster.random.random_range(3..100) * 1_000_000_000;
