@@ -1,0 +1,34 @@
+"""Tests of the check's own wording. Run them with `python3 lab/outside/test_verdicts.py`."""
+
+import collections
+import types
+import unittest
+
+import verdicts
+from cells.judge import timing
+
+
+def judged(lags):
+    """Twenty seconds in which one node is down, and every probe settles at once."""
+    phase = dict(promise="F1", fault="one_node", note="", down=[], lost=[], grace=0)
+    probe = dict(kind="send", probe="send", who="a", node="c0-a", needs=["c0"], ms=100, status=200, answer={})
+    calls = [dict(probe, t0=second + 0.1, t1=second + 0.2) for second in range(20)]
+    facts = collections.defaultdict(list, phase=[dict(phase, t0=0), dict(phase, t0=20)], lag=lags)
+    check = verdicts.Verdicts()
+    record = types.SimpleNamespace(facts=facts, run={"link_delay": "0ms"}, calls=lambda: calls, feed=None)
+    timing.judge_phases(record, None, check, False)
+    return check
+
+
+class Wording(unittest.TestCase):
+    def test_a_verdict_about_time_says_how_much_was_timed(self):
+        calm, busy = judged([]), judged([dict(t0=2, t1=15)])
+        busy("P1", True, "")
+        self.assertEqual(verdicts.result("F1", [calm])[1], "held")
+        self.assertEqual(verdicts.result("P1", [busy])[1], "held")
+        self.assertEqual(verdicts.result("F1", [busy])[1], "held in the 5 of 20 s that could be timed")
+        self.assertEqual(verdicts.result("B10", [calm, busy])[1], "held in the 25 of 40 s that could be timed")
+
+
+if __name__ == "__main__":
+    unittest.main()
