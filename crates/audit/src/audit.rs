@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hopwire_model::{HistoryId, Record, Transaction};
+use hopwire_model::{Eras, HistoryId, PublicId, Record, Transaction};
 use rayon::prelude::*;
 
 use crate::digest::Fingerprint;
@@ -67,9 +67,9 @@ struct Examined {
 impl Audit {
     /// Audits `source` up to its end.
     pub fn run(&self, source: &mut dyn Source, watcher: Watcher) -> Result<Report> {
-        let end = source.end();
+        let (end, eras) = (source.end(), source.programs().eras.clone());
         if self.against.as_ref().is_some_and(|kept| kept.at > end) {
-            return Err(Error::BeyondTheCut { what: "the kept digest", end });
+            return Err(Error::BeyondTheCut { what: "the kept digest", end: eras.publish(end) });
         }
         let (mut workspace, saved) =
             Workspace::open(&self.workspace, self.memory_bytes, self.is_temporary)?;
@@ -99,16 +99,21 @@ impl Audit {
         workspace.leave(&progress)?;
 
         let covered = self.covered_by_kept_digest(&progress);
-        let Progress { digest, entries, replayed, totals, reuses, mut findings, .. } = progress;
+        let Progress { digest, entries, replayed, totals, mut reuses, mut findings, .. } = progress;
         findings.splice(found_before_mismatch..found_before_mismatch, mismatch);
         source.check_the_rest()?.into_iter().for_each(|finding| note(&mut findings, finding));
         if let Some(kept) = self.against.as_ref().filter(|_| !self.allows_later) {
-            let later_cut = source.cut_shown().filter(|&cut| cut > kept.at).map(unvouched_cut);
+            let later_cut = source.cut_shown().filter(|&cut| cut > kept.at);
+            let later_cut = later_cut.map(|cut| unvouched_cut(eras.publish(cut)));
             findings.extend(source.first_shown_after(kept.at)?.map(unvouched).or(later_cut));
         }
         if digest.at == end {
             findings.extend(self.sums.iter().zip(&totals).filter_map(|(sum, at)| sum.check(at)));
         }
+        let in_findings = findings.iter_mut().filter_map(|it| it.transaction.as_mut());
+        let in_reuses =
+            reuses.listed.iter_mut().flat_map(|it| [&mut it.earlier, &mut it.transaction]);
+        in_findings.chain(in_reuses).for_each(|id| publish(id, &eras));
         let beyond_kept_digest = covered.map(|covered| digest.transactions - covered);
         Ok(Report {
             digest,
@@ -190,7 +195,10 @@ impl Audit {
     fn lacked_module(&self, window: &Window, programs: &Programs) -> Option<Error> {
         window.transactions.iter().filter(|it| it.id > self.from).find_map(|it| {
             let record = it.records.iter().find(|it| programs.module(it.program).is_none())?;
-            Some(Error::ModuleLost { hash: record.program, transaction: it.id })
+            Some(Error::ModuleLost {
+                hash: record.program,
+                transaction: programs.eras.publish(it.id),
+            })
         })
     }
 
@@ -264,13 +272,20 @@ impl Audit {
     }
 }
 
+/// A work folder keeps identifiers without their tags.
+fn publish(text: &mut String, eras: &Eras) {
+    if let Ok(id) = text.parse() {
+        *text = eras.publish(id).to_string();
+    }
+}
+
 fn unvouched(first: HistoryId) -> Finding {
     let detail = "this is after the kept digest's cut, so anyone could have added it; use a digest \
                   at the export's own cut, or give --allow-later to check only the past";
     Check::Digest.failed(detail).in_transaction(first)
 }
 
-fn unvouched_cut(cut: HistoryId) -> Finding {
+fn unvouched_cut(cut: PublicId) -> Finding {
     Check::Digest.failed(format!(
         "the export's cut, {cut}, is after the kept digest's cut, so anyone could have left out \
          what came between; use a digest at the export's own cut, or give --allow-later to check \

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_client::{Client, Controllers};
-use hopwire_model::{HistoryId, Key, KeyRange, Transaction};
+use hopwire_model::{Era, HistoryId, Key, KeyRange, PublicId, Transaction};
 use rayon::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
@@ -33,7 +33,7 @@ type Row<'a> = (HistoryId, &'a Origin, &'a [u8]);
 impl Cluster {
     /// Reads up to `end`, or else the present. With `replica`, only from that one of each
     /// controller's three.
-    pub fn open(client: &Client, end: Option<HistoryId>, replica: Option<u8>) -> Result<Self> {
+    pub fn open(client: &Client, end: Option<PublicId>, replica: Option<u8>) -> Result<Self> {
         let runtime =
             Builder::new_multi_thread().worker_threads(FETCHING_THREADS).enable_all().build();
         let runtime = runtime.map_err(|error| Error::Workspace(error.to_string()))?;
@@ -42,6 +42,7 @@ impl Cluster {
             None => runtime.block_on(client.now())?.parse().map_err(malformed)?,
         };
         let programs = runtime.block_on(fetch_programs(client))?;
+        let end = programs.eras.resolve(end)?;
         let Controllers { controllers, receipt_retention_ms, dated_id_window_ms } =
             runtime.block_on(client.controllers())?;
         let receipt_retention = Duration::from_millis(receipt_retention_ms);
@@ -65,7 +66,10 @@ impl Cluster {
     /// Each fetches its share of a window ahead, so the next window is there when it is wanted.
     fn start_streams(&self, after: HistoryId) -> Vec<Stream> {
         let (_entered, ahead_bytes) = (self.runtime.enter(), WINDOW_BYTES / self.origins.len());
-        let start = |origin: &Origin| Stream::start(origin.clone(), after, self.end, ahead_bytes);
+        let start = |origin: &Origin| {
+            let eras = self.programs.eras.clone();
+            Stream::start(origin.clone(), eras, after, self.end, ahead_bytes)
+        };
         self.origins.iter().map(start).collect()
     }
 }
@@ -79,7 +83,9 @@ fn cover_every_key_once(mut ranges: Vec<KeyRange>) -> bool {
 }
 
 async fn fetch_programs(client: &Client) -> Result<Programs> {
-    let mut programs = Programs::default();
+    let eras = client.eras().await?;
+    let eras = eras.iter().map(|era| Era::parse(&era.after, &era.tag).map_err(malformed));
+    let mut programs = Programs::new(eras.collect::<Result<Vec<_>>>()?.into());
     for hash in client.modules().await? {
         programs.add(hash.parse().map_err(malformed)?, client.module(&hash).await?)?;
     }

@@ -8,7 +8,7 @@
 use std::fs;
 use std::path::Path;
 
-use hopwire_model::{Digest, HistoryId, ObjectId, Transaction, encoding, hashed};
+use hopwire_model::{Digest, Eras, HistoryId, ObjectId, PublicId, Transaction, encoding, hashed};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -50,6 +50,8 @@ pub(crate) struct Fingerprint {
 #[derive(Clone, Debug)]
 pub struct KeptDigest {
     pub at: HistoryId,
+    /// The same cut, as its line has it.
+    pub cut: PublicId,
     root: Digest,
     signposts: Option<Signposts>,
 }
@@ -109,20 +111,20 @@ impl ClusterDigest {
         }
     }
 
-    fn root(&self) -> Digest {
-        hashed::cut(self.at, self.transactions, self.chain)
+    fn root(&self, eras: &Eras) -> Digest {
+        hashed::cut(self.at, self.transactions, self.chain, eras)
     }
 
     /// `CUT:ROOT`, short enough to print, sign or publish.
-    pub fn line(&self) -> String {
-        format!("{}:{}", self.at, self.root())
+    pub fn line(&self, eras: &Eras) -> String {
+        format!("{}:{}", eras.publish(self.at), self.root(eras))
     }
 
     /// Writes the line with its signposts. It never replaces a file: that may be a kept digest.
-    pub fn save(&self, path: &Path) -> Result<()> {
+    pub fn save(&self, eras: &Eras, path: &Path) -> Result<()> {
         let signposts = hex::encode(encoding::encode(&self.signposts));
         let content =
-            DigestFile { digest: self.line(), transactions: self.transactions, signposts };
+            DigestFile { digest: self.line(eras), transactions: self.transactions, signposts };
         let mut file = fs::File::create_new(path).at(path)?;
         let text = serde_json::to_string_pretty(&content).at(path)? + "\n";
         std::io::Write::write_all(&mut file, text.as_bytes())
@@ -143,7 +145,8 @@ impl KeptDigest {
 
     fn from_line(line: &str) -> Option<Self> {
         let (at, root) = line.split_once(':')?;
-        Some(Self { at: at.parse().ok()?, root: root.parse().ok()?, signposts: None })
+        let cut: PublicId = at.parse().ok()?;
+        Some(Self { at: cut.unchecked(), cut, root: root.parse().ok()?, signposts: None })
     }
 
     fn from_file(bytes: &[u8]) -> Option<Self> {
@@ -165,15 +168,21 @@ impl KeptDigest {
         found: &ClusterDigest,
         source: &mut dyn Source,
     ) -> Result<Vec<Finding>> {
-        if found.root() == self.root {
+        let eras = source.programs().eras.clone();
+        if let Err(abandoned) = eras.resolve(self.cut) {
+            let detail = format_args!("the kept digest is not of this record: {abandoned}");
+            return Ok(vec![Check::Digest.failed(detail)]);
+        }
+        if found.root(&eras) == self.root {
             return Ok(Vec::new());
         }
-        let differs = format!("the record up to {} is not the one in the kept digest", self.at);
+        let differs = format!("the record up to {} is not the one in the kept digest", self.cut);
         let Some(kept) = &self.signposts else {
             return Ok(vec![Check::Digest.failed(differs + "; the digest's file would say where")]);
         };
         let (mut after, through) = kept.parting(&found.signposts, self.at);
-        let detail = format!("{differs}; they part after {after}, and no later than {through}");
+        let [first, last] = [after, through].map(|id| eras.publish(id));
+        let detail = format!("{differs}; they part after {first}, and no later than {last}");
         let mut findings = vec![Check::Digest.failed(detail)];
         let is_suspect = |object: &ObjectId| {
             kept.buckets[bucket(object)] != found.signposts.buckets[bucket(object)]

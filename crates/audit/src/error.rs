@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-use hopwire_model::{Digest, HistoryId, StoreError};
+use hopwire_model::{AbandonedHistory, Digest, PublicId, StoreError};
 
 use crate::Finding;
 
@@ -27,11 +27,13 @@ pub enum Error {
         "no verdict: {transaction} cannot be run again, since the cluster lacks the module {hash}; \
          audit an export that has the module, or give a later --from"
     )]
-    ModuleLost { hash: Digest, transaction: HistoryId },
+    ModuleLost { hash: Digest, transaction: PublicId },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
     NotATally(String),
     #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]
-    BeyondTheCut { what: &'static str, end: HistoryId },
+    BeyondTheCut { what: &'static str, end: PublicId },
+    #[error("abandoned_history: {0}")]
+    Abandoned(#[from] AbandonedHistory),
     #[error("{0}; run `hopwire audit` on it")]
     Malformed(Box<Finding>),
     #[error("interrupted")]

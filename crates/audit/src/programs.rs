@@ -1,36 +1,44 @@
-//! The program versions that a record names, each checked against its hash.
+//! The program versions that a record names, each checked against its hash, and the eras that
+//! they ran in.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hopwire_model::schema::Kind;
-use hopwire_model::{Digest, ObjectId, Record, Schema, Version};
+use hopwire_model::{Digest, Eras, ObjectId, Record, Schema, Version};
 use serde_json::Value;
 
 use crate::{Error, Result};
 
 #[derive(Clone, Default)]
-pub struct Programs(BTreeMap<Digest, (Bytes, Arc<Schema>)>);
+pub struct Programs {
+    versions: BTreeMap<Digest, (Bytes, Arc<Schema>)>,
+    pub eras: Eras,
+}
 
 impl Programs {
+    pub fn new(eras: Eras) -> Self {
+        Self { versions: BTreeMap::new(), eras }
+    }
+
     pub fn add(&mut self, hash: Digest, module: Bytes) -> Result<()> {
         if Digest::of(&module) != hash {
             return Err(Error::Program { hash, reason: "has another hash".into() });
         }
         let schema = hopwire_vm::inspect(&module)
             .map_err(|error| Error::Program { hash, reason: format!("cannot run: {error}") })?;
-        self.0.insert(hash, (module, Arc::new(schema)));
+        self.versions.insert(hash, (module, Arc::new(schema)));
         Ok(())
     }
 
     pub(crate) fn module(&self, hash: Digest) -> Option<&Bytes> {
-        self.0.get(&hash).map(|(module, _)| module)
+        self.versions.get(&hash).map(|(module, _)| module)
     }
 
     /// As one version declares it.
     pub(crate) fn kind_in(&self, hash: Digest, name: &str) -> Option<&Kind> {
-        self.0.get(&hash)?.1.kind(name)
+        self.versions.get(&hash)?.1.kind(name)
     }
 
     /// Versions only ever add fields at the end, so the first with the most names them all.
@@ -44,7 +52,7 @@ impl Programs {
     }
 
     pub(crate) fn kind(&self, name: &str) -> Option<&Kind> {
-        self.kind_among(self.0.keys().copied(), name)
+        self.kind_among(self.versions.keys().copied(), name)
     }
 
     pub(crate) fn fields(&self, object: &ObjectId, version: &Version) -> Value {

@@ -114,6 +114,7 @@ impl Case<'_> {
             time: *time,
             now,
             dated_id_window: self.dated_id_window,
+            eras: self.programs.eras.as_of(*time),
         };
         let mut world = JustBefore { case: self, failure: None };
         let failed =

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_client::{Client, Controller};
-use hopwire_model::{ControllerId, HistoryId, KeyRange, Stretch, encoding};
+use hopwire_model::{ControllerId, Eras, HistoryId, KeyRange, Stretch, encoding};
 use tokio::sync::mpsc;
 
 use crate::Result;
@@ -70,6 +70,7 @@ impl Origin {
     /// Goes on until `end`, the first error, or the reader's leaving.
     async fn send_pages(
         mut self,
+        eras: Eras,
         mut after: HistoryId,
         end: HistoryId,
         pages: mpsc::Sender<Result<Page>>,
@@ -77,7 +78,8 @@ impl Origin {
         while after < end
             && let Ok(place) = pages.reserve().await
         {
-            let bytes = self.fetch(&after.to_string(), &end.to_string()).await;
+            let [from, to] = [after, end].map(|id| eras.publish(id).to_string());
+            let bytes = self.fetch(&from, &to).await;
             let page = bytes.and_then(|bytes| Page::decode(&bytes, after));
             after = page.as_ref().map_or(end, |page| page.through);
             place.send(page);
@@ -102,9 +104,15 @@ impl Origin {
 
 impl Stream {
     /// Fetches on the current runtime.
-    pub fn start(origin: Origin, after: HistoryId, end: HistoryId, ahead_bytes: usize) -> Self {
+    pub fn start(
+        origin: Origin,
+        eras: Eras,
+        after: HistoryId,
+        end: HistoryId,
+        ahead_bytes: usize,
+    ) -> Self {
         let (pages, ahead) = mpsc::channel(ahead_bytes / PAGE_BYTES + 2);
-        tokio::spawn(origin.send_pages(after, end, pages));
+        tokio::spawn(origin.send_pages(eras, after, end, pages));
         Self { ahead, held: VecDeque::new(), reach: after }
     }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hopwire_audit::{Audit, Error, Finding, KeptDigest, Report, Reuse, Reuses, Sum, Total};
-use hopwire_model::HistoryId;
+use hopwire_model::{Eras, PublicId};
 use hopwire_server::config::RECEIPT_RETENTION_DEFAULT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -21,7 +21,7 @@ pub struct Args {
     /// Run again only the transactions after this history identifier. Earlier ones get every
     /// other check
     #[arg(long, value_name = "H")]
-    from: Option<HistoryId>,
+    from: Option<PublicId>,
     /// Add up tallies at the cut, as in account.balance+escrow.balance, and say which messages
     /// changed the sum. End it with =TOTAL to demand that total. May be repeated
     #[arg(long, value_name = "TALLIES")]
@@ -83,8 +83,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut source = args.reading.open()?;
     let sums = args.sum.iter().map(|sum| Sum::parse(sum, source.programs()));
     let temporary = tempfile::Builder::new().prefix("hopwire-audit-").tempdir()?;
+    let eras = source.programs().eras.clone();
+    let from = args.from.map(|from| eras.resolve(from)).transpose().map_err(Error::from)?;
     let audit = Audit {
-        from: args.from.unwrap_or_default(),
+        from: from.unwrap_or_default(),
         sums: sums.collect::<Result<_, _>>()?,
         against,
         allows_later: args.allow_later,
@@ -105,7 +107,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             eprintln!("The audit has kept its place. Run the same command to go on from there.");
         }
     })?;
-    let view = View::of(&report, started);
+    let view = View::of(&report, &eras, started);
     if args.json {
         say_json(&view)?;
     } else {
@@ -114,18 +116,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if !view.sound {
         return Ok(exit::UNSOUND.into());
     }
-    args.save_digest.map_or(Ok(()), |path| report.digest.save(&path))?;
+    args.save_digest.map_or(Ok(()), |path| report.digest.save(&eras, &path))?;
     Ok(ExitCode::SUCCESS)
 }
 
 impl<'a> View<'a> {
-    fn of(report: &'a Report, started: Instant) -> Self {
+    fn of(report: &'a Report, eras: &Eras, started: Instant) -> Self {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         Self {
             sound: report.findings.is_empty(),
-            at: report.digest.at.to_string(),
-            digest: report.digest.line(),
-            resumed_at: report.resumed_at.map(|at| at.to_string()),
+            at: eras.publish(report.digest.at).to_string(),
+            digest: report.digest.line(eras),
+            resumed_at: report.resumed_at.map(|at| eras.publish(at).to_string()),
             transactions: report.digest.transactions,
             entries: report.entries,
             replayed: report.replayed,
@@ -158,9 +160,11 @@ impl<'a> View<'a> {
             return self.findings.iter().for_each(|finding| say!("  {finding}"));
         }
         if let Some(kept) = &audit.against {
-            say!("\nUp to {}, it is the record that the kept digest was made from.", kept.at);
+            say!("\nUp to {}, it is the record that the kept digest was made from.", kept.cut);
             if let Some(later @ 1..) = self.beyond_kept_digest {
                 say!("That digest does NOT vouch for the {later} transactions after its cut.");
+            } else if *at != kept.cut.to_string() {
+                say!("That digest does NOT vouch that nothing happened after its cut.");
             }
         }
         say!("\nThe record is sound. Its digest is\n  {}", self.digest);

@@ -25,12 +25,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut source = args.reading.open()?;
     let end = source.end();
     let digest = ClusterDigest::of(&mut *source, end, &mut watcher("reading")?)?;
-    let (line, at) = (digest.line(), digest.at.to_string());
+    let eras = &source.programs().eras;
+    let (line, at) = (digest.line(eras), eras.publish(digest.at).to_string());
     if args.json {
         say_json(&json!({"digest": line, "at": at, "transactions": digest.transactions}))?;
     } else {
         say!("{line}");
     }
-    args.save.map_or(Ok(()), |path| digest.save(&path))?;
+    args.save.map_or(Ok(()), |path| digest.save(eras, &path))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -8,7 +8,7 @@ use std::{panic, process};
 
 use anyhow::Result;
 use hopwire_audit::{Cluster, Export, Headway, Source, file_being_decoded};
-use hopwire_model::HistoryId;
+use hopwire_model::PublicId;
 use hopwire_progress::Progress;
 
 use crate::connection::Connection;
@@ -18,7 +18,7 @@ use crate::interrupt;
 pub struct Reading {
     /// Stop at this history identifier [default: now, or the export's cut]
     #[arg(long, visible_alias = "at", value_name = "H")]
-    to: Option<HistoryId>,
+    to: Option<PublicId>,
     /// Read a folder made by `hopwire export`, and no cluster
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,

@@ -4,6 +4,7 @@
 
 use std::time::{Duration, Instant};
 
+use axum::http::HeaderMap;
 use hopwire_client::{Client, fresh_key};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -13,7 +14,7 @@ use tokio::task::JoinSet;
 const SERVERS: u32 = 12;
 const IN_FLIGHT_EACH: u32 = 64;
 const SENDS_EACH: u32 = 400;
-const ANSWER: &str = r#"{"outcome":"committed","history_id":"18f78a53975926c60035f9d02148ff39",
+const ANSWER: &str = r#""outcome":"committed","history_id":"18f78a53975926c60035f9d02148ff39",
     "result":null,"hops":3,"attempts":1,"route":["east-1","east-2"],"controllers":[1,4]}"#;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -22,7 +23,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for _ in 0..SERVERS {
         let listener = servers.block_on(TcpListener::bind("127.0.0.1:0"))?;
         clients.push(Client::new([format!("http://{}", listener.local_addr()?)], "token")?);
-        let app = axum::Router::new().fallback(async |_body: String| ANSWER);
+        let app = axum::Router::new().fallback(async |headers: HeaderMap, _body: String| {
+            let key = headers["idempotency-key"].to_str().unwrap_or_default();
+            format!(r#"{{"id":"account:acme","key":"{key}",{ANSWER}"#)
+        });
         servers.spawn(axum::serve(listener, app).into_future());
     }
     let (started, cpu_before) = (Instant::now(), thread_cpu_time()?);

@@ -72,13 +72,13 @@ impl Client {
     /// controllers will then lie in fewer regions.
     pub async fn drain(&self, node: &str, force: bool) -> Result<Drain, Error> {
         let path = format!("/v1/nodes/{node}/drain?force={force}");
-        self.request_patiently(Method::PUT, &path, Default::default()).await?.success()?.json()
+        self.replace(Method::PUT, &path, Default::default()).await?.success()?.json()
     }
 
     /// Keeps a node that is being drained.
     pub async fn cancel_drain(&self, node: &str) -> Result<Drain, Error> {
         let path = format!("/v1/nodes/{node}/drain");
-        self.request_patiently(Method::DELETE, &path, Default::default()).await?.success()?.json()
+        self.replace(Method::DELETE, &path, Default::default()).await?.success()?.json()
     }
 
     /// Of the latest node of that name.

@@ -317,6 +317,26 @@ impl Response {
         Ok(Problem { status: Some(self.status), retry_after: self.retry_after, ..problem })
     }
 
+    /// This response, unless it is a node's answer about another object or key.
+    pub(crate) fn about(self, object: Option<&str>, key: Option<&str>) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        struct Names {
+            id: Option<String>,
+            key: Option<String>,
+        }
+        let key = key.map(|key| key.trim_matches([' ', '\t']));
+        match self.json() {
+            Ok(Names { id, key: named }) if (id.as_deref(), named.as_deref()) != (object, key) => {
+                let status = self.status;
+                Err(Error::Malformed(format!(
+                    "HTTP {status} does not name this request's object and key"
+                )))
+            }
+            // What is not such JSON will not pass for an answer either.
+            _ => Ok(self),
+        }
+    }
+
     /// Whether another node might have done better. Contention is the same everywhere.
     pub(crate) fn blames_the_node(&self) -> bool {
         self.status >= 500 && !self.problem().is_ok_and(|problem| problem.code == "contended")

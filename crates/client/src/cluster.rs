@@ -19,6 +19,8 @@ pub struct Cluster {
     /// Of the answering node's copy, which may be behind.
     #[serde(default)]
     pub catalog_version: u64,
+    /// By that copy: it was halted or restored, and has not been opened since.
+    pub closed: bool,
     /// Every node, up or not, in order of id.
     pub nodes: Vec<Node>,
     /// What is moving, and why.

@@ -36,7 +36,7 @@ pub use cluster::{
 pub use discovery::{ListedNode, NodeList};
 pub use error::Error;
 pub use http::Method;
-pub use operate::Invitation;
+pub use operate::{Era, Invitation};
 pub use outcome::{Committed, Outcome, Problem, Refused};
 pub use quotas::{QuotaList, Quotas, ShortOfStorage};
 pub use read::{Page, dated_id};

@@ -20,6 +20,15 @@ pub struct Invitation {
     pub expires: String,
 }
 
+/// The time from one restore to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Era {
+    /// The cut to which the cluster was restored.
+    pub after: String,
+    /// What the era's history identifiers end with.
+    pub tag: String,
+}
+
 impl Client {
     /// A client whose deployments, relocations, quotas and leaps replace only what has not changed
     /// from now on, and are otherwise `overtaken`. For a change that rests on what is read first.
@@ -99,6 +108,22 @@ impl Client {
     pub async fn allow_leap(&self, to: &str) -> Result<(), Error> {
         let body = json!({"to": to}).to_string();
         confirmed(self.replace(Method::PUT, "/v1/time/leap", body.into()).await?, "to")
+    }
+
+    /// Closes the cluster to sends, letters and members' reads, or opens it.
+    pub async fn set_closed(&self, closed: bool) -> Result<(), Error> {
+        let body = json!({"closed": closed}).to_string();
+        confirmed(self.replace(Method::PUT, "/v1/closed", body.into()).await?, "closed")
+    }
+
+    /// The restores that led to this cluster, oldest first.
+    pub async fn eras(&self) -> Result<Vec<Era>, Error> {
+        #[derive(Deserialize)]
+        struct Eras {
+            eras: Vec<Era>,
+        }
+        let Eras { eras } = self.fetch("/v1/eras").await?.success()?.json()?;
+        Ok(eras)
     }
 
     /// Every node's health, and its replicas'.

@@ -22,7 +22,8 @@ impl Client {
     /// `None` if it does not exist there.
     pub async fn get(&self, object: &str, at: Option<&str>) -> Result<Option<Object>, Error> {
         let query = at.map(|at| format!("?at={}", escaped(at))).unwrap_or_default();
-        unless_absent(self.fetch(&format!("/v1/objects/{}{query}", escaped(object))).await?)
+        let path = format!("/v1/objects/{}{query}", escaped(object));
+        unless_absent(self.fetch(&path).await?.about(Some(object), None)?)
     }
 
     /// One page of an object's history. It is empty if the object was never created.
@@ -35,7 +36,8 @@ impl Client {
         let at = page.at.map(|at| format!("&at={}", escaped(at))).unwrap_or_default();
         let path =
             format!("/v1/objects/{}/history?after={}{limit}{at}", escaped(object), page.after);
-        let body: Option<Body> = unless_absent(self.fetch(&path).await?)?;
+        let body: Option<Body> =
+            unless_absent(self.fetch(&path).await?.about(Some(object), None)?)?;
         Ok(body.map_or_else(Vec::new, |body| body.entries))
     }
 
@@ -61,7 +63,7 @@ impl Client {
     /// The stored answer to this caller's request with `key`: committed or refused.
     pub async fn receipt(&self, object: &str, key: &str) -> Result<Option<Outcome>, Error> {
         let path = format!("/v1/objects/{}/requests/{}", escaped(object), escaped(key));
-        match self.fetch(&path).await? {
+        match self.fetch(&path).await?.about(Some(object), Some(key))? {
             refusal @ Response { status: 422, .. } => refusal.json().map(Some),
             response => unless_absent(response),
         }
@@ -73,7 +75,7 @@ impl Client {
         struct Body {
             history_id: String,
         }
-        Ok(self.fetch("/v1/now").await?.success()?.json::<Body>()?.history_id)
+        Ok(self.fetch("/v1/now").await?.about(None, None)?.success()?.json::<Body>()?.history_id)
     }
 
     /// The cluster's time, in milliseconds since 1970.
@@ -100,7 +102,13 @@ impl Client {
             controller: u16,
         }
         let path = format!("/v1/objects/{}/owner", escaped(object));
-        Ok(self.fetch(&path).await?.success()?.json::<Body>()?.controller)
+        Ok(self
+            .fetch(&path)
+            .await?
+            .about(Some(object), None)?
+            .success()?
+            .json::<Body>()?
+            .controller)
     }
 }
 

@@ -111,7 +111,9 @@ impl Client {
         }
         write!(path, "/v1/objects/{}/{}", escaped(object), escaped(message))
             .expect("a string takes any text");
-        match self.request_dated(Method::POST, &path, Some((key, date)), body.into()).await {
+        let response =
+            self.request_dated(Method::POST, &path, Some((key, date)), body.into()).await;
+        match response.and_then(|response| response.about(Some(object), Some(key))) {
             Ok(response) => Outcome::from_response(&response),
             Err(error) => Outcome::from_error(error),
         }

@@ -17,6 +17,6 @@ impl Client {
     /// Turns one on or off, such as `leases`, and returns them all.
     pub async fn set_switch(&self, name: &str, on: bool) -> Result<BTreeMap<String, bool>, Error> {
         let (path, body) = (format!("/v1/switches/{}", escaped(name)), json!({ "on": on }));
-        self.request_patiently(Method::PUT, &path, body.to_string().into()).await?.success()?.json()
+        self.replace(Method::PUT, &path, body.to_string().into()).await?.success()?.json()
     }
 }

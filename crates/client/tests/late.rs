@@ -1,5 +1,7 @@
 //! What the client gives a node, so that a request which arrives late can be told from a new one.
 
+mod naming;
+
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -38,7 +40,7 @@ async fn serve_telling(
         let (status, body) = script[values.len().min(script.len() - 1)];
         values.push(headers.get(header).map_or("", |value| value.to_str().unwrap()).to_owned());
         let told = [("hopwire-time", time(values.len()).to_string())];
-        (StatusCode::from_u16(status).unwrap(), told, body)
+        (StatusCode::from_u16(status).unwrap(), told, naming::named(body, &headers))
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());

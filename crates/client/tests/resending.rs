@@ -1,5 +1,7 @@
 //! The client against scripted servers: what it resends, and what it concludes.
 
+mod naming;
+
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -32,7 +34,11 @@ async fn serve(script: &'static [(u16, &'static str)]) -> (String, Arc<Mutex<Vec
             CUT_OFF => "3600",
             _ => "0",
         };
-        (StatusCode::from_u16(status).unwrap(), [("retry-after", retry_after)], body)
+        (
+            StatusCode::from_u16(status).unwrap(),
+            [("retry-after", retry_after)],
+            naming::named(body, &headers),
+        )
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -123,9 +129,9 @@ async fn a_node_in_trouble_delays_a_resend_only_if_there_is_no_other() {
 async fn the_nearer_node_is_preferred_though_it_is_given_last() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let far = format!("http://{}", listener.local_addr().unwrap());
-    let slowly = axum::Router::new().fallback(async |_body: String| {
+    let slowly = axum::Router::new().fallback(async |headers: HeaderMap, _body: String| {
         tokio::time::sleep(Duration::from_millis(300)).await;
-        COMMITTED.1
+        naming::named(COMMITTED.1, &headers)
     });
     tokio::spawn(axum::serve(listener, slowly).into_future());
     let (near, keys) = serve(&[COMMITTED]).await;
@@ -164,4 +170,32 @@ async fn a_proxys_200_does_not_pass_for_a_move_or_a_leap() {
     let client = Client::new([url], "token").unwrap();
     assert!(client.relocate("c0-a", "host:1", "http://host:2").await.is_err());
     assert!(client.allow_leap("2031-05-17T12:00:00Z").await.is_err());
+}
+
+#[tokio::test]
+async fn the_answer_to_another_request_is_not_believed() {
+    for script in [
+        &[(
+            200,
+            r#"{"id":"a:b","key":"j","outcome":"committed","history_id":"0a","hops":1,"attempts":1}"#,
+        )],
+        &[(
+            200,
+            r#"{"id":"a:c","key":"k","outcome":"committed","history_id":"0a","hops":1,"attempts":1}"#,
+        )],
+        &[(409, r#"{"id":"a:b","key":"j","outcome":"rejected","code":"key_reused"}"#)],
+        &[(404, r#"{"id":"a:c","outcome":"rejected","code":"not_found"}"#)],
+        &[(
+            200,
+            r#"{"id":"a:c","seq":1,"history_id":"0a","fields":{},"at":"0a","entries":[],"controller":0}"#,
+        )],
+    ] {
+        let client = Client::new([serve(script).await.0], "token").unwrap();
+        assert!(matches!(client.send_once("a:b", "m", &json!({}), "k").await, Outcome::Unknown(_)));
+        assert!(client.receipt("a:b", "k").await.is_err());
+        assert!(client.get("a:b", None).await.is_err());
+        assert!(client.history("a:b", Some("0a")).await.is_err());
+        assert!(client.owner("a:b").await.is_err());
+        assert!(client.now().await.is_err());
+    }
 }

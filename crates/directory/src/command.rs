@@ -32,6 +32,8 @@ pub enum Command {
     SetStanding { node: NodeId, standing: Standing },
     /// Turns something on or off, for the whole cluster.
     SetSwitch { switch: Switch, is_on: bool },
+    /// Closes the cluster, or opens it.
+    SetClosed(bool),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -39,15 +41,29 @@ pub enum Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Deploy(Program),
-    Relocate { node: NodeId, address: Address },
+    Relocate {
+        node: NodeId,
+        address: Address,
+    },
     Record(Vec<Credential>),
     Curtail(Credential),
-    SetQuotas { member: Option<String>, settings: QuotaSettings },
+    SetQuotas {
+        member: Option<String>,
+        settings: QuotaSettings,
+    },
     AllowLeap(Time),
     Place(Step),
-    SetStanding { node: NodeId, standing: Standing },
+    SetStanding {
+        node: NodeId,
+        standing: Standing,
+    },
     Machine(MachineChange),
-    SetSwitch { switch: Switch, is_on: bool },
+    SetSwitch {
+        switch: Switch,
+        is_on: bool,
+    },
+    /// Closes the cluster, or opens it.
+    SetClosed(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,7 +117,7 @@ pub enum Rejection {
 impl Change {
     /// Whether requests must go by it from the moment that it is answered.
     pub fn concerns_access(&self) -> bool {
-        matches!(self, Self::Deploy(_) | Self::Record(_) | Self::Curtail(_))
+        matches!(self, Self::Deploy(_) | Self::Record(_) | Self::Curtail(_) | Self::SetClosed(_))
     }
 }
 
@@ -124,6 +140,7 @@ impl Command {
             Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
             Self::Place(step) => Ok(Change::Place(step)),
             Self::SetStanding { node, standing } => Ok(Change::SetStanding { node, standing }),
+            Self::SetClosed(closed) => Ok(Change::SetClosed(closed)),
             Self::SetSwitch { switch, is_on } => Ok(Change::SetSwitch { switch, is_on }),
             Self::Relocate { node, address } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());

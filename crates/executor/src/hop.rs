@@ -3,7 +3,7 @@
 use hopwire_controller::{Halt, Replica};
 use hopwire_gateway::prepare_ahead;
 use hopwire_lane::Reservation;
-use hopwire_model::{Caller, ControllerId, NodeId, REPLICAS, Role, Store};
+use hopwire_model::{Call, Caller, ControllerId, NodeId, REPLICAS, Role, Store, Time};
 use hopwire_protocol::{
     Counter, Ending, Failure, Job, Journey, Message, Receipt, Run, RunResult, Stay,
 };
@@ -134,6 +134,22 @@ fn proceed(
     Err(0)
 }
 
+fn receipt_of(
+    call: &Call,
+    time: Time,
+    replica: &mut Replica<impl Store>,
+    view: &View,
+    out: &mut Outputs,
+) -> Result<Option<Receipt>, Halt> {
+    match replica.receipt(call.receipt_key(), time, view, out)? {
+        // Only a restore brings such a receipt, so neither a vote nor a lane need look for one.
+        None if !view.catalog().eras().is_empty() => {
+            replica.receipt(call.quoted_receipt_key(), time, view, out)
+        }
+        found => Ok(found),
+    }
+}
+
 fn start(
     run: &mut Run,
     replica: &mut Replica<impl Store>,
@@ -156,8 +172,7 @@ fn start(
     }
     // A snapshot transaction is itself the receipt under way.
     if run.journey.cut.is_none()
-        && let Some(receipt) =
-            replica.receipt(call.receipt_key(), run.invocation.time, view, out)?
+        && let Some(receipt) = receipt_of(call, run.invocation.time, replica, view, out)?
     {
         return Ok(Start::Settled(Box::new(receipt)));
     }

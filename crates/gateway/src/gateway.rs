@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_model::{HistoryId, Moment};
-use hopwire_protocol::{Query, ToGateway};
+use hopwire_protocol::{Query, Reader, ToGateway};
 use hopwire_task::timing::TICK;
 use hopwire_task::{Footprint, Outputs, View};
 
@@ -51,7 +51,7 @@ impl Gateway {
     pub fn read(
         &mut self,
         requester: Requester,
-        (query, at): (Option<Query>, Option<HistoryId>),
+        (query, at): (Option<(Query, Reader)>, Option<HistoryId>),
         timeout: Duration,
         view: &View,
         out: &mut Outputs,

@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hopwire_model::{ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS, Time};
-use hopwire_protocol::{Answer, Failure, Found, Message, Query, Read, SCAN_PAGE_BYTES, ToReplica};
+use hopwire_protocol::{
+    Answer, Failure, Found, Message, Query, Read, Reader, SCAN_PAGE_BYTES, ToReplica,
+};
 use hopwire_task::timing::{FUTURE_SLACK, TICK};
 use hopwire_task::{Outputs, View};
 
@@ -26,7 +28,7 @@ pub struct Reads {
 struct OpenRead {
     requester: Requester,
     /// `None` if the client only wants a fresh cut.
-    query: Option<Query>,
+    query: Option<(Query, Reader)>,
     /// Of a scan: the page so far. `query` is then for the rest of its range.
     found: Option<Found>,
     at: Option<HistoryId>,
@@ -49,14 +51,14 @@ impl Reads {
     pub fn begin(
         &mut self,
         requester: Requester,
-        (query, at): (Option<Query>, Option<HistoryId>),
+        (query, at): (Option<(Query, Reader)>, Option<HistoryId>),
         timeout: Duration,
         memory: &mut Memory,
         view: &View,
         out: &mut Outputs,
     ) {
         if self.open.len() >= view.limits.reads {
-            let owner = query.map(|query| query.owner(view.placement()));
+            let owner = query.map(|(query, _)| query.owner(view.placement()));
             return requester.fail(Failure::Overloaded(owner), view.now, out);
         }
         let serial = view.serial();
@@ -175,7 +177,7 @@ impl OpenRead {
         if self.is_pinned && at.time > fresh + FUTURE_SLACK {
             return Some(Answer::Failed(Failure::FutureCut));
         }
-        let Some(query) = &self.query else { return Some(Answer::Now(at)) };
+        let Some((query, reader)) = &self.query else { return Some(Answer::Now(at)) };
         let owner = query.owner(view.placement());
         if self.archive_failures >= REPLICAS || (is_overdue && self.archive_failures > 0) {
             return Some(Answer::Failed(Failure::ArchiveUnavailable(owner)));
@@ -191,7 +193,14 @@ impl OpenRead {
         if let Query::Scan(keys, _) = &mut query {
             keys.last = keys.last.min(view.placement().range(owner).last);
         }
-        let read = Read { node: view.me, gateway: memory.index, serial, query, at };
+        let read = Read {
+            node: view.me,
+            gateway: memory.index,
+            serial,
+            query,
+            at,
+            reader: reader.clone(),
+        };
         out.send(next, Message::Replica(owner.into(), ToReplica::Read(Box::new(read))));
         (self.asked, self.ask_at) = (Some(next), view.now + 2 * view.timing.resend_after);
         None
@@ -199,7 +208,7 @@ impl OpenRead {
 
     /// Returns the answer, once it is whole.
     fn take(&mut self, found: Found, now: Moment) -> Option<Found> {
-        let (wanted, keys) = match (&mut self.query, &found) {
+        let (wanted, keys) = match (self.query.as_mut().map(|(query, _)| query), &found) {
             (
                 Some(Query::Scan(wanted, _)),
                 Found::Stretch { keys, .. } | Found::Kind { keys, .. },

@@ -67,6 +67,9 @@ impl Transactions {
         if call.token.is_some_and(|token| view.catalog().has_ended(&token, time)) {
             return requester.fail(Failure::OutOfDate, view.now, turn.out);
         }
+        if view.catalog().is_closed() {
+            return requester.fail(Failure::Closed, view.now, turn.out);
+        }
         let place = self.places.entry(call.caller.clone()).or_default();
         // No caller may hold more places than it leaves free.
         let own = Arc::strong_count(place) - 1;

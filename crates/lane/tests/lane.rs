@@ -53,6 +53,7 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
             time,
             now: time,
             dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
+            eras: Default::default(),
         },
         payer: caller,
         cause: object,

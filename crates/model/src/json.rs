@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use serde::de::{Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde::de::{Deserialize, Deserializer, Error, MapAccess, SeqAccess, Visitor};
+use serde_json::map::Entry;
 use serde_json::{Map, Value as Json};
 
 use crate::value::DEPTH_MAX;
@@ -21,17 +22,21 @@ pub enum Misshapen {
     TooManyValues,
 }
 
-/// A value in which every key is only a key, and every string only a string.
+/// A value in which every key is only a key, every string only a string, and no object names a
+/// member twice.
 ///
 /// [`Json`]'s own parser gives meanings to some keys, depending on the features that any crate in
 /// the build asks for. Under one of them it parses a string as JSON, which no look at the shape of
 /// the text has seen.
-pub struct Literal(pub Json);
+struct Literal(Json);
 
 struct Builder;
 
+/// Readers disagree on which of two members of one name counts, so such text is an error. A byte
+/// order mark is passed over.
 pub fn parse(text: &[u8]) -> serde_json::Result<Json> {
-    serde_json::from_slice(text).map(|Literal(value)| value)
+    serde_json::from_slice(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text))
+        .map(|Literal(value)| value)
 }
 
 /// A parsed `[` takes over a hundred times its size. So a body is parsed only if it is no deeper
@@ -107,8 +112,16 @@ impl<'de> Visitor<'de> for Builder {
 
     fn visit_map<A: MapAccess<'de>>(self, mut given: A) -> Result<Json, A::Error> {
         let mut members = Map::new();
-        while let Some((key, Literal(value))) = given.next_entry::<String, _>()? {
-            members.insert(key, value);
+        while let Some(name) = given.next_key::<String>()? {
+            match members.entry(name) {
+                Entry::Vacant(member) => member.insert(given.next_value::<Literal>()?.0),
+                Entry::Occupied(member) => {
+                    return Err(Error::custom(format_args!(
+                        "\"{:.80}\" is given twice",
+                        member.key()
+                    )));
+                }
+            };
         }
         Ok(Json::Object(members))
     }
@@ -123,9 +136,25 @@ mod tests {
     #[test]
     fn ordinary_text_is_read_as_the_library_reads_it() {
         let text = br#"{"b": [null, true, -0, -1, 1.5, 1e3, 18446744073709551615], "a": 1,
-            "\u00e9": {"": "\n"}, "a": 18446744073709551616}"#;
+            "\u00e9": {"": "\n"}, "c": 18446744073709551616}"#;
         let usual: Json = serde_json::from_slice(text).unwrap();
         assert_eq!(parse(text).unwrap().to_string(), usual.to_string());
+    }
+
+    #[test]
+    fn no_member_is_named_twice() {
+        for text in [r#"{"a":1,"a":1}"#, r#"{"a":1,"b":2,"\u0061":3}"#, r#"[{"b":{"a":1,"a":2}}]"#]
+        {
+            assert!(
+                parse(text.as_bytes()).unwrap_err().to_string().contains(r#""a" is given twice"#)
+            );
+        }
+        assert_eq!(parse(br#"{"a":{"a":1}}"#).unwrap(), json!({"a": {"a": 1}}));
+    }
+
+    #[test]
+    fn a_byte_order_mark_is_passed_over() {
+        assert_eq!(parse("\u{feff}{}\r\n".as_bytes()).unwrap(), json!({}));
     }
 
     #[test]

@@ -239,8 +239,9 @@ impl Placement {
         self.region(one) == self.region(other)
     }
 
+    /// Another node's answer or report may speak of one that joined after this map was made.
     pub fn name(&self, node: NodeId) -> &str {
-        &self.nodes[usize::from(node.0)].name
+        self.nodes.get(usize::from(node.0)).map_or("(a new node)", |node| &node.name)
     }
 
     pub fn region_name(&self, region: RegionId) -> &str {

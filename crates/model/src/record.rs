@@ -46,6 +46,11 @@ impl Call {
         ReceiptKey::new(&self.object, &self.caller, &self.key)
     }
 
+    /// Where its receipt is if format 12 was sent the key in quotes. See [`crate::request_key`].
+    pub fn quoted_receipt_key(&self) -> ReceiptKey {
+        ReceiptKey::new(&self.object, &self.caller, &crate::request_key::quoted(&self.key))
+    }
+
     /// Puts their hash in the place of long arguments, for a record that has no need of them.
     pub fn abridge(&mut self) {
         if self.arguments.len() > UNABRIDGED_BYTES_MAX {
@@ -63,7 +68,8 @@ impl Call {
 
     /// A [`ReceiptKey`] is only a hash of these, so whoever finds a receipt by one checks them.
     pub fn is_under_key(&self, object: &ObjectId, caller: &Caller, key: &str) -> bool {
-        (&self.object, &self.caller, self.key.as_str()) == (object, caller, key)
+        (&self.object, &self.caller) == (object, caller)
+            && (self.key == key || self.key == crate::request_key::quoted(key))
     }
 }
 

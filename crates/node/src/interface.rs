@@ -12,7 +12,7 @@ use hopwire_model::{
     StoreError, Time,
 };
 use hopwire_protocol::trace::Trace;
-use hopwire_protocol::{Answer, Message, Query, Ticket};
+use hopwire_protocol::{Answer, Message, Query, Reader, Ticket};
 use hopwire_task::{Limits, Timing};
 use hopwire_vm::Compiler;
 
@@ -63,7 +63,13 @@ pub enum Request {
     /// Runs a transaction, unless its key is settled already.
     Send { call: NamedCall, priority: Priority, timeout: Duration, is_traced: bool },
     /// Reads at a cut; without one, at a cut that covers everything acknowledged so far.
-    Read { query: Query, at: Option<HistoryId>, priority: Priority, timeout: Duration },
+    Read {
+        query: Query,
+        at: Option<HistoryId>,
+        priority: Priority,
+        timeout: Duration,
+        reader: Reader,
+    },
     /// Asks for a cut that covers everything acknowledged so far.
     Now { timeout: Duration },
     /// Waits until this node's catalog has every token and program that was acknowledged by now.

@@ -313,7 +313,7 @@ fn begin_request(
             let trace = is_traced.then(|| Box::new(Trace::begin(came)));
             return gateway.send(Requester::Client(ticket, trace), call, left(timeout), view, out);
         }
-        Request::Read { query, at, timeout, .. } => ((Some(query), at), timeout),
+        Request::Read { query, at, timeout, reader, .. } => ((Some((query, reader)), at), timeout),
         Request::Now { timeout } => ((None, None), timeout),
         // A cut that is long past, for which there is nothing to wait but a second clock.
         Request::Confirm { timeout } => ((None, Some(HistoryId::default())), timeout),

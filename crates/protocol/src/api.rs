@@ -3,7 +3,7 @@
 use compact_str::CompactString;
 use hopwire_directory::DirectoryError;
 use hopwire_model::schema::ArgumentError;
-use hopwire_model::{ControllerId, HistoryId, NodeId, ObjectId, Record};
+use hopwire_model::{ControllerId, HistoryId, NodeId, ObjectId, Record, Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::{Found, Status};
@@ -33,6 +33,23 @@ pub enum Answer {
 pub struct Receipt {
     pub history_id: HistoryId,
     pub record: Record,
+}
+
+impl Receipt {
+    /// For a client, who is shown neither the arguments nor what was appended.
+    pub fn abridged(history_id: HistoryId, mut record: Record) -> Self {
+        record.call.abridge();
+        (record.appended, record.leased) = Default::default();
+        Self { history_id, record }
+    }
+
+    /// About the memory that its verdict takes.
+    pub fn bytes(&self) -> usize {
+        match &self.record.verdict {
+            Verdict::Returned(result) => result.len(),
+            Verdict::Refused { message, .. } => message.len(),
+        }
+    }
 }
 
 /// Why a request was not settled. Only after `Unknown` can it have changed anything.
@@ -73,6 +90,8 @@ pub enum Failure {
         "this needs old history of controller {0}, whose archive cannot be read; ask again later"
     )]
     ArchiveUnavailable(ControllerId),
+    #[error("the cluster is closed until its operator runs `hopwire open`; send again later")]
+    Closed,
 }
 
 /// Why the program in force cannot take a call.

@@ -24,7 +24,7 @@ pub use message::{
     Address, ArchiveCheck, Job, Message, Repair, Task, ToGateway, ToLane, ToReplica,
 };
 pub use peer::{Forwarded, Opinion, Ping, ToNode};
-pub use read::{Found, Query, Read, SCAN_PAGE_BYTES, Scan};
+pub use read::{Found, Query, Read, Reader, SCAN_PAGE_BYTES, Scan, entry_bytes};
 pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId, Undated};
 pub use status::{
     ArchiveStatus, BlockedLetter, CertificateStatus, Holdup, InDoubt, Letters, ReplicaStatus,

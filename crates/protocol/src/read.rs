@@ -1,7 +1,8 @@
 //! Reads at a cut. They take no holds, and any replica may answer one.
 
 use hopwire_model::{
-    ControllerId, Entry, HistoryId, KeyRange, NodeId, ObjectId, Placement, ReceiptKey, Seq, Stretch,
+    Caller, ControllerId, Entry, HistoryId, KeyRange, NodeId, ObjectId, Placement, ReceiptKey,
+    Role, Seq, Stretch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,22 @@ pub struct Read {
     pub serial: u64,
     pub query: Query,
     pub at: HistoryId,
+    pub reader: Reader,
+}
+
+/// Whom a read counts against.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reader {
+    pub caller: Caller,
+    /// The bytes that its gateway holds for the answer. A larger one is not sent, unless to a scan.
+    pub room: u32,
+}
+
+impl Reader {
+    /// An operator, with room for any answer.
+    pub fn unlimited() -> Self {
+        Self { caller: Caller { role: Role::Operator, name: "operator".into() }, room: u32::MAX }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,4 +98,30 @@ pub enum Found {
         living: Vec<(ObjectId, Entry)>,
         stopped_at: Option<ObjectId>,
     },
+    /// Ask again with this much room.
+    TooLarge {
+        bytes: u32,
+        /// The first entry, with null for each field but those that name the reader. It shows whose
+        /// the object is, so that nobody learns of another's by having to make room for it.
+        outline: Option<Entry>,
+    },
+}
+
+impl Found {
+    /// About the memory that it takes, but for a stretch.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Object(entry) => entry.iter().map(entry_bytes).sum(),
+            Self::History(entries) => entries.iter().map(entry_bytes).sum(),
+            Self::Receipt(receipt) => receipt.as_ref().map_or(0, |receipt| receipt.bytes()),
+            Self::Kind { living, .. } => living.iter().map(|(_, entry)| entry_bytes(entry)).sum(),
+            Self::Stretch { .. } | Self::TooLarge { .. } => 0,
+        }
+    }
+}
+
+/// About the memory that it takes.
+pub fn entry_bytes(Entry { request, version, .. }: &Entry) -> usize {
+    let state = version.state.as_ref().map_or(0, |it| it.plain.len() + 8 * it.tallies.len());
+    size_of::<Entry>() + request.len() + state
 }

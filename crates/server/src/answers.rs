@@ -26,6 +26,10 @@ thread_local! {
 
 pub type Reply = (Answer, Option<Box<Trace>>);
 
+/// What a request counts for against its caller. It is kept until the node has answered, since a
+/// client that cancels drops only the handler.
+pub type Holdings = Box<dyn Send>;
+
 pub struct Answers {
     threads: Vec<Mailbox>,
     throttle: Mutex<Throttle>,
@@ -42,7 +46,7 @@ struct Mailbox {
 
 #[derive(Default)]
 struct Waiting {
-    handlers: HashMap<Ticket, oneshot::Sender<Reply>>,
+    handlers: HashMap<Ticket, (oneshot::Sender<Reply>, Holdings)>,
     tickets_issued: u64,
 }
 
@@ -52,12 +56,12 @@ impl Answers {
         Self { threads, throttle: Mutex::default(), due: Deadline::default() }
     }
 
-    pub fn expect(&self) -> (Ticket, oneshot::Receiver<Reply>) {
+    pub fn expect(&self, holdings: Holdings) -> (Ticket, oneshot::Receiver<Reply>) {
         let (thread, (reply, answer)) = (THREAD.get(), oneshot::channel());
         let mut waiting = self.threads[thread].waiting.lock();
         waiting.tickets_issued += 1;
         let ticket = Ticket((thread as u64) << THREAD_SHIFT | waiting.tickets_issued);
-        waiting.handlers.insert(ticket, reply);
+        waiting.handlers.insert(ticket, (reply, holdings));
         (ticket, answer)
     }
 
@@ -89,7 +93,9 @@ impl Answers {
                 std::mem::swap(&mut batch, &mut mailbox.ready.lock());
                 let handlers = &mut mailbox.waiting.lock().handlers;
                 for (ticket, answer) in batch.drain(..) {
-                    let reply = handlers.remove(&ticket).expect("a request is answered once");
+                    let (reply, holdings) =
+                        handlers.remove(&ticket).expect("a request is answered once");
+                    drop(holdings);
                     // The client may have gone. Its receipt is there when it comes back.
                     let _ = reply.send(answer);
                 }

@@ -4,15 +4,21 @@ mod access;
 mod activity;
 mod backend;
 mod catalog;
+mod closing;
 mod cluster;
 mod connections;
 mod draining;
+mod enquiries;
 mod feed;
+mod founding;
+mod inflow;
 mod input;
 mod machines;
 mod memory;
+mod naming;
 mod nodes;
 mod openapi;
+mod pages;
 mod placement;
 mod privacy;
 mod problem;
@@ -20,8 +26,11 @@ mod queue;
 mod quotas;
 mod read;
 mod read_budget;
+mod reading;
+mod renderers;
 mod routes;
 mod scan;
+mod scans;
 mod security_log;
 mod send;
 mod server;
@@ -37,21 +46,24 @@ mod unsent;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use hopwire_directory::Catalog;
 use hopwire_model::{Caller, NodeId};
 use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 
-use self::access::Enquiries;
 use self::backend::Backend;
-use self::cluster::Readiness;
+use self::enquiries::Enquiries;
+pub use self::founding::keep_listed;
 use self::memory::{RequestMemory, Reservation};
+use self::privacy::Searches;
 use self::problem::Problem;
 pub use self::problem::error_codes;
 use self::queue::AdmissionQueue;
+use self::renderers::Renderers;
+use self::scans::Scans;
 use self::security_log::FailedLogins;
 pub use self::server::serve;
 use crate::config::{ClusterConfig, NodeAddress};
@@ -74,7 +86,9 @@ pub struct Api {
     queue: AdmissionQueue,
     enquiries: Enquiries,
     failed_logins: FailedLogins,
-    readiness: Readiness,
+    scans: Scans,
+    renderers: Renderers,
+    searches: Searches,
 }
 
 /// What the whole node has to work with. The API's limits grow with it.
@@ -113,7 +127,9 @@ impl Api {
             queue: AdmissionQueue::new(capacity.threads, move || node.threshold()),
             enquiries: Enquiries::default(),
             failed_logins: FailedLogins::default(),
-            readiness: Readiness::default(),
+            scans: Scans::default(),
+            renderers: Renderers::new(capacity.threads),
+            searches: Searches::default(),
         })
     }
 
@@ -134,17 +150,21 @@ impl Capacity {
 }
 
 fn json(status: StatusCode, body: &impl Serialize) -> Response {
-    json_response(status, render(body).into())
+    json_response(status, render(body))
 }
 
 fn render(body: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
     serde_json::to_writer(&mut bytes, body).expect("answers are plain data");
+    if bytes.len() > memory::BLOCK_BYTES {
+        // Only its length is counted.
+        bytes.shrink_to_fit();
+    }
     bytes
 }
 
-fn json_response(status: StatusCode, bytes: Bytes) -> Response {
-    let mut response = Response::new(bytes.into());
+fn json_response(status: StatusCode, body: impl Into<Body>) -> Response {
+    let mut response = Response::new(body.into());
     *response.status_mut() = status;
     let content_type = HeaderValue::from_static("application/json");
     response.headers_mut().insert(header::CONTENT_TYPE, content_type);
@@ -157,7 +177,11 @@ fn ok(body: &impl Serialize) -> Reply {
 
 /// For an answer that can be large.
 fn ok_in(memory: Reservation, body: &impl Serialize) -> Reply {
-    Ok(json_response(StatusCode::OK, memory.hold_until_sent(render(body))?))
+    rendered_in(memory, render(body))
+}
+
+fn rendered_in(memory: Reservation, json: Vec<u8>) -> Reply {
+    Ok(json_response(StatusCode::OK, memory.hold_until_sent(json)?))
 }
 
 fn text(content_type: &'static str, body: String) -> Reply {

@@ -78,6 +78,8 @@ pub fn report_progress(host: &Host) {
     while !host.pool.is_stopping() {
         let (status, catalog) = (host.node.status(clock::now), host.node.catalog());
         progress.report(&status, catalog.placement(), &host.metrics, clock::now());
-        thread::sleep(EVERY * (1 + status.replicas.len() / REPLICAS_PER_STATUS) as u32);
+        let pause = EVERY * (1 + status.replicas.len() / REPLICAS_PER_STATUS) as u32;
+        host.readiness.note(status.ready, clock::now() + pause);
+        thread::sleep(pause);
     }
 }

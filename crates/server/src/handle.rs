@@ -10,6 +10,7 @@ use hopwire_protocol::{Answer, Status};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
+use crate::answers::Holdings;
 use crate::clock;
 use crate::host::Host;
 use crate::observe::{Glance, Parent, Wanted};
@@ -37,9 +38,14 @@ impl NodeHandle {
     }
 
     /// `parent` is the caller's trace, if it has one.
-    pub async fn ask_for(&self, parent: Option<Parent>, mut request: Request) -> Answer {
+    pub async fn ask_for(
+        &self,
+        holdings: Holdings,
+        parent: Option<Parent>,
+        mut request: Request,
+    ) -> Answer {
         let (host, now) = (&*self.host, clock::now());
-        let (ticket, answer) = host.answers.expect();
+        let (ticket, answer) = host.answers.expect(holdings);
         let mut sampled = None;
         if let Request::Send { call, is_traced, .. } = &mut request {
             sampled = host.observer.sample(call, parent, now);
@@ -49,7 +55,7 @@ impl NodeHandle {
         host.pool.announce_throttled(now);
         let (answer, trace) = answer.await.expect("the host keeps a reply until it is answered");
         if let (Some(sampled), Some(trace)) = (sampled, trace) {
-            host.observer.finish(sampled, &trace, &answer, host.node.catalog().placement());
+            host.observer.finish(sampled, &trace, &answer, &host.node.catalog());
         }
         answer
     }
@@ -57,6 +63,10 @@ impl NodeHandle {
     /// Requests that do not pass it would be refused.
     pub fn threshold(&self) -> Option<Priority> {
         *self.host.threshold.lock()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.host.readiness.holds_at(clock::now())
     }
 
     /// Taken on another thread, since it waits for each replica's turn to end.
@@ -98,6 +108,10 @@ impl NodeHandle {
         while self.touch().is_none() && clock::now() < self.started + age {
             tokio::time::sleep(LOOK_FOR_TOUCH_EVERY).await;
         }
+    }
+
+    pub fn said_time(&self) -> Time {
+        self.host.node.said_time(clock::now)
     }
 
     pub fn touch(&self) -> Option<Touch> {

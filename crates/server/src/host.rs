@@ -16,6 +16,7 @@ use crate::metrics::Metrics;
 use crate::observe::{Gatherings, Glance, Observer, Wanted};
 use crate::peer::{Channel, Peers};
 use crate::pool::{Job, Pool, SocketId};
+use crate::readiness::Readiness;
 use crate::renewal::Renewal;
 use crate::replicas::{Order, Orders, Stopped};
 use crate::wire::{Console, Wire};
@@ -31,6 +32,7 @@ pub struct Host {
     pub orders: Orders,
     pub threshold: Mutex<Option<Priority>>,
     pub last_touch: Mutex<Option<Touch>>,
+    pub readiness: Readiness,
     pub observer: Observer,
     /// `None` without TLS.
     pub renewal: Option<Renewal>,

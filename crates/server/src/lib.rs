@@ -37,6 +37,7 @@ mod peer;
 mod pool;
 mod process;
 mod progress;
+mod readiness;
 mod renewal;
 mod replicas;
 pub mod tls;

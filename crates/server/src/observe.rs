@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use hopwire_model::{Call, Moment, NodeId, Placement, Time};
+use hopwire_directory::Catalog;
+use hopwire_model::{Call, Moment, NodeId, Time};
 use hopwire_protocol::{Answer, trace};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -96,8 +97,14 @@ impl Observer {
         is_sampled.then(|| Sampled { call: call.clone(), parent, wall: clock::wall() })
     }
 
-    pub fn finish(&self, sampled: Sampled, story: &trace::Trace, answer: &Answer, map: &Placement) {
-        let trace = Arc::new(Trace::assemble(self.me, map, sampled, story, answer));
+    pub fn finish(
+        &self,
+        sampled: Sampled,
+        story: &trace::Trace,
+        answer: &Answer,
+        catalog: &Catalog,
+    ) {
+        let trace = Arc::new(Trace::assemble(self.me, catalog, sampled, story, answer));
         for span in &trace.spans {
             let seconds = span.end_us.saturating_sub(span.start_us) as f64 / 1e6;
             self.metrics.step_seconds.get_or_create(&[("step", span.step.name())]).observe(seconds);

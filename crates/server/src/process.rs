@@ -182,6 +182,7 @@ impl Running {
             orders,
             threshold: Default::default(),
             last_touch: Default::default(),
+            readiness: Default::default(),
             observer: Observer::start(me, config.clone(), &options.traces, metrics.clone()),
             renewal,
             gatherings: Default::default(),
@@ -211,6 +212,7 @@ impl Running {
             api::Folders { config: options.config_folder.clone(), keys: options.keys.clone() };
         let api =
             api::Api::new(me, (config.clone(), folders), NodeHandle::new(host), metrics, capacity);
+        http.first().spawn(api::keep_listed(api.clone()));
         http.first().spawn(api::serve(
             http_listener.move_to(http.first())?,
             tls,

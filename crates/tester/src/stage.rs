@@ -101,6 +101,7 @@ impl Stage {
             time,
             now: time,
             dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
+            eras: Default::default(),
         })?;
         self.commit(&finished.claims);
         Ok(finished.verdict)

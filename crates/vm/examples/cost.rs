@@ -59,6 +59,7 @@ impl Bench {
             time: Time(1),
             now: Time(1),
             dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
+            eras: Default::default(),
         })
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use hopwire_model::{HistoryId, ObjectId, Role, Schema};
+use hopwire_model::{ObjectId, PublicId, Role, Schema};
 use wasmparser::{FuncType, ValType};
 
 use crate::footprint::Handle;
@@ -13,7 +13,7 @@ use crate::refusal::Refusal;
 use crate::run::{Phase, Run};
 use crate::tally::{Overflow, Tally};
 use crate::transaction::Transaction;
-use crate::{Need, post};
+use crate::{Invocation, Need, post};
 
 pub(crate) const MODULE: &str = "hopwire";
 /// What a call to the host costs, besides one for each byte that it moves.
@@ -218,14 +218,18 @@ fn parse_need(
     if schema.kind(object.program_kind()).is_none() {
         return Err(Refusal::ForeignKind(object));
     }
-    let at: Option<HistoryId> = match at_length {
-        0 => None,
-        _ => Some(window.parse(at, at_length).ok_or(Refusal::InvalidIdentifier)?),
-    };
-    match at {
-        Some(at) if at.time > transaction.invocation.time => Err(Refusal::FutureIdentifier(at)),
-        _ => Ok(Need { object, at }),
+    if at_length == 0 {
+        return Ok(Need { object, at: None });
     }
+    let Invocation { time, eras, .. } = &transaction.invocation;
+    let at: Option<PublicId> = window.parse(at, at_length);
+    // Records from before there were eras must be replayed with the verdicts that they got.
+    let at = at.filter(|at| !at.has_tag() || !eras.is_empty()).ok_or(Refusal::InvalidIdentifier)?;
+    if at.unchecked().time > *time {
+        return Err(Refusal::FutureIdentifier(at));
+    }
+    let at = eras.resolve(at).map_err(|why| Refusal::AbandonedHistory(Box::new(why)))?;
+    Ok(Need { object, at: Some(at) })
 }
 
 pub fn id(caller: Caller, handle: Handle, address: u32, room: u32) -> Answer<u32> {

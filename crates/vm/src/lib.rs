@@ -38,7 +38,7 @@ mod transaction;
 
 use std::time::Duration;
 
-use hopwire_model::{Call, Claim, Digest, HistoryId, ObjectId, Time, Verdict, Version};
+use hopwire_model::{Call, Claim, Digest, Eras, HistoryId, ObjectId, Time, Verdict, Version};
 use serde::{Deserialize, Serialize};
 
 pub use compiler::Compiler;
@@ -59,6 +59,8 @@ pub struct Invocation {
     pub now: Time,
     /// How far from `time` the date of an id that it creates may be.
     pub dated_id_window: Duration,
+    /// They say which identifiers name this cluster's past.
+    pub eras: Eras,
 }
 
 /// An object that a program wants to read.

@@ -1,7 +1,7 @@
 //! Every way that a program can end without committing, each with its stable code.
 
 use compact_str::CompactString;
-use hopwire_model::{HistoryId, ObjectId, Verdict};
+use hopwire_model::{AbandonedHistory, ObjectId, PublicId, Verdict};
 
 use crate::Invocation;
 use crate::limits::{MEMORY_BYTES_MAX, OBJECTS_MAX};
@@ -59,7 +59,9 @@ pub(crate) enum Refusal {
     #[error("{}", hopwire_model::InvalidHistoryId)]
     InvalidIdentifier,
     #[error("the history identifier {0} is later than this transaction")]
-    FutureIdentifier(HistoryId),
+    FutureIdentifier(PublicId),
+    #[error("{0}")]
+    AbandonedHistory(Box<AbandonedHistory>),
     #[error("a tally of {0} would not fit in 64 bits")]
     Overflow(ObjectId),
     #[error("the program ran for too long; look for an endless loop, or do less at once")]
@@ -133,6 +135,7 @@ impl Refusal {
             Self::InvalidId => "invalid_id",
             Self::InvalidIdentifier => "invalid_identifier",
             Self::FutureIdentifier(_) => FUTURE_IDENTIFIER,
+            Self::AbandonedHistory(_) => "abandoned_history",
             Self::Overflow(_) => "overflow",
             Self::OutOfFuel => "out_of_fuel",
             Self::OutOfMemory => "out_of_memory",

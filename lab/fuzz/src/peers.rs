@@ -61,7 +61,13 @@ pub fn make_requests(world: &mut World, key: &str) {
         for query in [receipt, Query::History { object, after: Seq(0), limit: 9 }] {
             world.request(
                 node,
-                Request::Read { query, at: None, priority: Priority::FIRST, timeout: AFTERMATH },
+                Request::Read {
+                    query,
+                    at: None,
+                    priority: Priority::FIRST,
+                    timeout: AFTERMATH,
+                    reader: hopwire_protocol::Reader::unlimited(),
+                },
             );
         }
         world.request(node, Request::Survey);

@@ -95,6 +95,7 @@ impl Target for Modules {
                 time: Time(1),
                 now: Time(1),
                 dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
+                eras: Default::default(),
             };
             let first = if message.creates { Version::default() } else { living() };
             let mut step = machine.start(&invocation, REVISION, &mut Visit(1, first));
@@ -171,6 +172,7 @@ impl Continuations {
             time: Time(1),
             now: Time(1),
             dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
+            eras: Default::default(),
         };
         let mut machine = Machine::new();
         machine.load(invocation.program, probe::MODULE).unwrap();

@@ -21,6 +21,7 @@ pub fn request(keys: KeyRange, after: Option<&str>, at: &str, timeout: Duration)
         at: Some(cut(at)),
         priority: Priority::FIRST,
         timeout,
+        reader: hopwire_protocol::Reader::unlimited(),
     }
 }
 

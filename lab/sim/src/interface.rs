@@ -41,9 +41,13 @@ pub fn request_as(caller: Caller, call: &Call, priority: Priority, timeout: Dura
                 NamedCall::new(id(object), message, arguments.to_string(), caller, key.into());
             Request::Send { call, priority, timeout, is_traced: false }
         }
-        Call::Get { object, at } => {
-            Request::Read { query: Query::Object(id(object)), at: cut(at), priority, timeout }
-        }
+        Call::Get { object, at } => Request::Read {
+            query: Query::Object(id(object)),
+            at: cut(at),
+            priority,
+            timeout,
+            reader: hopwire_protocol::Reader::unlimited(),
+        },
         Call::History { object, after, limit, at } => {
             let (object, after, limit) = (id(object), Seq(*after), *limit as u32);
             Request::Read {
@@ -51,6 +55,7 @@ pub fn request_as(caller: Caller, call: &Call, priority: Priority, timeout: Dura
                 at: cut(at),
                 priority,
                 timeout,
+                reader: hopwire_protocol::Reader::unlimited(),
             }
         }
         Call::Receipt { object, key } => {
@@ -60,6 +65,7 @@ pub fn request_as(caller: Caller, call: &Call, priority: Priority, timeout: Dura
                 at: None,
                 priority,
                 timeout,
+                reader: hopwire_protocol::Reader::unlimited(),
             }
         }
         Call::Now => Request::Now { timeout },

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::error::Error;
 use std::path::PathBuf;
 
-use hopwire_model::{Digest, HistoryId, Transaction};
+use hopwire_model::{Digest, Era, Eras, HistoryId, PublicId, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::{MANIFEST, TABLES, module_path, part_path};
@@ -15,6 +15,8 @@ const FORMAT: u32 = 4;
 #[derive(Default)]
 pub struct Manifest {
     pub versions: FirstRuns,
+    /// Those that had begun by the export's cut.
+    pub eras: Eras,
     /// In order. The last ends at the export's cut.
     pub parts: Vec<Part>,
 }
@@ -38,6 +40,14 @@ struct ManifestJson {
     #[serde(default)]
     first_runs: Vec<String>,
     parts: Vec<PartJson>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    eras: Vec<EraJson>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EraJson {
+    after: String,
+    tag: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,13 +60,14 @@ struct PartJson {
 impl Manifest {
     /// It passes over what no export could say, so only [`Self::encode`] shows whether it was there.
     pub fn decode(bytes: &[u8]) -> Result<Self, Box<dyn Error>> {
-        let ManifestJson { format, programs, first_runs, parts } = serde_json::from_slice(bytes)?;
+        let ManifestJson { format, programs, first_runs, parts, eras } =
+            serde_json::from_slice(bytes)?;
         if format != FORMAT {
             return Err(format!("it is in format {format}, and this reads {FORMAT}").into());
         }
         let mut manifest = Self::default();
         for PartJson { through, transactions, entries } in parts {
-            let through = through.parse()?;
+            let through = through.parse::<PublicId>()?.unchecked();
             if !manifest.parts.is_empty() && through <= manifest.cut() {
                 return Err("its parts are not in order".into());
             }
@@ -64,25 +75,29 @@ impl Manifest {
             manifest.parts.push(Part { through, hashes });
         }
         for (first_run, program) in first_runs.iter().zip(programs) {
-            let first_run = first_run.parse()?;
+            let first_run = first_run.parse::<PublicId>()?.unchecked();
             let latest = manifest.versions.0.last().map_or(HistoryId::default(), |(id, _)| *id);
             if latest < first_run && first_run <= manifest.cut() {
                 manifest.versions.0.push((first_run, program.parse()?));
             }
         }
+        let eras = eras.iter().map(|era| Era::parse(&era.after, &era.tag));
+        manifest.eras = Eras::from(eras.collect::<Result<Vec<_>, _>>()?).up_to(manifest.cut());
         Ok(manifest)
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        let show = |id: &HistoryId| self.eras.publish(*id).to_string();
         let spell = |Part { through, hashes }: &Part| {
             let [transactions, entries] = hashes.map(|hash| hash.to_string());
-            PartJson { through: through.to_string(), transactions, entries }
+            PartJson { through: show(through), transactions, entries }
         };
         let json = ManifestJson {
             format: FORMAT,
             programs: self.versions.0.iter().map(|(_, hash)| hash.to_string()).collect(),
-            first_runs: self.versions.0.iter().map(|(id, _)| id.to_string()).collect(),
+            first_runs: self.versions.0.iter().map(|(id, _)| show(id)).collect(),
             parts: self.parts.iter().map(spell).collect(),
+            eras: self.eras.spelled().map(|(after, tag)| EraJson { after, tag }).collect(),
         };
         serde_json::to_vec_pretty(&json).expect("it is only strings and lists")
     }

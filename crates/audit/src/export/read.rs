@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use hopwire_model::{Digest, HistoryId, Item, Transaction, Verdict};
+use hopwire_model::{Digest, HistoryId, Item, PublicId, Transaction, Verdict};
 use hopwire_vm::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, TALLIES_MAX};
 use rayon::prelude::*;
 use rustix::fs::{Mode, OFlags};
@@ -42,16 +42,17 @@ pub struct Export {
 
 impl Export {
     /// Reads up to `end`, or else all of it.
-    pub fn open(dir: &Path, end: Option<HistoryId>) -> Result<Self> {
+    pub fn open(dir: &Path, end: Option<PublicId>) -> Result<Self> {
         let path = dir.join(MANIFEST);
         let unfinished = |error| format!("{error}; this is not an export, or not a finished one");
         let text = read_plain(&path, MANIFEST_BYTES_MAX).map_err(unfinished).at(&path)?;
         let manifest = Manifest::decode(&text).at(&path)?;
-        let cut = manifest.cut();
+        let (cut, eras) = (manifest.cut(), manifest.eras.clone());
+        let end = end.map(|end| eras.resolve(end)).transpose()?;
         if end.is_some_and(|end| end > cut) {
-            return Err(Error::BeyondTheCut { what: "that identifier", end: cut });
+            return Err(Error::BeyondTheCut { what: "that identifier", end: eras.publish(cut) });
         }
-        let mut programs = Programs::default();
+        let mut programs = Programs::new(eras);
         for hash in manifest.modules() {
             let path = dir.join(module_path(hash));
             programs.add(hash, read_plain(&path, MODULE_BYTES_MAX).at(&path)?.into())?;
@@ -158,7 +159,8 @@ impl Source for Export {
 
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window> {
         if after >= self.manifest.cut() {
-            return Err(Error::BeyondTheCut { what: "that identifier", end: self.end });
+            let end = self.programs.eras.publish(self.end);
+            return Err(Error::BeyondTheCut { what: "that identifier", end });
         }
         let mut window = self.read_part(self.part_after(after))?;
         window.through = window.through.min(through);

@@ -67,7 +67,7 @@ fn record_cells(id: HistoryId, record: &Record, programs: &Programs) -> Row {
         Verdict::Refused { code, .. } => ("refused", Cell::Null, Cell::text(code)),
     };
     vec![
-        Cell::text(id),
+        Cell::text(programs.eras.publish(id)),
         Cell::Integer(id.time.0.cast_signed()),
         Cell::text(&call.object),
         Cell::text(call.object.kind()),
@@ -89,7 +89,7 @@ fn record_cells(id: HistoryId, record: &Record, programs: &Programs) -> Row {
 fn entry_cells(object: &ObjectId, entry: &Entry, programs: &Programs, versions: &FirstRuns) -> Row {
     let kind = programs.kind_among(versions.up_to(entry.history_id), object.kind());
     vec![
-        Cell::text(entry.history_id),
+        Cell::text(programs.eras.publish(entry.history_id)),
         Cell::text(object),
         Cell::text(object.kind()),
         Cell::Integer(entry.seq.0.cast_signed()),

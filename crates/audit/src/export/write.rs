@@ -80,9 +80,10 @@ impl Exporter {
         for folder in FOLDERS {
             sync_folder(&self.dir.join(folder))?;
         }
+        self.manifest.eras = self.programs.eras.up_to(cut);
         write(&self.dir.join(MANIFEST), &self.manifest.encode())?;
         sync_folder(&self.dir)?;
-        Ok(Exported { at: cut.to_string(), ..self.exported })
+        Ok(Exported { at: self.programs.eras.publish(cut).to_string(), ..self.exported })
     }
 
     fn end_part(&mut self, through: HistoryId) -> Result<()> {

@@ -117,7 +117,8 @@ impl Original {
 fn digest_of(dir: &Path) -> hopwire_audit::Result<String> {
     let mut export = Export::open(dir, None)?;
     let end = export.end();
-    Ok(ClusterDigest::of(&mut export, end, &mut |_| ControlFlow::Continue(()))?.line())
+    Ok(ClusterDigest::of(&mut export, end, &mut |_| ControlFlow::Continue(()))?
+        .line(&Default::default()))
 }
 
 fn replace_in_manifest(dir: &Path, old: &str, new: &str) {

@@ -21,6 +21,7 @@ mod certificates;
 mod checkpoints;
 mod client;
 mod clocks;
+mod closing;
 mod commands;
 mod crashes;
 mod crowding;

@@ -195,7 +195,8 @@ impl Dispatcher {
 
 impl Round {
     fn next_look(&self, view: &View) -> Option<Time> {
-        let time = self.agenda.next_time().filter(|_| self.out.len() < view.limits.deliveries)?;
+        let may_go = self.out.len() < view.limits.deliveries && !view.catalog().is_closed();
+        let time = self.agenda.next_time().filter(|_| may_go)?;
         Some(self.resume_at.max(time))
     }
 }

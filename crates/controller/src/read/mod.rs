@@ -3,8 +3,12 @@
 
 mod scan;
 
-use hopwire_model::{Entry, HistoryId, Moment, Seq, Store, StoreError, StoreResult, Subject};
-use hopwire_protocol::{Counter, Found, Message, Query, Read, Receipt, Scan, ToGateway};
+use hopwire_model::{
+    Entry, HistoryId, Moment, Seq, Store, StoreError, StoreResult, Subject, value,
+};
+use hopwire_protocol::{
+    Counter, Found, Message, Query, Read, Receipt, Scan, ToGateway, entry_bytes,
+};
 use hopwire_task::{Obstacle, Outputs, View};
 
 pub use self::scan::ScanPages;
@@ -16,6 +20,8 @@ use crate::waiting::Waiter;
 const PAGE_BYTES_MAX: usize = 4 << 20;
 /// A page that is read whole could be 256 MB before it is cut short, and stall the replica.
 const ENTRIES_PER_FETCH: usize = 64;
+/// Until it is known how large a history's entries are.
+const ENTRIES_IN_FIRST_FETCH: usize = 4;
 
 /// What keeps `subject` at `cut` from being final, if anything.
 pub fn obstacle(state: &StateMachine, subject: Subject, cut: HistoryId) -> Option<Obstacle> {
@@ -83,18 +89,19 @@ impl<S: Store> Replica<S> {
     }
 
     fn answer(&mut self, read: &Read, out: &mut Outputs) -> StoreResult<()> {
-        let cut = read.at;
+        let (cut, room, mut is_cut_short) = (read.at, read.reader.room as usize, false);
         let found = match &read.query {
             Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
             Query::History { object, after, limit } => {
                 let fetch = |after, count| self.store.entries(object, after, count);
-                Found::History(page(fetch, *after, *limit as usize, cut)?)
+                let entries;
+                (entries, is_cut_short) =
+                    page(fetch, *after, *limit as usize, cut, room.min(PAGE_BYTES_MAX))?;
+                Found::History(entries)
             }
             Query::Receipt { key, .. } => {
                 let receipt = self.store.receipt(*key)?.filter(|(id, _)| *id <= cut);
-                Found::Receipt(
-                    receipt.map(|(history_id, record)| Box::new(Receipt { history_id, record })),
-                )
+                Found::Receipt(receipt.map(|(id, record)| Box::new(Receipt::abridged(id, record))))
             }
             Query::Scan(keys, Scan::Kind { kind, after, limit }) => {
                 scan::list((*keys, kind), after.as_ref(), *limit, cut, &mut self.store)?
@@ -103,6 +110,15 @@ impl<S: Store> Replica<S> {
                 self.scan_pages.begin(read, *after, *bytes, &mut self.store);
                 return Ok(());
             }
+        };
+        let needed = if is_cut_short { found.bytes().max(PAGE_BYTES_MAX) } else { found.bytes() };
+        let found = if needed > room && !matches!(read.query, Query::Scan(..)) {
+            Found::TooLarge {
+                bytes: needed as u32,
+                outline: outline(found, &read.reader.caller.name),
+            }
+        } else {
+            found
         };
         out.send(
             read.node,
@@ -115,23 +131,42 @@ impl<S: Store> Replica<S> {
     }
 }
 
-/// Up to `limit` entries of one history, none of them above `cut`.
+fn outline(found: Found, reader: &str) -> Option<Entry> {
+    let mut entry = match found {
+        Found::Object(entry) => entry?,
+        Found::History(entries) => entries.into_iter().next()?,
+        _ => return None,
+    };
+    if let Some(state) = &mut entry.version.state {
+        state.plain = value::blank_all_but(&state.plain, reader).into();
+    }
+    Some(entry)
+}
+
+/// Up to `limit` entries of one history, none of them above `cut`, and whether more would have
+/// followed but for `bytes_max`. There is always room for the first.
 fn page(
     mut fetch: impl FnMut(Seq, usize) -> StoreResult<Vec<Entry>>,
     after: Seq,
     limit: usize,
     cut: HistoryId,
-) -> StoreResult<Vec<Entry>> {
-    let (mut page, mut bytes) = (Vec::<Entry>::new(), 0);
+    bytes_max: usize,
+) -> StoreResult<(Vec<Entry>, bool)> {
+    let (mut page, mut bytes, mut largest) = (Vec::<Entry>::new(), 0, 0);
     loop {
-        let (had, wanted) = (page.len(), ENTRIES_PER_FETCH.min(limit - page.len()));
+        let may_fit = bytes_max.saturating_sub(bytes).checked_div(largest);
+        let wanted = may_fit.map_or(ENTRIES_IN_FIRST_FETCH, |count| count + 1);
+        let (had, wanted) = (page.len(), wanted.min(ENTRIES_PER_FETCH).min(limit - page.len()));
         let fetched = fetch(page.last().map_or(after, |last| last.seq), wanted)?;
-        page.extend(fetched.into_iter().take_while(|entry| {
-            bytes += entry.version.state.as_ref().map_or(0, |state| state.plain.len());
-            entry.history_id <= cut && bytes <= PAGE_BYTES_MAX
-        }));
+        for entry in fetched.into_iter().take_while(|entry| entry.history_id <= cut) {
+            (bytes, largest) = (bytes + entry_bytes(&entry), largest.max(entry_bytes(&entry)));
+            if bytes > bytes_max && !page.is_empty() {
+                return Ok((page, true));
+            }
+            page.push(entry);
+        }
         if page.len() == limit || page.len() < had + wanted {
-            return Ok(page);
+            return Ok((page, false));
         }
     }
 }
@@ -157,7 +192,8 @@ mod tests {
         let fetch = |after: Seq, count| {
             Ok((after.0 + 1..=1_000).take(count).map(entry).inspect(|_| fetched += 1).collect())
         };
-        let page = page(fetch, Seq(after), limit, HistoryId::cut_at(Time(cut))).unwrap();
+        let cut = HistoryId::cut_at(Time(cut));
+        let (page, _) = page(fetch, Seq(after), limit, cut, PAGE_BYTES_MAX).unwrap();
         (page.iter().map(|entry| entry.seq.0).collect(), fetched)
     }
 
@@ -171,7 +207,7 @@ mod tests {
     #[test]
     fn a_page_of_large_entries_costs_little_more_than_it_holds() {
         let (page, fetched) = read(256 << 10, 0, 1_000, 2_000);
-        assert_eq!(page.len(), 16);
-        assert!(fetched < 100, "{fetched} entries were read");
+        assert_eq!(page.len(), 3);
+        assert!(fetched <= 4, "{fetched} entries were read");
     }
 }

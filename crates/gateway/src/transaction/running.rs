@@ -104,7 +104,14 @@ impl Request {
         };
         let (transaction, time, now) = self.times.stamp(self.serial, reading);
         let (call, dated_id_window) = (Call::clone(&self.call), view.timing.dated_id_window);
-        let invocation = Invocation { call, program, time, now, dated_id_window };
+        let invocation = Invocation {
+            call,
+            program,
+            time,
+            now,
+            dated_id_window,
+            eras: view.catalog().eras().clone(),
+        };
         if reading.is_provisional {
             // So that it has lost no time, should it need the answer after all.
             turn.memory.second_clock.want();

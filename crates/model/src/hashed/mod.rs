@@ -11,7 +11,8 @@ mod tests;
 
 use self::preimage::{Form, Preimage};
 use crate::{
-    Caller, Digest, Entry, HistoryId, LeasedRead, ObjectId, ReceiptKey, Record, Time, Transaction,
+    Caller, Digest, Entry, Era, Eras, HistoryId, LeasedRead, ObjectId, ReceiptKey, Record, Time,
+    Transaction,
 };
 
 /// An entry's own hash, after the hash of the entry before it.
@@ -71,7 +72,13 @@ pub fn link(chain: Digest, transaction: Digest) -> Digest {
     Preimage::new(Form::Link).raw(&chain.0).raw(&transaction.0).hash()
 }
 
-/// The root of a cluster's digest.
-pub fn cut(at: HistoryId, transactions: u64, chain: Digest) -> Digest {
-    Preimage::new(Form::Cut).id(at).word(transactions).raw(&chain.0).hash()
+/// The root of a cluster's digest. Eras show in an export, so it covers those below its cut. A later
+/// restore leaves it as it is.
+pub fn cut(at: HistoryId, transactions: u64, chain: Digest, eras: &Eras) -> Digest {
+    let mut preimage = Preimage::new(Form::Cut);
+    preimage.id(at).word(transactions).raw(&chain.0);
+    for &Era { after, tag } in eras.up_to(at).iter() {
+        preimage.id(after).word(tag);
+    }
+    preimage.hash()
 }

@@ -121,9 +121,12 @@ fn a_clusters_digest_is_made_as_it_always_was() {
     assert_eq!(hash, hash_of(&format!("06 {ID_BYTES} 01 {of_record} 01 {ENTRY_BYTES} {of_entry}")));
     let chain = link(Digest::default(), hash);
     assert_eq!(chain, hash_of(&format!("07 {} {hash}", Digest::default())));
-    assert_eq!(cut(ID, 1, chain), hash_of(&format!("08 {ID_BYTES} 0100000000000000 {chain}")));
     assert_eq!(
-        cut(ID, 1, chain).to_string(),
+        cut(ID, 1, chain, &Eras::default()),
+        hash_of(&format!("08 {ID_BYTES} 0100000000000000 {chain}"))
+    );
+    assert_eq!(
+        cut(ID, 1, chain, &Eras::default()).to_string(),
         "62648001216e16c4aa4aaf6ce698deba9d18f13d366a102d2fc48fe5ead113ab"
     );
 }

@@ -9,6 +9,7 @@ use hopwire_protocol::Holdup;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Authorized;
 use super::cluster::ClusterView;
 use super::input::InQuery;
 use super::{Api, Reply, Shared, ok};
@@ -56,8 +57,12 @@ struct Gateway<'a> {
     get, path = "/v1/activity", tag = "cluster", params(Lately),
     responses((status = 200, body = Activity, description = "As of now")),
 )]
-pub async fn activity(State(api): Shared, InQuery(lately): InQuery<Lately>) -> Reply {
-    let _scan = api.memory.begin_scan()?;
+pub async fn activity(
+    State(api): Shared,
+    Authorized { caller, .. }: Authorized,
+    InQuery(lately): InQuery<Lately>,
+) -> Reply {
+    let _scan = api.scans.wait(&caller, tokio::time::Instant::now() + PATIENCE).await?;
     let glances = gather(&api, Duration::from_secs(lately.seconds.unwrap_or(60).into())).await;
     let statuses: Vec<_> = glances.iter().map(|glance| glance.status.clone()).collect();
     let catalog = api.node.catalog();

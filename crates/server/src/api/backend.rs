@@ -5,20 +5,27 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use hopwire_directory::Catalog;
-use hopwire_model::{NodeId, StoredBytes};
+use hopwire_model::{NodeId, StoredBytes, Time};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Status};
 use tokio::sync::mpsc;
 
+use crate::answers::Holdings;
 use crate::handle::{NodeHandle, Touch};
 use crate::observe::{Glance, Parent, Wanted};
 
 pub trait Backend: Send + Sync + 'static {
     /// `parent` is the caller's trace, if it has one.
-    fn ask_within(&self, parent: Option<Parent>, request: Request) -> BoxFuture<'_, Answer>;
+    fn ask_holding(
+        &self,
+        holdings: Holdings,
+        parent: Option<Parent>,
+        request: Request,
+    ) -> BoxFuture<'_, Answer>;
 
+    /// For the node itself, or an operator.
     fn ask(&self, request: Request) -> BoxFuture<'_, Answer> {
-        self.ask_within(None, request)
+        self.ask_holding(Box::new(()), None, request)
     }
 
     fn catalog(&self) -> Arc<Catalog>;
@@ -31,8 +38,14 @@ pub trait Backend: Send + Sync + 'static {
 
     fn touch(&self) -> Option<Touch>;
 
+    /// Cluster time has reached this, whatever any clock has done. Zero until the node has heard.
+    fn said_time(&self) -> Time;
+
     /// Gives up once the process is older than `age`.
     fn await_first_touch(&self, age: Duration) -> BoxFuture<'_, ()>;
+
+    /// Anybody may ask this, so it costs the replicas nothing.
+    fn is_ready(&self) -> bool;
 
     /// It locks each replica in turn.
     fn status(&self) -> BoxFuture<'_, Status>;
@@ -45,8 +58,13 @@ pub trait Backend: Send + Sync + 'static {
 }
 
 impl Backend for NodeHandle {
-    fn ask_within(&self, parent: Option<Parent>, request: Request) -> BoxFuture<'_, Answer> {
-        Box::pin(self.ask_for(parent, request))
+    fn ask_holding(
+        &self,
+        holdings: Holdings,
+        parent: Option<Parent>,
+        request: Request,
+    ) -> BoxFuture<'_, Answer> {
+        Box::pin(self.ask_for(holdings, parent, request))
     }
 
     fn catalog(&self) -> Arc<Catalog> {
@@ -61,12 +79,20 @@ impl Backend for NodeHandle {
         self.threshold()
     }
 
+    fn said_time(&self) -> Time {
+        self.said_time()
+    }
+
     fn touch(&self) -> Option<Touch> {
         self.touch()
     }
 
     fn await_first_touch(&self, age: Duration) -> BoxFuture<'_, ()> {
         Box::pin(self.await_first_touch(age))
+    }
+
+    fn is_ready(&self) -> bool {
+        self.is_ready()
     }
 
     fn status(&self) -> BoxFuture<'_, Status> {

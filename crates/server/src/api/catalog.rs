@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
-use hopwire_directory::{Catalog, Command, Program};
+use hopwire_directory::{Catalog, CatalogVersion, Command, Program};
 use hopwire_model::schema::Kind;
 use hopwire_model::{Digest, ObjectId};
 use hopwire_node::Request;
@@ -14,12 +14,12 @@ use http::{HeaderMap, header};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::access::{self, Authorized};
+use super::access;
 use super::input::{self, InPath};
 use super::problem::{Code, Problem};
-use super::queue::Admitted;
+use super::reading::Reading;
 use super::security_log::Changes;
-use super::{Api, Reply, Shared, ok};
+use super::{Api, Reply, Shared, ok, ok_in};
 
 /// The VM has a lower limit of its own, and explains it.
 const MODULE_BYTES_MAX: usize = 4 << 20;
@@ -61,10 +61,12 @@ impl<'a> ProgramView<'a> {
     get, path = "/v1/programs", tag = "programs",
     responses((status = 200, body = Programs, description = "Each with its kinds and messages")),
 )]
-pub async fn programs(State(api): Shared, Authorized { caller, .. }: Authorized) -> Reply {
-    let _memory = api.reserve_for(&caller)?;
-    let catalog = refreshed(&api).await?;
-    ok(&Programs { programs: catalog.programs().map(ProgramView::of).collect() })
+pub async fn programs(reading: Reading) -> Reply {
+    let (catalog, memory) = (reading.refreshed().await?, reading.reservation());
+    let work = move || {
+        ok_in(memory, &Programs { programs: catalog.programs().map(ProgramView::of).collect() })
+    };
+    reading.render(usize::MAX, work).await
 }
 
 /// The version to give as `Hopwire-Seen` with a change.
@@ -78,14 +80,14 @@ pub async fn version(State(api): Shared) -> Reply {
 
 /// Deploys a program, or a new version of one. Deploying the same module again changes nothing.
 #[utoipa::path(
-    post, path = "/v1/programs", tag = "programs",
+    post, path = "/v1/programs", tag = "programs", params(input::Seen),
     request_body(content_type = "application/wasm", description = "From `hopwire build`"),
     responses((status = 200, body = ProgramView, description = "It is in force")),
 )]
 pub async fn deploy(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
     let module = input::body(body, MODULE_BYTES_MAX, None).await?;
     let hash = Digest::of(&module);
-    command(&api, &headers, Command::Deploy { module: module.into() }).await?;
+    replace(&api, &headers, Command::Deploy { module: module.into() }).await?;
     let catalog = api.node.catalog();
     let lost = || Code::Undecided.because("this node restarted meanwhile; deploy again");
     ok(&ProgramView::of(catalog.program(hash).ok_or_else(lost)?))
@@ -96,9 +98,12 @@ pub async fn deploy(State(api): Shared, headers: HeaderMap, body: Body) -> Reply
     get, path = "/v1/modules", tag = "audit",
     responses((status = 200, body = Modules, description = "Those no longer in force too")),
 )]
-pub async fn modules(State(api): Shared) -> Reply {
-    let catalog = refreshed(&api).await?;
-    ok(&Modules { modules: catalog.versions().map(|hash| hash.to_string()).collect() })
+pub async fn modules(reading: Reading) -> Reply {
+    let catalog = reading.refreshed().await?;
+    ok_in(
+        reading.reservation(),
+        &Modules { modules: catalog.versions().map(|hash| hash.to_string()).collect() },
+    )
 }
 
 /// One version's WebAssembly.
@@ -106,29 +111,25 @@ pub async fn modules(State(api): Shared) -> Reply {
     get, path = "/v1/modules/{hash}", tag = "audit", params(("hash" = String, Path)),
     responses((status = 200, content_type = "application/wasm", description = "As deployed")),
 )]
-pub async fn module(State(api): Shared, InPath(hash): InPath<String>) -> Reply {
-    let catalog = refreshed(&api).await?;
+pub async fn module(reading: Reading, InPath(hash): InPath<String>) -> Reply {
+    let catalog = reading.refreshed().await?;
     let program = hash.parse().ok().and_then(|hash| catalog.program(hash));
     let program = program.ok_or_else(|| Code::NotFound.because("/v1/modules lists the hashes"))?;
-    Ok(([(header::CONTENT_TYPE, "application/wasm")], program.module.clone()).into_response())
+    let body = reading.reservation().hold_until_sent(program.module.clone())?;
+    Ok(([(header::CONTENT_TYPE, "application/wasm")], body).into_response())
 }
 
 /// A catalog with every change that was acknowledged before the call.
 pub async fn refreshed(api: &Api) -> Result<Arc<Catalog>, Problem> {
     match api.node.ask(Request::Refresh).await {
         Answer::Directory(Ok(())) => Ok(api.node.catalog()),
-        _ => Err(Code::Unreachable.because(
-            "this node cannot ask the directory for the latest programs and tokens; try another",
-        ).at(None)),
+        _ => Err(not_refreshed()),
     }
 }
 
-/// For a route that makes no read, and so has no other machine judge this node's catalog.
-pub async fn confirm(api: &Api, Admitted { timeout, .. }: Admitted) -> Result<(), Problem> {
-    match api.node.ask(Request::Confirm { timeout }).await {
-        Answer::Now(_) => Ok(()),
-        other => Err(Problem::instead_of(other)),
-    }
+pub fn not_refreshed() -> Problem {
+    let why = "this node cannot ask the directory for the latest programs and tokens; try another";
+    Code::Unreachable.because(why).at(None)
 }
 
 pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, Problem> {
@@ -141,10 +142,29 @@ pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, 
     })
 }
 
+/// For a command that replaces a setting, and so must not undo one that was given after it. Only
+/// its sender knows when it was given, since a proxy may have held it.
+pub async fn replace(api: &Api, headers: &HeaderMap, command: Command) -> Result<(), Problem> {
+    let Some(seen) = input::seen(headers)? else {
+        let CatalogVersion(latest) = refreshed(api).await?.version();
+        return Err(Code::SeenRequired.because(format_args!(
+            "a late copy of this command could undo a later one; send it with the header \
+             `Hopwire-Seen: {latest}`, which is the `version` in GET /v1/catalog"
+        )));
+    };
+    let changes = Changes::of(&command, &api.node.catalog());
+    submit(api, Request::Replace { command, token: access::token_hash(headers)?, seen }, changes)
+        .await
+}
+
 /// The directory checks the token in `headers` again, against its own state.
 pub async fn command(api: &Api, headers: &HeaderMap, command: Command) -> Result<(), Problem> {
     let changes = Changes::of(&command, &api.node.catalog());
-    let result = match api.node.ask(Request::Command(command, access::token_hash(headers)?)).await {
+    submit(api, Request::Command(command, access::token_hash(headers)?), changes).await
+}
+
+async fn submit(api: &Api, request: Request, changes: Changes) -> Result<(), Problem> {
+    let result = match api.node.ask(request).await {
         Answer::Directory(Ok(())) => Ok(()),
         other => Err(Problem::instead_of(other)),
     };

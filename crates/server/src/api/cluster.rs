@@ -5,17 +5,13 @@ pub mod moves;
 mod outages;
 mod view;
 
-use std::time::Duration;
-
 use axum::body::Body;
 use axum::extract::State;
 use hopwire_directory::Command;
-use hopwire_model::Moment;
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Status};
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 pub use self::view::ClusterView;
@@ -27,11 +23,6 @@ use super::{Api, Reply, Shared, catalog, ok, text};
 use crate::clock;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const READINESS_LASTS: Duration = Duration::from_millis(20);
-
-/// The last answer, and until when it stands. Anyone may ask, and finding out locks every replica.
-#[derive(Default)]
-pub struct Readiness(Mutex<(bool, Moment)>);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -47,16 +38,6 @@ struct LeapLimit {
     to: String,
 }
 
-impl Readiness {
-    async fn check(&self, api: &Api) -> bool {
-        let (is_ready, until) = &mut *self.0.lock().await;
-        if clock::now() >= *until {
-            (*is_ready, *until) = (api.node.status().await.ready, clock::now() + READINESS_LASTS);
-        }
-        *is_ready
-    }
-}
-
 /// Every node's health and its replicas', as this one finds them.
 #[utoipa::path(
     get, path = "/v1/cluster", tag = "cluster",
@@ -69,7 +50,11 @@ pub async fn cluster(State(api): Shared) -> Reply {
 
 /// The nodes that reply in time.
 pub async fn survey(api: &Api) -> Result<Vec<Status>, Problem> {
-    match api.node.ask(Request::Survey).await {
+    surveyed(api.node.ask(Request::Survey).await)
+}
+
+pub fn surveyed(answer: Answer) -> Result<Vec<Status>, Problem> {
+    match answer {
         Answer::Survey(statuses) => Ok(statuses),
         other => Err(Problem::instead_of(other)),
     }
@@ -119,12 +104,12 @@ pub async fn health() -> &'static str {
     ),
 )]
 pub async fn readiness(State(api): Shared) -> Result<&'static str, Problem> {
-    api.readiness.check(&api).await.then_some("ready\n").ok_or_else(not_ready)
+    api.node.is_ready().then_some("ready\n").ok_or_else(not_ready)
 }
 
 /// Lets the cluster's time follow the wall clocks up to a date, even if that is over 30 days ahead.
 #[utoipa::path(
-    put, path = "/v1/time/leap", tag = "cluster", request_body = LeapLimit,
+    put, path = "/v1/time/leap", tag = "cluster", params(input::Seen), request_body = LeapLimit,
     responses((status = 200, body = LeapLimit, description = "The directory has saved it")),
 )]
 pub async fn allow_leap(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
@@ -133,7 +118,7 @@ pub async fn allow_leap(State(api): Shared, headers: HeaderMap, body: Body) -> R
     let to = humantime::parse_rfc3339_weak(&limit.to).map_err(|_| {
         Code::InvalidArguments.because("give `to` as a time in UTC, like 2031-05-17T12:00:00Z")
     })?;
-    catalog::command(&api, &headers, Command::AllowLeap(clock::as_time(to))).await?;
+    catalog::replace(&api, &headers, Command::AllowLeap(clock::as_time(to))).await?;
     ok(&limit)
 }
 

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::warn;
 
+use super::inflow::Inflow;
 use super::problem::{Limit, Problem};
 use super::read_budget::ReadBudget;
 use super::unsent::{Exchange, Unsent};
@@ -24,6 +25,8 @@ use super::unsent::{Exchange, Unsent};
 /// The part of all connections that is for strangers, and the part for those that have been told
 /// to leave and have not yet.
 const STRANGERS_PART: usize = 8;
+/// No caller has a space in its name.
+const STRANGERS: &str = "all strangers";
 const LEAVING_PART: usize = 32;
 /// Over HTTP/2 a stranger could ask for thousands of answers at once, and read none.
 const STRANGER_REQUESTS_MAX: u32 = 256;
@@ -107,19 +110,22 @@ impl Connections {
 
     /// Closes the connections of whoever holds most: all of them, since the rest may have as much
     /// on its way. Strangers count as one party, or with enough addresses each could hold less than
-    /// a firm does.
+    /// a firm does. With more than their part they go first, or they could tip a firm over the limit.
     fn free_memory(&self) {
         if self.unsent_bytes.load(Relaxed) <= self.unsent_bytes_max {
             return;
         }
         let Pools { strangers, callers, .. } = &*self.pools.lock();
-        let strangers = ("strangers", strangers.parties.values().collect());
+        let strangers = (STRANGERS, strangers.parties.values().collect());
         let callers = callers.parties.iter().map(|((_, name), own)| (name.as_str(), vec![own]));
         let parties = callers.chain([strangers]).map(|(name, connections): (_, Vec<_>)| {
             let all: Vec<_> = connections.into_iter().flat_map(BTreeMap::values).collect();
             (all.iter().map(|one| one.unsent.bytes()).sum::<usize>(), name, all)
         });
-        if let Some((bytes, of, all)) = parties.max_by_key(|&(bytes, ..)| bytes) {
+        let goes_first =
+            |name, bytes| name == STRANGERS && bytes > self.unsent_bytes_max / STRANGERS_PART;
+        let greediest = parties.max_by_key(|&(bytes, name, _)| (goes_first(name, bytes), bytes));
+        if let Some((bytes, of, all)) = greediest {
             warn!(of, bytes, count = all.len(), "closing connections that hold too much memory");
             all.into_iter().for_each(Handle::dismiss);
         }
@@ -150,7 +156,13 @@ impl ClientConnection {
         let read_budget = || pools.read_budgets.entry(party.clone()).or_default().clone();
         self.read_budget.get_or_init(|| (caller.role != Role::Operator).then(read_budget));
         *self.caller.lock() = Some(party);
+        self.handle.unsent.recognise();
         Ok(())
+    }
+
+    pub fn count_inflow(&self, inflow: &Inflow) {
+        self.handle.unsent.count_inflow(inflow);
+        self.all.free_memory();
     }
 
     pub fn is_known(&self) -> bool {

@@ -33,7 +33,7 @@ struct Progress {
 /// Moves every replica off a node, and then retires it for good. It returns at once.
 #[utoipa::path(
     put, path = "/v1/nodes/{name}/drain", tag = "cluster",
-    params(("name" = String, Path, description = "The node's"), Options),
+    params(("name" = String, Path, description = "The node's"), Options, super::input::Seen),
     responses(
         (status = 200, body = Progress, description = "It has begun, or had already"),
         (status = 409, body = Problem, description = "It would leave a controller unsafe"),
@@ -66,7 +66,7 @@ pub async fn drain(
         };
         why.map_or(Ok(()), |why| Err(Code::Unsafe.because(why)))?;
         let command = Command::SetStanding { node, standing: Standing::Draining };
-        catalog::command(&api, &headers, command).await?;
+        catalog::replace(&api, &headers, command).await?;
     }
     progress(&api, node)
 }
@@ -74,13 +74,13 @@ pub async fn drain(
 /// Stops draining a node. The balancer gives it replicas again.
 #[utoipa::path(
     delete, path = "/v1/nodes/{name}/drain", tag = "cluster",
-    params(("name" = String, Path, description = "The node's")),
+    params(("name" = String, Path, description = "The node's"), super::input::Seen),
     responses((status = 200, body = Progress, description = "It is active")),
 )]
 pub async fn keep(State(api): Shared, InPath(name): InPath<String>, headers: HeaderMap) -> Reply {
     let node = latest_named(&*catalog::refreshed(&api).await?, &name)?;
     let command = Command::SetStanding { node, standing: Standing::Active };
-    catalog::command(&api, &headers, command).await?;
+    catalog::replace(&api, &headers, command).await?;
     progress(&api, node)
 }
 

@@ -3,28 +3,41 @@
 //! A page is put together from a scan page of every controller, and ends where the shortest of them
 //! does. What it holds depends on nothing but its two ends, so no node remembers a reader, and no
 //! failure can cause a gap or a repeat.
+//!
+//! A loss that FORMAT 12 accepted has left halves of transactions. A reader gets past one only by asking to.
 
-use axum::extract::State;
+use std::sync::Arc;
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::decode;
+use hopwire_model::schema::Named;
+use hopwire_model::value::{Encoded, Reader};
 use hopwire_model::{
-    Caller, Change, Entry, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict, value,
+    Caller, Change, Entry, Eras, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict,
 };
-use hopwire_protocol::{Found, Scan};
+use hopwire_protocol::{Found, Scan, entry_bytes};
+use http::StatusCode;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::input::{self, InQuery, Timeout};
+use super::memory::Reservation;
 use super::problem::{Code, Problem};
-use super::scan::{self, Pages};
-use super::{Api, Reply, Shared, catalog, ok, read};
+use super::reading::Reading;
+use super::scan;
+use super::{Api, Reply, json_response, pages, read, render, rendered_in};
 
 const TRANSACTIONS_DEFAULT: u32 = 1000;
 const TRANSACTIONS_MAX: u32 = 10_000;
 /// A generous guess at the size of one, to ask each controller for about its share of a page.
 const TRANSACTION_BYTES: u32 = 1024;
 const SHARE_BYTES_MIN: u32 = 16 << 10;
+/// A transaction that is too long for a page is sent in pieces of about this size.
+const PIECE_BYTES: usize = 256 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -37,11 +50,20 @@ pub struct Wanted {
     at: Option<String>,
     /// 1000 unless given. A page may hold fewer, and never more than 10,000.
     limit: Option<u32>,
+    // Gains a feed that goes on past an accepted loss; there is no figure to measure. Off because a
+    // reader that ignores the list would miss money that moved. Turn it on to settle what such a
+    // loss left. See journal/bug-feed-ends-at-an-accepted-loss.md.
+    /// Whether to list what is left of transactions that are not whole, instead of stopping at them.
+    #[serde(default)]
+    broken: bool,
 }
 
 #[derive(Serialize, ToSchema)]
 struct FeedPage<'a> {
     transactions: Vec<TransactionView<'a>>,
+    /// Only if it was asked for: those of this page that are not whole, in identifier order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    broken: Option<Vec<BrokenView<'a>>>,
     /// Give this as `after` for the next page.
     next: String,
     /// Whether the page reaches the cut.
@@ -53,7 +75,8 @@ struct TransactionView<'a> {
     history_id: String,
     object: &'a str,
     message: &'a str,
-    arguments: Value,
+    #[schema(value_type = Value)]
+    arguments: Option<Named<'a>>,
     #[schema(value_type = Object)]
     caller: &'a Caller,
     /// Its idempotency key.
@@ -62,14 +85,15 @@ struct TransactionView<'a> {
     program: String,
     /// `committed` or `refused`.
     outcome: &'static str,
-    result: Value,
+    #[schema(value_type = Value)]
+    result: Option<Encoded<'a>>,
     /// Why it was refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'a str>,
-    /// Everything it appended, on every controller.
-    entries: Vec<AppendView<'a>>,
     /// The versions that it read under leases, without their owners' votes.
     leased: Vec<LeasedView<'a>>,
+    /// Everything it appended, on every controller.
+    entries: Vec<AppendView<'a>>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -79,13 +103,25 @@ struct LeasedView<'a> {
 }
 
 #[derive(Serialize, ToSchema)]
+struct BrokenView<'a> {
+    history_id: String,
+    /// Its idempotency key.
+    request: &'a str,
+    /// The objects whose entries are lost. Null if its record is, which lists them.
+    missing: Option<Vec<&'a str>>,
+    /// What it appended that is left, and still counts.
+    entries: Vec<AppendView<'a>>,
+}
+
+#[derive(Serialize, ToSchema)]
 struct AppendView<'a> {
     object: &'a str,
     seq: u64,
     #[schema(value_type = String)]
     change: Change,
     /// The state after the entry; null after a destroy.
-    fields: Value,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
     hash: String,
 }
 
@@ -94,34 +130,137 @@ struct AppendView<'a> {
     get, path = "/v1/feed", tag = "audit", params(Wanted, Timeout),
     responses((status = 200, body = FeedPage, description = "Empty if nothing has happened")),
 )]
-pub async fn feed(
-    State(api): Shared,
-    Timeout(timeout): Timeout,
-    InQuery(wanted): InQuery<Wanted>,
-) -> Reply {
-    let _scan = api.memory.begin_scan()?;
-    let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
+pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Reply {
+    let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
     let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
-    let share = limit * TRANSACTION_BYTES / scan::controller_count(&api);
+    let share = limit * TRANSACTION_BYTES / scan::controller_count(&reading.api);
     let wanted_of_each = Scan::Stretch { after, bytes: share.max(SHARE_BYTES_MIN) };
-    let Pages { at, pages } =
-        scan::everywhere(&api, wanted_of_each, wanted.at.as_deref(), timeout).await?;
-    // Thousands of transactions take milliseconds to render, and payments share this thread.
-    let (transactions, next) = aside(move || merge(pages, limit as usize)).await?;
-    let catalog = catalog_for(&api, &transactions).await?;
-    aside(move || {
-        let views = transactions.iter().map(|transaction| view(transaction, &catalog));
-        let transactions = views.collect::<Result<_, _>>()?;
-        ok(&FeedPage { transactions, next: next.max(after).to_string(), caught_up: next == at })
-    })
-    .await
+    let at = scan::begin(&mut reading, after, wanted.at.as_deref()).await?;
+    let pages = scan::everywhere(&reading, wanted_of_each, at).await?;
+    let merged = move || merge(pages, limit as usize);
+    let (mut transactions, mut next) = reading.render(scan::PAGE_BYTES, merged).await?;
+    if !wanted.broken {
+        next = stop_before_broken(&mut transactions, &reading.eras().await?)?.unwrap_or(next);
+    }
+    let (catalog, memory) = (catalog_for(&reading, &transactions).await?, reading.reservation());
+    let contents = Arc::new(Contents {
+        transactions,
+        catalog,
+        lists_broken: wanted.broken,
+        next: next.max(after),
+        caught_up: next == at,
+    });
+    let shared = contents.clone();
+    let work = move || {
+        let json = pages::render_longest(shared.transactions.len(), |count| shared.page(count));
+        json.map(|json| rendered_in(memory, json)).transpose()
+    };
+    match reading.render(scan::PAGE_BYTES, work).await? {
+        Some(answer) => Ok(answer),
+        None => first_in_pieces(reading, contents).await,
+    }
 }
 
-async fn aside<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
-) -> Result<T, Problem> {
-    let stopping = |_| Code::NotReady.because("this node is stopping; try another");
-    tokio::task::spawn_blocking(work).await.map_err(stopping)?
+/// All that a page may show.
+struct Contents {
+    transactions: Vec<Transaction>,
+    catalog: Arc<Catalog>,
+    lists_broken: bool,
+    next: HistoryId,
+    caught_up: bool,
+}
+
+impl Contents {
+    /// With the first `count` transactions.
+    fn page(&self, count: usize) -> FeedPage<'_> {
+        let (shown, is_all) = (&self.transactions[..count], count == self.transactions.len());
+        let broken = shown.iter().filter(|it| record_if_whole(it).is_none());
+        let broken = broken.map(|it| broken_view(it, &self.catalog));
+        let next = if is_all { self.next } else { shown[count - 1].id };
+        FeedPage {
+            transactions: shown.iter().filter_map(|it| view(it, &self.catalog)).collect(),
+            broken: self.lists_broken.then(|| broken.collect()),
+            next: self.catalog.eras().publish(next).to_string(),
+            caught_up: is_all && self.caught_up,
+        }
+    }
+
+    /// The JSON of a page with the first transaction alone: what comes before its entries, and after.
+    fn around_first_entries(&self) -> (Vec<u8>, Vec<u8>) {
+        const OPENING: &[u8] = b"\"entries\":[";
+        let mut page = self.page(1);
+        page.transactions.iter_mut().for_each(|it| it.entries.clear());
+        page.broken.iter_mut().flatten().for_each(|it| it.entries.clear());
+        let mut before = render(&page);
+        // Nothing that a caller or a program has chosen comes after the entries.
+        let start = before.windows(OPENING.len()).rposition(|it| it == OPENING);
+        let after = before.split_off(start.expect("a transaction lists them") + OPENING.len());
+        (before, after)
+    }
+}
+
+/// The entries of a transaction that is being sent. They are written as the client takes them.
+struct Pieces {
+    api: Arc<Api>,
+    caller: Caller,
+    memory: Reservation,
+    /// What the reservation holds besides the pieces.
+    held_bytes: usize,
+    catalog: Arc<Catalog>,
+    entries: Arc<Vec<(ObjectId, Entry)>>,
+    written: usize,
+}
+
+/// A page with one transaction, however long its JSON is. It keeps no permit to scan, so what it
+/// holds counts in its reservation.
+async fn first_in_pieces(reading: Reading, contents: Arc<Contents>) -> Reply {
+    let work = move || {
+        let entries = Arc::new(contents.transactions[0].entries.clone());
+        Ok((contents.around_first_entries(), entries, contents.catalog.clone()))
+    };
+    let ((before, after), entries, catalog) = reading.render(scan::PAGE_BYTES, work).await?;
+    let bytes =
+        |(id, entry): &(ObjectId, Entry)| size_of_val(id) + id.as_str().len() + entry_bytes(entry);
+    let held_bytes = before.capacity() + entries.iter().map(bytes).sum::<usize>();
+    let (api, caller, memory) =
+        (reading.api.clone(), reading.caller.clone(), reading.reservation());
+    memory.make_room_for_answer(held_bytes + Pieces::HELD_MAX * PIECE_BYTES)?;
+    let (before, after) = (memory.hold_part(before), memory.hold_part(after));
+    let pieces = Pieces { api, caller, memory, held_bytes, catalog, entries, written: 0 };
+    let pieces = stream::try_unfold(pieces, Pieces::next);
+    let body = stream::iter([Ok(before)]).chain(pieces).chain(stream::iter([Ok(after)]));
+    Ok(json_response(StatusCode::OK, Body::from_stream(body)))
+}
+
+impl Pieces {
+    /// One that is being written, and those that the connection has taken and not yet sent.
+    const HELD_MAX: usize = 4;
+
+    /// An error breaks the answer off, so that it cannot pass for whole.
+    async fn next(mut self) -> Result<Option<(Bytes, Self)>, String> {
+        if self.written == self.entries.len() {
+            return Ok(None);
+        }
+        let (entries, catalog, first) = (self.entries.clone(), self.catalog.clone(), self.written);
+        let work = move || {
+            let (mut piece, mut written) = (Vec::new(), first);
+            while piece.len() < PIECE_BYTES && written < entries.len() {
+                piece.extend((written > 0).then_some(b','));
+                piece.extend(render(&append(&entries[written], &catalog)));
+                written += 1;
+            }
+            piece.shrink_to_fit();
+            (piece, written)
+        };
+        let (deadline, memory) = (Instant::now() + input::TIMEOUT_DEFAULT, self.memory.clone());
+        let done = self.api.renderers.run(&self.caller, PIECE_BYTES, deadline, memory, work).await;
+        let told = |problem: Problem| problem.message().to_owned();
+        let piece;
+        (piece, self.written) = done.map_err(told)?;
+        let needed = self.held_bytes + Self::HELD_MAX * piece.len();
+        self.memory.make_room_for_answer(needed).map_err(told)?;
+        Ok(Some((self.memory.hold_part(piece), self)))
+    }
 }
 
 /// Up to `limit` transactions, and the identifier up to which there is no other.
@@ -144,61 +283,105 @@ fn merge(pages: Vec<Found>, limit: usize) -> Result<(Vec<Transaction>, HistoryId
     Ok((transactions, through))
 }
 
+/// Where the page now ends, if it had one that is not whole. It is an error if that is the first.
+fn stop_before_broken(
+    page: &mut Vec<Transaction>,
+    eras: &Eras,
+) -> Result<Option<HistoryId>, Problem> {
+    let Some(first) = page.iter().position(|it| record_if_whole(it).is_none()) else {
+        return Ok(None);
+    };
+    let id = eras.publish(page[first].id);
+    page.truncate(first);
+    page.last().map(|last| Some(last.id)).ok_or_else(|| {
+        Code::UnsoundRecord.because(format_args!(
+            "transaction {id} is not whole; unless a loss was accepted, run `hopwire audit`. Add \
+             broken=true to be told what is left of such transactions, or give after={id} to pass \
+             over this one"
+        ))
+    })
+}
+
 /// A catalog with every program version that `transactions` ran.
 async fn catalog_for(
-    api: &Api,
+    reading: &Reading,
     transactions: &[Transaction],
-) -> Result<std::sync::Arc<Catalog>, Problem> {
-    let cached = api.node.catalog();
+) -> Result<Arc<Catalog>, Problem> {
+    let cached = reading.api.node.catalog();
     let mut records = transactions.iter().flat_map(|transaction| &transaction.records);
     if records.all(|record| cached.program(record.program).is_some()) {
         return Ok(cached);
     }
-    catalog::refreshed(api).await
+    reading.refreshed().await
 }
 
-fn view<'a>(found: &'a Transaction, catalog: &Catalog) -> Result<TransactionView<'a>, Problem> {
-    let (record, call) = match &found.records[..] {
-        [record] if is_whole(record, &found.entries) => (record, &record.call),
-        _ => return Err(unsound(format_args!("transaction {} is not whole", found.id))),
-    };
+/// `None` unless it is whole.
+fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Option<TransactionView<'a>> {
+    let record = record_if_whole(found)?;
+    let call = &record.call;
     let kind = catalog.program(record.program).and_then(|p| p.schema.kind(call.object.kind()));
     let message = kind.and_then(|kind| kind.message(&call.message));
     let (outcome, result, code) = match &record.verdict {
-        Verdict::Returned(result) => ("committed", value::render(result), None),
-        Verdict::Refused { code, .. } => ("refused", Value::Null, Some(code.as_str())),
+        Verdict::Returned(result) => ("committed", Reader::new(result).value(), None),
+        Verdict::Refused { code, .. } => ("refused", None, Some(code.as_str())),
     };
-    let entries = found.entries.iter().map(|(object, entry)| AppendView {
-        object: object.as_str(),
-        seq: entry.seq.0,
-        change: entry.change,
-        fields: read::fields(catalog, object, entry),
-        hash: entry.hash.to_string(),
-    });
     let leased =
         record.leased.iter().map(|it| LeasedView { object: it.object.as_str(), seq: it.seq.0 });
-    Ok(TransactionView {
-        history_id: found.id.to_string(),
+    Some(TransactionView {
+        history_id: catalog.eras().publish(found.id).to_string(),
         object: call.object.as_str(),
         message: &call.message,
-        arguments: message.map_or(Value::Null, |message| message.render_arguments(&call.arguments)),
+        arguments: message.map(|message| message.show_arguments(&call.arguments)),
         caller: &call.caller,
         request: &call.key,
         program: record.program.to_string(),
         outcome,
         result,
         code,
-        entries: entries.collect(),
         leased: leased.collect(),
+        entries: appends(found, catalog),
     })
 }
 
-fn is_whole(record: &Record, entries: &[(ObjectId, Entry)]) -> bool {
-    let has_entry = |object| entries.binary_search_by_key(&object, |(found, _)| found).is_ok();
-    record.appended.len() == entries.len() && record.appended.iter().all(has_entry)
+fn broken_view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> BrokenView<'a> {
+    let record = found.records.first();
+    let of_entry = || found.entries.first().map(|(_, entry)| entry.request.as_str());
+    BrokenView {
+        history_id: catalog.eras().publish(found.id).to_string(),
+        request: record.map(|it| it.call.key.as_str()).or_else(of_entry).unwrap_or_default(),
+        missing: record.map(|it| missing(it, &found.entries).map(ObjectId::as_str).collect()),
+        entries: appends(found, catalog),
+    }
 }
 
-/// The feed stops rather than show half of a transaction.
+fn appends<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Vec<AppendView<'a>> {
+    found.entries.iter().map(|it| append(it, catalog)).collect()
+}
+
+fn append<'a>((object, entry): &'a (ObjectId, Entry), catalog: &'a Catalog) -> AppendView<'a> {
+    AppendView {
+        object: object.as_str(),
+        seq: entry.seq.0,
+        change: entry.change,
+        fields: read::fields(catalog, object, entry),
+        hash: entry.hash.to_string(),
+    }
+}
+
+fn record_if_whole(found: &Transaction) -> Option<&Record> {
+    let [record] = &found.records[..] else { return None };
+    let has_all = missing(record, &found.entries).next().is_none();
+    (has_all && record.appended.len() == found.entries.len()).then_some(record)
+}
+
+fn missing<'a>(
+    record: &'a Record,
+    entries: &'a [(ObjectId, Entry)],
+) -> impl Iterator<Item = &'a ObjectId> {
+    let lacks = |object: &&ObjectId| entries.binary_search_by_key(object, |(it, _)| it).is_err();
+    record.appended.iter().filter(lacks)
+}
+
 pub fn unsound(what: impl std::fmt::Display) -> Problem {
     Code::UnsoundRecord.because(format_args!("{what}; run `hopwire audit`"))
 }

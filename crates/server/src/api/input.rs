@@ -5,20 +5,26 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
-use hopwire_model::value::DEPTH_MAX;
-use hopwire_model::{HistoryId, ObjectId, RequestKey};
-use http::HeaderMap;
+use hopwire_directory::CatalogVersion;
+use hopwire_model::json::{self, Misshapen};
+use hopwire_model::{ObjectId, PublicId, RequestKey, Sent, Time, request_key};
 use http::request::Parts;
+use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
+use serde_json::Value as Json;
 
 use super::Api;
 use super::memory::Reservation;
 use super::problem::{Code, Problem};
 
-pub const JSON_BYTES_MAX: usize = 512 << 10;
-const JSON_VALUES_MAX: usize = 1 << 16;
+pub const JSON_BYTES_MAX: usize = json::BODY_BYTES_MAX;
+pub const KEY_HEADER: &str = "idempotency-key";
+pub const BLANKS: [char; 2] = [' ', '\t'];
 const KEY_BYTES_MAX: usize = 128;
+/// Another node may have told a client a time that this one has yet to hear. It is far less than
+/// the shortest retention.
+const DATE_SLACK: Duration = Duration::from_secs(5);
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
 /// an oversized body is read and thrown away first.
@@ -29,9 +35,15 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 pub struct InPath<T>(pub T);
 
 /// How long the caller lets the node work on its request.
-pub struct Timeout(pub Duration);
+pub struct Timeout;
 
 pub struct InQuery<T>(pub T);
+
+pub struct Key {
+    pub bare: RequestKey,
+    /// As the client wrote it, which is how the answer names it.
+    pub spelled: RequestKey,
+}
 
 impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
     type Rejection = Problem;
@@ -39,14 +51,6 @@ impl<T: DeserializeOwned + Send> FromRequestParts<Arc<Api>> for InPath<T> {
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
         let path = Path::from_request_parts(parts, api).await;
         path.map(|Path(path)| Self(path)).map_err(|error| Code::InvalidParameter.because(error))
-    }
-}
-
-impl FromRequestParts<Arc<Api>> for Timeout {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &Arc<Api>) -> Result<Self, Problem> {
-        timeout(&parts.headers).map(Self)
     }
 }
 
@@ -63,33 +67,46 @@ pub fn object_id(text: &str) -> Result<ObjectId, Problem> {
     text.parse().map_err(|error| Code::InvalidId.because(error))
 }
 
-pub fn cut(text: Option<&str>) -> Result<Option<HistoryId>, Problem> {
+pub fn cut(text: Option<&str>) -> Result<Option<PublicId>, Problem> {
     text.map(str::parse).transpose().map_err(|error| Code::InvalidHistoryId.because(error))
 }
 
-pub fn idempotency_key(headers: &HeaderMap) -> Result<RequestKey, Problem> {
-    let mut values = headers.get_all("idempotency-key").iter();
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Key, Problem> {
+    let value = only(headers, KEY_HEADER, Code::InvalidKey)?;
+    let key = key(value.and_then(|value| value.to_str().ok()).unwrap_or_default())?;
+    if key.bare.is_empty() { Err(invalid_key()) } else { Ok(key) }
+}
+
+/// Of two, one proxy would pass on the first, and another join them into a third value.
+fn only<'a>(
+    headers: &'a HeaderMap,
+    name: &'static str,
+    code: Code,
+) -> Result<Option<&'a HeaderValue>, Problem> {
+    let mut values = headers.get_all(name).iter();
     match (values.next(), values.next()) {
-        // One proxy would pass on the first, and another join them into a third key.
-        (_, Some(_)) => {
-            Err(Code::InvalidKey.because("send the `Idempotency-Key` header only once"))
-        }
-        (value, None) => key(value.and_then(|value| value.to_str().ok()).unwrap_or_default()),
+        (value, None) => Ok(value),
+        _ => Err(code.because(format_args!("send the `{name}` header only once"))),
     }
 }
 
 /// Blanks at either end are no part of a key. HTTP/1.1 drops them before we can see them, so to
 /// keep or refuse them in HTTP/2 or in a path would give a resend another answer than its first.
-pub fn key(text: &str) -> Result<RequestKey, Problem> {
-    let text = text.trim_matches([' ', '\t']);
+pub fn key(text: &str) -> Result<Key, Problem> {
+    let text = text.trim_matches(BLANKS);
     let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
-    if is_printable && (1..=KEY_BYTES_MAX).contains(&text.len()) {
-        return Ok(text.into());
+    let bare = request_key::bare(text);
+    if is_printable && !text.is_empty() && bare.len() <= KEY_BYTES_MAX {
+        return Ok(Key { bare, spelled: text.into() });
     }
-    Err(Code::InvalidKey.because(format_args!(
+    Err(invalid_key())
+}
+
+fn invalid_key() -> Problem {
+    Code::InvalidKey.because(format_args!(
         "an `Idempotency-Key` of 1 to {KEY_BYTES_MAX} printable ASCII characters is required; \
          choose a new one for each request, and keep it for resends"
-    )))
+    ))
 }
 
 pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
@@ -100,57 +117,78 @@ pub fn timeout(headers: &HeaderMap) -> Result<Duration, Problem> {
     }
 }
 
-/// An empty body is `null`. What it returns can take a few megabytes that no reservation accounts for,
-/// so a member's must not be kept across an `await`.
-pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
-    check_shape(bytes)?;
-    let parsed = serde_json::from_slice(if bytes.is_empty() { b"null" } else { bytes });
-    parsed.map_err(|error| match error.is_data() {
-        true => Code::InvalidArguments.because(error),
-        false => Code::MalformedJson.because(format_args!("the body is not JSON: {error}")),
-    })
+/// Headers that hand back to a node what a node has told.
+pub struct SentAfter;
+pub struct DoubtAfter;
+pub struct Seen;
+
+/// `None` for a send with no date that can be believed, whose receipt is then kept for good. A date
+/// that is far from having come may be another cluster's, or a wrong clock's.
+///
+/// A resend is in time only for as long as the receipt of its earlier try must be kept.
+pub fn sent(api: &Api, headers: &HeaderMap) -> Result<Option<Sent>, Problem> {
+    let (said, doubt_after) = (api.node.said_time(), time(headers, "hopwire-doubt-after")?);
+    let given = time(headers, "hopwire-sent-after")?.filter(|&time| time <= said + DATE_SLACK);
+    let due = doubt_after.map(|time| time + api.config.receipt_retention);
+    let after = given.or(doubt_after.and(Some(said))).map(|after| after.min(due.unwrap_or(after)));
+    Ok(after.map(|after| Sent { after, doubt_after }))
 }
 
-/// A parsed `[` takes over a hundred times its size. So a body is parsed only if it is no deeper
-/// than arguments can be, and has not too many values.
-fn check_shape(bytes: &[u8]) -> Result<(), Problem> {
-    let (mut depth, mut values) = (0_usize, 0);
-    let (mut is_in_string, mut is_escaped) = (false, false);
-    for &byte in bytes {
-        match byte {
-            _ if is_escaped => is_escaped = false,
-            b'\\' => is_escaped = true,
-            b'"' => is_in_string = !is_in_string,
-            _ if is_in_string => {}
-            b'[' | b'{' => (depth, values) = (depth + 1, values + 1),
-            b']' | b'}' => depth = depth.saturating_sub(1),
-            b',' => values += 1,
-            _ => {}
-        }
-        if depth > 1 + DEPTH_MAX {
-            let advice = format_args!("arrays may nest {DEPTH_MAX} deep at most");
-            return Err(Code::MalformedJson.because(advice));
-        }
-    }
-    let advice = format_args!("the body has more than {JSON_VALUES_MAX} values; send less at once");
-    (values <= JSON_VALUES_MAX).then_some(()).ok_or_else(|| Code::TooLarge.because(advice))
+/// Its client says that it has never been told the time.
+pub fn asks_for_a_date(headers: &HeaderMap) -> bool {
+    matches!(number(headers, "hopwire-sent-after"), Ok(Some(0)))
+}
+
+fn time(headers: &HeaderMap, name: &'static str) -> Result<Option<Time>, Problem> {
+    Ok(number(headers, name)?.map(Time::from_millisecond))
+}
+
+pub fn seen(headers: &HeaderMap) -> Result<Option<CatalogVersion>, Problem> {
+    Ok(number(headers, "hopwire-seen")?.map(CatalogVersion))
+}
+
+fn number(headers: &HeaderMap, name: &'static str) -> Result<Option<u64>, Problem> {
+    let invalid = || Code::InvalidParameter.because(format_args!("`{name}` must be an integer"));
+    let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+    only(headers, name, Code::InvalidParameter)?
+        .map(|value| parse(value).ok_or_else(invalid))
+        .transpose()
+}
+
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    T::deserialize(parse_any_json(bytes)?).map_err(|error| Code::InvalidArguments.because(error))
+}
+
+/// An empty body is `null`. What it returns can take a few megabytes that no reservation accounts for,
+/// so a member's must not be kept across an `await`.
+pub fn parse_any_json(bytes: &[u8]) -> Result<Json, Problem> {
+    json::check_shape(bytes).map_err(|misshapen| match misshapen {
+        Misshapen::TooDeep => Code::MalformedJson.because(misshapen),
+        Misshapen::TooLong | Misshapen::TooManyValues => Code::TooLarge.because(misshapen),
+    })?;
+    json::parse(if bytes.is_empty() { b"null" } else { bytes }).map_err(|error| {
+        let fault = if error.is_data() { "ambiguous" } else { "not JSON" };
+        Code::MalformedJson.because(format_args!("the body is {fault}: {error}"))
+    })
 }
 
 pub async fn body(
     body: Body,
     bytes_max: usize,
-    memory: Option<&mut Reservation>,
+    memory: Option<&Reservation>,
 ) -> Result<Vec<u8>, Problem> {
     let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max, memory)).await;
     read.unwrap_or_else(|_| {
-        Err(Code::IncompleteBody.because(format_args!("send the body within {BODY_TIMEOUT:?}")))
+        // It may be this node that stood still, so the request is not to blame.
+        Err(Code::TooOld
+            .because(format_args!("the body was not read within {BODY_TIMEOUT:?}; send it again")))
     })
 }
 
 async fn read_body(
     mut body: Body,
     bytes_max: usize,
-    mut memory: Option<&mut Reservation>,
+    memory: Option<&Reservation>,
 ) -> Result<Vec<u8>, Problem> {
     let mut bytes = Vec::new();
     let mut received = 0;
@@ -161,7 +199,7 @@ async fn read_body(
         let Some(data) = frame.data_ref() else { continue };
         received += data.len();
         if received <= bytes_max {
-            memory.as_mut().map_or(Ok(()), |memory| memory.make_room_for(received))?;
+            memory.map_or(Ok(()), |memory| memory.make_room_for(received))?;
             bytes.extend_from_slice(data);
         }
     }
@@ -169,4 +207,19 @@ async fn read_body(
         return Err(Code::TooLarge.because(format_args!("send at most {bytes_max} bytes here")));
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::response::IntoResponse;
+    use http::StatusCode;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_is_not_read_in_time_may_be_sent_again() {
+        let never = futures_util::stream::pending::<std::io::Result<Vec<u8>>>();
+        let problem = body(Body::from_stream(never), 100, None).await.unwrap_err();
+        assert_eq!(problem.into_response().status(), StatusCode::TOO_MANY_REQUESTS);
+    }
 }

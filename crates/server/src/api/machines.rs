@@ -8,6 +8,7 @@ use axum::extract::State;
 use hopwire_directory::{Catalog, Command, MachineChange, Rejection};
 use hopwire_model::{Digest, GroupId, NodeId};
 use http::HeaderMap;
+use http::request::Parts;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -84,7 +85,7 @@ pub async fn invite(State(api): Shared, headers: HeaderMap, body: Body) -> Reply
 pub async fn join(State(api): Shared, request: axum::extract::Request) -> Reply {
     let (parts, body) = request.into_parts();
     let span = super::security_log::span(&api, &parts);
-    let joining = tracing::Instrument::instrument(enrol(&api, &parts.headers, body), span);
+    let joining = tracing::Instrument::instrument(enrol(&api, &parts, body), span);
     joining.await.inspect_err(|problem| {
         if problem.is_unauthorized() {
             api.failed_logins.note(&api, &parts, problem);
@@ -92,15 +93,15 @@ pub async fn join(State(api): Shared, request: axum::extract::Request) -> Reply 
     })
 }
 
-async fn enrol(api: &Api, headers: &HeaderMap, body: Body) -> Reply {
+async fn enrol(api: &Api, head: &Parts, body: Body) -> Reply {
+    let headers = &head.headers;
     let invitation = access::token_hash(headers)?;
     let body = input::body(body, ENROLMENT_BYTES_MAX, None).await?;
     let Enrolment { name, region, machine, claim } = input::parse_json(&body)?;
     let claim = Digest::of(claim.to_string().as_bytes());
     // The answer holds the cluster's secret, so it must not rest on an old catalog. And only one
     // who is invited may write to the directory's log.
-    let crowded = || Code::Overloaded.because("too many strangers are asking; try again");
-    api.enquiries.refresh(api, crowded).await?;
+    access::refresh_for_stranger(api, head).await?;
     let catalog = api.node.catalog();
     if catalog.enrolled_by(&claim).is_none() {
         catalog.check_invitation(&invitation, tokens::cluster_time(api)?)?;
@@ -117,7 +118,7 @@ async fn enrol(api: &Api, headers: &HeaderMap, body: Body) -> Reply {
 /// Tells every node that a node's machine has other addresses.
 #[utoipa::path(
     put, path = "/v1/members/{name}", tag = "cluster",
-    params(("name" = String, Path, example = "east-1")), request_body = NodeAddress,
+    params(("name" = String, Path, example = "east-1"), input::Seen), request_body = NodeAddress,
     responses((status = 200, body = NodeAddress, description = "The directory has saved it")),
 )]
 pub async fn relocate(
@@ -130,7 +131,7 @@ pub async fn relocate(
     let node = node_named(&api.node.catalog(), &name)?;
     api.config.check_address(&moved).map_err(|error| Code::InvalidAddress.because(error))?;
     let address = moved.clone().into();
-    catalog::command(&api, &headers, Command::Relocate { node, address }).await?;
+    catalog::replace(&api, &headers, Command::Relocate { node, address }).await?;
     ok(&moved)
 }
 

@@ -1,11 +1,11 @@
 //! The nodes that a client may use. It costs no message between nodes, so clients can ask often.
 
-use axum::extract::State;
 use hopwire_model::{ControllerId, Standing};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Reply, Shared, ok};
+use super::reading::Reading;
+use super::{Reply, ok_in};
 
 #[derive(Serialize, ToSchema)]
 struct NodeList<'a> {
@@ -33,7 +33,8 @@ struct ListedNode<'a> {
     get, path = "/v1/nodes", tag = "cluster",
     responses((status = 200, body = NodeList, description = "Usually under a second old")),
 )]
-pub async fn nodes(State(api): Shared) -> Reply {
+pub async fn nodes(reading: Reading) -> Reply {
+    let api = &reading.api;
     let catalog = api.node.catalog();
     let map = catalog.placement();
     let view = |node| {
@@ -48,5 +49,8 @@ pub async fn nodes(State(api): Shared) -> Reply {
             leads: served().filter(leads).map(|it| it.0).collect(),
         }
     };
-    ok(&NodeList { version: catalog.version().0, nodes: map.nodes().map(view).collect() })
+    ok_in(
+        reading.reservation(),
+        &NodeList { version: catalog.version().0, nodes: map.nodes().map(view).collect() },
+    )
 }

@@ -11,10 +11,10 @@ use utoipa::openapi::{
 };
 use utoipa::{IntoParams, Modify, OpenApi};
 
-use super::input::Timeout;
+use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
 use super::{
-    activity, catalog, cluster, draining, feed, machines, nodes, placement, quotas, read, scan,
-    send, splitting, switches, tokens,
+    activity, catalog, closing, cluster, draining, feed, machines, nodes, placement, quotas, read,
+    scan, send, splitting, switches, tokens,
 };
 
 #[derive(OpenApi)]
@@ -32,7 +32,7 @@ use super::{
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
         nodes::nodes, draining::drain, draining::keep, draining::look, splitting::split,
         cluster::allow_leap, cluster::cut, placement::placement, activity::activity,
-        cluster::moves::order,
+        cluster::moves::order, closing::set, closing::eras,
     ),
     security(("token" = [])),
     modifiers(&TrueOfEveryRoute),
@@ -101,4 +101,47 @@ pub async fn document() -> impl IntoResponse {
     static TEXT: LazyLock<String> =
         LazyLock::new(|| Description::openapi().to_json().expect("it is plain data"));
     ([(header::CONTENT_TYPE, "application/json")], TEXT.as_str())
+}
+
+impl IntoParams for SentAfter {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        number_header(
+            "Hopwire-Sent-After",
+            "The `Hopwire-Time` header of the latest answer from any node, or else 0, which is \
+             answered `too_old` with the time. With it, a \
+             send that a proxy holds for longer than keys are kept cannot run twice",
+        )
+    }
+}
+
+impl IntoParams for DoubtAfter {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        number_header(
+            "Hopwire-Doubt-After",
+            "For a resend: a `Hopwire-Time` from before the first try that may have been applied. \
+             With it, no resend runs once that try's key may have been forgotten",
+        )
+    }
+}
+
+impl IntoParams for Seen {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        let mut header = number_header(
+            "Hopwire-Seen",
+            "The `version` from `/v1/catalog`, the same for every try, so that a copy that \
+             arrives late cannot undo a later change. Without it the answer is 428",
+        );
+        header[0].required = Required::True;
+        header
+    }
+}
+
+fn number_header(name: &str, description: &str) -> Vec<Parameter> {
+    let parameter = ParameterBuilder::new()
+        .name(name)
+        .parameter_in(ParameterIn::Header)
+        .required(Required::False)
+        .description(Some(description))
+        .schema(Some(ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(0))));
+    vec![parameter.build()]
 }

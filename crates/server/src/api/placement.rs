@@ -6,10 +6,10 @@ use hopwire_protocol::Status;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::cluster::survey;
+use super::cluster::{survey, surveyed};
 use super::input::Timeout;
-use super::queue::Admitted;
-use super::{Reply, Shared, catalog, ok};
+use super::reading::Reading;
+use super::{Reply, Shared, ok, ok_in};
 
 #[derive(Serialize, ToSchema)]
 struct PlacementView<'a> {
@@ -130,10 +130,11 @@ pub async fn placement(State(api): Shared) -> Reply {
     get, path = "/v1/controllers", tag = "audit", params(Timeout),
     responses((status = 200, body = Controllers, description = "Every replica, up or not")),
 )]
-pub async fn controllers(State(api): Shared, admitted: Admitted) -> Reply {
-    let _scan = api.memory.begin_scan()?;
-    catalog::confirm(&api, admitted).await?;
-    let (statuses, catalog) = (survey(&api).await?, api.node.catalog());
+pub async fn controllers(mut reading: Reading) -> Reply {
+    reading.confirm().await?;
+    reading.wait_to_scan().await?;
+    let (statuses, api) = (surveyed(reading.survey().await)?, &reading.api);
+    let catalog = api.node.catalog();
     let sources = |controller| {
         let view = |node| {
             let status = statuses.iter().find(|status| status.node == node);
@@ -148,9 +149,12 @@ pub async fn controllers(State(api): Shared, admitted: Admitted) -> Reply {
         let range = RangeView::of(catalog.placement().range(controller));
         ControllerView { id: controller.0, range, replicas }
     };
-    ok(&Controllers {
-        controllers: catalog.placement().controllers().map(sources).collect(),
-        receipt_retention_ms: api.config.receipt_retention.as_millis() as u64,
-        dated_id_window_ms: api.config.dated_id_window.as_millis() as u64,
-    })
+    ok_in(
+        reading.reservation(),
+        &Controllers {
+            controllers: catalog.placement().controllers().map(sources).collect(),
+            receipt_retention_ms: api.config.receipt_retention.as_millis() as u64,
+            dated_id_window_ms: api.config.dated_id_window.as_millis() as u64,
+        },
+    )
 }

@@ -20,6 +20,7 @@ pub enum Code {
     InvalidId,
     InvalidHistoryId,
     FutureIdentifier,
+    AbandonedHistory,
     InvalidKey,
     InvalidParameter,
     IncompleteBody,
@@ -37,12 +38,15 @@ pub enum Code {
     UnknownNode,
     KeyReused,
     Overtaken,
+    SeenRequired,
     Unsafe,
     TooLarge,
     Contended,
     Overloaded,
+    TooOld,
     Unreachable,
     NotReady,
+    Closed,
     ArchiveUnavailable,
     Undecided,
     UnsoundRecord,
@@ -71,7 +75,7 @@ pub enum Limit {
 }
 
 /// The body of every answer but a success or a program's refusal.
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Problem {
     outcome: Outcome,
     code: Code,
@@ -86,6 +90,12 @@ pub struct Problem {
     controller: Option<Option<u16>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     limit: Option<Limit>,
+    /// The object that the request was about, if it was about one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<Box<str>>,
+    /// The request's idempotency key, as it was spelled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<Box<str>>,
     #[serde(skip)]
     retry_after_seconds: u16,
 }
@@ -110,6 +120,8 @@ impl Code {
             object: None,
             controller: None,
             limit: None,
+            id: None,
+            key: None,
             retry_after_seconds: 1,
         }
     }
@@ -129,7 +141,7 @@ impl Code {
         match self {
             InvalidId | InvalidHistoryId | FutureIdentifier | InvalidKey | InvalidParameter
             | IncompleteBody | MalformedJson | InvalidArguments | InvalidModule
-            | IncompatibleProgram | InvalidAddress => StatusCode::BAD_REQUEST,
+            | IncompatibleProgram | InvalidAddress | AbandonedHistory => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
             Forbidden => StatusCode::FORBIDDEN,
             NotFound | UnknownRoute | UnknownKind | UnknownMessage | UnknownNode => {
@@ -137,8 +149,9 @@ impl Code {
             }
             KeyReused | Overtaken | Unsafe => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Contended | Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            Unreachable | NotReady | ArchiveUnavailable => StatusCode::SERVICE_UNAVAILABLE,
+            SeenRequired => StatusCode::PRECONDITION_REQUIRED,
+            Contended | Overloaded | TooOld => StatusCode::TOO_MANY_REQUESTS,
+            Unreachable | NotReady | Closed | ArchiveUnavailable => StatusCode::SERVICE_UNAVAILABLE,
             UnsoundRecord => StatusCode::INTERNAL_SERVER_ERROR,
             Undecided => StatusCode::GATEWAY_TIMEOUT,
         }
@@ -191,6 +204,10 @@ impl Problem {
         Self { object: Some(object.to_string()), ..self }
     }
 
+    pub fn answering(self, id: &str, key: Option<&str>) -> Self {
+        Self { id: Some(id.into()), key: key.map(Into::into), ..self }
+    }
+
     /// `None` is the directory.
     pub fn at(self, controller: Option<ControllerId>) -> Self {
         Self { controller: Some(controller.map(|controller| controller.0)), ..self }
@@ -218,9 +235,8 @@ impl From<Failure> for Problem {
             Failure::ArchiveUnavailable(controller) => {
                 Code::ArchiveUnavailable.because(&failure).at(Some(*controller))
             }
-            Failure::NoClock | Failure::OutOfDate | Failure::TooOld => {
-                Code::Unreachable.because(failure).at(None)
-            }
+            Failure::NoClock | Failure::OutOfDate => Code::Unreachable.because(failure).at(None),
+            Failure::TooOld => Code::TooOld.because(failure),
             Failure::Overloaded(by) => Code::Overloaded.because(&failure).or_at(|| *by),
             Failure::OverFuelQuota { on, for_seconds } => {
                 let seconds = (*for_seconds).min(RETRY_AFTER_SECONDS_MAX.into()) as u16;
@@ -230,6 +246,7 @@ impl From<Failure> for Problem {
                 Limit::StorageQuota.met(&failure).retry_after(RETRY_AFTER_SECONDS_MAX)
             }
             Failure::DiskFull(group) => Limit::DiskSpace.met(&failure).at(*group),
+            Failure::Closed => Code::Closed.because(failure),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),
             Failure::Misfit(misfit) => Code::of_misfit(misfit).because(misfit),
@@ -282,6 +299,8 @@ impl IntoResponse for Problem {
         } else if self.code == Code::Unauthorized {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
+        // For `naming`, which knows what was asked.
+        response.extensions_mut().insert(self);
         response
     }
 }

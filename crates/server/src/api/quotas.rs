@@ -117,7 +117,7 @@ pub async fn list(State(api): Shared) -> Reply {
 
 /// Replaces what is set for all members. `{}` brings back the built-in quotas.
 #[utoipa::path(
-    put, path = "/v1/quotas", tag = "quotas", request_body = Settings,
+    put, path = "/v1/quotas", tag = "quotas", params(input::Seen), request_body = Settings,
     responses((status = 200, body = QuotaList, description = "The directory has saved them")),
 )]
 pub async fn set_for_all(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
@@ -127,7 +127,7 @@ pub async fn set_for_all(State(api): Shared, headers: HeaderMap, body: Body) -> 
 /// Replaces what is set for one member. `{}` leaves it with the defaults.
 #[utoipa::path(
     put, path = "/v1/quotas/{member}", tag = "quotas",
-    params(("member" = String, Path, example = "acme")), request_body = Settings,
+    params(("member" = String, Path, example = "acme"), input::Seen), request_body = Settings,
     responses((status = 200, body = QuotaList, description = "The directory has saved them")),
 )]
 pub async fn set_for_one(
@@ -143,7 +143,7 @@ pub async fn set_for_one(
 async fn set(api: &Api, member: Option<String>, headers: &HeaderMap, body: Body) -> Reply {
     let settings: Settings =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
-    catalog::command(api, headers, Command::SetQuotas { member, settings: settings.into() })
+    catalog::replace(api, headers, Command::SetQuotas { member, settings: settings.into() })
         .await?;
     ok(&QuotaList::of(&api.node.catalog(), &api.node.stored()))
 }

@@ -4,24 +4,24 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
 use hopwire_directory::Catalog;
+use hopwire_model::request_key::quoted;
+use hopwire_model::schema::Named;
 use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Role, Seq};
-use hopwire_node::Request;
-use hopwire_protocol::{Answer, Found, Query};
+use hopwire_protocol::{Found, Query, entry_bytes};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::access::Authorized;
-use super::input::{self, InPath, InQuery, Timeout};
+use super::input::{self, InPath, InQuery, Key, Timeout};
 use super::problem::{Code, Problem};
-use super::queue::Admitted;
+use super::reading::Reading;
 use super::send::{self, Committed, Refused};
-use super::{Api, Reply, Shared, catalog, ok, ok_in, privacy};
+use super::{Reply, catalog, feed, ok_in, pages, privacy, rendered_in};
 
 const ENTRIES_DEFAULT: u32 = 100;
 pub const ENTRIES_MAX: u32 = 1000;
+/// A guess, which saves asking twice for an ordinary page.
+const ENTRY_BYTES: usize = 400;
 
 /// A misspelt `at` must not pass for a read of the present.
 #[derive(Deserialize, IntoParams)]
@@ -51,13 +51,15 @@ struct ObjectView<'a> {
     seq: u64,
     /// The transaction that last changed it.
     history_id: String,
-    fields: Value,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
     /// The cut that was read.
     at: String,
 }
 
 #[derive(Serialize, ToSchema)]
 struct HistoryView<'a> {
+    id: &'a str,
     entries: Vec<EntryView<'a>>,
     /// The cut that was read. Give it with the next page.
     at: String,
@@ -74,13 +76,15 @@ struct EntryView<'a> {
     #[schema(value_type = String)]
     change: Change,
     /// The state after the entry; null after a destroy.
-    fields: Value,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
     /// Chained to the entry before it.
     hash: String,
 }
 
 #[derive(Serialize, ToSchema)]
 struct Owner<'a> {
+    id: String,
     controller: u16,
     /// The nodes that hold its replicas.
     replicas: Vec<&'a str>,
@@ -102,35 +106,41 @@ struct Now {
     ),
 )]
 pub async fn object(
-    State(api): Shared,
-    admitted: Admitted,
-    Authorized { caller, .. }: Authorized,
+    mut reading: Reading,
     InPath(id): InPath<String>,
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let memory = api.reserve_for(&caller)?;
-    let (at, entry) = last_entry(&api, &object, input::cut(at.as_deref())?, admitted).await?;
-    let entry = match entry {
+    let query = Query::Object(object.clone());
+    let (at, found) = reading.peek(query.clone(), reading.cut(at.as_deref()).await?).await?;
+    let lacking = if let Found::TooLarge { bytes, .. } = found { Some(bytes) } else { None };
+    let mut entry = match first_entry(found) {
         Some(entry) if entry.version.state.is_some() => entry,
-        _ if caller.role == Role::Member => return Err(privacy::not_found(&object)),
+        _ if reading.caller.role == Role::Member => return Err(privacy::not_found(&object)),
         Some(_) => return Err(Code::NotFound.because("it has been destroyed").about(object)),
         None => return Err(Code::NotFound.because("it has not been created").about(object)),
     };
-    let catalog = catalog_for(&api, &object, std::slice::from_ref(&entry)).await?;
-    if !privacy::may_see(&caller, &catalog, &object, &entry) {
+    let (catalog, _) = catalog_for(&reading, &object, vec![entry.clone()]).await?;
+    if !privacy::may_see(&reading.caller, &catalog, &object, &entry) {
         return Err(privacy::not_found(&object));
     }
-    ok_in(
-        memory,
-        &ObjectView {
+    if let Some(bytes) = lacking {
+        reading.make_room_for(bytes as usize).await?;
+        let whole = first_entry(reading.read(query, Some(at)).await?.1);
+        entry = whole.ok_or_else(|| feed::unsound("an entry has gone"))?;
+    }
+    let (memory, bytes) = (reading.reservation(), entry_bytes(&entry));
+    let work = move || {
+        let view = ObjectView {
             id: object.as_str(),
             seq: entry.seq.0,
-            history_id: entry.history_id.to_string(),
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
             fields: fields(&catalog, &object, &entry),
-            at: at.to_string(),
-        },
-    )
+            at: catalog.eras().publish(at).to_string(),
+        };
+        ok_in(memory, &view)
+    };
+    reading.render(bytes, work).await
 }
 
 /// A page of an object's history, oldest first.
@@ -140,36 +150,39 @@ pub async fn object(
     responses((status = 200, body = HistoryView, description = "Empty beyond the last entry")),
 )]
 pub async fn history(
-    State(api): Shared,
-    admitted: Admitted,
-    Authorized { caller, .. }: Authorized,
+    mut reading: Reading,
     InPath(id): InPath<String>,
     InQuery(page): InQuery<Page>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let memory = api.reserve_for(&caller)?;
     let after = Seq(page.after.unwrap_or(0));
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
-    let at = input::cut(page.at.as_deref())?;
-    let _turn = memory.wait_for_page(admitted.timeout).await?;
-    let (at, entries) = match caller.role {
-        Role::Member => {
-            privacy::own_history(&api, &caller, &object, (after, limit), at, admitted).await?
-        }
+    let at = reading.cut(page.at.as_deref()).await?;
+    let (at, entries) = match reading.caller.role {
+        Role::Member => privacy::own_history(&mut reading, &object, (after, limit), at).await?,
         Role::Operator | Role::Auditor => {
-            entries(&api, &object, (after, limit), at, admitted).await?
+            entries(&mut reading, &object, (after, limit), at).await?
         }
     };
-    let catalog = catalog_for(&api, &object, &entries).await?;
-    let views = entries.iter().map(|entry| EntryView {
-        seq: entry.seq.0,
-        history_id: entry.history_id.to_string(),
-        request: &entry.request,
-        change: entry.change,
-        fields: fields(&catalog, &object, entry),
-        hash: entry.hash.to_string(),
-    });
-    ok_in(memory, &HistoryView { entries: views.collect(), at: at.to_string() })
+    let (catalog, entries) = catalog_for(&reading, &object, entries).await?;
+    let (memory, bytes) = (reading.reservation(), bytes_of(&entries));
+    let work = move || {
+        let views = entries.iter().map(|entry| EntryView {
+            seq: entry.seq.0,
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
+            request: &entry.request,
+            change: entry.change,
+            fields: fields(&catalog, &object, entry),
+            hash: entry.hash.to_string(),
+        });
+        let page = |count| HistoryView {
+            id: object.as_str(),
+            entries: views.clone().take(count).collect(),
+            at: catalog.eras().publish(at).to_string(),
+        };
+        rendered_in(memory, pages::render_entries(entries.len(), page))
+    };
+    reading.render(bytes, work).await
 }
 
 /// The stored answer to one of the caller's requests.
@@ -182,23 +195,29 @@ pub async fn history(
         (status = 404, body = Problem, description = "Not settled so far, or forgotten"),
     ),
 )]
-pub async fn receipt(
-    State(api): Shared,
-    admitted: Admitted,
-    Authorized { caller, .. }: Authorized,
-    InPath((id, key)): InPath<(String, String)>,
-) -> Reply {
+pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, String)>) -> Reply {
     let object = input::object_id(&id)?;
-    let key = input::key(&key)?;
-    let _memory = api.reserve_for(&caller)?;
-    let query =
-        Query::Receipt { key: ReceiptKey::new(&object, &caller, &key), object: object.clone() };
-    let (_, found) = read(&api, query, None, admitted).await?;
-    let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
-    let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &key));
+    let Key { bare, spelled } = input::key(&key)?;
+    let caller = reading.caller.clone();
+    let mut look_under = async |key: &str, at| {
+        let key = ReceiptKey::new(&object, &caller, key);
+        let (at, found) = reading.read(Query::Receipt { key, object: object.clone() }, at).await?;
+        let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
+        Ok::<_, Problem>((at, receipt))
+    };
+    let receipt = match look_under(&bare, None).await? {
+        (at, None) => look_under(&quoted(&bare), Some(at)).await?.1,
+        (_, found) => found,
+    };
+    let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &bare));
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
     let found = receipt.ok_or_else(|| Code::NotFound.because(unsettled))?;
-    Ok(send::settled(&api.node.catalog(), &found, &[], caller.role))
+    let (memory, catalog) = (reading.reservation(), reading.api.node.catalog());
+    reading
+        .render(found.bytes(), move || {
+            send::settled(&catalog, &found, &spelled, &[], caller.role, memory)
+        })
+        .await
 }
 
 /// The controller that owns an object, whether or not the object exists.
@@ -206,13 +225,13 @@ pub async fn receipt(
     get, path = "/v1/objects/{id}/owner", tag = "objects", params(("id" = String, Path), Timeout),
     responses((status = 200, body = Owner, description = "Its controller, and where that is")),
 )]
-pub async fn owner(State(api): Shared, admitted: Admitted, InPath(id): InPath<String>) -> Reply {
+pub async fn owner(reading: Reading, InPath(id): InPath<String>) -> Reply {
     let object = input::object_id(&id)?;
-    catalog::confirm(&api, admitted).await?;
-    let catalog = api.node.catalog();
+    reading.confirm().await?;
+    let catalog = reading.api.node.catalog();
     let (placement, owner) = (catalog.placement(), catalog.placement().owner(&object));
     let replicas = placement.replicas(owner).nodes().map(|node| placement.name(node)).collect();
-    ok(&Owner { controller: owner.0, replicas })
+    ok_in(reading.reservation(), &Owner { id, controller: owner.0, replicas })
 }
 
 /// A cut that covers everything acknowledged before the call.
@@ -220,76 +239,62 @@ pub async fn owner(State(api): Shared, admitted: Admitted, InPath(id): InPath<St
     get, path = "/v1/now", tag = "objects", params(Timeout),
     responses((status = 200, body = Now, description = "A history identifier")),
 )]
-pub async fn now(
-    State(api): Shared,
-    admitted: Admitted,
-    Authorized { caller, .. }: Authorized,
-) -> Reply {
-    let _memory = api.reserve_for(&caller)?;
-    match api.node.ask(Request::Now { timeout: admitted.timeout }).await {
-        Answer::Now(cut) => {
-            ok(&Now { history_id: cut.to_string(), milliseconds: cut.time.millisecond() })
-        }
-        other => Err(Problem::instead_of(other)),
+pub async fn now(reading: Reading) -> Reply {
+    let now = reading.now().await?;
+    let history_id = reading.eras().await?.publish(now).to_string();
+    ok_in(reading.reservation(), &Now { history_id, milliseconds: now.time.millisecond() })
+}
+
+/// Or only its outline, if it was too large.
+pub fn first_entry(found: Found) -> Option<Entry> {
+    match found {
+        Found::Object(entry) | Found::TooLarge { outline: entry, .. } => entry,
+        Found::History(entries) => entries.into_iter().next(),
+        _ => unreachable!("an entry was asked for"),
     }
 }
 
-pub async fn last_entry(
-    api: &Api,
-    object: &ObjectId,
-    at: Option<HistoryId>,
-    admitted: Admitted,
-) -> Result<(HistoryId, Option<Entry>), Problem> {
-    let (at, found) = read(api, Query::Object(object.clone()), at, admitted).await?;
-    let Found::Object(entry) = found else { unreachable!("an object was asked for") };
-    Ok((at, entry))
-}
-
 pub async fn entries(
-    api: &Api,
+    reading: &mut Reading,
     object: &ObjectId,
     (after, limit): (Seq, u32),
     at: Option<HistoryId>,
-    admitted: Admitted,
 ) -> Result<(HistoryId, Vec<Entry>), Problem> {
-    let (at, found) =
-        read(api, Query::History { object: object.clone(), after, limit }, at, admitted).await?;
+    reading.make_room_for(limit as usize * ENTRY_BYTES).await?;
+    let query = Query::History { object: object.clone(), after, limit };
+    let (at, found) = reading.read(query, at).await?;
     let Found::History(entries) = found else { unreachable!("a history was asked for") };
     Ok((at, entries))
 }
 
-async fn read(
-    api: &Api,
-    query: Query,
-    at: Option<HistoryId>,
-    admitted: Admitted,
-) -> Result<(HistoryId, Found), Problem> {
-    let Admitted { priority, timeout } = admitted;
-    match api.node.ask(Request::Read { query, at, priority, timeout }).await {
-        Answer::Found { at, found } => Ok((at, found)),
-        other => Err(Problem::instead_of(other)),
-    }
+pub fn bytes_of(entries: &[Entry]) -> usize {
+    entries.iter().map(entry_bytes).sum()
 }
 
-/// A catalog that names every field in `entries`. They may have been written by a newer program
-/// than this node has heard of.
+/// A catalog that names every field in `entries`, which it hands back. They may have been written
+/// by a newer program than this node has heard of.
 pub async fn catalog_for(
-    api: &Api,
+    reading: &Reading,
     object: &ObjectId,
-    entries: &[Entry],
-) -> Result<Arc<Catalog>, Problem> {
-    let cached = api.node.catalog();
-    let kind = catalog::kind_of(&cached, object).ok();
-    let mut states = entries.iter().filter_map(|entry| entry.version.state.as_ref());
-    if states.all(|state| kind.is_some_and(|kind| kind.names_all_of(state))) {
-        return Ok(cached);
+    entries: Vec<Entry>,
+) -> Result<(Arc<Catalog>, Vec<Entry>), Problem> {
+    let (cached, id, bytes) = (reading.api.node.catalog(), object.clone(), bytes_of(&entries));
+    let check = move || {
+        let names_all = entries.iter().all(|entry| is_named(&cached, &id, entry));
+        Ok((names_all.then_some(cached), entries))
+    };
+    match reading.render(bytes, check).await? {
+        (Some(cached), entries) => Ok((cached, entries)),
+        (None, entries) => Ok((reading.refreshed().await?, entries)),
     }
-    catalog::refreshed(api).await
 }
 
-pub fn fields(catalog: &Catalog, object: &ObjectId, entry: &Entry) -> Value {
-    match (catalog::kind_of(catalog, object), &entry.version.state) {
-        (Ok(kind), Some(state)) => kind.render_fields(state),
-        _ => Value::Null,
-    }
+fn is_named(catalog: &Catalog, object: &ObjectId, entry: &Entry) -> bool {
+    let names_all =
+        |state| catalog::kind_of(catalog, object).is_ok_and(|it| it.names_all_of(state));
+    entry.version.state.as_ref().is_none_or(names_all)
+}
+
+pub fn fields<'a>(catalog: &'a Catalog, object: &ObjectId, entry: &'a Entry) -> Option<Named<'a>> {
+    Some(catalog::kind_of(catalog, object).ok()?.show_fields(entry.version.state.as_ref()?))
 }

@@ -9,14 +9,16 @@ use axum::handler::Handler;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, on};
 use http::Method;
+use http::request::Parts;
 use tracing::Instrument;
 
 use super::access::{self, Authorized, Rule};
 use super::input::InPath;
+use super::naming::Addressed;
 use super::problem::{Code, Limit, Problem};
 use super::{
-    Api, Reply, Shared, activity, catalog, cluster, draining, feed, machines, nodes, openapi,
-    placement, quotas, read, scan, security_log, send, splitting, switches, tokens,
+    Api, Reply, Shared, activity, catalog, closing, cluster, draining, feed, machines, nodes,
+    openapi, placement, quotas, read, scan, security_log, send, splitting, switches, tokens,
 };
 use crate::console;
 
@@ -47,6 +49,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/scan", Auditors, scan::page),
         route(Method::GET, "/v1/modules", Auditors, catalog::modules),
         route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
+        route(Method::GET, "/v1/eras", Auditors, closing::eras),
         route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
         route(Method::PUT, "/v1/members/{name}", Operators, machines::relocate),
@@ -60,6 +63,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::DELETE, "/v1/nodes/{name}/drain", Operators, draining::keep),
         route(Method::POST, "/v1/controllers/{controller}/split", Operators, splitting::split),
         route(Method::PUT, "/v1/time/leap", Operators, cluster::allow_leap),
+        route(Method::PUT, "/v1/closed", Operators, closing::set),
         route(Method::GET, "/v1/tokens", Operators, tokens::list),
         route(Method::POST, "/v1/tokens", Operators, tokens::issue),
         route(Method::PUT, "/v1/tokens/{id}/expiry", Operators, tokens::expire),
@@ -106,8 +110,9 @@ fn route<T: 'static>(
         let (mut parts, body) = request.into_parts();
         // One that nobody will read would pile up while the request waits.
         let body = Some(body).filter(|_| ![Method::GET, Method::HEAD].contains(&parts.method));
-        let answer = match rule.enforce(&api, &mut parts).await {
-            Ok(_applicant) => {
+        let addressed = Addressed::of(&parts);
+        let mut answer = match rule.enforce(&api, &mut parts).await {
+            Ok(()) => {
                 let span = (rule == Rule::Operators).then(|| security_log::span(&api, &parts));
                 let reader = rule.reader(&parts);
                 let request = Request::from_parts(parts, body.unwrap_or_default());
@@ -127,7 +132,8 @@ fn route<T: 'static>(
         if let Some(limit) = answer.extensions().get::<Limit>() {
             api.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
         }
-        answer
+        answer.headers_mut().insert("hopwire-time", api.node.said_time().millisecond().into());
+        addressed.name(answer)
     };
     let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");
     Route { method, path, guarded: on(filter, guard) }
@@ -144,8 +150,10 @@ async fn send_to_reserved_name(
     send::send(api, caller, InPath((id, message)), request).await
 }
 
-async fn unknown_route() -> Problem {
-    Code::UnknownRoute.because("no such method and path here; /openapi.json lists them")
+async fn unknown_route(head: Parts) -> Response {
+    let problem =
+        Code::UnknownRoute.because("no such method and path here; /openapi.json lists them");
+    Addressed::of(&head).name(problem.into_response())
 }
 
 fn stopping() -> Response {

@@ -1,27 +1,27 @@
 //! Reading more than one object: a kind's list, and the raw record that audits stream.
 
-use std::time::Duration;
-
-use axum::extract::State;
 use axum::response::IntoResponse;
 use futures_util::future::try_join_all;
 use hopwire_model::encoding::encode;
+use hopwire_model::schema::Named;
 use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Stretch};
-use hopwire_node::{Priority, Request};
-use hopwire_protocol::{Answer, Found, Query, Scan};
+use hopwire_protocol::{Failure, Found, Query, Scan};
+use hopwire_task::timing::FUTURE_SLACK;
 use http::header;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::input::{self, InPath, InQuery, Timeout};
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, catalog, feed, ok, read};
+use super::reading::Reading;
+use super::{Api, Reply, catalog, feed, pages, read, rendered_in};
 
 const OBJECTS_DEFAULT: u32 = 100;
 const OBJECTS_MAX: u32 = 1000;
 /// Ids do not fall on controllers quite evenly, so each looks a little beyond its share of a page.
 const SHARE_SLACK: u32 = 16;
+/// What a page counts for until it has been written. It is the permits that bound how much is loaded.
+pub const PAGE_BYTES: usize = 512 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -69,13 +69,8 @@ struct Listed<'a> {
     id: &'a str,
     seq: u64,
     history_id: String,
-    fields: Value,
-}
-
-/// One page from each controller, at one cut.
-pub struct Pages {
-    pub at: HistoryId,
-    pub pages: Vec<Found>,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
 }
 
 /// A page of the objects of one kind that exist at a cut, in order of id.
@@ -85,32 +80,43 @@ pub struct Pages {
     responses((status = 200, body = List, description = "The list ends when `next` is null")),
 )]
 pub async fn kind(
-    State(api): Shared,
-    Timeout(timeout): Timeout,
+    mut reading: Reading,
     InPath(kind): InPath<String>,
     InQuery(wanted): InQuery<ListWanted>,
 ) -> Reply {
-    let _scan = api.memory.begin_scan()?;
+    let api = reading.api.clone();
     let example = input::object_id(&format!("{kind}:any"))?;
     if catalog::kind_of(&api.node.catalog(), &example).is_err() {
-        catalog::kind_of(&*catalog::refreshed(&api).await?, &example)?;
+        catalog::kind_of(&*reading.refreshed().await?, &example)?;
     }
     let after = wanted.after.as_deref().map(input::object_id).transpose()?;
     let limit = wanted.limit.unwrap_or(OBJECTS_DEFAULT).clamp(1, OBJECTS_MAX);
     let share = limit / controller_count(&api) + SHARE_SLACK;
     let scan = Scan::Kind { kind, after, limit: share };
-    let Pages { at, pages } = everywhere(&api, scan, wanted.at.as_deref(), timeout).await?;
-    let (living, next) = merge(pages, limit as usize);
+    let at = begin(&mut reading, HistoryId::default(), wanted.at.as_deref()).await?;
+    let (living, next) = merge(everywhere(&reading, scan, at).await?, limit as usize);
     let (ids, entries): (Vec<_>, Vec<_>) = living.into_iter().unzip();
-    let catalog = read::catalog_for(&api, &example, &entries).await?;
-    let objects = ids.iter().zip(&entries).map(|(id, entry)| Listed {
-        id: id.as_str(),
-        seq: entry.seq.0,
-        history_id: entry.history_id.to_string(),
-        fields: read::fields(&catalog, id, entry),
-    });
-    let next = next.as_ref().map(ObjectId::as_str);
-    ok(&List { objects: objects.collect(), next, at: at.to_string() })
+    let (catalog, entries) = read::catalog_for(&reading, &example, entries).await?;
+    let (memory, bytes) = (reading.reservation(), read::bytes_of(&entries));
+    let work = move || {
+        let objects = ids.iter().zip(&entries).map(|(id, entry)| Listed {
+            id: id.as_str(),
+            seq: entry.seq.0,
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
+            fields: read::fields(&catalog, id, entry),
+        });
+        let page = |count: usize| {
+            let next = if count < ids.len() { Some(&ids[count - 1]) } else { next.as_ref() };
+            let objects = objects.clone().take(count).collect();
+            List {
+                objects,
+                next: next.map(ObjectId::as_str),
+                at: catalog.eras().publish(at).to_string(),
+            }
+        };
+        rendered_in(memory, pages::render_entries(ids.len(), page))
+    };
+    reading.render(bytes, work).await
 }
 
 /// The list is known only as far as every controller has looked.
@@ -141,44 +147,27 @@ fn merge(pages: Vec<Found>, limit: usize) -> (Vec<(ObjectId, Entry)>, Option<Obj
     params(PageWanted, Timeout),
     responses((status = 200, content_type = "application/octet-stream", description = "A page")),
 )]
-pub async fn page(
-    State(api): Shared,
-    Timeout(timeout): Timeout,
-    InQuery(wanted): InQuery<PageWanted>,
-) -> Reply {
-    let _scan = api.memory.begin_scan()?;
+pub async fn page(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>) -> Reply {
     let keys = range(wanted.first.as_deref(), wanted.last.as_deref())?;
-    let after = input::cut(wanted.after.as_deref())?.unwrap_or_default();
-    let at = cut(&api, wanted.at.as_deref(), timeout).await?;
-    let found = ask(&api, keys, Scan::Stretch { after, bytes: u32::MAX }, at, timeout).await?;
+    let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
+    let at = begin(&mut reading, after, wanted.at.as_deref()).await?;
+    let found = ask(&reading, keys, Scan::Stretch { after, bytes: u32::MAX }, at).await?;
     let (from, stretch) = page_in(found);
-    if wanted.here && from != Some(api.me) {
+    if wanted.here && from != Some(reading.api.me) {
         return Err(Code::NotReady.because("this node does not have that page yet; ask again"));
     }
     let stretch = match wanted.entries_only {
         true => stretch.without_records().map_err(feed::unsound)?,
         false => stretch,
     };
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], encode(&stretch)).into_response())
+    let body = reading.reservation().hold_until_sent(encode(&stretch))?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }
 
 /// The page, and the node whose disk all of it came from.
 pub fn page_in(found: Found) -> (Option<NodeId>, Stretch) {
     let Found::Stretch { from, stretch, .. } = found else { unreachable!("one was asked for") };
     (from, stretch)
-}
-
-pub async fn everywhere(
-    api: &Api,
-    scan: Scan,
-    at: Option<&str>,
-    timeout: Duration,
-) -> Result<Pages, Problem> {
-    let at = cut(api, at, timeout).await?;
-    let placement = api.node.catalog().placement().clone();
-    let ranges = Vec::from_iter(placement.controllers().map(|it| placement.range(it)));
-    let asked = ranges.into_iter().map(|keys| ask(api, keys, scan.clone(), at, timeout));
-    Ok(Pages { at, pages: try_join_all(asked).await? })
 }
 
 pub fn controller_count(api: &Api) -> u32 {
@@ -195,28 +184,50 @@ fn range(first: Option<&str>, last: Option<&str>) -> Result<KeyRange, Problem> {
     }
 }
 
-/// The given cut, or else a fresh one.
-async fn cut(api: &Api, given: Option<&str>, timeout: Duration) -> Result<HistoryId, Problem> {
-    if let Some(given) = input::cut(given)? {
-        return Ok(given);
+/// Gives the cut, which is `given` or else a fresh one, once it has come and the scan has a permit.
+/// In that order, so that no permit is held by a scan that only waits for the time.
+pub async fn begin(
+    reading: &mut Reading,
+    after: HistoryId,
+    given: Option<&str>,
+) -> Result<HistoryId, Problem> {
+    let at = match reading.cut(given).await? {
+        Some(given) => given,
+        None => reading.now().await?,
+    };
+    // A reader whose place is in the future would miss all up to there, and be told that it had
+    // caught up.
+    let latest = at.max(after).time;
+    if latest > reading.api.node.said_time() {
+        let now = reading.now().await?.time;
+        if latest > now + FUTURE_SLACK {
+            return Err(Failure::FutureCut.into());
+        }
+        if at.time > now {
+            tokio::time::sleep(at.time.since(now).min(reading.time_left())).await;
+        }
     }
-    match api.node.ask(Request::Now { timeout }).await {
-        Answer::Now(cut) => Ok(cut),
-        other => Err(Problem::instead_of(other)),
-    }
+    reading.wait_to_scan().await?;
+    reading.reservation().make_room_for_answer(PAGE_BYTES)?;
+    Ok(at)
+}
+
+/// One page from each controller.
+pub async fn everywhere(
+    reading: &Reading,
+    scan: Scan,
+    at: HistoryId,
+) -> Result<Vec<Found>, Problem> {
+    let placement = reading.api.node.catalog().placement().clone();
+    let ranges = Vec::from_iter(placement.controllers().map(|it| placement.range(it)));
+    try_join_all(ranges.into_iter().map(|keys| ask(reading, keys, scan.clone(), at))).await
 }
 
 async fn ask(
-    api: &Api,
+    reading: &Reading,
     keys: KeyRange,
     scan: Scan,
     at: HistoryId,
-    timeout: Duration,
 ) -> Result<Found, Problem> {
-    // Scans are bounded by their number, and a page needs an answer from every controller.
-    let (query, priority) = (Query::Scan(keys, scan), Priority::FIRST);
-    match api.node.ask(Request::Read { query, at: Some(at), priority, timeout }).await {
-        Answer::Found { found, .. } => Ok(found),
-        other => Err(Problem::instead_of(other)),
-    }
+    Ok(reading.peek(Query::Scan(keys, scan), Some(at)).await?.1)
 }

@@ -99,6 +99,8 @@ impl Changes {
                     if *is_on { "on" } else { "off" }
                 )]
             }
+            Command::SetClosed(true) => vec!["closed the cluster".into()],
+            Command::SetClosed(false) => vec!["opened the cluster".into()],
             Command::SetQuotas { member, settings } => {
                 let member = member.as_deref().unwrap_or("all members");
                 let settings = serde_json::to_string(settings).expect("they are plain data");

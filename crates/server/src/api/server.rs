@@ -85,7 +85,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let (stream, is_http2) = timeout(HEADER_TIMEOUT, open(socket, tls)).await??;
     let (stream, router) = (
-        TokioIo::new(StallGuard::new(stream, connection.clone())),
+        TokioIo::new(StallGuard::new(stream, connection.clone(), is_http2)),
         TowerToHyperService::new(router),
     );
     let served = if is_http2 {

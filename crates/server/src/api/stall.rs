@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
 
 use super::connections::ClientConnection;
+use super::inflow::Inflow;
 use crate::tls::Stream;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -32,18 +33,36 @@ pub struct StallGuard {
     opening_left: usize,
     /// While its party's budget is spent.
     turn: Option<JoinHandle<()>>,
+    /// Over HTTP/2.
+    inflow: Option<Inflow>,
 }
 
 impl StallGuard {
-    pub fn new(stream: Stream, connection: Arc<ClientConnection>) -> Self {
-        let opening_left = OPENING_BYTES;
-        Self { stream, deadline: None, read_this_turn: 0, connection, opening_left, turn: None }
+    pub fn new(stream: Stream, connection: Arc<ClientConnection>, is_http2: bool) -> Self {
+        let (opening_left, inflow) = (OPENING_BYTES, is_http2.then(Inflow::new));
+        Self {
+            stream,
+            deadline: None,
+            read_this_turn: 0,
+            connection,
+            opening_left,
+            turn: None,
+            inflow,
+        }
+    }
+
+    fn count_inflow(&mut self, bytes: &[u8]) {
+        if let Some(inflow) = &mut self.inflow {
+            inflow.follow(bytes);
+            self.connection.count_inflow(inflow);
+        }
     }
 
     fn read_opening(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let room = self.opening_left.min(buffer.remaining());
         let mut opening = ReadBuf::new(buffer.initialize_unfilled_to(room));
         ready!(Pin::new(&mut self.stream).poll_read(cx, &mut opening))?;
+        self.count_inflow(opening.filled());
         let bytes = opening.filled().len();
         buffer.advance(bytes);
         self.opening_left -= bytes;
@@ -99,6 +118,7 @@ impl AsyncRead for StallGuard {
         let room = buffer.remaining();
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
         let bytes = room - buffer.remaining();
+        self.count_inflow(&buffer.filled()[buffer.filled().len() - bytes..]);
         self.read_this_turn = read_before + bytes;
         self.connection.read_budget().inspect(|budget| budget.spend(bytes));
         Poll::Ready(Ok(()))

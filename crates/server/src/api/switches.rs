@@ -41,7 +41,7 @@ pub async fn list(State(api): Shared) -> Reply {
 /// Turns one on or off. Nodes hear of it within about half a second.
 #[utoipa::path(
     put, path = "/v1/switches/{name}", tag = "cluster", operation_id = "set_switch",
-    params(("name" = String, Path, example = "leases")), request_body = Position,
+    params(("name" = String, Path, example = "leases"), super::input::Seen), request_body = Position,
     responses((status = 200, body = SwitchList, description = "The directory has saved it")),
 )]
 pub async fn set(
@@ -52,6 +52,6 @@ pub async fn set(
 ) -> Reply {
     let Position { on } =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
-    catalog::command(&api, &headers, Command::SetSwitch { switch, is_on: on }).await?;
+    catalog::replace(&api, &headers, Command::SetSwitch { switch, is_on: on }).await?;
     ok(&SwitchList::of(&api.node.catalog()))
 }

@@ -3,12 +3,16 @@
 mod access;
 mod cluster;
 mod connections;
+mod holdings;
+mod late;
+mod scripted;
+mod strangers;
 
 use std::time::Duration;
 
 use axum::body::Body;
 use futures_util::future::BoxFuture;
-use hopwire_directory::{Credential, DirectoryError};
+use hopwire_directory::{Command, Credential, DirectoryError, Rejection};
 use hopwire_model::{Caller, ControllerId, Digest, Moment, Role, Time};
 use hopwire_node::{Priority, Request as Asked};
 use hopwire_protocol::{Answer, Failure, Misfit, Status};
@@ -20,12 +24,14 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 use super::*;
+use crate::answers::Holdings;
 use crate::config::tests::example;
 use crate::handle::Touch;
 use crate::observe::{Glance, Parent, Wanted};
 
 const TOKEN: (&str, &str) = ("authorization", "Bearer sesame");
 const KEY: (&str, &str) = ("idempotency-key", "k1");
+const SEEN: (&str, &str) = ("hopwire-seen", "0");
 
 struct Told {
     status: u16,
@@ -54,11 +60,7 @@ impl TestNode {
     }
 
     fn start(&self) -> Arc<Api> {
-        let (operator_token_hash, rehearsal) = (Digest::of(b"sesame"), self.rehearsal);
-        let config = ClusterConfig { operator_token_hash, rehearsal, ..example() };
-        let capacity = Capacity { threads: 1, memory_bytes: 0 };
-        let folders = Folders { config: "".into(), keys: crate::tls::KeyFolder("".into()) };
-        Api::new(NodeId(3), (Arc::new(config), folders), self.clone(), Arc::default(), capacity)
+        api_on(self.clone(), self.rehearsal)
     }
 
     async fn ask(&self, line: &str, headers: &[(&str, &str)], body: &str) -> Told {
@@ -76,19 +78,36 @@ impl TestNode {
     }
 }
 
+fn api_on(node: impl Backend, rehearsal: bool) -> Arc<Api> {
+    let config =
+        ClusterConfig { operator_token_hash: Digest::of(b"sesame"), rehearsal, ..example() };
+    let capacity = Capacity { threads: 1, memory_bytes: 0 };
+    let folders = Folders { config: "".into(), keys: crate::tls::KeyFolder("".into()) };
+    Api::new(NodeId(3), (Arc::new(config), folders), node, Arc::default(), capacity)
+}
+
+fn catalog_with(credentials: Vec<Credential>) -> Arc<Catalog> {
+    let mut catalog = Catalog::new(example().placement().into());
+    catalog.record(credentials).unwrap();
+    Arc::new(catalog)
+}
+
 impl Backend for TestNode {
-    fn ask_within(&self, _: Option<Parent>, request: Asked) -> BoxFuture<'_, Answer> {
+    fn ask_holding(&self, _: Holdings, _: Option<Parent>, request: Asked) -> BoxFuture<'_, Answer> {
         Box::pin(std::future::ready(match (request, &self.answer) {
             (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
+            // A directory that is out of tokens has room for all else.
+            (
+                Asked::Refresh | Asked::Command(Command::Curtail(_), _),
+                Answer::Directory(Err(DirectoryError::Rejected(Rejection::TooManyTokens))),
+            ) => Answer::Directory(Ok(())),
             (Asked::Confirm { .. }, _) => Answer::Now(Default::default()),
             (_, answer) => answer.clone(),
         }))
     }
 
     fn catalog(&self) -> Arc<Catalog> {
-        let mut catalog = Catalog::new(example().placement().into());
-        catalog.record(self.credentials.clone()).unwrap();
-        Arc::new(catalog)
+        catalog_with(self.credentials.clone())
     }
 
     fn stored(&self) -> Arc<hopwire_model::StoredBytes> {
@@ -105,6 +124,14 @@ impl Backend for TestNode {
 
     fn await_first_touch(&self, _: Duration) -> BoxFuture<'_, ()> {
         Box::pin(async {})
+    }
+
+    fn said_time(&self) -> Time {
+        Time(0)
+    }
+
+    fn is_ready(&self) -> bool {
+        false
     }
 
     fn status(&self) -> BoxFuture<'_, Status> {
@@ -172,6 +199,7 @@ async fn bad_sends_are_rejected_with_a_stable_code() {
     let long_key = ("idempotency-key", long_key.as_str());
     let never = ("hopwire-timeout-ms", "0");
     assert_rejected(pay, &[TOKEN], "{}", (400, "invalid_key")).await;
+    assert_rejected(pay, &[TOKEN, ("idempotency-key", "\"\"")], "{}", (400, "invalid_key")).await;
     assert_rejected(pay, &[TOKEN, long_key], "{}", (400, "invalid_key")).await;
     assert_rejected(pay, &[TOKEN, KEY, never], "{}", (400, "invalid_parameter")).await;
     assert_rejected(pay, &[TOKEN, KEY], "{\"amount\":", (400, "malformed_json")).await;
@@ -218,6 +246,7 @@ async fn each_failure_has_its_status_and_names_what_is_at_fault() {
         (Failure::KeyReused, 409, json!({"outcome": "rejected", "code": "key_reused"})),
         (Failure::FutureCut, 400, json!({"outcome": "rejected", "code": "future_identifier"})),
     ] {
+        expected["id"] = "account:a".into();
         expected["message"] = failure.to_string().into();
         let told = ask("GET /v1/objects/account:a", &[TOKEN], "", Answer::Failed(failure)).await;
         assert_eq!((told.status, &told.body), (status, &expected));
@@ -238,6 +267,56 @@ async fn without_the_directory_nothing_is_claimed_that_it_could_contradict() {
     let silence = || Answer::Directory(Err(DirectoryError::Unavailable));
     let programs = ask("GET /v1/programs", &[TOKEN], "", silence()).await;
     assert_eq!(programs.body["outcome"], "aborted");
-    let deploy = ask("POST /v1/programs", &[TOKEN], "module", silence()).await;
+    let deploy = ask("POST /v1/programs", &[TOKEN, SEEN], "module", silence()).await;
     assert_eq!(deploy.body["outcome"], "unknown");
+}
+
+#[tokio::test]
+async fn no_body_may_name_a_member_twice() {
+    for line in [
+        "POST /v1/objects/account:a/pay",
+        "POST /v1/tokens",
+        "PUT /v1/tokens/0/expiry",
+        "PUT /v1/members/east-1",
+        "PUT /v1/quotas",
+        "PUT /v1/time/leap",
+    ] {
+        let body = r#"{"amount": 1, "amount": 900}"#;
+        assert_rejected(line, &[TOKEN, KEY, SEEN], body, (400, "malformed_json")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_failure_names_the_object_and_the_key_that_were_asked_about() {
+    for (line, key) in [
+        ("POST /v1/objects/account%3Aa/pay", json!("k1")),
+        ("POST /v1/objects/account:a/", json!("k1")),
+        ("GET /v1/objects/account:a/requests/%22k%2F2%22%20", json!("\"k/2\"")),
+        ("GET /v1/objects/account:a/history", Value::Null),
+    ] {
+        for headers in [&[TOKEN, KEY][..], &[KEY]] {
+            let Told { body, .. } = ask(line, headers, "", Answer::Failed(Failure::NoClock)).await;
+            assert_eq!((&body["id"], &body["key"]), (&json!("account:a"), &key), "{line}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_string_in_a_body_is_never_parsed() {
+    let wrapped = json!({"$serde_json::private::RawValue": "["}).to_string();
+    let answer = Answer::Failed(Failure::Unknown);
+    let told = ask("POST /v1/objects/account:a/pay", &[TOKEN, KEY], &wrapped, answer).await;
+    assert_eq!(told.body["code"], "undecided", "the replica was not asked");
+}
+
+#[tokio::test]
+async fn the_founding_token_is_curtailed_where_none_can_be_issued() {
+    let caller = Caller { role: Role::Operator, name: "olga".into() };
+    let (hash, issued, expires) = (Digest::of(b"olga"), Time(1), Time::MAX);
+    let credentials = vec![Credential { hash, caller, issued, expires, revoked: false }];
+    let full = Answer::Directory(Err(Rejection::TooManyTokens.into()));
+    let node = TestNode { credentials, ..TestNode::new(full) };
+    let revoke = format!("DELETE /v1/tokens/{}", tokens::id_of(&Digest::of(b"sesame")));
+    let told = node.ask(&revoke, &[("authorization", "Bearer olga")], "").await;
+    assert_eq!((told.status, &told.body["state"]), (200, &json!("revoked")));
 }

@@ -161,10 +161,12 @@ async fn curtail(
             "a token cannot end itself, lest no operator is left; issue another and use that",
         ));
     }
-    catalog::command(api, headers, Command::Record(vec![curtailed.clone()])).await?;
+    // Nothing may fail once the command is saved, or the answer would say that it was not.
+    let before = cluster_time(api)?;
+    catalog::command(api, headers, Command::Curtail(curtailed.clone())).await?;
     let catalog = api.node.catalog();
     let saved = catalog.credential(&curtailed.hash).unwrap_or(&curtailed);
-    ok(&TokenView::new(saved, cluster_time(api)?))
+    ok(&TokenView::new(saved, cluster_time(api).unwrap_or(before)))
 }
 
 fn credentials(api: &Api, catalog: &Catalog) -> impl Iterator<Item = Credential> {

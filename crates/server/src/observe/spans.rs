@@ -4,6 +4,7 @@
 //! two clocks are compared: in one region a hop is shorter than they can be known to agree. What
 //! is left of a run after its waits is shared out among its hops, so one hop's time is an estimate.
 
+use hopwire_directory::Catalog;
 use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Placement};
 use hopwire_protocol::trace::{self, Event, Mark, Vote};
 use hopwire_protocol::{Answer, Failure};
@@ -99,17 +100,20 @@ struct Builder<'a> {
 impl Trace {
     pub(super) fn assemble(
         me: NodeId,
-        placement: &Placement,
+        catalog: &Catalog,
         Sampled { call, parent, wall }: Sampled,
         story: &trace::Trace,
         answer: &Answer,
     ) -> Self {
+        let placement = catalog.placement();
         let micros = |at: Moment| at.since(story.began).as_micros() as u64;
         let mut builder = Builder::new(me, placement);
         story.events.iter().for_each(|(at, event)| builder.add(micros(*at), event));
         builder.close(micros(story.ended));
         let history_id = match answer {
-            Answer::Settled { receipt, .. } => Some(receipt.history_id.to_string()),
+            Answer::Settled { receipt, .. } => {
+                Some(catalog.eras().publish(receipt.history_id).to_string())
+            }
             _ => None,
         };
         Self {

@@ -21,9 +21,10 @@ fn spans(events: Vec<(u64, Event)>, ended: u64) -> Vec<String> {
     let events = events.into_iter().map(|(micros, event)| (Moment(micros * 1000), event)).collect();
     let (ended, answer) = (Moment(ended * 1000), Answer::Failed(Failure::Unknown));
     let story = trace::Trace { began: Moment(0), events, ended };
-    let placement = Placement::even(12, 3, 3, Layout::Spread).unwrap();
+    let placement = hopwire_model::Placement::even(12, 3, 3, Layout::Spread).unwrap();
     let sampled = Sampled { call: call(), parent: None, wall: Time(0) };
-    let spans = Trace::assemble(NodeId(3), &placement, sampled, &story, &answer).spans.into_iter();
+    let catalog = hopwire_directory::Catalog::new(placement.into());
+    let spans = Trace::assemble(NodeId(3), &catalog, sampled, &story, &answer).spans.into_iter();
     let mark = |failed| if failed { "!" } else { "" };
     spans.map(|s| format!("{}{} {}-{}", s.name, mark(s.failed), s.start_us, s.end_us)).collect()
 }

@@ -39,7 +39,14 @@ pub fn invocation(object: &str, message: &str, arguments: Value) -> Invocation {
         caller: Caller { role: Role::Operator, name: "olga".into() },
         key: "key".into(),
     };
-    Invocation { call, program: Digest::of(FIXTURE), time: NOW, now: NOW, dated_id_window: WINDOW }
+    Invocation {
+        call,
+        program: Digest::of(FIXTURE),
+        time: NOW,
+        now: NOW,
+        dated_id_window: WINDOW,
+        eras: Default::default(),
+    }
 }
 
 /// The result as JSON, or the refusal's code.

@@ -1,8 +1,10 @@
 //! What a program can do to objects, and the claims that come of it.
 
 use hopwire_model::value::Token;
-use hopwire_model::{Claim, HistoryId, ObjectId, Revision, TallyClaim, Time, Verdict, Write};
-use hopwire_vm::Finished;
+use hopwire_model::{
+    Claim, Eras, HistoryId, ObjectId, PublicId, Revision, TallyClaim, Time, Verdict, Write,
+};
+use hopwire_vm::{Finished, Invocation};
 use serde_json::json;
 
 use crate::ledger::{Ledger, NOW, WINDOW, invocation, outcome};
@@ -202,6 +204,25 @@ fn a_pinned_read_makes_no_claim_and_cannot_change_or_foresee() {
     assert_eq!(outcome(&read_at("yesterday", 0, 7)), Err("invalid_identifier"));
     let future = HistoryId::cut_at(Time(NOW.0 + 1)).to_string();
     assert_eq!(outcome(&read_at(&future, 0, 7)), Err("future_identifier"));
+}
+
+#[test]
+fn a_pinned_read_of_a_past_that_a_restore_dropped_is_refused() {
+    let (ledger, original) = (Ledger::with_accounts(), Eras::default());
+    let [shared, later] = [NOW.0 - 2, NOW.0 - 1].map(|time| HistoryId::cut_at(Time(time)));
+    let [restored, drill] = [1, 2].map(|tag| original.restored_at(shared, tag));
+    let read_at = |eras: &Eras, at: PublicId| {
+        let arguments = json!({"whose": "account:a", "at": at.to_string(), "add": 0, "rank": 7});
+        let asked = invocation("account:a", "balanceAt", arguments);
+        let finished = ledger.run(&Invocation { eras: eras.clone(), ..asked }, [0]);
+        outcome(&finished).map_err(str::to_owned)
+    };
+    assert_eq!(read_at(&restored, original.publish(shared)), Ok(json!(100)));
+    assert_eq!(read_at(&restored, restored.publish(later)), Ok(json!(100)));
+    for other in [&original, &drill] {
+        assert_eq!(read_at(&restored, other.publish(later)), Err("abandoned_history".into()));
+    }
+    assert_eq!(read_at(&original, restored.publish(later)), Err("invalid_identifier".into()));
 }
 
 #[test]

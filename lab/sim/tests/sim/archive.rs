@@ -37,6 +37,7 @@ pub fn needing_the_past(cell: &String, cut: HistoryId) -> [Request; 4] {
         at: Some(cut),
         priority: Priority::FIRST,
         timeout: ms(5_000),
+        reader: hopwire_protocol::Reader::unlimited(),
     };
     [
         read(Query::Object(cell.parse().unwrap())),

@@ -42,7 +42,16 @@ fn reads_far_ahead_do_not_flood_a_slow_log() {
     {
         let at = Some(HistoryId::cut_at(world.cluster_time() + ms(ahead)));
         let (query, priority) = (Query::Object(cell.parse().unwrap()), Priority::FIRST);
-        world.request(*node, Request::Read { query, at, priority, timeout: ms(5_000) });
+        world.request(
+            *node,
+            Request::Read {
+                query,
+                at,
+                priority,
+                timeout: ms(5_000),
+                reader: hopwire_protocol::Reader::unlimited(),
+            },
+        );
     }
     world.run_for(ms(200));
     world.request(GATEWAY, get(&cell));

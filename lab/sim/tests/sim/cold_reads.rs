@@ -21,7 +21,13 @@ fn many_cold_reads_at_once_are_not_all_tried_again_for_each_one_that_is_answered
     for serial in 0..READS {
         let query = Query::Object(cell.parse().unwrap());
         let at = Some(HistoryId { time: first.time + ms(1), serial });
-        let read = Request::Read { query, at, priority: Priority::FIRST, timeout: ms(5_000) };
+        let read = Request::Read {
+            query,
+            at,
+            priority: Priority::FIRST,
+            timeout: ms(5_000),
+            reader: hopwire_protocol::Reader::unlimited(),
+        };
         world.request(GATEWAY, read);
     }
     let is_found = |it: &Notice| matches!(it, Notice::Answered(_, Answer::Found { .. }));

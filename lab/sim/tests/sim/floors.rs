@@ -10,7 +10,13 @@ use crate::stage::*;
 fn get_ahead(world: &World, cell: &str, milliseconds: u64) -> Request {
     let at = Some(HistoryId::cut_at(world.cluster_time() + ms(milliseconds)));
     let query = Query::Object(cell.parse().unwrap());
-    Request::Read { query, at, priority: Priority::FIRST, timeout: ms(5_000) }
+    Request::Read {
+        query,
+        at,
+        priority: Priority::FIRST,
+        timeout: ms(5_000),
+        reader: hopwire_protocol::Reader::unlimited(),
+    }
 }
 
 fn found(notices: Vec<Notice>) -> usize {

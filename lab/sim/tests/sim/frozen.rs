@@ -29,9 +29,16 @@ fn after_a_freeze(check: impl Fn(&mut World, NodeId, &String, HistoryId)) {
 }
 
 fn read(world: &mut World, gateway: NodeId, query: Query, at: Option<HistoryId>) -> Found {
-    match world
-        .ask(gateway, Request::Read { query, at, priority: Priority::FIRST, timeout: ms(5_000) })
-    {
+    match world.ask(
+        gateway,
+        Request::Read {
+            query,
+            at,
+            priority: Priority::FIRST,
+            timeout: ms(5_000),
+            reader: hopwire_protocol::Reader::unlimited(),
+        },
+    ) {
         Answer::Found { found, .. } => found,
         other => panic!("at {gateway:?}: {other:?}"),
     }

@@ -34,8 +34,16 @@ fn a_send_is_clearly_aborted_and_service_is_back_with_the_majority() {
         assert!(matches!(answer, Answer::Failed(Failure::NoClock)), "{answer:?}");
         assert!(world.now() - began < ms(1_700));
         let (query, priority) = (Query::Object(cell.parse().unwrap()), Priority::FIRST);
-        let answer =
-            world.ask(gateway(), Request::Read { query, at: None, priority, timeout: ms(2_000) });
+        let answer = world.ask(
+            gateway(),
+            Request::Read {
+                query,
+                at: None,
+                priority,
+                timeout: ms(2_000),
+                reader: hopwire_protocol::Reader::unlimited(),
+            },
+        );
         assert!(matches!(answer, Answer::Failed(Failure::NoClock)), "{answer:?}");
 
         assert!(world.now() < back);

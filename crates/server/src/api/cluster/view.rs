@@ -25,6 +25,10 @@ pub struct ClusterView<'a> {
     placement: Layout,
     /// Injected between regions, one way.
     link_delay_ms: f64,
+    /// Of this node's copy, which may be behind.
+    catalog_version: u64,
+    /// By that copy: it was halted or restored, and has not been opened since.
+    closed: bool,
     /// Where old history goes. Null if it all stays on the nodes.
     archive: Option<String>,
     nodes: Vec<NodeView<'a>>,
@@ -178,6 +182,8 @@ impl<'a> ClusterView<'a> {
             controllers: placement.controllers().len(),
             placement: api.config.layout,
             link_delay_ms: api.config.link_delay.as_micros() as f64 / 1000.0,
+            catalog_version: catalog.version().0,
+            closed: catalog.is_closed(),
             archive: api.config.archive.as_ref().map(|archive| archive.url.to_string()),
             nodes: placement.nodes().map(view).collect(),
             short_of_storage: ShortOfStorage::all(catalog, &api.node.stored()),

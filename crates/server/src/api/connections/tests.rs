@@ -81,3 +81,15 @@ fn only_a_stranger_runs_out_of_answers() {
         .for_each(|_| connections.iter().for_each(ClientConnection::count_answer));
     assert_eq!(connections.each_ref().map(is_dismissed), [false, true]);
 }
+
+#[test]
+fn strangers_cannot_cost_a_firm_its_connections_by_holding_a_little_less() {
+    let crowd = Arc::new(Connections::new(128 << 20));
+    let visits = [member(&crowd, "acme"), stranger(&crowd, 1)];
+    // About 80 MB and 60 MB.
+    let open = |visit: &ClientConnection, count| {
+        Vec::from_iter((0..count).map(|_| visit.begin_exchange()))
+    };
+    let _exchanges = [open(&visits[0], 32_000), open(&visits[1], 24_000)];
+    assert_eq!(visits.each_ref().map(is_dismissed), [false, true]);
+}

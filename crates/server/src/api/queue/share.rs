@@ -31,6 +31,10 @@ impl Share {
         Priority::behind((self.open.load(Relaxed) as f32 * weight) as usize, &mut rand::rng())
     }
 
+    pub fn open_now(&self) -> usize {
+        self.open.load(Relaxed)
+    }
+
     pub fn open(&self) {
         self.remember(0.0);
         self.open.fetch_add(1, Relaxed);

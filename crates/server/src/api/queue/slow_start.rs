@@ -1,7 +1,8 @@
 //! Keeps the number of open requests from jumping, as TCP's slow start does.
 //!
 //! A threshold appears only some tenths of a second after the work that calls for it. By then a
-//! sudden flood would have let in more than can be finished before the timeouts.
+//! sudden flood would have let in more than can be finished before the timeouts. A caller with
+//! next to no open requests is not the flood, and would lose every race with it for room.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,6 +12,8 @@ use tokio::time::Instant;
 
 /// There is always room for this many for each thread, and for twice the usual number.
 const ROOM_PER_THREAD: usize = 256;
+/// A caller with less than one such part of the room may use as much again.
+const LIGHT_PARTS: usize = 32;
 /// What is usual is taken over about this long.
 const MEMORY: Duration = Duration::from_millis(400);
 
@@ -28,7 +31,8 @@ impl SlowStart {
         Self { open: 0.into(), room: room_min.into(), room_min, usual }
     }
 
-    pub fn has_room(&self) -> bool {
+    /// For a caller that has `own` open.
+    pub fn has_room(&self, own: usize) -> bool {
         let open = self.open.load(Relaxed);
         // If another thread is at it, its figure will do.
         if let Some((usual, counted_at)) = self.usual.try_lock().as_deref_mut() {
@@ -38,7 +42,8 @@ impl SlowStart {
             *counted_at = now;
             self.room.store(self.room_min.max((2.0 * *usual) as usize), Relaxed);
         }
-        open < self.room.load(Relaxed)
+        let room = self.room.load(Relaxed);
+        open < if own < room / LIGHT_PARTS { 2 * room } else { room }
     }
 
     pub fn open(&self) {

@@ -1,6 +1,7 @@
 //! The queue on a paused clock, with the test setting the threshold.
 
 use axum::response::IntoResponse;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use hopwire_model::Role;
 use tokio::sync::watch;
@@ -115,4 +116,26 @@ async fn a_sudden_burst_goes_in_gradually_though_there_is_no_threshold() {
     };
     let waits = join_all((0..2_000).map(request)).await;
     assert_eq!(waits.iter().filter(|waited| **waited < TIME_INSIDE).count(), 256);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_does_not_hold_up_an_operator_of_the_same_name() {
+    let (queue, _threshold) = busy_queue();
+    let operator = async {
+        sleep(2 * SECOND).await;
+        let (caller, began) = (Caller { role: Role::Operator, ..firm("operator") }, Instant::now());
+        (queue.apply(&caller, 5 * SECOND).admit().await.is_ok(), began.elapsed())
+    };
+    let (_, told) = tokio::join!(offer(&queue, "operator", 2_000, 3), operator);
+    assert_eq!(told, (true, Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_fills_the_ramp_keeps_no_light_caller_waiting() {
+    let queue = AdmissionQueue::new(1, || None);
+    let mut flood: Vec<_> = (0..256).map(|_| queue.apply(&firm("bolt"), SECOND)).collect();
+    join_all(flood.iter_mut().map(Applicant::admit)).await;
+    let gets_in = |name| queue.apply(&firm(name), SECOND).admit().now_or_never().is_some();
+    assert!(!gets_in("bolt"));
+    assert!(gets_in("acme"));
 }

@@ -43,6 +43,8 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("DELETE /v1/nodes/{name}/drain", OPERATORS),
     ("POST /v1/controllers/{controller}/split", OPERATORS),
     ("PUT /v1/time/leap", OPERATORS),
+    ("PUT /v1/closed", OPERATORS),
+    ("GET /v1/eras", AUDITORS),
     ("GET /v1/tokens", OPERATORS),
     ("POST /v1/tokens", OPERATORS),
     ("PUT /v1/tokens/{id}/expiry", OPERATORS),

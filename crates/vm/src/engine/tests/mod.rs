@@ -33,5 +33,6 @@ fn invocation(schema: &Schema, message: &str, arguments: &Value) -> Invocation {
         time: Time(1),
         now: Time(1),
         dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
+        eras: Default::default(),
     }
 }

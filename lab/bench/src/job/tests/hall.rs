@@ -66,6 +66,7 @@ impl Hall {
             time: Time(0),
             now,
             dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
+            eras: Default::default(),
         };
         self.serial += 1;
         let revision = Revision::new(Time(0), self.serial);

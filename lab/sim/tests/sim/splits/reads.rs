@@ -8,7 +8,13 @@ use hopwire_protocol::{Found, Query, Scan};
 use super::*;
 
 fn read(query: Query, at: Option<HistoryId>) -> Request {
-    Request::Read { query, at, priority: Priority::FIRST, timeout: ms(5_000) }
+    Request::Read {
+        query,
+        at,
+        priority: Priority::FIRST,
+        timeout: ms(5_000),
+        reader: hopwire_protocol::Reader::unlimited(),
+    }
 }
 
 /// The objects and keys of all the entries in `keys`, in order.
