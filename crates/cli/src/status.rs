@@ -31,6 +31,11 @@ pub async fn run(Args { all, reporting }: Args) -> Result<ExitCode> {
     }
     say!("{}\n\n{}", headline(&cluster), node_table(&cluster));
     show_groups(&cluster, all);
+    if cluster.closed {
+        say!(
+            "\nThe cluster is CLOSED, so no send runs and no letter is delivered. `hopwire open` opens it."
+        );
+    }
     notices::show(&cluster);
     outages::show(&cluster);
     Ok(ExitCode::SUCCESS)

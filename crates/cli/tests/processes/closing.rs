@@ -64,7 +64,7 @@ async fn a_cluster_can_be_halted_while_a_controller_is_gone() {
     let payer = cluster.open_account(1, "payer", 100).await;
     let payee = cluster.open_account(2, "payee", 0).await;
     cluster.replicas(0).iter().for_each(|name| cluster.kill(name).unwrap());
-    let survivor = cluster.client_of("c1-a");
+    let survivor = cluster.client_of(&cluster.replicas(1)[0]);
     survivor.set_closed(true).await.unwrap();
     let (pay, payment) = (format!("/v1/objects/{payer}/pay"), json!({"to": payee, "amount": 1}));
     assert_eq!(told(&survivor, Method::POST, &pay, payment).await, closed());

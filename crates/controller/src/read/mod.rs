@@ -16,8 +16,8 @@ use crate::Replica;
 use crate::state::StateMachine;
 use crate::waiting::Waiter;
 
-/// Keeps a page of history within a peer message.
-const PAGE_BYTES_MAX: usize = 4 << 20;
+/// Several pages of history fit in a link's queue, beside what else it carries.
+const PAGE_BYTES_MAX: usize = 1 << 20;
 /// A page that is read whole could be 256 MB before it is cut short, and stall the replica.
 const ENTRIES_PER_FETCH: usize = 64;
 /// Until it is known how large a history's entries are.

@@ -80,7 +80,7 @@ async fn a_command_goes_by_the_catalog_that_its_client_names() {
 async fn a_command_that_names_no_version_is_told_the_one_to_send() {
     for (line, body) in [
         ("POST /v1/programs", "module"),
-        ("PUT /v1/members/east-1", r#"{"peer": "spare:1", "url": "http://spare:2"}"#),
+        ("PUT /v1/members/east-1", r#"{"peer": "127.0.0.1:1", "url": "http://127.0.0.1:2"}"#),
         ("PUT /v1/time/leap", r#"{"to": "2031-05-17T12:00:00Z"}"#),
         ("PUT /v1/quotas", "{}"),
         ("PUT /v1/quotas/acme", "{}"),
