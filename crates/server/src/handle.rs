@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_directory::Catalog;
-use hopwire_model::{Moment, NodeId, StoredBytes, Time};
+use hopwire_model::{Moment, StoredBytes, Time};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Status};
 use tokio::sync::mpsc;
@@ -14,7 +14,7 @@ use crate::answers::Holdings;
 use crate::clock;
 use crate::host::Host;
 use crate::observe::{Glance, Parent, Wanted};
-use crate::peer::Channel;
+use crate::peer::{Channel, Rehearsal};
 use crate::wire::{Console, Wire};
 
 const LOOK_FOR_TOUCH_EVERY: Duration = Duration::from_millis(10);
@@ -90,9 +90,8 @@ impl NodeHandle {
         glances
     }
 
-    /// Replaces the set of nodes to which nothing is sent.
-    pub fn cut(&self, nodes: &[NodeId]) {
-        self.host.peers.cut(nodes);
+    pub fn rehearse(&self, rehearsal: &Rehearsal) {
+        self.host.peers.rehearse(rehearsal);
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

@@ -135,6 +135,7 @@ impl Io for &Host {
 
     fn obey(&mut self, output: Output) {
         match output {
+            Output::Send { message, .. } if self.peers.withholds(&message) => {}
             Output::Send { to, message } => {
                 let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
                 self.peers.send(to, channel, &Wire::Node(message), clock::now());

@@ -18,11 +18,13 @@ mod membership;
 mod opening;
 mod probe;
 mod queue;
+mod rehearsal;
 #[cfg(test)]
 mod tests;
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
@@ -40,6 +42,7 @@ pub use self::handshake::PROTOCOL;
 use self::link::{Flushed, Link};
 use self::membership::{Peer, Table};
 use self::queue::Dropped;
+pub use self::rehearsal::Rehearsal;
 use crate::batching::{Cadence, Deadline};
 use crate::clock;
 use crate::config::ClusterConfig;
@@ -74,6 +77,8 @@ pub struct Peers {
     config: Arc<ClusterConfig>,
     tls: Option<Tls>,
     table: Table,
+    cuts_every_way: AtomicBool,
+    drops_referrals: AtomicBool,
     /// The earliest of the links'.
     due: Deadline,
     connections: Mutex<HashMap<SocketId, Arc<Connection>>>,
@@ -100,6 +105,8 @@ impl Peers {
             me,
             tls,
             table: Table::new(),
+            cuts_every_way: AtomicBool::new(false),
+            drops_referrals: AtomicBool::new(false),
             config,
             due: Deadline::default(),
             connections: Mutex::default(),
@@ -196,16 +203,6 @@ impl Peers {
         {
             self.connections.lock().remove(&socket);
             self.runtime.spawn(self.clone().retire(connection, cause));
-        }
-    }
-
-    /// Drops what would be sent to exactly these nodes, to rehearse a partition.
-    pub fn cut(&self, nodes: &[NodeId]) {
-        let names: Vec<_> =
-            nodes.iter().flat_map(|&node| Some(&self.table.get(node)?.name)).collect();
-        warn!(nodes = ?names, "rehearsing: nothing is sent to these nodes");
-        for node in (0..self.table.len() as u16).map(NodeId) {
-            self.peer(node).is_cut.store(nodes.contains(&node), Relaxed);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use hopwire_directory::Catalog;
-use hopwire_model::{NodeId, StoredBytes, Time};
+use hopwire_model::{StoredBytes, Time};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Status};
 use tokio::sync::mpsc;
@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use crate::answers::Holdings;
 use crate::handle::{NodeHandle, Touch};
 use crate::observe::{Glance, Parent, Wanted};
+use crate::peer::Rehearsal;
 
 pub trait Backend: Send + Sync + 'static {
     /// `parent` is the caller's trace, if it has one.
@@ -53,8 +54,8 @@ pub trait Backend: Send + Sync + 'static {
     /// Asks every node for a glance.
     fn gather(&self, wanted: Wanted) -> mpsc::Receiver<Glance>;
 
-    /// Replaces the set of nodes to which nothing is sent.
-    fn cut(&self, nodes: &[NodeId]);
+    /// Replaces the faults that the node rehearses.
+    fn rehearse(&self, rehearsal: &Rehearsal);
 }
 
 impl Backend for NodeHandle {
@@ -103,7 +104,7 @@ impl Backend for NodeHandle {
         self.gather(wanted)
     }
 
-    fn cut(&self, nodes: &[NodeId]) {
-        self.cut(nodes);
+    fn rehearse(&self, rehearsal: &Rehearsal) {
+        self.rehearse(rehearsal);
     }
 }

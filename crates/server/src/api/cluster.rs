@@ -21,6 +21,7 @@ use super::problem::{Code, Problem};
 use super::quotas::ShortOfStorage;
 use super::{Api, Reply, Shared, catalog, ok, text};
 use crate::clock;
+use crate::peer::Rehearsal;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -29,6 +30,12 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 struct Cuts {
     /// Node names. They replace those given before, so none heals the cuts.
     nodes: Vec<String>,
+    /// Also drops what it would send them through another node. Otherwise only the links are cut.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    every_way: bool,
+    /// Also drops what it would refer to the directory's replicas on other nodes, so that a doubt lasts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    referrals: bool,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -131,7 +138,11 @@ pub async fn cut(State(api): Shared, body: Body) -> Reply {
     let cuts: Cuts = input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let catalog = api.node.catalog();
     let nodes = cuts.nodes.iter().map(|name| super::machines::node_named(&catalog, name));
-    api.node.cut(&nodes.collect::<Result<Vec<_>, _>>()?);
+    api.node.rehearse(&Rehearsal {
+        cut: nodes.collect::<Result<_, _>>()?,
+        is_every_way: cuts.every_way,
+        drops_referrals: cuts.referrals,
+    });
     ok(&cuts)
 }
 

@@ -28,6 +28,7 @@ use crate::answers::Holdings;
 use crate::config::tests::example;
 use crate::handle::Touch;
 use crate::observe::{Glance, Parent, Wanted};
+use crate::peer::Rehearsal;
 
 const TOKEN: (&str, &str) = ("authorization", "Bearer sesame");
 const KEY: (&str, &str) = ("idempotency-key", "k1");
@@ -142,7 +143,7 @@ impl Backend for TestNode {
         mpsc::channel(1).1
     }
 
-    fn cut(&self, _: &[NodeId]) {}
+    fn rehearse(&self, _: &Rehearsal) {}
 }
 
 fn status_without_replicas(node: NodeId) -> Status {

@@ -312,9 +312,9 @@ async fn a_delayed_message_is_never_early() {
 #[tokio::test]
 async fn a_cut_drops_messages_until_it_is_healed() {
     let (a, mut b) = pair(&mut example());
-    a.cut(&[B]);
+    a.rehearse(&Rehearsal { cut: vec![B], ..Rehearsal::default() });
     a.say(B, "lost");
-    a.cut(&[]);
+    a.rehearse(&Rehearsal::default());
     a.say(B, "found");
     assert_eq!(b.next().await, message(A, "found"));
 }

@@ -88,5 +88,5 @@ impl Backend for ScriptedNode {
         panic!("that would lock every replica")
     }
 
-    fn cut(&self, _: &[NodeId]) {}
+    fn rehearse(&self, _: &Rehearsal) {}
 }
