@@ -133,6 +133,9 @@ impl<S: Store> Replica<S> {
             for (letter, waiting) in &letters {
                 leading.dispatcher.handle_news(letter, waiting, self.state.outbox(), view);
             }
+            if let Some(vote) = &resolved {
+                leading.dispatcher.handle_resolved(vote, self.state.outbox(), view);
+            }
         }
         // Its coordinator may be alive, and waiting for a seal that will never come.
         let recovered = resolved.filter(|vote| {

@@ -15,6 +15,8 @@ use crate::{Busy, Replicas, gather};
 
 /// A program that takes only a few from a long list should not be brought all of it.
 const HOPS_BEFORE_READING_AHEAD: u16 = 8;
+/// For a scout, within one region.
+const HOPS_WORTH_A_RUN: u16 = 16;
 
 /// What a program's first stop finds, before anything is run.
 enum Start {
@@ -244,6 +246,7 @@ fn execute(
     let burnt = machine.take_fuel_burnt();
     out.note_burnt(burnt);
     journey.fuel = journey.fuel.saturating_add(burnt);
+    journey.cost = journey.cost.saturating_add(burnt + for_data);
     match step {
         Ok(Step::Suspended { need, mut continuation }) => {
             if journey.hops() >= HOPS_BEFORE_READING_AHEAD {
@@ -259,6 +262,7 @@ fn execute(
                 {
                     out.tell(Local::Gather { run, size: for_data })
                 }
+                Refusal::Elsewhere if has_scouted_enough(&run, view) => bring_reads_home(*run, out),
                 Refusal::BetweenLeases => out.tell(Local::AwaitLease { run, size: for_data }),
                 refusal => obey(run, refusal, view, out),
             }
@@ -337,6 +341,20 @@ fn send_on(mut run: Box<Run>, to: Result<NodeId, Failure>, out: &mut Outputs) {
 pub fn go_home(Run { home, journey, .. }: Run, ending: Ending, out: &mut Outputs) {
     let message = home.task.run_result(RunResult { journey, ending });
     message.into_iter().for_each(|message| out.send(home.node, message));
+}
+
+/// What follows is probably what its lane has. If not, another scout goes on from there, after another
+/// run in the lane. That is dearer than a few hops, unless they cross regions.
+fn has_scouted_enough(Run { journey, suspended, .. }: &Run, view: &View) -> bool {
+    let next = suspended.as_ref().map(|(need, _)| need).filter(|it| journey.at_hand.contains(it));
+    let is_far = |need: &Need| !view.is_near(view.nearest(view.placement().owner(&need.object)));
+    next.is_some_and(|need| journey.hops() >= HOPS_WORTH_A_RUN || is_far(need))
+}
+
+fn bring_reads_home(run: Run, out: &mut Outputs) {
+    let reads = run.suspended.iter().flat_map(|(_, program)| program.reads());
+    let reads = reads.map(|(need, version)| (need.clone(), version.clone())).collect();
+    go_home(run, Ending::Scouted(reads), out);
 }
 
 /// Moves `now()` on until the program has asked, so that the lead need cover only what follows.

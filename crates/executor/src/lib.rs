@@ -62,6 +62,14 @@ pub fn execute(
     let is_stale = view.now >= queued_at + view.timing.relaunch_after;
     match job {
         Job::Run(run) if !run.is_well_formed(view.placement()) => 0,
+        // A run changes nothing, so it may end anywhere. A delivery goes home all the same, for its
+        // dispatcher to count what it has cost.
+        Job::Run(run) if Some(run.journey.deadline) < view.passed_time() => {
+            if run.journey.poster.is_some() {
+                hop::go_home(*run, Ending::Stopped(Failure::Unknown), out);
+            }
+            0
+        }
         Job::Run(run) if is_stale => {
             let failure = Failure::Overloaded(Some(view.placement().owner(run.next_object())));
             hop::go_home(*run, Ending::Stopped(failure), out);

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use hopwire_model::{HistoryId, Moment};
-use hopwire_protocol::{Query, Reader, ToGateway};
+use hopwire_protocol::{Journey, Query, Reader, ToGateway};
 use hopwire_task::timing::TICK;
-use hopwire_task::{Footprint, Outputs, View};
+use hopwire_task::{Footprint, Local, Outputs, View};
 
 use crate::commit_wait::{CommitWait, Final};
 use crate::memory::Memory;
@@ -63,6 +63,7 @@ impl Gateway {
         let Self { memory, transactions, reads, .. } = self;
         match message {
             ToGateway::RunResult(result) if result.is_well_formed(view.placement()) => {
+                charge_delivery(&result.journey, out);
                 transactions.handle_run_result(*result, &mut Turn { memory, view, out });
             }
             ToGateway::RunResult(_) => {}
@@ -133,5 +134,14 @@ impl Gateway {
     pub fn footprint(&self) -> Footprint {
         let own = [("reads", self.reads.count()), ("held answers", self.commit_wait.count())];
         own.into_iter().chain(self.transactions.footprint()).collect()
+    }
+}
+
+/// Every run of a delivery comes home to its dispatcher's node, even one that nobody waits for. Its
+/// first stop is the letter's owner.
+fn charge_delivery(Journey { poster, stops, cost, gathered, .. }: &Journey, out: &mut Outputs) {
+    if let Some((poster, first)) = poster.as_deref().zip(stops.first()) {
+        let fuel = cost.saturating_add(*gathered);
+        out.tell(Local::Spent { to: first.controller, poster: poster.clone(), fuel });
     }
 }

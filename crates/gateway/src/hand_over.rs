@@ -101,6 +101,7 @@ pub fn hand_over(
     let hand_over = HandOver {
         id,
         sent,
+        wanted_until: journey.deadline,
         program,
         payer: journey.poster.as_deref().unwrap_or(&invocation.call.caller).clone(),
         invocation,
@@ -110,6 +111,7 @@ pub fn hand_over(
         fuel: journey.fuel,
         began: journey.transaction.began,
         deployment: journey.deployment,
+        holds_up_others: journey.holds_up_others,
         attempts,
         hops: journey.hops(),
     };

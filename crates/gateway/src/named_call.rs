@@ -11,6 +11,7 @@ use hopwire_directory::{Catalog, Program};
 use hopwire_model::schema::{ArgumentError, Field, Message, Senders};
 use hopwire_model::{Call, Caller, Digest, ObjectId, Record, RequestKey, Role, Sent, Time, letter};
 use hopwire_protocol::Misfit;
+use hopwire_task::Delivery;
 use serde_json::Value as Json;
 
 /// A gateway parses this much in less time than it runs a payment.
@@ -26,6 +27,8 @@ pub struct NamedCall {
     pub sent: Option<Sent>,
     /// For a timer, when it is due. Its dispatcher's clock may be ahead, and a refusal is for good.
     pub not_before: Time,
+    /// For a delivery: another poster's letters wait behind its own.
+    pub holds_up_others: bool,
     /// `None` for a delivery, whose arguments are in its letter.
     json: Option<Bytes>,
     /// The version that `call` was last encoded for, and how that went.
@@ -58,18 +61,20 @@ impl NamedCall {
             token: None,
             sent: None,
             not_before: Time(0),
+            holds_up_others: false,
             json: Some(json.into()),
             encoded: None,
             as_resend: Vec::new(),
         }
     }
 
-    pub fn delivery(letter: &ObjectId) -> Self {
+    pub fn delivery(delivery: &Delivery) -> Self {
         Self {
-            call: letter::delivery(letter),
+            call: letter::delivery(&delivery.letter),
+            not_before: delivery.not_before,
+            holds_up_others: delivery.holds_up_others,
             token: None,
             sent: None,
-            not_before: Time(0),
             json: None,
             encoded: None,
             as_resend: Vec::new(),

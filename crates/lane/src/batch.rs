@@ -1,7 +1,7 @@
 //! Transactions that are voted on together, as one attempt.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Charge, Claim, ControllerId, Time, Verdict, Write};
+use hopwire_model::{Caller, Charge, Claim, ControllerId, Time, Verdict, Write};
 use hopwire_vm::Invocation;
 
 use crate::Limits;
@@ -20,8 +20,6 @@ pub struct Batch {
     pub not_after: Option<Time>,
     /// The latest time of its requests. It must be dated above.
     pub requested: Time,
-    /// The owners of what it read at a cut, which no claim names.
-    pub sources: Vec<ControllerId>,
     bytes: usize,
 }
 
@@ -31,9 +29,13 @@ pub struct Executed {
     pub invocation: Invocation,
     pub verdict: Verdict,
     pub claims: Vec<Claim>,
+    /// The owners of what it read at a cut, which no claim names.
+    pub sources: Vec<ControllerId>,
     pub charge: Option<Charge>,
     pub began: Time,
     pub deployment: CatalogVersion,
+    pub payer: Caller,
+    pub holds_up_others: bool,
     pub attempts: u16,
     pub hops: u16,
 }

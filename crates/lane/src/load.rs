@@ -6,9 +6,8 @@
 
 use std::hash::Hash;
 
-use compact_str::CompactString;
 use foldhash::HashMap;
-use hopwire_model::ObjectId;
+use hopwire_model::{Caller, ObjectId};
 
 use crate::HandOver;
 
@@ -21,7 +20,7 @@ pub struct Load {
     capacity: u64,
     total: u64,
     by_cause: HashMap<ObjectId, u64>,
-    by_caller: HashMap<CompactString, u64>,
+    by_caller: HashMap<Caller, u64>,
 }
 
 impl Load {
@@ -34,7 +33,7 @@ impl Load {
     pub fn admits(&self, request: &HandOver) -> bool {
         let free = self.capacity.saturating_sub(self.total);
         let of_cause = self.by_cause.get(&request.cause).copied().unwrap_or(0);
-        let of_caller = self.by_caller.get(&request.payer.name).copied().unwrap_or(0);
+        let of_caller = self.by_caller.get(&request.payer).copied().unwrap_or(0);
         let own = if of_caller == 0 { 0 } else { self.work(request) };
         self.total <= 2 * self.capacity
             && of_cause <= OBJECT_MULTIPLE * free
@@ -45,14 +44,14 @@ impl Load {
         let work = self.work(request);
         self.total += work;
         *self.by_cause.entry(request.cause.clone()).or_default() += work;
-        *self.by_caller.entry(request.payer.name.clone()).or_default() += work;
+        *self.by_caller.entry(request.payer.clone()).or_default() += work;
     }
 
     pub fn remove(&mut self, request: &HandOver) {
         let work = self.work(request);
         self.total -= work;
         subtract(&mut self.by_cause, &request.cause, work);
-        subtract(&mut self.by_caller, &request.payer.name, work);
+        subtract(&mut self.by_caller, &request.payer, work);
     }
 
     /// None counts for more than a quarter of the room, so that it takes a queue to fill a lane.

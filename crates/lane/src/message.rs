@@ -64,6 +64,8 @@ pub struct HandOver {
     pub id: HandOverId,
     /// A time that had passed when it was sent.
     pub sent: Time,
+    /// Its request times out then, so it is not begun later.
+    pub wanted_until: Time,
     pub program: ProgramId,
     pub invocation: Invocation,
     /// Whose work it is: its caller, or the sender of the letter that it delivers.
@@ -78,6 +80,8 @@ pub struct HandOver {
     /// The lane only passes these on.
     pub began: Time,
     pub deployment: CatalogVersion,
+    /// It delivers a letter behind which another payer's wait.
+    pub holds_up_others: bool,
     pub attempts: u16,
     pub hops: u16,
 }
@@ -101,8 +105,16 @@ pub enum Return {
     /// is no place to wait that long.
     Leased(ObjectId, Time),
     Unreachable(ControllerId),
+    /// It needs keys that this controller is giving to its child.
+    Splitting(ControllerId),
     /// This node has no lane, or not yet. With the leader of its controller, if it knows one.
     NoLane(Option<NodeId>),
+    /// Its key's receipt may have expired while it was on its way.
+    TooOld,
+    /// Its version of the program has been replaced, or a vote refused it and named no object.
+    Refused,
+    /// It would store something on this controller, whose disks are nearly full.
+    DiskFull(ControllerId),
 }
 
 /// To a leader: all that has changed in what a lane wants there.

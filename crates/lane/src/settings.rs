@@ -12,7 +12,8 @@ pub struct Timing {
     /// How long a transaction may wait before it is returned. One that has speculated gets twice
     /// as long, since others have built on it.
     pub patience: Duration,
-    /// How long a speculation holds up those behind it for want of a grant, besides two votes' time.
+    /// How long a speculation holds up those behind it for want of a grant or a scout, besides two
+    /// votes' time.
     pub grant_patience: Duration,
 }
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_lane::{
     Grant, Grants, HandOver, HandOverId, Intake, Lane, LaneId, Limits, Output, ProgramId, Reply,
-    Reservation, Return, Runner, Timing,
+    Reservation, Return, Runner, Setback, Timing,
 };
 use hopwire_model::{
     Call, Caller, Claim, ControllerId, Moment, NodeId, ObjectId, Placement, Revision, Role, State,
-    Subject, TallyClaim, Time, Verdict, Version,
+    Subject, TallyClaim, Time, Verdict, Version, Write,
 };
 use hopwire_vm::{Finished, Invocation, Need, Step, World};
 
@@ -46,6 +47,7 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
             launch: 1,
         },
         sent: time,
+        wanted_until: Time::MAX,
         program: ProgramId::named("test"),
         invocation: Invocation {
             call,
@@ -62,6 +64,7 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
         fuel: 50_000,
         began: time,
         deployment: Default::default(),
+        holds_up_others: false,
         attempts: 0,
         hops: 0,
     }
@@ -201,7 +204,7 @@ fn a_lane_that_ends_returns_only_what_was_never_put_to_the_vote() {
     run(&mut lane, request(1, "firm", "cell:hot", at(1)), 0, at(1));
     lane.next_batch(at(2), NOW).unwrap();
     run(&mut lane, request(2, "firm", "cell:hot", at(1)), 0, at(3));
-    let replies = Vec::from_iter(lane.end(None, NOW).filter_map(|output| match output {
+    let replies = Vec::from_iter(lane.end(None).filter_map(|output| match output {
         Output::Reply(id, reply) => Some((id.transaction, reply)),
         _ => None,
     }));
@@ -232,4 +235,156 @@ fn a_transaction_that_was_returned_does_not_run_when_its_grants_come() {
     lane.handle_grants(ControllerId(0), Grants { heard: u64::MAX, ..grants }, later);
     lane.run(&mut Adder, at(501), later);
     assert!(lane.next_batch(at(501), later).is_none());
+}
+
+#[test]
+fn a_lane_that_ends_releases_what_it_had_kept_for_later() {
+    let (mut lane, awaited) = (lane(), request(1, "firm", "cell:hot", at(1)));
+    lane.handle_grants(ControllerId(0), grants_for(&awaited, 0), NOW);
+    let asks = lane.end(None).flat_map(|output| match output {
+        Output::Reserve(_, reserve) => reserve.asks,
+        _ => Vec::new(),
+    });
+    let released = asks.filter(|ask| ask.wanted.is_none()).count();
+    assert_eq!(released, awaited.needs.len());
+}
+
+/// A leader ignores a message that a later one has overtaken.
+#[test]
+fn a_lane_that_ends_releases_everything_in_its_last_message() {
+    let (mut lane, awaited) = (lane(), request(1, "firm", "cell:hot", at(1)));
+    lane.handle_grants(ControllerId(0), grants_for(&awaited, 0), NOW);
+    lane.handle_hand_over(request(2, "firm", "cell:other", at(1)), NOW);
+    lane.advance(NOW);
+    let last = lane.end(None).filter_map(|output| match output {
+        Output::Reserve(_, reserve) => Some(reserve.asks),
+        _ => None,
+    });
+    assert_eq!(last.last().unwrap().iter().filter(|ask| ask.wanted.is_none()).count(), 4);
+}
+
+#[test]
+fn a_deployment_returns_all_from_before_it_that_are_not_in_the_vote() {
+    let mut lane = lane();
+    run(&mut lane, request(1, "firm", "cell:hot", at(1)), 0, at(1));
+    lane.next_batch(at(2), NOW).unwrap();
+    run(&mut lane, request(2, "firm", "cell:hot", at(1)), 0, at(3));
+    lane.handle_hand_over(request(3, "firm", "cell:other", at(1)), NOW);
+    let deployment = CatalogVersion(1);
+    run(&mut lane, HandOver { deployment, ..request(4, "firm", "cell:hot", at(1)) }, 0, at(3));
+    lane.handle_hand_over(request(5, "firm", "cell:hot", at(1)), NOW);
+    assert_eq!(returned(&mut lane), [2, 3, 5].map(|number| (number, Return::Refused)));
+    lane.handle_abort(Default::default());
+    assert_eq!(returned(&mut lane), [(1, Return::Refused)]);
+    lane.run(&mut Adder, at(4), NOW);
+    let (batch, _) = lane.next_batch(at(4), NOW).unwrap();
+    assert!(matches!(&batch.transactions[..], [only] if only.invocation.call.key == "4"));
+}
+
+#[test]
+fn a_batch_that_was_only_late_keeps_no_newcomer_out_of_the_next() {
+    let mut lane = lane();
+    run(&mut lane, request(1, "firm", "cell:hot", at(1)), 0, at(1));
+    lane.next_batch(at(2), NOW).unwrap();
+    lane.handle_abort(Setback { was_late: true, ..Setback::default() });
+    run(&mut lane, request(2, "firm", "cell:other", at(1)), 0, at(3));
+    assert_eq!(lane.next_batch(at(4), NOW).unwrap().0.transactions.len(), 2);
+}
+
+/// Its program also sends a letter.
+struct Poster;
+
+impl Runner for Poster {
+    fn has_time(&self) -> bool {
+        true
+    }
+
+    fn has_time_for(&self, _: &HandOver) -> bool {
+        true
+    }
+
+    fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step {
+        let Step::Finished(mut run) = Adder.run(request, world) else { unreachable!() };
+        let (object, write) =
+            (letter_of(request), Write::Put(Revision::new(Time(2), 2), "".into()));
+        run.reads.push((Need { object: object.clone(), at: None }, Version::default()));
+        let (revision, tallies) = (Revision::UNBORN, Default::default());
+        run.claims.push(Claim { object, revision, tallies, write: Some(write) });
+        Step::Finished(run)
+    }
+}
+
+fn letter_of(request: &HandOver) -> ObjectId {
+    format!("letter:{}", request.id.transaction).parse().unwrap()
+}
+
+fn post(lane: &mut Lane, number: u64) {
+    let mut request = request(number, "firm", &format!("cell:{number}"), at(1));
+    request.needs.push((Subject::Object(letter_of(&request)), Reservation::Exclusive));
+    let grants = grants_for(&request, 0);
+    lane.handle_hand_over(request, NOW);
+    lane.handle_grants(ControllerId(0), grants, NOW);
+    lane.run(&mut Poster, at(1), NOW);
+}
+
+#[test]
+fn a_firm_is_taken_to_lack_room_for_letters_only_by_noes_that_may_mean_that() {
+    for (too_old, is_barred) in [(vec![], true), (vec![0, 1], false)] {
+        let mut lane = lane();
+        (0..2).for_each(|number| post(&mut lane, number));
+        lane.next_batch(at(2), NOW).unwrap();
+        let losers = vec![(0, None), (1, None)];
+        lane.handle_abort(Setback { losers, too_old, ..Setback::default() });
+        assert_eq!(returned(&mut lane).len(), 2);
+        run(&mut lane, request(9, "neighbour", "cell:hot", at(1)), 0, at(1));
+        post(&mut lane, 2);
+        assert_eq!(returned(&mut lane) == [(2, Return::Refused)], is_barred);
+    }
+}
+
+/// It has time for one run in each pause.
+struct Pausing(bool);
+
+impl Runner for Pausing {
+    fn has_time(&self) -> bool {
+        true
+    }
+
+    fn has_time_for(&self, _: &HandOver) -> bool {
+        self.0
+    }
+
+    fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step {
+        self.0 = false;
+        Adder.run(request, world)
+    }
+}
+
+#[test]
+fn firms_take_turns_at_the_time_that_is_left_for_heavy_work() {
+    let mut lane = lane();
+    for (number, firm) in (0..).zip(["greedy", "greedy", "greedy", "greedy", "modest", "modest"]) {
+        let request = request(number, firm, &format!("cell:{number}"), at(1));
+        let request =
+            HandOver { fuel: request.fuel * if firm == "greedy" { 3 } else { 1 }, ..request };
+        let grants = grants_for(&request, 0);
+        lane.handle_hand_over(request, NOW);
+        lane.handle_grants(ControllerId(0), grants, NOW);
+    }
+    lane.run(&mut Pausing(false), at(1), NOW);
+    (0..4).for_each(|_| lane.run(&mut Pausing(true), at(1), NOW));
+    let (batch, _) = lane.next_batch(at(2), NOW).unwrap();
+    let keys = Vec::from_iter(batch.transactions.iter().map(|run| &*run.invocation.call.key));
+    assert_eq!(keys, ["0", "4", "5", "1"]);
+}
+
+#[test]
+fn a_transaction_whose_request_has_timed_out_is_not_begun() {
+    let mut lane = lane();
+    for (number, wanted_until) in [(1, at(99)), (2, at(100))] {
+        let request = HandOver { wanted_until, ..request(number, "firm", "cell:hot", at(1)) };
+        run(&mut lane, request, 0, at(100));
+    }
+    assert_eq!(returned(&mut lane), [(1, Return::Blocked("cell:hot".parse().unwrap()))]);
+    assert_eq!(lane.next_batch(at(100), NOW).unwrap().0.transactions.len(), 1);
 }

@@ -151,6 +151,9 @@ impl<S: Store> Hosted<S> {
                 replica.handle_delivered(serial, result, view, out)
             }
             (Input::Local(Local::FromDirectory(..)), Duty::Controller(_)) => {}
+            (Input::Local(Local::Spent { poster, fuel, .. }), Duty::Controller(replica)) => {
+                replica.handle_spent(&poster, fuel, view)
+            }
             (Input::Local(Local::Decided { decisions, .. }), Duty::Controller(replica)) => {
                 replica.handle_decided(decisions, view, out)?
             }

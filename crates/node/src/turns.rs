@@ -289,9 +289,9 @@ fn feed_gateway(gateway: &mut Gateway, input: Input, view: &View, out: &mut Outp
         Input::Request(ticket, request, came) => {
             begin_request(gateway, (ticket, *request), came, view, out)
         }
-        Input::Local(Local::Deliver { from, serial, letter, timeout }) => {
+        Input::Local(Local::Deliver { from, serial, delivery }) => {
             let requester = Requester::Dispatcher(from, serial);
-            gateway.send(requester, NamedCall::delivery(&letter), timeout, view, out);
+            gateway.send(requester, NamedCall::delivery(&delivery), delivery.timeout, view, out);
         }
         Input::Local(Local::Refreshed { serial, is_fresh, .. }) => {
             gateway.handle_refreshed(serial, is_fresh, view, out)

@@ -73,6 +73,10 @@ pub enum Failure {
          deleted, so ask the operator to raise it with `hopwire quota set --storage`"
     )]
     OverStorageQuota { stored: u64, quota: u64 },
+    #[error("too much of your work is waiting in the cluster; send less at once, or again later")]
+    OverMemoryShare(Option<ControllerId>),
+    #[error("you have stored more than is left free on the disks; ask the operator to make room")]
+    OverDiskShare(Option<ControllerId>),
     #[error("a disk is nearly full, so no new work is taken until the operator has made room")]
     DiskFull(Option<ControllerId>),
     #[error("not decided in time; send again with the same key")]

@@ -77,6 +77,7 @@ pub enum Counter {
     Speculated,
     Misspeculated,
     SpeculationAbandoned,
+    KeptPlace,
     DeferredToNextBatch,
     BatchCommitted,
     BatchFell,

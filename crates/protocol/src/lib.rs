@@ -12,6 +12,7 @@ mod message;
 mod peer;
 mod read;
 mod run;
+mod shares;
 mod status;
 pub mod trace;
 mod vote;
@@ -26,6 +27,7 @@ pub use message::{
 pub use peer::{Forwarded, Opinion, Ping, ToNode};
 pub use read::{Found, Query, Read, Reader, SCAN_PAGE_BYTES, Scan, entry_bytes};
 pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId, Undated};
+pub use shares::{Payer, Pool, Portion, Shares};
 pub use status::{
     ArchiveStatus, BlockedLetter, CertificateStatus, Holdup, InDoubt, Letters, ReplicaStatus,
     Requests, Status,

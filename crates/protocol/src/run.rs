@@ -7,14 +7,15 @@ use foldhash::HashMap;
 use hopwire_directory::{CatalogVersion, Freshness};
 use hopwire_lane::ProgramId;
 use hopwire_model::{
-    AttemptId, Caller, ControllerId, HistoryId, Moment, NodeId, ObjectId, Placement, Time,
+    AttemptId, Call, Caller, ControllerId, HistoryId, Moment, NodeId, ObjectId, Placement, Time,
+    Version,
 };
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::trace::Mark;
-use crate::{Address, Failure, Leasing, Misfit, ObjectCopy, Receipt};
+use crate::{Address, Failure, Leasing, Misfit, ObjectCopy, Payer, Receipt};
 
 /// A program in flight.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +113,12 @@ pub struct Journey {
     pub gathered: u64,
     /// For a delivery: on whose behalf its letter was sent.
     pub poster: Option<Box<Caller>>,
+    /// For a delivery: another poster's letters wait behind its own.
+    pub holds_up_others: bool,
+    /// Nobody waits for it after this, so it is dropped wherever it is.
+    pub deadline: Time,
+    /// In fuel, of all its steps so far: the program's own, and what its data costs.
+    pub cost: u64,
     /// By the program itself, at all its stops so far.
     pub fuel: u64,
     /// The hot objects that it has read.
@@ -120,6 +127,8 @@ pub struct Journey {
     pub doomed_by: Option<ObjectId>,
     /// It only fetches copies for this program's lane.
     pub scout_for: Option<ProgramId>,
+    /// For a scout: what its lane has already.
+    pub at_hand: BTreeSet<Need>,
     /// For a run under a snapshot transaction: the cut that all its reads are pinned to.
     pub cut: Option<HistoryId>,
     /// How far ahead of its host's clock `now()` is.
@@ -130,7 +139,7 @@ pub struct Journey {
 }
 
 impl Journey {
-    pub fn new(transaction: TransactionId, launch: u16) -> Self {
+    pub fn new(transaction: TransactionId, launch: u16, deadline: Time) -> Self {
         let (deployment, stops, poster, fuel, hot, doomed_by, scout_for, cut, lead, marks) =
             Default::default();
         Self {
@@ -141,6 +150,10 @@ impl Journey {
             fetched_from: Vec::new(),
             gathered: 0,
             poster,
+            holds_up_others: false,
+            deadline,
+            cost: 0,
+            at_hand: BTreeSet::new(),
             fuel,
             hot,
             doomed_by,
@@ -158,6 +171,11 @@ impl Journey {
                 && placement.has_node(stop.node)
                 && placement.has_node(stop.leader)
         })
+    }
+
+    pub fn payer(&self, call: &Call) -> Payer {
+        let caller = self.poster.as_deref().unwrap_or(&call.caller).clone();
+        Payer { caller, holds_up_others: self.holds_up_others }
     }
 
     /// Every replica that it has read from.
@@ -230,6 +248,8 @@ pub enum Ending {
         /// The attempt that the last stop has begun, if it has.
         ahead: Option<Box<Ahead>>,
     },
+    /// A scout has read this, and what it needs next its lane has.
+    Scouted(Vec<(Need, Version)>),
     /// The request was settled before.
     Receipt(Receipt),
     Stopped(Failure),

@@ -12,7 +12,7 @@ use hopwire_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Address, Recall, Task, Undated};
+use crate::{Address, Payer, Recall, Task, Undated};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LeaderRequest {
@@ -90,6 +90,7 @@ pub struct Part {
     pub request: RequestKey,
     /// The last that the gateway had heard of when it launched the program.
     pub deployment: CatalogVersion,
+    pub payer: Payer,
     pub claims: Vec<Claim>,
     /// Only for the owner of the addressed object.
     pub receipt: Option<Box<NewReceipt>>,

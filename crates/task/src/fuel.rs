@@ -4,7 +4,7 @@
 //! objects pays as one that loops does. These prices decide only when a program runs. They are no
 //! part of any verdict, and so may change freely.
 
-use hopwire_model::{Call, Record, Verdict, Write};
+use hopwire_model::{Call, Moment, Record, Verdict, Write};
 use hopwire_protocol::ObjectCopy;
 use hopwire_vm::{Finished, Step};
 
@@ -22,6 +22,24 @@ const FUEL_PER_BYTE_STORED: u64 = 32;
 const LARGE_OBJECT_BYTES: usize = 1 << 10;
 /// About what it takes to name an object.
 const NEED_BYTES: usize = 64;
+
+/// What a payer has burnt, leaking away at its quota. A run's cost is known only afterwards, so the
+/// last one may overfill it.
+#[derive(Default)]
+pub struct Bucket {
+    fuel: u64,
+    at: Moment,
+}
+
+impl Bucket {
+    pub fn fill(&mut self, fuel: u64, per_second: u64, now: Moment) {
+        *self = Self { fuel: self.left(per_second, now).saturating_add(fuel), at: now };
+    }
+
+    pub fn left(&self, per_second: u64, now: Moment) -> u64 {
+        self.fuel.saturating_sub((per_second as f64 * now.since(self.at).as_secs_f64()) as u64)
+    }
+}
 
 /// What a step costs besides running the program.
 pub fn for_data(call: &Call, step: &Step) -> u64 {

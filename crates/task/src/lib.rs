@@ -23,7 +23,7 @@ pub use dates::{Dates, Wants};
 pub use knowledge::{Knowledge, Snapshot, View};
 pub use leases::{HeldLease, Leased, Leases, RenewedTo};
 pub use limits::{Footprint, LeaseLimits, Limits};
-pub use local::{Local, Obstacle};
+pub use local::{Delivery, Local, Obstacle};
 pub use outputs::{Counts, Effect, Outputs};
 pub use peers::{Peers, Reach};
 pub use programs::Programs;

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 /// the simulator can make them tiny, and reach what happens beyond them.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Open at one gateway. One caller gets half, so that it cannot take every place while it
-    /// waits on a contended object.
+    /// Open at one gateway. No caller has more than it leaves free, so that a few cannot take
+    /// every place while they wait on a contended object.
     pub transactions: usize,
     /// Open at one gateway.
     pub reads: usize,
@@ -22,8 +22,12 @@ pub struct Limits {
     /// Of the adds that may pile up behind those in doubt, on all of a controller's objects. Each
     /// counts with its whole object, since all their entries are written at once when the doubt ends.
     pub backlog_bytes: usize,
-    /// To each controller, so that one that is unreachable delays no letter but its own.
+    /// To each controller, so that one that is unreachable delays no letter but its own. No poster
+    /// takes more of them than it leaves free.
     pub deliveries: usize,
+    /// Beyond those, for as many again that are slow, and one each for posters that have none. So it
+    /// takes hundreds of firms with slow letters to shut another out.
+    pub spare_deliveries: usize,
     /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
     /// once would bury it in the answers.
     pub inquiries_per_tick: usize,
@@ -85,7 +89,8 @@ impl Default for Limits {
             waiters: 16_384,
             stranded_requests: 16_384,
             backlog_bytes: 64 << 20,
-            deliveries: 32,
+            deliveries: 64,
+            spare_deliveries: 448,
             inquiries_per_tick: 64,
             votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,

@@ -35,8 +35,13 @@ pub enum Local {
     Deliver {
         from: ControllerId,
         serial: u64,
-        letter: ObjectId,
-        timeout: Duration,
+        delivery: Delivery,
+    },
+    /// From a gateway to a leader: a run of one of its deliveries has cost this poster so much fuel.
+    Spent {
+        to: ControllerId,
+        poster: Caller,
+        fuel: u64,
     },
     Delivered {
         to: ControllerId,
@@ -78,6 +83,16 @@ pub enum Local {
     Stored(ControllerId, StoredBytes),
     /// For housekeeping to tell the directory: this group has done as the order of this epoch says.
     Reached(GroupId, Step),
+}
+
+#[derive(Debug)]
+pub struct Delivery {
+    pub letter: ObjectId,
+    pub timeout: Duration,
+    /// When a timer is due. The request's time is never earlier.
+    pub not_before: Time,
+    /// Another poster's letters wait behind this one.
+    pub holds_up_others: bool,
 }
 
 /// What keeps a replica from serving a program or a read just now.

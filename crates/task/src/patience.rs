@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use hopwire_model::{Moment, Time};
+
 use crate::View;
 
 /// Beyond this round trip between regions, waits for rivals grow in proportion.
@@ -22,6 +24,11 @@ impl View<'_> {
         let bounds = self.fresh_time().zip(self.passed_time());
         let direct = bounds.map_or(Duration::ZERO, |(fresh, passed)| fresh.since(passed));
         direct.min(ROUND_TRIP_MAX) * if self.peers.has_detours() { 2 } else { 1 }
+    }
+
+    /// Cluster time will not be past this at `moment`, unless it leaps.
+    pub fn time_at(&self, moment: Moment) -> Time {
+        self.fresh_time().unwrap_or(self.directory().outlook) + moment.since(self.now)
     }
 
     /// A wait for rivals, which lasts so many of their round trips.

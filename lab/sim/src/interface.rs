@@ -132,6 +132,8 @@ fn failed(failure: &Failure) -> (u16, Value) {
         Failure::Overloaded(_)
         | Failure::OverFuelQuota { .. }
         | Failure::OverStorageQuota { .. }
+        | Failure::OverMemoryShare(_)
+        | Failure::OverDiskShare(_)
         | Failure::DiskFull(_) => problem(429, "aborted", "overloaded"),
         Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate => {
             problem(503, "aborted", "unreachable")

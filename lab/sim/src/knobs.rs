@@ -108,6 +108,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         stranded_requests: random.pick(&[1, 4, usual.stranded_requests]),
         backlog_bytes: random.pick(&[1, 4_000, usual.backlog_bytes]),
         deliveries,
+        spare_deliveries: if deliveries == usual.deliveries { usual.spare_deliveries } else { 0 },
         inquiries_per_tick: random.pick(&[1, usual.inquiries_per_tick]),
         votes_without_time: random.pick(&[1, 4, usual.votes_without_time]),
         entry_bytes: random.pick(&[1, 1_000, usual.entry_bytes]),

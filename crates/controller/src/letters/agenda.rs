@@ -30,21 +30,32 @@ impl Agenda {
         self.change(poster, |queue| queue.remove(&(time, letter)));
     }
 
-    /// The next caller's earliest letter.
-    pub fn pop_due(&mut self, now: Time) -> Option<ObjectId> {
+    /// The next caller's earliest letter. Only the few with letters out, or held back, lack a place.
+    pub fn pop_due(
+        &mut self,
+        now: Time,
+        has_place: impl Fn(Poster) -> bool,
+    ) -> Option<(ObjectId, Poster)> {
         while let Some(&(_, poster)) = self.waiting.first().filter(|(time, _)| *time <= now) {
             self.waiting.pop_first();
             self.due.insert(poster);
         }
-        let later = self.due.range((Excluded(self.last_served), Unbounded)).next();
-        self.last_served = *later.or(self.due.first())?;
-        self.change(self.last_served, BTreeSet::pop_first).map(|(_, letter)| letter)
+        let later = self.due.range((Excluded(self.last_served), Unbounded));
+        let in_turn = later.chain(self.due.range(..=self.last_served));
+        self.last_served = in_turn.copied().find(|&poster| has_place(poster))?;
+        self.change(self.last_served, BTreeSet::pop_first)
+            .map(|(_, letter)| (letter, self.last_served))
     }
 
-    /// `None` if it is empty.
-    pub fn next_time(&self) -> Option<Time> {
-        let overdue = self.due.first().map(|_| Time::default());
-        overdue.or(self.waiting.first().map(|(time, _)| *time))
+    /// `None` if no caller that has a place has a letter.
+    pub fn next_time(&self, has_place: impl Fn(Poster) -> bool) -> Option<Time> {
+        let overdue = self.due.iter().map(|&poster| (Time::default(), poster));
+        let mut all = overdue.chain(self.waiting.iter().copied());
+        all.find(|&(_, poster)| has_place(poster)).map(|(time, _)| time)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
     }
 
     fn change<T>(

@@ -265,7 +265,16 @@ impl LockManager {
                 return Ok(Some(Reason::TooOld));
             }
         }
-        if !self.room.admits(&part.claims, committed.state.outbox(), view.limits.letters) {
+        // Only a first run is turned away sooner, and a lane's may store elsewhere than that did.
+        if part.stores() && view.has_full_disk(self.controller) {
+            return Ok(Some(Reason::DiskFull(self.controller)));
+        }
+        if !self.room.admits(
+            &part.claims,
+            committed.state.outbox(),
+            view.limits.letters,
+            part.payer.leeway(),
+        ) {
             out.count(Counter::LettersTurnedAway);
             return Ok(Some(Reason::Refused));
         }

@@ -6,11 +6,13 @@
 //!
 //! It is judged at the vote, and ends in a No. No program sees it, so neither does a replay.
 
-use crate::state::outbox::{Outbox, Poster, Shares, sends};
 use foldhash::HashMap;
 use hopwire_model::letter::Letter;
 use hopwire_model::{AttemptId, Claim, Write};
+use hopwire_protocol::Shares;
 use hopwire_task::Footprint;
+
+use crate::state::outbox::{Outbox, Poster, sends};
 
 const LETTERS_PER_FREE_PLACE: usize = 4;
 
@@ -19,24 +21,24 @@ const LETTERS_PER_FREE_PLACE: usize = 4;
 #[derive(Default)]
 pub struct Room {
     attempts: HashMap<AttemptId, Vec<(Poster, usize)>>,
-    promised: Shares,
+    promised: Shares<Poster>,
 }
 
 impl Room {
     /// A caller can always put one letter in the place of another, as a timer that repeats does.
-    pub fn admits(&self, claims: &[Claim], outbox: &Outbox, places: usize) -> bool {
+    pub fn admits(&self, claims: &[Claim], outbox: &Outbox, places: usize, leeway: usize) -> bool {
         let Some((poster, sent)) = posting(claims) else { return true };
         let written = claims.iter().filter(|claim| claim.write.is_some());
         let ended = written.filter_map(|claim| outbox.get(&claim.object));
         let added = sent.saturating_sub(ended.filter(|ended| ended.poster == poster).count());
-        let own = outbox.shares().of(poster) + self.promised.of(poster) + added;
+        let own = outbox.shares().of(&poster) + self.promised.of(&poster) + added;
         let all = outbox.shares().total() + self.promised.total() + added;
-        added == 0 || own <= LETTERS_PER_FREE_PLACE * places.saturating_sub(all)
+        added == 0 || own <= leeway * LETTERS_PER_FREE_PLACE * places.saturating_sub(all)
     }
 
     pub fn promise(&mut self, attempt: AttemptId, claims: &[Claim]) {
         if let Some((poster, sent)) = posting(claims) {
-            self.promised.add(poster, sent);
+            self.promised.add(&poster, sent);
             self.attempts.entry(attempt).or_default().push((poster, sent));
         }
     }
@@ -44,7 +46,7 @@ impl Room {
     /// The state machine has the attempt's outcome, or the vote is No after all.
     pub fn settle(&mut self, attempt: AttemptId) {
         for (poster, sent) in self.attempts.remove(&attempt).unwrap_or_default() {
-            self.promised.remove(poster, sent);
+            self.promised.remove(&poster, sent);
         }
     }
 
@@ -61,7 +63,7 @@ impl Room {
 fn posting(claims: &[Claim]) -> Option<(Poster, usize)> {
     let mut sent = claims.iter().filter(|claim| sends(claim));
     let Some(Write::Put(_, plain)) = &sent.next()?.write else { return None };
-    Some((Poster::of(&Letter::decode(plain)?), 1 + sent.count()))
+    Some((Poster::of(&Letter::decode(plain)?.caller), 1 + sent.count()))
 }
 
 #[cfg(test)]
@@ -106,11 +108,11 @@ mod tests {
         }
         let attempt = AttemptId { time: Time(1), serial: 1 };
         room.promise(attempt, &vec![send("flood", 1); 80]);
-        assert!(!room.admits(&[send("flood", 2)], &outbox, 100));
-        assert!(!room.admits(&[end("other", 0), send("flood", 2)], &outbox, 100));
-        assert!(room.admits(&[end("flood", 0), send("flood", 2)], &outbox, 100));
-        assert!(room.admits(&[send("other", 1)], &outbox, 100));
+        assert!(!room.admits(&[send("flood", 2)], &outbox, 100, 1));
+        assert!(!room.admits(&[end("other", 0), send("flood", 2)], &outbox, 100, 1));
+        assert!(room.admits(&[end("flood", 0), send("flood", 2)], &outbox, 100, 1));
+        assert!(room.admits(&[send("other", 1)], &outbox, 100, 1));
         room.settle(attempt);
-        assert!(room.admits(&[send("flood", 2)], &outbox, 100));
+        assert!(room.admits(&[send("flood", 2)], &outbox, 100, 1));
     }
 }

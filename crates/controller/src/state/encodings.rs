@@ -12,7 +12,7 @@ use hopwire_model::{
     Time, Verdict, Version, Write,
 };
 use hopwire_protocol::{
-    Address, NewReceipt, Objection, Origin, Part, Prepare, Reason, ReplyTo, Standing, Task,
+    Address, NewReceipt, Objection, Origin, Part, Payer, Prepare, Reason, ReplyTo, Standing, Task,
 };
 
 use super::entries;
@@ -74,6 +74,10 @@ fn vote(origin: Origin) -> Arc<Vote> {
         place: 15,
         request: "key".into(),
         deployment: CatalogVersion(34),
+        payer: Payer {
+            caller: Caller { role: Role::Member, name: "acme".into() },
+            holds_up_others: false,
+        },
         claims: claims.into(),
         receipt,
     };

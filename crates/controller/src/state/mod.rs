@@ -230,7 +230,10 @@ impl StateMachine {
 
     fn add_pending(&mut self, pending: Pending) {
         let vote = pending.vote.clone();
-        vote.appends().for_each(|claim| self.appends.propose(claim, vote.proposal));
+        for claim in vote.appends() {
+            self.appends.propose(claim, vote.proposal);
+            self.outbox.propose(claim, vote.proposal);
+        }
         self.receipts.extend(vote.receipt_keys().map(|key| (key, vote.proposal)));
         let earlier = self.pending.insert(vote.attempt, pending);
         assert!(earlier.is_none(), "an attempt gets one vote");
@@ -238,7 +241,10 @@ impl StateMachine {
 
     fn remove_pending(&mut self, attempt: AttemptId) -> Option<Arc<Vote>> {
         let Pending { vote, .. } = self.pending.remove(&attempt)?;
-        vote.appends().for_each(|claim| self.appends.resolve(&claim.object, vote.proposal));
+        for claim in vote.appends() {
+            self.appends.resolve(&claim.object, vote.proposal);
+            self.outbox.resolve(claim, vote.proposal);
+        }
         for key in vote.receipt_keys() {
             self.receipts.remove(&key);
         }

@@ -4,9 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
-use hopwire_model::letter::Letter;
-use hopwire_model::{Claim, Digest, HistoryId, Key, KeyRange, ObjectId, Revision, Time, Write};
+use hopwire_model::letter::{Letter, Line};
+use hopwire_model::{
+    Caller, Claim, Digest, HistoryId, Key, KeyRange, ObjectId, Revision, Time, Write,
+};
+use hopwire_protocol::Shares;
 use hopwire_task::Footprint;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +16,10 @@ use serde::{Deserialize, Serialize};
 pub struct Outbox {
     letters: BTreeMap<ObjectId, Waiting>,
     #[serde(skip)]
-    shares: Shares,
+    shares: Shares<Poster>,
+    /// How many letters the pending votes would send, by line and proposal. Rebuilt from those votes.
+    #[serde(skip)]
+    proposed: BTreeMap<(Line, Time), usize>,
     /// What has come and gone since the dispatcher was last told.
     #[serde(skip)]
     news: Vec<(ObjectId, Waiting)>,
@@ -36,36 +41,53 @@ pub struct Waiting {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Poster([u8; 8]);
 
-/// A count of letters, by their poster.
-#[derive(Default)]
-pub struct Shares {
-    by_poster: HashMap<Poster, usize>,
-    total: usize,
-}
-
 impl Poster {
-    pub fn of(letter: &Letter) -> Self {
-        let Digest(hash) = Digest::of(&hopwire_model::encoding::encode(&letter.caller));
+    /// Nobody in particular: for what is done on behalf of several.
+    pub const SHARED: Self = Self([0; 8]);
+
+    pub fn of(caller: &Caller) -> Self {
+        let Digest(hash) = Digest::of(&hopwire_model::encoding::encode(caller));
         Self(*hash.first_chunk().expect("a digest is longer"))
     }
 }
 
 impl Outbox {
+    pub fn propose(&mut self, claim: &Claim, proposal: Time) {
+        if let Some(line) = line_sent_on(claim) {
+            *self.proposed.entry((line, proposal)).or_default() += 1;
+        }
+    }
+
+    /// Forgets a proposal, whatever its outcome.
+    pub fn resolve(&mut self, claim: &Claim, proposal: Time) {
+        let Some(line) = line_sent_on(claim) else { return };
+        let letters = self.proposed.get_mut(&(line, proposal)).expect("it was proposed");
+        *letters -= 1;
+        if *letters == 0 {
+            self.proposed.remove(&(line, proposal));
+        }
+    }
+
+    /// Whether a pending vote could yet send a letter on `line` before the transaction `sent`.
+    pub fn may_be_overtaken(&self, line: Line, sent: HistoryId) -> bool {
+        self.proposed.range((line, Time(0))..=(line, sent.time)).next().is_some()
+    }
+
     /// A letter is written twice at most: when it is sent, and when it is done with.
     pub fn commit(&mut self, claim: &Claim, transaction: HistoryId) {
         let changed = match &claim.write {
             Some(Write::Put(_, plain)) if sends(claim) => Letter::decode(plain).map(|letter| {
                 let (due, target) = (letter.due(), letter.target.key());
-                let (program, poster) = (letter.program, Poster::of(&letter));
+                let (program, poster) = (letter.program, Poster::of(&letter.caller));
                 let waiting = Waiting { sent: transaction, due, target, program, poster };
-                self.shares.add(poster, 1);
+                self.shares.add(&poster, 1);
                 self.letters.insert(claim.object.clone(), waiting);
                 waiting
             }),
             Some(_) if claim.object.is_letter() => self
                 .letters
                 .remove(&claim.object)
-                .inspect(|ended| self.shares.remove(ended.poster, 1)),
+                .inspect(|ended| self.shares.remove(&ended.poster, 1)),
             _ => None,
         };
         self.news.extend(changed.map(|waiting| (claim.object.clone(), waiting)));
@@ -75,7 +97,7 @@ impl Outbox {
     pub fn split_off(&mut self, keys: KeyRange) -> Self {
         let given = self.letters.extract_if(.., |letter, _| keys.contains(letter.key()));
         let mut child = Self { letters: given.collect(), ..Self::default() };
-        child.letters.values().for_each(|waiting| self.shares.remove(waiting.poster, 1));
+        child.letters.values().for_each(|waiting| self.shares.remove(&waiting.poster, 1));
         child.count_shares();
         child
     }
@@ -92,45 +114,27 @@ impl Outbox {
         std::mem::take(&mut self.news)
     }
 
-    pub fn shares(&self) -> &Shares {
+    pub fn shares(&self) -> &Shares<Poster> {
         &self.shares
     }
 
     /// After it has been read from a checkpoint.
     pub fn count_shares(&mut self) {
-        self.letters.values().for_each(|waiting| self.shares.add(waiting.poster, 1));
+        self.letters.values().for_each(|waiting| self.shares.add(&waiting.poster, 1));
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {
         footprint.extend([
             ("letters", self.letters.len()),
+            ("lines with proposals", self.proposed.len()),
             ("news of letters", self.news.len()),
-            ("posters", self.shares.by_poster.len()),
+            ("posters", self.shares.holder_count()),
         ]);
     }
 }
 
-impl Shares {
-    pub fn of(&self, poster: Poster) -> usize {
-        self.by_poster.get(&poster).copied().unwrap_or_default()
-    }
-
-    pub fn total(&self) -> usize {
-        self.total
-    }
-
-    pub fn add(&mut self, poster: Poster, letters: usize) {
-        self.total += letters;
-        *self.by_poster.entry(poster).or_default() += letters;
-    }
-
-    pub fn remove(&mut self, poster: Poster, letters: usize) {
-        self.total -= letters;
-        match self.of(poster) - letters {
-            0 => self.by_poster.remove(&poster),
-            left => self.by_poster.insert(poster, left),
-        };
-    }
+pub fn line_sent_on(claim: &Claim) -> Option<Line> {
+    sends(claim).then(|| claim.object.letter_address())?.map(|address| address.line)
 }
 
 pub fn sends(claim: &Claim) -> bool {

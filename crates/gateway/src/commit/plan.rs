@@ -5,7 +5,7 @@ use hopwire_protocol::{Address, Journey, Origin};
 use hopwire_task::View;
 use hopwire_vm::{Finished, Invocation};
 
-use crate::coordinator::{Attempt, Coordinator};
+use crate::coordinator::{Attempt, Coordinator, Submission};
 
 pub struct Plan {
     pub invocation: Invocation,
@@ -54,9 +54,15 @@ impl Plan {
         }
     }
 
-    pub fn charge(&self) -> Option<Charge> {
-        let payer = self.journey.poster.as_deref().unwrap_or(&self.invocation.call.caller);
-        Charge::to(payer, self.finished.entry_bytes)
+    pub(super) fn submission<'a>(&self, record: &'a Record) -> Submission<'a> {
+        let payer = self.journey.payer(&self.invocation.call);
+        Submission {
+            record,
+            charge: Charge::to(&payer.caller, self.finished.entry_bytes),
+            payer,
+            began: self.journey.transaction.began,
+            deployment: self.journey.deployment,
+        }
     }
 
     /// Every controller that it read from, even if it read only at a past identifier.
@@ -92,11 +98,9 @@ impl Plan {
             .not_after(self.finished.not_after);
         attempt.note_leasing(&self.journey.leasing);
         self.finished.claims = attempt.push(
-            (record, self.charge()),
+            self.submission(record),
             (std::mem::take(&mut self.finished.claims), owners),
             self.journey.sources().map(|stop| stop.controller),
-            self.journey.transaction.began,
-            self.journey.deployment,
         );
         self.coordinate(attempt, gateway, view)
     }

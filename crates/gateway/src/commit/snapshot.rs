@@ -56,13 +56,7 @@ impl Commit {
             2 * took + view.stretched(usual).saturating_sub(usual).min(view.timing.run_patience);
         let mut attempt = Attempt::new(record.attempt, Origin::Snapshot(patience), None);
         let home = view.placement().owner(&record.call.object);
-        attempt.push(
-            (&record, plan.charge()),
-            (Vec::new(), &[home]),
-            [],
-            plan.journey.transaction.began,
-            plan.journey.deployment,
-        );
+        attempt.push(plan.submission(&record), (Vec::new(), &[home]), []);
         let coordinator = plan.coordinate(attempt, me, view);
         coordinator.ask(|_| true, view, out);
         Self { plan, record, coordinator, snapshot: Some(Snapshot::Placing(patience)) }
@@ -85,8 +79,12 @@ impl Commit {
         }
         let leasing = Leasing::new(LeaseUse::Wherever);
         let Journey { transaction, deployment, .. } = self.plan.journey;
-        let journey =
-            Journey { cut: Some(cut), leasing, deployment, ..Journey::new(transaction, 0) };
+        let journey = Journey {
+            cut: Some(cut),
+            leasing,
+            deployment,
+            ..Journey::new(transaction, 0, view.time_at(withdraw_at))
+        };
         let invocation = Invocation { now: cut.time, ..self.plan.invocation.clone() };
         let run = Run::new(me, invocation, journey);
         if let Some(first_stop) = view.nearest_alive(view.placement().owner(run.next_object())) {

@@ -3,7 +3,7 @@
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{AttemptId, Charge, Claim, ControllerId, NodeId, Placement, Record, Time};
 use hopwire_protocol::{
-    Address, LeaseUse, Leasing, NewReceipt, Origin, Part, Participants, Prepare, ReplyTo,
+    Address, LeaseUse, Leasing, NewReceipt, Origin, Part, Participants, Payer, Prepare, ReplyTo,
 };
 use hopwire_task::View;
 use smallvec::SmallVec;
@@ -23,6 +23,15 @@ pub struct Attempt {
     sample: u16,
     shares: Vec<(ControllerId, SmallVec<[Part; 1]>)>,
     transactions: u16,
+}
+
+/// What the voters are told of one transaction, besides its claims.
+pub struct Submission<'a> {
+    pub record: &'a Record,
+    pub charge: Option<Charge>,
+    pub payer: Payer,
+    pub began: Time,
+    pub deployment: CatalogVersion,
 }
 
 impl Attempt {
@@ -67,42 +76,40 @@ impl Attempt {
     /// a replaced version. Gives back the claims that need no vote, since the record names them as leased.
     pub fn push(
         &mut self,
-        (record, charge): (&Record, Option<Charge>),
+        submission: Submission,
         (claims, owners): (Vec<Claim>, &[ControllerId]),
         sources: impl IntoIterator<Item = ControllerId>,
-        began: Time,
-        deployment: CatalogVersion,
     ) -> Vec<Claim> {
-        sources.into_iter().for_each(|source| _ = self.part(source, record, deployment));
-        let receipt = Box::new(NewReceipt {
-            key: record.call.receipt_key(),
-            record: record.clone(),
-            charge,
-            began,
-        });
-        self.part(owners[0], record, deployment).receipt = Some(receipt);
+        sources.into_iter().for_each(|source| _ = self.part(source, &submission));
+        let Submission { record, began, .. } = submission;
+        let (key, charge) = (record.call.receipt_key(), submission.charge.clone());
+        let receipt = Box::new(NewReceipt { key, record: record.clone(), charge, began });
+        self.part(owners[0], &submission).receipt = Some(receipt);
         let mut leased = Vec::new();
         for (claim, &owner) in claims.into_iter().zip(&owners[1..]) {
             match record.leased.binary_search_by(|read| read.object.cmp(&claim.object)) {
                 Ok(_) => leased.push(claim),
-                Err(_) => self.part(owner, record, deployment).claims.push(claim),
+                Err(_) => self.part(owner, &submission).claims.push(claim),
             }
         }
         self.transactions += 1;
         leased
     }
 
-    fn part(
-        &mut self,
-        controller: ControllerId,
-        record: &Record,
-        deployment: CatalogVersion,
-    ) -> &mut Part {
+    fn part(&mut self, controller: ControllerId, submission: &Submission) -> &mut Part {
         let place = self.transactions;
         let parts = self.enlist(controller);
         if parts.last().is_none_or(|part| part.place != place) {
-            let request = record.call.key.clone();
-            parts.push(Part { place, request, deployment, claims: Vec::new(), receipt: None });
+            let (request, payer) = (submission.record.call.key.clone(), submission.payer.clone());
+            let deployment = submission.deployment;
+            parts.push(Part {
+                place,
+                request,
+                deployment,
+                payer,
+                claims: Vec::new(),
+                receipt: None,
+            });
         }
         parts.last_mut().expect("there is one now")
     }

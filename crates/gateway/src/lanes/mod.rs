@@ -84,6 +84,7 @@ impl Lanes {
         };
         let copies = match ending {
             Ending::Finished { finished, .. } => Ok(finished.reads),
+            Ending::Scouted(reads) => Ok(reads),
             Ending::Stopped(Failure::Unreachable(controller)) => Err(Some(controller)),
             _ => Err(None),
         };
@@ -103,12 +104,17 @@ impl Lanes {
     /// Ends a turn, and says when it wants the next.
     pub fn advance(&mut self, machine: &mut Machine, view: &View, out: &mut Outputs) -> Moment {
         self.intake.tell_time(view.directory().started, view.passed_time(), view.now);
-        self.pause.begin_turn(view);
+        self.pause.begin_turn(view.timing.lane.patience, view.now);
         let is_leading = view.peers.leads_here(self.host);
         let time = view.attempt_time().filter(|_| is_leading);
         let me = Address { node: view.me, task: Task::Lanes(self.host) };
         for (&program, Hosted { lane, votes }) in &mut self.hosted {
             lane.follow(view.placement());
+            lane.suit_links(
+                view.round_trip(),
+                view.stretched(view.timing.lane.patience),
+                view.least_lead(),
+            );
             votes.advance(lane, &mut self.reminders, view, out);
             if let Some(time) = time {
                 lane.run(
@@ -133,7 +139,7 @@ impl Lanes {
             false => votes.began().is_none_or(|at| view.now >= at + view.timing.inquire_after),
         };
         for (program, Hosted { lane, .. }) in self.hosted.extract_if(.., is_over) {
-            let last_words = lane.end(Some(view.leader(self.host)), view.now);
+            let last_words = lane.end(Some(view.leader(self.host)));
             last_words.for_each(|output| obey(output, (program, me), view, out));
         }
         let wakeups = self.hosted.values().map(|Hosted { lane, votes }| match time {
@@ -168,15 +174,27 @@ fn reply(id: HandOverId, reply: Reply, out: &mut Outputs) {
 
 fn obey(output: Output, (program, me): (ProgramId, Address), view: &View, out: &mut Outputs) {
     match output {
+        // To the lane, a grant that no leader is there to give looks like one that is kept from it.
+        Output::Reply(id, Reply::Returned(Return::Blocked(object)))
+            if view.peers.is_suspect(view.leader(view.placement().owner(&object))) =>
+        {
+            reply(id, Reply::Returned(Return::Unreachable(view.placement().owner(&object))), out)
+        }
         Output::Reply(id, answer) => reply(id, answer, out),
         Output::Reserve(owner, reserve) => {
             out.tell_leader(owner, me, LeaderRequest::Reserve(reserve), view)
         }
         Output::Scout(scout) => {
             out.count(Counter::Scouted);
-            let Scout { ticket, invocation, need, continuation } = *scout;
+            let Scout { ticket, invocation, need, continuation, at_hand } = *scout;
             let transaction = TransactionId { began: invocation.time, serial: ticket };
-            let journey = Journey { scout_for: Some(program), ..Journey::new(transaction, 0) };
+            // By then no batch would take the transaction that it scouts for.
+            let deadline = view.time_at(view.now + view.stretched(view.timing.lane_timeout));
+            let journey = Journey {
+                scout_for: Some(program),
+                at_hand,
+                ..Journey::new(transaction, 0, deadline)
+            };
             let run =
                 Run { suspended: Some((need, continuation)), ..Run::new(me, invocation, journey) };
             // The executor knows the way from here, and what to say if there is none.
@@ -186,6 +204,7 @@ fn obey(output: Output, (program, me): (ProgramId, Address), view: &View, out: &
             Note::Speculated => Counter::Speculated,
             Note::Misspeculated => Counter::Misspeculated,
             Note::AbandonedSpeculation => Counter::SpeculationAbandoned,
+            Note::KeptPlace => Counter::KeptPlace,
             Note::Deferred => Counter::DeferredToNextBatch,
         }),
     }
@@ -206,7 +225,7 @@ impl Runner for Ration<'_> {
     }
 
     fn has_time_for(&self, request: &HandOver) -> bool {
-        request.fuel < fuel::HEAVY || self.pause.is_over(self.view.now)
+        self.pause.may_run(&request.payer, request.fuel, self.view.now)
     }
 
     fn run(
@@ -222,7 +241,7 @@ impl Runner for Ration<'_> {
         self.burnt += cost;
         self.out.note_burnt(burnt);
         if payer.role == Role::Member {
-            self.pause.note_run(burnt, self.view.now);
+            self.pause.note_run(payer, burnt, self.view.now);
             self.out.tell(Local::Charge(payer.clone(), cost));
         }
         step

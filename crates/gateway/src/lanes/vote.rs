@@ -1,12 +1,12 @@
 //! Putting a lane's batches to the vote, one at a time.
 
 use hopwire_lane::{Batch, Executed, Lane, LaneId, Setback};
-use hopwire_model::{AttemptId, Claim, Moment, Record, Time};
-use hopwire_protocol::{Address, Counter, Objection, Origin, Report, Task};
+use hopwire_model::{AttemptId, Claim, ControllerId, Moment, Record, Time};
+use hopwire_protocol::{Address, Counter, Objection, Origin, Payer, Reason, Report, Task};
 use hopwire_task::{Outputs, View};
 use hopwire_vm::Invocation;
 
-use crate::coordinator::{Attempt, Coordinator, Decision, Reminders, owners};
+use crate::coordinator::{Attempt, Coordinator, Decision, Reminders, Submission, owners};
 
 pub struct Votes {
     lane: LaneId,
@@ -30,16 +30,28 @@ impl Votes {
     }
 
     pub fn begin(&mut self, batch: Batch, time: Time, view: &View, out: &mut Outputs) {
-        let (Batch { transactions, now, not_after, sources, .. }, LaneId { program, host, node }) =
+        let (Batch { transactions, now, not_after, .. }, LaneId { program, host, node }) =
             (batch, self.lane);
         let id = AttemptId { time, serial: view.serials(transactions.len() as u64) };
         let now_ms = now.map(Time::millisecond);
         let mut attempt = Attempt::new(id, Origin::Lane(program), now_ms).not_after(not_after);
-        [host].into_iter().chain(sources).for_each(|controller| _ = attempt.enlist(controller));
+        // The lane can always reach its own controller, and so can always learn how a batch ends.
+        attempt.enlist(host);
         let mut records = Vec::with_capacity(transactions.len());
         for (serial, transaction) in (id.serial..).zip(transactions) {
-            let Executed { invocation, verdict, claims, charge, began, deployment, attempts, hops } =
-                transaction;
+            let Executed {
+                invocation,
+                verdict,
+                claims,
+                sources,
+                charge,
+                began,
+                deployment,
+                payer,
+                holds_up_others,
+                attempts,
+                hops,
+            } = transaction;
             let Invocation { call, program, time, .. } = invocation;
             let (appended, own) = (Claim::appended(&claims), AttemptId { serial, ..id });
             let record = Record {
@@ -54,7 +66,9 @@ impl Votes {
                 hops,
             };
             let owners = owners(&record, &claims, view.placement());
-            attempt.push((&record, charge), (claims, &owners), [], began, deployment);
+            let payer = Payer { caller: payer, holds_up_others };
+            let submission = Submission { record: &record, charge, payer, began, deployment };
+            attempt.push(submission, (claims, &owners), sources);
             records.push(record);
         }
         // The leaders report as well, so a follower that does not costs little.
@@ -110,6 +124,7 @@ impl Votes {
                 out.count(Counter::BatchCommitted);
                 let receipts = (0..).map(|place| id.of_place(place)).zip(records);
                 lane.handle_commit(coordinator.attempt(), receipts, view.now);
+                lane.handle_silence(coordinator.silent());
                 self.previous = Some((coordinator, decision));
                 return;
             }
@@ -120,17 +135,7 @@ impl Votes {
                 let places = places.iter().map(|&place| place.into()).collect();
                 Setback { misrouted: Some((*at, places)), ..Setback::default() }
             }
-            Decision::Aborted { objections, silent } => {
-                let losers =
-                    objections.iter().map(|no| (no.place.into(), no.object().cloned())).collect();
-                let leased = objections.iter().filter_map(Objection::lease);
-                Setback {
-                    losers,
-                    leased: leased.collect(),
-                    silent: silent.clone(),
-                    ..Setback::default()
-                }
-            }
+            Decision::Aborted { objections, silent } => setback(objections, silent),
         };
         out.count(Counter::BatchFell);
         lane.handle_abort(setback);
@@ -152,4 +157,19 @@ impl Votes {
             (Some(_), _) => view.now,
         }
     }
+}
+
+fn setback(objections: &[Objection], silent: &[ControllerId]) -> Setback {
+    let mut setback = Setback { silent: silent.to_vec(), ..Setback::default() };
+    for objection in objections {
+        let place = usize::from(objection.place);
+        setback.losers.push((place, objection.object().cloned()));
+        setback.leased.extend(objection.lease());
+        match objection.reason {
+            Reason::TooOld => setback.too_old.push(place),
+            Reason::DiskFull(controller) => setback.full.push((place, controller)),
+            Reason::Conflict(_) | Reason::Leased(..) | Reason::Refused => {}
+        }
+    }
+    setback
 }

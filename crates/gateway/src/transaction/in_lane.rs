@@ -87,6 +87,14 @@ impl InLane {
                 turn.memory.lanes.throttle.note_shed(&object, view.now);
                 request.fail(Failure::Contended(object))
             }
+            Return::Refused if request.patience.excuses_refusal(self.deployment) => {
+                request.back_off(addressed, turn)
+            }
+            Return::Refused | Return::TooOld => request.rest(addressed, turn),
+            Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
+            Return::Splitting(controller) => {
+                request.rest(Failure::Overloaded(Some(controller)), turn)
+            }
             Return::Blocked(object) => request.rest(Failure::Contended(object), turn),
             Return::Leased(object, end) => {
                 request.await_leases(vec![Barrier::recalled((object, end))], turn)

@@ -59,6 +59,8 @@ impl Running {
                 request.commit(Plan { invocation, finished, journey }, ahead, turn)
             }
             Ending::Receipt(receipt) => request.answer_from(receipt, turn),
+            // Only a lane sends scouts.
+            Ending::Scouted(_) => Phase::Running(self),
             // A later launch may yet find a way.
             Ending::Stopped(_) if journey.launch < request.launches => Phase::Running(self),
             Ending::Stopped(
@@ -126,7 +128,8 @@ impl Request {
             leasing: self.leases.for_a_run(),
             deployment: catalog.last_deployment(),
             doomed_by: self.contention.object.clone(),
-            ..Journey::new(transaction, launch)
+            holds_up_others: self.call.holds_up_others,
+            ..Journey::new(transaction, launch, view.time_at(self.patience.deadline()))
         };
         let run = Run {
             undated: self.times.undated(view).filter(|_| !reading.is_provisional),

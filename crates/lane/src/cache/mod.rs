@@ -174,6 +174,24 @@ impl Cache {
         self.update(subjects, |versions| versions.voting = versions.latest.clone());
     }
 
+    /// No client waits for the batch in the vote. Its prepares have gone ahead, so what only it needs
+    /// is released. Each of `subjects` is there once for every user.
+    pub fn abandon_vote<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
+        for subject in subjects {
+            let slot = self.slots.get_mut(subject).expect("it was pinned");
+            slot.abandoned += 1;
+            note_change(slot, subject, &mut self.changed);
+        }
+    }
+
+    /// That vote has ended.
+    pub fn end_abandoned_vote<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
+        for subject in subjects {
+            let slot = self.slots.get_mut(subject).expect("it was pinned");
+            slot.abandoned = 0;
+        }
+    }
+
     pub fn commit<'a>(&mut self, attempt: AttemptId, subjects: impl Iterator<Item = &'a Subject>) {
         self.commits.push_front(attempt);
         self.commits.truncate(COMMITS_REMEMBERED);
@@ -183,6 +201,11 @@ impl Cache {
     /// Drops every undecided change to `subjects`.
     pub fn roll_back<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
         self.update(subjects, |versions| *versions = Versions::new(versions.committed.clone()));
+    }
+
+    /// Drops the open batch's changes to `subjects`.
+    pub fn roll_back_open<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
+        self.update(subjects, |versions| versions.latest = versions.voting.clone());
     }
 
     fn update<'a>(
@@ -242,6 +265,20 @@ impl Cache {
             messages.entry(self.placement.owner(&object)).or_insert_with(empty).hot.push(object);
         }
         self.number += 1;
+        messages
+    }
+
+    /// The last word to each leader: what was kept for later users would hold up the next lane.
+    pub fn release_all(self) -> BTreeMap<ControllerId, Reserve> {
+        let (lane, number) = (self.lane, Some(self.number));
+        let empty = || Reserve { lane, number, asks: Vec::new(), hot: Vec::new() };
+        let kept = self.slots.into_iter().filter(|(_, slot)| !slot.is_unused());
+        let mut messages = BTreeMap::new();
+        // In order, so that a simulation replays exactly.
+        for (subject, slot) in BTreeMap::from_iter(kept) {
+            let release = Ask { subject, wanted: None, is_renewal: false };
+            messages.entry(slot.owner).or_insert_with(empty).asks.push(release);
+        }
         messages
     }
 

@@ -19,6 +19,8 @@ pub struct Slot {
     lowered_in: u64,
     /// The transactions that need it and are not yet decided, in order.
     users: VecDeque<(Ticket, Reservation)>,
+    /// How many of them are in a vote for which no client waits any more.
+    pub abandoned: usize,
     /// Those of them that wait for a grant of it.
     pub waiters: Vec<Ticket>,
     /// Some user has found `held` too weak.
@@ -55,6 +57,7 @@ impl Slot {
             asked: None,
             lowered_in: 0,
             users: VecDeque::new(),
+            abandoned: 0,
             waiters: Vec::new(),
             is_short: false,
             is_changed: false,
@@ -105,6 +108,9 @@ impl Slot {
     }
 
     fn wanted(&self) -> Option<Reservation> {
+        if self.users.len() == self.abandoned {
+            return None;
+        }
         let mut needs = self.users.iter().map(|(_, need)| need);
         let mut wanted = needs.next()?.clone();
         while wanted != Reservation::Exclusive

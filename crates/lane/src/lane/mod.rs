@@ -1,24 +1,32 @@
 //! A lane's transactions, from their hand-over to their reply.
 
+mod postponed;
 mod queues;
+mod roomless;
 mod running;
 mod scouting;
+mod silence;
 mod speculating;
 mod voting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use compact_str::CompactString;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{
-    ControllerId, Moment, ObjectId, Placement, RequestKey, Subject, Time, Version,
+    Claim, ControllerId, Moment, ObjectId, Placement, RequestKey, Subject, Time, Version,
 };
 use hopwire_vm::Need;
 
+use self::postponed::Postponed;
 use self::queues::Queues;
+use self::roomless::Roomless;
 pub use self::running::Runner;
 pub use self::scouting::Scout;
+use self::silence::Silence;
 use self::speculating::Speculation;
 pub use self::voting::Setback;
 use self::voting::Votes;
@@ -48,11 +56,14 @@ pub enum Note {
     /// In its turn, a transaction touched what its speculation had not.
     Misspeculated,
     AbandonedSpeculation,
+    /// A transaction stayed in its queues while it waited for a scout.
+    KeptPlace,
     /// A request came after the time of the open batch.
     Deferred,
 }
 
 pub struct Lane {
+    id: LaneId,
     placement: Arc<Placement>,
     timing: Timing,
     limits: Limits,
@@ -64,7 +75,7 @@ pub struct Lane {
     /// Those of them that are worth a look.
     ready: VecDeque<Ticket>,
     /// Those that were ready, but for which the node had no time.
-    postponed: VecDeque<Ticket>,
+    postponed: Postponed,
     /// Who has each key, in a batch or out of one.
     keys: HashMap<Subject, Ticket>,
     /// Who is fetching each missing object.
@@ -72,6 +83,10 @@ pub struct Lane {
     /// When each speculation was made, oldest first.
     speculations: VecDeque<(Moment, Ticket)>,
     votes: Votes,
+    silence: Silence,
+    roomless: Roomless,
+    /// The latest that it has heard of. A transaction from before it would fell its batch.
+    deployment: CatalogVersion,
     next_ticket: Ticket,
     outputs: VecDeque<Output>,
 }
@@ -88,15 +103,26 @@ struct Member {
     /// Its reads at a cut, which never change.
     past: BTreeMap<Need, Version>,
     speculation: Option<Speculation>,
+    /// Objects that changed under one of its runs. From then on it keeps its place on them.
+    moving: HashSet<ObjectId>,
+    /// What led its last run to the object that it lacked.
+    relied_on: Vec<Claim>,
     /// It runs without waiting for grants, since it will only be a speculation.
     must_speculate: bool,
+    /// It has run, or would have but for the open batch's time. So it is not waiting for want of room.
     has_run: bool,
     /// It was in the last batch, which fell.
     has_fallen: bool,
-    /// It is in `ready`, or scouting, or behind a scout, or waits for the next batch.
+    /// It is in `ready`, or scouting, or behind a scout, or waits for the next batch or a controller.
     is_busy: bool,
+    /// The silent controller that its last run would have enlisted.
+    awaits: Option<ControllerId>,
     /// What it is fetching.
     scouting: Option<Need>,
+    /// It has waited for a scout before.
+    has_lacked: bool,
+    /// It has fetched something that did not exist.
+    scouted_in_vain: bool,
     /// Those that lacked the same.
     behind: VecDeque<Ticket>,
 }
@@ -111,6 +137,7 @@ impl Lane {
         time: Time,
     ) -> Self {
         Self {
+            id,
             placement: placement.clone(),
             timing,
             limits,
@@ -119,18 +146,31 @@ impl Lane {
             load: Load::new(limits.capacity),
             waiting: BTreeMap::new(),
             ready: VecDeque::new(),
-            postponed: VecDeque::new(),
+            postponed: Postponed::default(),
             keys: HashMap::default(),
             scouts: HashMap::default(),
             speculations: VecDeque::new(),
             votes: Votes::default(),
+            silence: Silence::default(),
+            roomless: Roomless::default(),
+            deployment: CatalogVersion::default(),
             next_ticket: time.0,
             outputs: VecDeque::new(),
         }
     }
 
+    /// The links have turned out longer or shorter.
+    pub fn suit_links(&mut self, round_trip: Duration, patience: Duration, least_lead: Duration) {
+        (self.votes.round_trip, self.timing.patience) = (round_trip, patience);
+        self.votes.least_lead = least_lead;
+    }
+
     /// For a hand-over that the node's [`Intake`](crate::Intake) has admitted.
     pub fn handle_hand_over(&mut self, mut request: HandOver, now: Moment) {
+        self.handle_deployment(request.deployment);
+        if request.deployment < self.deployment {
+            return self.reply(request.id, Reply::Returned(Return::Refused));
+        }
         let call = &request.invocation.call;
         let key = Subject::Receipt(call.receipt_key());
         if self.keys.contains_key(&key) {
@@ -154,11 +194,16 @@ impl Lane {
             pins,
             past,
             speculation,
+            moving: HashSet::default(),
+            relied_on: Vec::new(),
             must_speculate,
             has_run: false,
             has_fallen: false,
             is_busy: false,
+            awaits: None,
+            scouted_in_vain: false,
             scouting,
+            has_lacked: false,
             behind,
         };
         self.waiting.insert(ticket, Box::new(member));
@@ -173,6 +218,7 @@ impl Lane {
         Grants { heard, grants, settled, .. }: Grants,
         now: Moment,
     ) {
+        self.hear_from(from);
         let granted =
             grants.into_iter().flat_map(|grant| self.cache.take_grant(from, grant, heard, now));
         granted.collect::<Vec<_>>().into_iter().for_each(|ticket| self.consider(ticket));
@@ -190,6 +236,7 @@ impl Lane {
     pub fn advance(&mut self, now: Moment) {
         self.abandon_stalled_speculations(now);
         self.send_back_overdue(now);
+        self.ask_the_silent(now);
         let news = self.cache.take_news(now);
         self.outputs.extend(news.into_iter().map(|(to, reserve)| Output::Reserve(to, reserve)));
     }
@@ -280,6 +327,7 @@ impl Lane {
         let overdue =
             old.filter(|(_, member)| !member.has_run || now >= member.joined + 2 * patience);
         let reason = |member: &Member| match member.lacking(&self.cache) {
+            _ if let Some(controller) = member.awaits => Return::Unreachable(controller),
             Some(Subject::Object(object)) if !member.must_speculate => {
                 Return::Blocked(object.clone())
             }

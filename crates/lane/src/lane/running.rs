@@ -6,10 +6,11 @@ use foldhash::HashSet;
 use hopwire_model::{Claim, Moment, ObjectId, Subject, Time, Version};
 use hopwire_vm::{Finished, Need, Step, World};
 
+use super::postponed::Candidate;
 use super::queues::Queues;
-use super::{Lane, Note, Ticket};
+use super::{Lane, Member, Note, Ticket};
 use crate::cache::Cache;
-use crate::{HandOver, Reservation};
+use crate::{HandOver, Reservation, Return};
 
 /// Whatever runs programs for a lane.
 pub trait Runner {
@@ -29,26 +30,40 @@ impl Lane {
         if self.votes.is_closed(&self.limits) { 0 } else { self.ready.len() }
     }
 
+    /// How many have yet to join a batch, those that wait for their turn included.
+    pub fn unbatched(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// `time` is the cluster's, or a little later.
     pub fn run(&mut self, runner: &mut impl Runner, time: Time, now: Moment) {
-        let has_time = |ticket: &mut Ticket| {
-            self.waiting.get(ticket).is_none_or(|member| runner.has_time_for(&member.request))
+        let look_up = |ticket| {
+            let Member { request, has_fallen, .. } = &**self.waiting.get(&ticket)?;
+            let has_time = runner.has_time_for(request);
+            Some(Candidate { has_time, has_fallen: *has_fallen, fuel: request.fuel })
         };
-        if let Some(ticket) = self.postponed.pop_front_if(has_time) {
+        if let Some(ticket) = self.postponed.pop(look_up) {
             self.ready.push_front(ticket);
         }
         while self.backlog() > 0 && runner.has_time() {
             let ticket = self.ready.pop_front().expect("there is work");
             let Some(member) = self.waiting.get_mut(&ticket) else { continue };
+            // One that has run is let finish. Others have built on it.
+            if !member.has_run && member.request.wanted_until < time {
+                let cause = member.request.cause.clone();
+                self.send_back(ticket, Return::Blocked(cause));
+                continue;
+            }
             if !self.votes.takes_newcomers() && !member.has_fallen {
                 self.ready.push_front(ticket);
                 return self.votes.close_early();
             }
             if !runner.has_time_for(&member.request) {
-                self.postponed.push_back(ticket);
+                self.postponed.push(&member.request.payer, ticket);
                 continue;
             }
             if self.votes.is_too_early_for(member.request.invocation.time) {
+                member.has_run = true;
                 self.votes.defer(ticket);
                 self.note(Note::Deferred);
                 continue;
@@ -56,7 +71,8 @@ impl Lane {
             member.is_busy = false;
             member.request.invocation.now =
                 self.votes.time_to_tell(member.request.invocation.time, time, now);
-            match (self.may_run(ticket), self.waiting[&ticket].speculation.is_some()) {
+            let has_speculated = member.speculation.is_some() && !member.must_speculate;
+            match (self.may_run(ticket), has_speculated) {
                 (false, _) => self.stop_scouting(ticket),
                 (true, true) => self.run_in_turn(ticket, runner, now),
                 (true, false) => self.run_afresh(ticket, runner, now),
@@ -67,36 +83,44 @@ impl Lane {
     /// Runs it behind every speculation. The run counts at once if it met none, and touched only
     /// what is reserved.
     fn run_afresh(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
-        let finished = match self.run_guessing(ticket, runner, now) {
+        self.return_to_place(ticket);
+        let (step, sought_by_time) = self.run_guessing(ticket, runner, now);
+        let finished = match step {
             Step::Finished(finished) => finished,
             Step::Suspended { need, continuation } => {
-                return self.scout(ticket, need, continuation);
+                return self.scout(ticket, need, continuation, now);
             }
             // It stays waiting until it is shed.
             Step::Failed(_) => return,
         };
         self.stop_scouting(ticket);
-        self.reserve_for_run(ticket, &finished, now);
+        if let Some(controller) = self.silent_participant(&finished) {
+            return self.await_controller(ticket, controller);
+        }
+        self.reserve_for_run(ticket, &finished, &sought_by_time, now);
         let meets_a_queue =
             finished.claims.iter().any(|claim| self.queues.has_queue(&claim.object));
         if meets_a_queue || self.waiting[&ticket].lacking(&self.cache).is_some() {
             self.speculate(ticket, finished, now);
         } else {
-            self.join_batch(ticket, finished);
+            self.join_batch(ticket, finished, now);
         }
     }
 
     /// It is first in all its queues, and has all the grants that its speculation asked for.
     fn run_in_turn(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
-        if let Some(finished) = self.take_speculation_if_true(ticket) {
-            return self.join_batch(ticket, finished);
+        let speculated = self.take_speculation_if_true(ticket);
+        if let Some(finished) = speculated.filter(|run| self.silent_participant(run).is_none()) {
+            return self.join_batch(ticket, finished, now);
         }
         let member = &self.waiting[&ticket];
         let view = &mut View::new(&self.cache, None, &member.past);
-        if let Step::Finished(finished) = runner.run(&member.request, view) {
-            self.reserve_for_run(ticket, &finished, now);
+        if let Step::Finished(finished) = runner.run(&member.request, view)
+            && self.silent_participant(&finished).is_none()
+        {
+            self.reserve_for_run(ticket, &finished, &[], now);
             if self.waiting[&ticket].lacking(&self.cache).is_none() {
-                return self.join_batch(ticket, finished);
+                return self.join_batch(ticket, finished, now);
             }
         }
         self.note(Note::Misspeculated);
@@ -104,8 +128,14 @@ impl Lane {
     }
 
     /// An object of which the lane has no copy is first taken not to exist. If the program creates
-    /// it, that was very likely right, and nobody need go and look.
-    fn run_guessing(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) -> Step {
+    /// it, that was very likely right, and nobody need go and look. Nor can anybody look for one
+    /// that is named by the time, since the next run wants another. Those are returned with the run.
+    fn run_guessing(
+        &mut self,
+        ticket: Ticket,
+        runner: &mut impl Runner,
+        now: Moment,
+    ) -> (Step, Vec<ObjectId>) {
         let member = &self.waiting[&ticket];
         let is_sought = |need: &Need| self.scouts.contains_key(need);
         let mut view = View::new(&self.cache, Some(&self.queues), &member.past);
@@ -116,22 +146,43 @@ impl Lane {
             Step::Finished(run) if !guessed.is_empty() => run.tried_to_create().collect(),
             _ => HashSet::default(),
         };
-        if !guessed.iter().all(|object| created.contains(object)) {
+        let sought = Vec::from_iter(guessed.iter().filter(|it| !created.contains(it)).cloned());
+        // They are if a run that differs only in its time does without them. A wrong guess fells the
+        // batch, so a scout must first have shown that it asks for what does not exist.
+        let mut are_named_by_time = || {
+            let mut earlier = member.request.clone();
+            earlier.invocation.now = earlier.invocation.time.next();
+            let is_finished = matches!(runner.run(&earlier, &mut view), Step::Finished(_));
+            let guessed_then: HashSet<_> = view.guessed.iter().collect();
+            is_finished && !sought.iter().any(|object| guessed_then.contains(object))
+        };
+        let called_now = matches!(&step, Step::Finished(run) if run.called_now);
+        let is_good =
+            sought.is_empty() || called_now && member.scouted_in_vain && are_named_by_time();
+        if !is_good {
             view.may_guess = None;
-            return runner.run(&member.request, &mut view);
+            return (runner.run(&member.request, &mut view), Vec::new());
         }
         guessed.into_iter().for_each(|object| self.cache.offer(object, Version::default(), now));
-        step
+        (step, sought)
     }
 
-    fn reserve_for_run(&mut self, ticket: Ticket, run: &Finished, now: Moment) {
+    fn reserve_for_run(
+        &mut self,
+        ticket: Ticket,
+        run: &Finished,
+        sought_by_time: &[ObjectId],
+        now: Moment,
+    ) {
         let need = |claim: &Claim| (Subject::Object(claim.object.clone()), Reservation::of(claim));
         let key = (self.waiting[&ticket].key.clone(), Reservation::Exclusive);
         self.need(ticket, run.claims.iter().map(need).chain([key]).collect(), now);
         // An id made from the time is another in every run, so its grant would always come too late.
         if run.called_now {
-            let mut claims = run.claims.iter();
-            self.member(ticket).needs.retain(|_| !claims.next().is_some_and(Claim::creates));
+            let waived: HashSet<_> = run.tried_to_create().chain(sought_by_time).collect();
+            let is_waived =
+                |subject: &Subject| subject.object().is_some_and(|it| waived.contains(it));
+            self.member(ticket).needs.retain(|(subject, _)| !is_waived(subject));
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Fetching what the lane has no copy of. The program itself goes, hopping over the nearest
 //! replicas, so one trip brings all that it lacks.
 
-use hopwire_model::{ControllerId, Moment, Version};
+use std::collections::BTreeSet;
+
+use hopwire_model::{ControllerId, Moment, Subject, Version};
 use hopwire_vm::{Continuation, Invocation, Need};
 
 use super::{Lane, Output, Ticket};
@@ -13,6 +15,8 @@ pub struct Scout {
     pub invocation: Invocation,
     pub need: Need,
     pub continuation: Continuation,
+    /// What the transaction's earlier runs read, and the lane has. It is not worth a long way.
+    pub at_hand: BTreeSet<Need>,
 }
 
 impl Lane {
@@ -30,6 +34,9 @@ impl Lane {
         self.scouts.remove(&sought);
         match copies {
             Ok(copies) => {
+                let is_absent =
+                    |(need, copy): &(Need, Version)| *need == sought && copy.state.is_none();
+                self.member(ticket).scouted_in_vain |= copies.iter().any(is_absent);
                 self.take_copies(ticket, copies, now);
                 self.ready.push_front(ticket);
             }
@@ -55,22 +62,39 @@ impl Lane {
     }
 
     /// Sends the transaction for `need`, unless another has gone for it already.
-    pub(super) fn scout(&mut self, ticket: Ticket, need: Need, continuation: Continuation) {
+    pub(super) fn scout(
+        &mut self,
+        ticket: Ticket,
+        need: Need,
+        continuation: Continuation,
+        now: Moment,
+    ) {
         let leader = self.scouts.get(&need).copied().filter(|_| need.at.is_none());
-        let member = self.member(ticket);
+        self.keep_place(ticket, &continuation, now);
+        let member = self.waiting.get_mut(&ticket).expect("it is waiting");
         (member.is_busy, member.must_speculate, member.has_fallen) = (true, true, false);
+        // The takers from a linked queue all follow one scout, and that its head has then moved on
+        // is only their turn coming.
+        if std::mem::replace(&mut member.has_lacked, true) || leader.is_none() {
+            member.relied_on = continuation.relied_on().collect();
+        }
         if let Some(leader) = leader {
             let behind = std::mem::take(&mut member.behind);
             return self.member(leader).behind.extend([ticket].into_iter().chain(behind));
         }
         member.scouting = Some(need.clone());
         let invocation = member.request.invocation.clone();
+        let pinned = member.pins.iter().filter_map(Subject::object);
+        let cached = pinned.filter(|object| self.cache.latest(object).is_some());
+        let latest = cached.map(|object| Need { object: object.clone(), at: None });
+        let at_hand = latest.chain(member.past.keys().cloned()).collect();
         self.scouts.insert(need.clone(), ticket);
         self.outputs.push_back(Output::Scout(Box::new(Scout {
             ticket,
             invocation,
             need,
             continuation,
+            at_hand,
         })));
     }
 

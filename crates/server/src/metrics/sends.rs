@@ -73,6 +73,8 @@ impl Ending {
                 Failure::Overloaded(_)
                 | Failure::OverFuelQuota { .. }
                 | Failure::OverStorageQuota { .. }
+                | Failure::OverMemoryShare(_)
+                | Failure::OverDiskShare(_)
                 | Failure::DiskFull(_),
             ) => Self::Overloaded,
             Answer::Failed(

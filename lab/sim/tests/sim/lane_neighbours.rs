@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_lane::ProgramId;
+use hopwire_lane::{ProgramId, Reply, Return};
 use hopwire_model::{Caller, ControllerId, Role};
 use hopwire_node::Request;
 use hopwire_protocol::{
-    Answer, AttemptStatus, Counter, Failure, LeaderRequest, Message, Report, ToLane,
+    Answer, AttemptStatus, Counter, Failure, LeaderRequest, Message, Report, ToGateway, ToLane,
 };
 use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Notice, Sign, World};
@@ -151,7 +151,6 @@ fn a_lane_hears_why_a_batch_fell_though_the_voters_nearest_replica_is_cut_off() 
     assert!(world.coverage().times(Counter::BatchFell) > 0);
 }
 
-#[cfg(awaits = "lanes")]
 #[test]
 fn and_though_every_first_report_of_the_no_is_lost() {
     let mut world = stage_planned(with_room_for_letters(5, Plan::ordinary(1, 3)));

@@ -289,7 +289,8 @@ fn a_region_keeps_its_leases_when_it_loses_the_owners_follower() {
     let readers = play.read_for(ms(1_000));
     let is_at_home = |record: &&Record| !record.leased.is_empty() && record.hops == 0;
     assert!(play.records(&readers).iter().filter(is_at_home).count() > 475);
-    assert!(play.slowest(&readers) < ms(200) + SEALING);
+    let slowest = play.slowest(&readers);
+    assert!(slowest < ms(200) + SEALING, "{slowest:?}");
     play.end();
 }
 

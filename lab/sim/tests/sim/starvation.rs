@@ -327,7 +327,6 @@ fn those_that_never_finish_scouting_do_not_starve_the_writers_of_their_pointer()
         }
     }
     assert!(writers.is_empty());
-    #[cfg(awaits = "lanes")]
     assert!(world.coverage().times(hopwire_protocol::Counter::KeptPlace) > 20);
 }
 
