@@ -1,14 +1,18 @@
-//! One attempt: voting, withdrawal, sealing, recovery, closing and forgetting. It may be a lane's
-//! batch, a bookmark, or a transaction whose prepares are sent ahead.
+//! One attempt: voting, withdrawal, sealing, recovery, referral, closing and forgetting. It may be a
+//! lane's batch, a snapshot transaction, or a transaction whose prepares are sent ahead. The first
+//! participant may give the attempt's objects to a child meanwhile.
 //!
-//! Stands for the controller's `coordinator/`, `gateway/commit/`, and
-//! `owner/{desk/mod,errands,lanes,ledger,recover}.rs`.
+//! Stands for the gateway's `coordinator/`, `commit/` and `lanes/vote.rs`, the controller's
+//! `locks/{mod,stances,ownership}.rs`, `requests.rs`, `state/` and `recovery.rs`, and the directory's
+//! `arbiter.rs`. It assumes that no committed entry is ever lost. A participant is a controller and
+//! not a node, so a move is nothing more than a lost leader.
 //!
 //! Nothing ever leaves the network, and nothing has to arrive, so every message may be lost,
 //! repeated or overtaken. A report may reach anyone, asked or not, which also covers answers from
 //! lagging replicas. Any timeout may fire at any time. A coordinator dies by taking no more steps.
 
 mod coordinator;
+mod directory;
 mod owner;
 mod participant;
 mod promises;
@@ -18,9 +22,10 @@ mod tests;
 use stateright::{Model, Property};
 
 use self::coordinator::Coordinator;
-use self::participant::{Participant, Ruling, Standing, Time};
+use self::directory::Directory;
+use self::participant::{Command, Outcome, Participant, Status, Time};
 pub use self::promises::{
-    ABOVE_PROPOSALS, AGREEMENT, ONE_VOTE, PINNED, RESOLVABLE, TRUE_ANSWER, WITHDRAWABLE,
+    ABOVE_PROPOSALS, AGREEMENT, ONE_VOTE, PINNED, RESOLVABLE, STILL_OWNED, TRUE_ANSWER,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,26 +33,41 @@ pub enum Rule {
     ReportOnlyWhatIsCommitted,
     JudgeByTheWholeLog,
     InquiryFencesDurably,
-    RecoveryCountsOnlySeals,
-    RecoveryTakesTheHighestProposal,
     WithdrawalSparesASeal,
-    WithdrawerDropsItsCount,
     WithdrawerIgnoresYes,
     WithdrawerWaitsForANo,
     ClosedAttemptGetsNoVote,
     ForgetOnlyWhatIsClosed,
     KeepACommitUntilAllAreSettled,
     NotSettledWhileInDoubt,
-    ForgottenIsNoToAParticipant,
     ForgottenIsNothingToACoordinator,
 
-    NoSealWhileItsLaneLeads,
+    AnswerAwaitsSeals,
+    AnswerAwaitsEverySeal,
+    ASealBearsTheHighestProposal,
+    NoWithdrawalOnceSealing,
+    OneSealIsNoCommit,
+    OneDoubtIsNoAbort,
+    ASoleParticipantSealsItself,
+    ADoubtTakesNoSeal,
+    ADoubtKeepsItsHolds,
+    ADoubtIsReferred,
+    ReferOnlyWhatIsCommitted,
+    TheFirstReferralStands,
+    KeepADecisionUntilAllAreSettled,
+    OnlyAParticipantHeedsADecision,
+
+    ASplitWaitsForASeal,
+    ASplitWaitsForADoubt,
+    TheParentKeepsEveryOutcome,
+    NoMarkIsUnsettled,
+
     AnEmptyYesIsKept,
 
-    InquiryAbortsABookmark,
-    BookmarkIsNeverAnnounced,
-    OnlyAPendingBookmarkIsClosed,
-    BookmarkAwaitsItsCommit,
+    InquiryAbortsASnapshot,
+    SnapshotIsNeverAnnounced,
+    OnlyAPendingSnapshotIsClosed,
+    SnapshotAwaitsItsCommit,
 
     GatewayKeepsAPrepare,
 }
@@ -58,7 +78,7 @@ pub enum Begun {
     /// The last stop sends every prepare but the first participant's.
     Ahead,
     /// With one participant, whose record comes in a message of its own.
-    AsABookmark,
+    AsASnapshot,
     /// On the leader of the first participant, which takes part though nothing of its is claimed.
     ByALane,
 }
@@ -67,6 +87,8 @@ pub enum Begun {
 pub struct Commit {
     pub begun: Begun,
     pub participants: usize,
+    /// Whether the first participant may split.
+    pub splits: bool,
     pub without: Option<Rule>,
 }
 
@@ -74,28 +96,35 @@ pub struct Commit {
 pub struct State {
     participants: Vec<Participant>,
     coordinator: Coordinator,
+    directory: Directory,
     has_gone_back: bool,
 }
 
 /// Participants are named by number, the one that acts first.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    /// The floor moves, so a Yes that is lost and cast again may propose another time.
+    /// The closed timestamp moves, so a Yes that is lost and cast again may propose another time.
     VoteYes(usize, Time),
     VoteNo(usize),
     HearWithdrawal(usize),
+    HearSeal(usize),
     HearInquiry(usize),
     HearOutcome(usize),
     HearClosing(usize),
-    HearReport(usize, usize, Standing),
-    CommitRuling(usize),
+    HearReport(usize, Status),
+    HearDecision(usize, Outcome),
+    CommitCommand(usize),
     LoseLeader(usize),
     Close(usize),
     Forget(usize),
-    CoordinatorHears(usize, Standing),
+    Split,
+    CoordinatorHears(usize, Status),
+    CoordinatorHearsDecision(Outcome),
     CoordinatorWithdraws,
     CoordinatorTakesUp,
     CoordinatorGivesUp,
+    DirectoryHears(Outcome),
+    DirectoryForgets,
 }
 
 impl Commit {
@@ -105,13 +134,6 @@ impl Commit {
 
     fn is_lanes_own(&self, participant: usize) -> bool {
         self.begun == Begun::ByALane && participant == 0
-    }
-
-    fn withholds_seal(&self, state: &State, me: usize) -> bool {
-        self.is_lanes_own(me)
-            && !state.coordinator.is_deposed
-            && state.coordinator.outcome.is_none()
-            && self.keeps(Rule::NoSealWhileItsLaneLeads)
     }
 
     fn is_coordinated(&self, state: &State) -> bool {
@@ -126,29 +148,36 @@ impl Commit {
     }
 
     fn take(&self, state: &mut State, step: Step) -> Option<()> {
-        let State { participants: all, coordinator, has_gone_back } = state;
+        let State { participants: all, coordinator, directory, has_gone_back } = state;
         match step {
-            Step::VoteYes(me, time) => self.vote(&mut all[me], Ruling::Yes(time)),
-            Step::VoteNo(me) => self.vote(&mut all[me], Ruling::Abort),
+            Step::VoteYes(me, time) => self.vote(&mut all[me], Command::Yes(time)),
+            Step::VoteNo(me) => self.vote(&mut all[me], Command::Abort),
             Step::HearWithdrawal(me) => self.hear_withdrawal(&mut all[me]),
+            Step::HearSeal(me) => self.hear_seal(&mut all[me], coordinator.sealing?),
             Step::HearInquiry(me) => self.hear_inquiry(&mut all[me]),
             Step::HearOutcome(me) => self.hear_outcome(&mut all[me], self.announced(coordinator)?),
             Step::HearClosing(me) => self.hear_closing(&mut all[me]),
-            Step::HearReport(me, from, standing) => self.recover(&mut all[me], from, standing),
-            Step::CommitRuling(me) => *has_gone_back |= !all[me].commit_ruling(),
-            Step::LoseLeader(me) => {
-                all[me].lose_leader();
-                coordinator.is_deposed |= self.is_lanes_own(me);
+            Step::HearReport(me, status) => {
+                let outcome = self.conclude(all, status)?;
+                self.heed(&mut all[me], outcome);
             }
-            Step::Close(me) => all[me].rule(Ruling::Close),
+            Step::HearDecision(me, outcome) => self.heed(&mut all[me], outcome),
+            Step::CommitCommand(me) => *has_gone_back |= !all[me].commit_command(),
+            Step::LoseLeader(me) => all[me].lose_leader(),
+            Step::Close(me) => all[me].rule(Command::Close),
+            Step::Split => self.split(&mut all[0]),
             Step::Forget(me) => self.forget(all, me),
-            Step::CoordinatorHears(from, standing) => self.count(coordinator, from, standing),
+            Step::CoordinatorHears(from, status) => self.count(coordinator, from, status),
+            Step::CoordinatorHearsDecision(outcome) => coordinator.outcome = Some(outcome),
             Step::CoordinatorWithdraws => self.withdraw(coordinator),
             Step::CoordinatorTakesUp => coordinator.has_taken_up = true,
             Step::CoordinatorGivesUp => coordinator.has_given_up = true,
+            Step::DirectoryHears(referral) => _ = self.decide(directory, referral),
+            Step::DirectoryForgets => self.forget_decision(all, directory),
         }
+        all.iter().for_each(|me| _ = self.refer(me, directory));
         if !self.keeps(Rule::ReportOnlyWhatIsCommitted) {
-            all.iter_mut().for_each(|me| me.report(me.desk().standing()));
+            all.iter_mut().for_each(|me| me.report(me.whole_log().status()));
         }
         Some(())
     }
@@ -169,23 +198,30 @@ impl Model for Commit {
         if !self.is_coordinated(state) && !state.coordinator.has_given_up {
             steps.extend([CoordinatorTakesUp, CoordinatorGivesUp]);
         }
-        // A leader inquires only once its own Yes has committed.
-        let may_be_asked = state.proposals().next().is_some();
+        // A leader inquires only once its own Yes has committed. A gateway does so whenever a program
+        // that has sent prepares ahead comes home unawaited, even for the second time.
+        let may_be_asked = state.proposals().next().is_some() || self.begun == Begun::Ahead;
         for (me, participant) in state.participants.iter().enumerate() {
             self.votes(state, me, steps);
-            steps.extend([HearOutcome(me), LoseLeader(me), Forget(me)]);
+            steps.extend([HearSeal(me), HearOutcome(me), LoseLeader(me), Forget(me)]);
             steps.extend(state.coordinator.has_withdrawn.then_some(HearWithdrawal(me)));
             steps.extend(state.coordinator.cut.map(|_| HearClosing(me)));
-            let is_asked = may_be_asked && !self.withholds_seal(state, me);
-            steps.extend(is_asked.then_some(HearInquiry(me)));
-            steps.extend(participant.uncommitted.first().map(|_| CommitRuling(me)));
-            steps.extend((!participant.ledger.is_closed).then_some(Close(me)));
-            for &standing in &participant.reports {
-                steps.extend((0..self.participants).map(|hearer| HearReport(hearer, me, standing)));
-                steps.extend(is_counting.then_some(CoordinatorHears(me, standing)));
+            steps.extend(may_be_asked.then_some(HearInquiry(me)));
+            steps.extend(state.directory.decisions.iter().map(|&it| HearDecision(me, it)));
+            steps.extend(participant.uncommitted.first().map(|_| CommitCommand(me)));
+            steps.extend((!participant.committed.is_closed).then_some(Close(me)));
+            for &status in &participant.reports {
+                steps.extend((0..self.participants).map(|hearer| HearReport(hearer, status)));
+                steps.extend(is_counting.then_some(CoordinatorHears(me, status)));
             }
         }
         steps.extend(is_counting.then_some(CoordinatorWithdraws));
+        steps.extend(state.directory.referrals.iter().copied().map(DirectoryHears));
+        steps.push(DirectoryForgets);
+        steps.extend(self.splits.then_some(Split));
+        if is_counting && !self.keeps(Rule::OnlyAParticipantHeedsADecision) {
+            steps.extend(state.directory.decisions.iter().copied().map(CoordinatorHearsDecision));
+        }
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {

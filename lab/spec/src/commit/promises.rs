@@ -2,16 +2,16 @@
 
 use stateright::Property;
 
-use super::participant::{Outcome, Participant, Standing, Time};
+use super::participant::{Outcome, Participant, Status, Time};
 use super::{Begun, Commit, State};
 
 pub const AGREEMENT: &str = "all agree on the outcome and the identifier";
 pub const TRUE_ANSWER: &str = "the coordinator's answer is the outcome";
 pub const ONE_VOTE: &str = "a participant never goes back on a vote or an outcome";
 pub const ABOVE_PROPOSALS: &str = "a commit had every Yes, and is at or above every proposal";
-pub const PINNED: &str = "a bookmark commits only with the record of its pinned run";
-pub const RESOLVABLE: &str = "the participants can still resolve by themselves";
-pub const WITHDRAWABLE: &str = "a lane that leads can end its batch with no other controller";
+pub const PINNED: &str = "a snapshot transaction commits only with the record of its pinned run";
+pub const STILL_OWNED: &str = "a commit is applied before its objects go to a child";
+pub const RESOLVABLE: &str = "each participant can end its doubt with the directory alone";
 
 pub(super) fn all() -> Vec<Property<Commit>> {
     vec![
@@ -30,51 +30,51 @@ pub(super) fn all() -> Vec<Property<Commit>> {
         }),
         Property::always(PINNED, |model: &Commit, state: &State| {
             let cut = state.coordinator.cut.filter(|_| state.participants[0].has_pinned_record);
-            model.begun != Begun::AsABookmark || state.commitment().is_none_or(|id| Some(id) == cut)
+            model.begun != Begun::AsASnapshot || state.commitment().is_none_or(|id| Some(id) == cut)
         }),
+        Property::always(STILL_OWNED, |_, state: &State| !state.participants[0].has_lost_a_write),
         Property::always(RESOLVABLE, Commit::can_resolve),
-        Property::always(WITHDRAWABLE, Commit::can_withdraw),
         Property::sometimes("it commits unknown to its coordinator", |_, state: &State| {
             state.coordinator.outcome.is_none()
                 && matches!(state.participants[0].applied, Some(Outcome::Committed(_)))
         }),
-        Property::sometimes("a withdrawal comes too late", |_, state: &State| {
-            state.coordinator.has_withdrawn && state.commitment().is_some()
+        Property::sometimes("a withdrawal comes too late", |model: &Commit, state: &State| {
+            model.participants > 1
+                || state.coordinator.has_withdrawn && state.commitment().is_some()
+        }),
+        Property::sometimes("a seal is overruled", |model: &Commit, state: &State| {
+            let is_overruled = |me: &Participant| {
+                me.applied == Some(Outcome::Aborted)
+                    && me.reports.iter().any(|status| matches!(status, Status::Sealed(_)))
+            };
+            model.participants == 1 || state.participants.iter().any(is_overruled)
+        }),
+        Property::sometimes("a doubt is overruled", |model: &Commit, state: &State| {
+            let was_doubted = state.directory.referrals.contains(&Outcome::Aborted);
+            model.participants == 1 || was_doubted && state.commitment().is_some()
         }),
         Property::sometimes("a commit is forgotten", |_, state: &State| {
-            let has_forgotten = |me: &Participant| me.reports.contains(&Standing::Forgotten);
+            let has_forgotten = |me: &Participant| me.reports.contains(&Status::Forgotten);
             state.commitment().is_some() && state.participants.iter().all(has_forgotten)
         }),
     ]
 }
 
 impl Commit {
-    /// Silences every other participant, and lets a lane withdraw from its own controller.
-    fn can_withdraw(&self, state: &State) -> bool {
-        let lane = &state.coordinator;
-        if self.begun != Begun::ByALane || lane.is_deposed || lane.outcome.is_some() {
-            return true;
-        }
-        let mut own = state.participants[0].clone();
-        self.hear_withdrawal(&mut own);
-        own.commit_log();
-        own.ledger.pending().is_none()
-    }
-
-    /// Lets the faults end with the coordinator dead, and runs one round of recovery.
+    /// Silences the coordinator and every other participant, and runs one round of recovery.
     fn can_resolve(&self, state: &State) -> bool {
-        let mut all = state.participants.clone();
-        for me in &mut all {
-            self.hear_inquiry(me);
+        state.participants.iter().cloned().all(|mut me| {
+            let mut directory = state.directory.clone();
+            self.hear_inquiry(&mut me);
             me.commit_log();
-        }
-        let standings: Vec<_> = all.iter().map(|me| me.ledger.standing()).collect();
-        all.iter_mut().all(|me| {
-            for (from, standing) in standings.iter().enumerate() {
-                standing.inspect(|&standing| self.recover(me, from, standing));
-            }
+            let outcome = if self.participants == 1 {
+                me.committed.status().and_then(|own| self.conclude(std::slice::from_ref(&me), own))
+            } else {
+                self.refer(&me, &mut directory).map(|it| self.decide(&mut directory, it))
+            };
+            outcome.into_iter().for_each(|outcome| self.heed(&mut me, outcome));
             me.commit_log();
-            me.ledger.pending().is_none()
+            me.committed.pending().is_none()
         })
     }
 }
@@ -93,8 +93,8 @@ impl State {
 
     pub(super) fn proposals(&self) -> impl Iterator<Item = Time> {
         let reports = self.participants.iter().flat_map(|participant| &participant.reports);
-        reports.filter_map(|standing| match standing {
-            Standing::Yes(proposal) => Some(*proposal),
+        reports.filter_map(|status| match status {
+            Status::Yes(proposal) => Some(*proposal),
             _ => None,
         })
     }

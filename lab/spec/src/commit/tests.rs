@@ -1,10 +1,12 @@
 use super::*;
 use crate::explore::{assert_breaks, assert_sound};
 
-const PLAIN: Commit = Commit { begun: Begun::ByTheGateway, participants: 2, without: None };
+const PLAIN: Commit =
+    Commit { begun: Begun::ByTheGateway, participants: 2, splits: false, without: None };
+const SOLE: Commit = Commit { participants: 1, ..PLAIN };
 const BATCH: Commit = Commit { begun: Begun::ByALane, ..PLAIN };
 const AHEAD: Commit = Commit { begun: Begun::Ahead, ..PLAIN };
-const BOOKMARK: Commit = Commit { begun: Begun::AsABookmark, participants: 1, ..PLAIN };
+const SNAPSHOT: Commit = Commit { begun: Begun::AsASnapshot, participants: 1, ..PLAIN };
 
 #[test]
 fn an_attempt_has_one_outcome_and_can_always_reach_it() {
@@ -12,28 +14,56 @@ fn an_attempt_has_one_outcome_and_can_always_reach_it() {
 }
 
 #[test]
-fn so_does_a_batch_which_its_lane_can_always_withdraw() {
+fn so_does_one_with_a_sole_participant_which_needs_no_seal() {
+    assert_sound(SOLE);
+    for (rule, promise) in [
+        (Rule::ASoleParticipantSealsItself, TRUE_ANSWER),
+        (Rule::WithdrawalSparesASeal, TRUE_ANSWER),
+        (Rule::WithdrawerIgnoresYes, TRUE_ANSWER),
+        (Rule::WithdrawerWaitsForANo, TRUE_ANSWER),
+    ] {
+        assert_breaks(Commit { without: Some(rule), ..SOLE }, promise);
+    }
+}
+
+#[test]
+fn so_does_a_batch() {
     assert_sound(BATCH);
-    assert_breaks(Commit { without: Some(Rule::NoSealWhileItsLaneLeads), ..BATCH }, WITHDRAWABLE);
     assert_breaks(Commit { without: Some(Rule::AnEmptyYesIsKept), ..BATCH }, TRUE_ANSWER);
 }
 
 #[test]
 fn so_does_one_whose_prepares_were_sent_ahead() {
     assert_sound(AHEAD);
-    assert_breaks(Commit { without: Some(Rule::GatewayKeepsAPrepare), ..AHEAD }, TRUE_ANSWER);
+    // With several participants, only the gateway's seals can commit it.
+    let sole = Commit { participants: 1, ..AHEAD };
+    assert_breaks(Commit { without: Some(Rule::GatewayKeepsAPrepare), ..sole }, TRUE_ANSWER);
 }
 
 #[test]
 fn so_does_a_bookmark() {
-    assert_sound(BOOKMARK);
+    assert_sound(SNAPSHOT);
     for (rule, promise) in [
-        (Rule::InquiryAbortsABookmark, PINNED),
-        (Rule::BookmarkIsNeverAnnounced, PINNED),
-        (Rule::OnlyAPendingBookmarkIsClosed, ONE_VOTE),
-        (Rule::BookmarkAwaitsItsCommit, TRUE_ANSWER),
+        (Rule::InquiryAbortsASnapshot, PINNED),
+        (Rule::SnapshotIsNeverAnnounced, PINNED),
+        (Rule::OnlyAPendingSnapshotIsClosed, ONE_VOTE),
+        (Rule::SnapshotAwaitsItsCommit, TRUE_ANSWER),
     ] {
-        assert_breaks(Commit { without: Some(rule), ..BOOKMARK }, promise);
+        assert_breaks(Commit { without: Some(rule), ..SNAPSHOT }, promise);
+    }
+}
+
+#[test]
+fn so_does_one_whose_participant_splits() {
+    let splitting = Commit { splits: true, ..PLAIN };
+    assert_sound(splitting);
+    for (rule, promise) in [
+        (Rule::ASplitWaitsForASeal, STILL_OWNED),
+        (Rule::ASplitWaitsForADoubt, STILL_OWNED),
+        (Rule::TheParentKeepsEveryOutcome, AGREEMENT),
+        (Rule::NoMarkIsUnsettled, AGREEMENT),
+    ] {
+        assert_breaks(Commit { without: Some(rule), ..splitting }, promise);
     }
 }
 
@@ -49,18 +79,33 @@ fn every_rule_of_voting_and_forgetting_is_needed() {
         (Rule::ReportOnlyWhatIsCommitted, TRUE_ANSWER),
         (Rule::JudgeByTheWholeLog, ONE_VOTE),
         (Rule::InquiryFencesDurably, AGREEMENT),
-        (Rule::RecoveryCountsOnlySeals, AGREEMENT),
-        (Rule::RecoveryTakesTheHighestProposal, AGREEMENT),
-        (Rule::WithdrawalSparesASeal, AGREEMENT),
-        (Rule::WithdrawerDropsItsCount, TRUE_ANSWER),
-        (Rule::WithdrawerIgnoresYes, TRUE_ANSWER),
-        (Rule::WithdrawerWaitsForANo, TRUE_ANSWER),
+        (Rule::WithdrawerIgnoresYes, AGREEMENT),
         (Rule::ClosedAttemptGetsNoVote, AGREEMENT),
         (Rule::ForgetOnlyWhatIsClosed, AGREEMENT),
         (Rule::KeepACommitUntilAllAreSettled, AGREEMENT),
         (Rule::NotSettledWhileInDoubt, AGREEMENT),
-        (Rule::ForgottenIsNoToAParticipant, RESOLVABLE),
         (Rule::ForgottenIsNothingToACoordinator, TRUE_ANSWER),
+    ] {
+        assert_breaks(Commit { without: Some(rule), ..PLAIN }, promise);
+    }
+}
+
+#[test]
+fn every_rule_of_sealing_and_referring_is_needed() {
+    for (rule, promise) in [
+        (Rule::AnswerAwaitsSeals, TRUE_ANSWER),
+        (Rule::AnswerAwaitsEverySeal, TRUE_ANSWER),
+        (Rule::ASealBearsTheHighestProposal, ABOVE_PROPOSALS),
+        (Rule::NoWithdrawalOnceSealing, AGREEMENT),
+        (Rule::OneSealIsNoCommit, AGREEMENT),
+        (Rule::OneDoubtIsNoAbort, AGREEMENT),
+        (Rule::ADoubtTakesNoSeal, TRUE_ANSWER),
+        (Rule::ADoubtKeepsItsHolds, AGREEMENT),
+        (Rule::ADoubtIsReferred, RESOLVABLE),
+        (Rule::ReferOnlyWhatIsCommitted, TRUE_ANSWER),
+        (Rule::TheFirstReferralStands, AGREEMENT),
+        (Rule::KeepADecisionUntilAllAreSettled, AGREEMENT),
+        (Rule::OnlyAParticipantHeedsADecision, TRUE_ANSWER),
     ] {
         assert_breaks(Commit { without: Some(rule), ..PLAIN }, promise);
     }

@@ -4,8 +4,9 @@
 //! `placement/splits.rs` in `model`. The second order is for either half of the first. A leader may
 //! act on an order that has long ended, and a lane may use a grant for ever.
 //!
-//! From the `commit` model it takes that an attempt commits if, and only if, every vote is a durable
-//! Yes. It leaves out times, and the bar, which only helps a split to find its moment.
+//! From the `commit` model it takes that an attempt commits only if every vote is a durable Yes. Here
+//! every such attempt does, since one that is overruled can lose no write. It leaves out times, and
+//! the bar, which only helps a split to find its moment.
 
 use stateright::{Model, Property};
 
