@@ -320,7 +320,9 @@ impl Round {
     }
 
     fn next_look(&self, pacing: &Pacing, view: &View) -> Option<Time> {
-        if self.out.len() >= view.limits.deliveries + view.limits.spare_deliveries || view.catalog().is_closed() {
+        if self.out.len() >= view.limits.deliveries + view.limits.spare_deliveries
+            || view.catalog().is_closed()
+        {
             return None;
         }
         let time = self.agenda.next_time(|poster| may_go(poster, &self.shares, pacing, view))?;

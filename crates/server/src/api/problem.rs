@@ -237,7 +237,9 @@ impl From<Failure> for Problem {
             }
             Failure::NoClock | Failure::OutOfDate => Code::Unreachable.because(failure).at(None),
             Failure::TooOld => Code::TooOld.because(failure),
-            Failure::Overloaded(by) => Code::Overloaded.because(&failure).or_at(|| *by),
+            Failure::Overloaded(by) | Failure::OverMemoryShare(by) => {
+                Code::Overloaded.because(&failure).or_at(|| *by)
+            }
             Failure::OverFuelQuota { on, for_seconds } => {
                 let seconds = (*for_seconds).min(RETRY_AFTER_SECONDS_MAX.into()) as u16;
                 Limit::FuelQuota.met(&failure).at(Some(*on)).retry_after(seconds)
@@ -245,7 +247,9 @@ impl From<Failure> for Problem {
             Failure::OverStorageQuota { .. } => {
                 Limit::StorageQuota.met(&failure).retry_after(RETRY_AFTER_SECONDS_MAX)
             }
-            Failure::DiskFull(group) => Limit::DiskSpace.met(&failure).at(*group),
+            Failure::DiskFull(group) | Failure::OverDiskShare(group) => {
+                Limit::DiskSpace.met(&failure).at(*group)
+            }
             Failure::Closed => Code::Closed.because(failure),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),
