@@ -168,5 +168,16 @@ impl NamedCall {
 
 fn parse(json: &[u8]) -> Result<Json, ArgumentError> {
     let json = if json.is_empty() { b"null" } else { json };
-    serde_json::from_slice(json).map_err(|_| ArgumentError::NotAnObject)
+    hopwire_model::json::parse(json).map_err(|_| ArgumentError::NotAnObject)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_replica_finds_no_arguments_within_a_string() {
+        let wrapped = serde_json::json!({"$serde_json::private::RawValue": r#"{"amount": 5}"#});
+        assert_eq!(parse(wrapped.to_string().as_bytes()), Ok(wrapped));
+    }
 }
