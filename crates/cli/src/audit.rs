@@ -29,17 +29,20 @@ pub struct Args {
     /// Hold the record against a digest that you kept: its file, or its one line
     #[arg(long, value_name = "DIGEST")]
     against: Option<String>,
+    // Gains a check that a newer export left an old digest's past alone; there is no figure to
+    // measure. Off because a forged later row then passes: --sum once said 200 for 100. Turn it on
+    // only for that check. See journal/forged-exports.md.
     /// Accept an export that goes on after that digest's cut. Nothing then vouches for its later
     /// rows, nor for --sum
     #[arg(long, requires = "against")]
     allow_later: bool,
     /// How long receipts were kept. A key that was used again sooner is a finding [default: what
     /// the cluster says; 24h for an export]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     retention: Option<Duration>,
     /// How far from its date a dated id could be created [default: what the cluster says; 1h for
     /// an export]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     dated_id_window: Option<Duration>,
     /// If the record is sound, write its digest at the cut to this new file
     #[arg(long, value_name = "FILE")]

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use crate::program::Program;
+use crate::sdk;
 
 const TARGET: &str = "wasm32-unknown-unknown";
 const NO_CARGO: &str = "cannot run cargo; a program in Rust needs Rust 1.85 or later";
@@ -29,6 +30,7 @@ struct Artifact {
 /// Returns the path of a module that still needs its schema, and to be made movable.
 pub fn compile(program: &Program) -> Result<PathBuf> {
     check_target(&program.dir)?;
+    forget(&program.dir)?;
     let output = Command::new("cargo")
         .args(["rustc", "--quiet", "--lib", "--crate-type=cdylib", "--release", "--target", TARGET])
         .arg("--message-format=json-render-diagnostics")
@@ -46,17 +48,28 @@ pub fn compile(program: &Program) -> Result<PathBuf> {
     files.find(|file| file.extension() == Some("wasm".as_ref())).context("Cargo made no module")
 }
 
-/// Makes the next build compile the program again. Cargo goes by files' times, and so misses an
-/// edit that puts an older file back.
-pub fn forget(program: &Program) -> Result<()> {
-    let output = Command::new("cargo")
-        .args(["clean", "--quiet", "--release", "--target", TARGET, "--package", &program.name])
-        .current_dir(&program.dir)
-        .stderr(Stdio::inherit())
-        .output()
-        .context(NO_CARGO)?;
-    ensure!(output.status.success(), "the last build could not be removed; see Cargo's messages");
-    Ok(())
+/// Makes the next build compile the program again, and every package that it takes from a folder.
+/// Cargo goes by files' times, and so misses an edit that puts an older file back.
+fn forget(dir: &Path) -> Result<()> {
+    let cargo = |arguments: &[&str]| {
+        let mut command = Command::new("cargo");
+        command.args(["--quiet", "--color=never"]).args(arguments).current_dir(dir);
+        let output = command.stderr(Stdio::inherit()).output().context(NO_CARGO)?;
+        ensure!(output.status.success(), "the program did not build; see Cargo's messages above");
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    };
+    let tree = cargo(&["tree", "--prefix=none", "--edges=normal,build", "--target", TARGET])?;
+    // Such a package is listed as `rules v0.1.0 (/its/folder)`. The SDK's copy has just been
+    // compared with the original, and written again if it differed.
+    let sdk = format!("({}/", dir.canonicalize()?.join(sdk::COPY).display());
+    let local = tree.lines().filter(|line| line.contains(" (/") && !line.contains(&sdk));
+    let names = local.filter_map(|line| line.split(' ').next());
+    let mut clean = vec!["clean", "--release"];
+    clean.extend(names.flat_map(|name| ["--package", name]));
+    // Macros and build scripts are compiled for this machine.
+    cargo(&clean)?;
+    clean.extend(["--target", TARGET]);
+    cargo(&clean).map(drop)
 }
 
 /// Without the target, Cargo's advice is lost among hundreds of errors.

@@ -24,7 +24,7 @@ pub struct Connection {
     #[arg(long, value_name = "DIR")]
     cluster: Option<PathBuf>,
     /// How long to go on trying while nodes are unreachable or busy
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5s", value_parser = hopwire_model::parse_span)]
     patience: Duration,
 }
 

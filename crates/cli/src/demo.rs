@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     rate: u32,
     /// Added one way between regions
-    #[arg(long, default_value = "15ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "15ms", value_parser = hopwire_model::parse_span)]
     link_delay: Duration,
     /// Stop after this many seconds of load [default: at Ctrl-C]
     #[arg(long)]

@@ -7,10 +7,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 
 use crate::build::build;
-use crate::cargo;
 use crate::connection::Connection;
 use crate::output::say_json;
-use crate::program::{Language, Program};
+use crate::program::Program;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,8 +40,5 @@ fn module_at(path: &Path) -> Result<Vec<u8>> {
         return fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     }
     let program = Program::in_folder(path)?;
-    if program.language == Language::Rust {
-        cargo::forget(&program)?;
-    }
     build(&program).context("nothing was deployed; to deploy a module as it is, name its file")
 }

@@ -43,12 +43,18 @@ pub struct Args {
     /// Each has replicas on three of the nodes [default: 3]
     #[arg(long)]
     controllers: Option<u16>,
+    // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
+    // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
+    // 30 ms. See journal/the-main-job.md.
     /// Added one way between regions, such as 30ms [default: none]
     #[arg(long, value_parser = hopwire_model::parse_span)]
     link_delay: Option<Duration>,
     /// `spread` puts a controller's replicas in different regions, `homed` in one [default: spread]
     #[arg(long, value_parser = parse_layout)]
     placement: Option<Layout>,
+    // Gains a cluster that behaves as one off loopback does; that was not measured, and it costs 3%
+    // more CPU. Off because nothing leaves the machine, and clients would need its certificate.
+    // Turn it on to try a client's TLS. See journal/what-tls-costs.md.
     /// Use TLS between nodes and for clients, as a cluster off loopback does [default: false]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     tls: Option<bool>,

@@ -7,6 +7,7 @@ use anyhow::{Result, bail};
 use hopwire_client::{Client, Drain, Standing};
 
 use crate::connection::Connection;
+use crate::exit::Begun;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A node that retires takes its connections with it.
@@ -30,8 +31,8 @@ pub struct Args {
 pub async fn run(Args { nodes, force, cancel, connection }: Args) -> Result<ExitCode> {
     let client = connection.client()?;
     if cancel {
-        for node in &nodes {
-            client.cancel_drain(node).await?;
+        for (place, node) in nodes.iter().enumerate() {
+            client.cancel_drain(node).await.map_err(|error| after(place, error))?;
             say!("{node} stays.");
         }
         return Ok(ExitCode::SUCCESS);
@@ -40,8 +41,9 @@ pub async fn run(Args { nodes, force, cancel, connection }: Args) -> Result<Exit
     let others = client.cluster().await?.nodes.into_iter().filter(|it| !nodes.contains(&it.name));
     let urls = Vec::from_iter(others.filter(|node| node.up).map(|node| node.url));
     let client = if urls.is_empty() { client } else { client.with_nodes(&urls)? };
-    for node in &nodes {
-        let Drain { replicas, .. } = client.drain(node, force).await?;
+    for (place, node) in nodes.iter().enumerate() {
+        let Drain { replicas, .. } =
+            client.drain(node, force).await.map_err(|error| after(place, error))?;
         say!("Draining {node}, which holds {replicas} replicas. That goes on if you stop waiting.");
     }
     for node in &nodes {
@@ -51,6 +53,10 @@ pub async fn run(Args { nodes, force, cancel, connection }: Args) -> Result<Exit
     Ok(ExitCode::SUCCESS)
 }
 
+fn after(orders_accepted: usize, error: hopwire_client::Error) -> anyhow::Error {
+    if orders_accepted == 0 { error.into() } else { anyhow::Error::new(error).context(Begun) }
+}
+
 async fn await_retirement(client: &Client, node: &str) -> Result<()> {
     let mut failures = 0;
     loop {
@@ -58,7 +64,7 @@ async fn await_retirement(client: &Client, node: &str) -> Result<()> {
             Ok(Drain { standing: Standing::Retired, .. }) => return Ok(()),
             Ok(Drain { standing: Standing::Active, .. }) => bail!("someone has cancelled it"),
             Ok(_) => failures = 0,
-            Err(error) if failures == FAILURES_IN_A_ROW_MAX => return Err(error.into()),
+            Err(error) if failures == FAILURES_IN_A_ROW_MAX => return Err(after(1, error)),
             Err(_) => failures += 1,
         }
         tokio::time::sleep(LOOK_EVERY).await;

@@ -47,29 +47,41 @@ pub struct Args {
     /// A machine's first port. Each node takes two: one for clients, and the next for its peers
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
+    // Gains secrecy and authentic peers, for 3% more CPU, and with tokens 12.8% of the sustained
+    // rate; the gain was not measured. Off on loopback alone, where nothing leaves the machine.
+    // Turn it on if others use the machine, or to try certificates. See journal/what-tls-costs.md.
     /// Use TLS on loopback too. To sign with your own authority, first put its ca.pem and ca.key in
     /// DIR/tls
     #[arg(long)]
     tls: bool,
+    // Gains 3% of the CPU, and at most the 12.8% of the sustained rate that TLS and tokens cost
+    // together. Off because tokens then cross the network in the clear. Turn it on only for a test
+    // cluster on a private network. See journal/what-tls-costs.md.
     /// Go without TLS off loopback. Whoever is on the network can then read tokens and move money
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
     /// How long a node's certificate lasts. It is renewed after a third of that [default: 7days]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = hopwire_model::parse_span)]
     certificate_lifetime: Option<Duration>,
     /// How long an idempotency key is remembered [default: 1day]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = hopwire_model::parse_span)]
     receipt_retention: Option<Duration>,
     /// How far from its date a dated id can be created. It can never be changed [default: 1h]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     dated_id_window: Option<Duration>,
     /// Where old history goes, so that the disks do not fill: s3://BUCKET/PREFIX, or a folder that
     /// every node has mounted [default: none, and all history stays on the nodes]
     #[arg(long, value_name = "URL", value_parser = ArchiveUrl::from_argument)]
     archive: Option<ArchiveUrl>,
+    // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
+    // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
+    // 30 ms. See journal/the-main-job.md.
     /// For rehearsals: a delay added one way between regions
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = hopwire_model::parse_span)]
     link_delay: Duration,
+    // Gains partitions on demand, with no firewall; there is no figure to measure. Off because an
+    // operator's token could then cut the cluster apart. Turn it on for drills, and never with real
+    // money. See journal/the-console.md.
     /// For rehearsals: lets the operator cut links between nodes
     #[arg(long)]
     rehearsal: bool,

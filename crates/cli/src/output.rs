@@ -1,16 +1,29 @@
 //! Printing, for people and for scripts.
 
 use std::fmt;
+use std::io::{self, Write};
+use std::sync::OnceLock;
 
 use serde::Serialize;
 use serde_json::Value;
 
-/// Like `println!`, but a reader that has gone away, as `head` does, is no reason to panic.
+static FIRST_LOSS: OnceLock<io::Error> = OnceLock::new();
+
+/// Like `println!`, but a failure stops no work. It is kept for [`loss`].
 macro_rules! say {
-    ($($argument:tt)*) => {{
-        use std::io::Write;
-        drop(writeln!(std::io::stdout(), $($argument)*));
-    }};
+    () => { say!("") };
+    ($($argument:tt)+) => { $crate::output::say_line(format_args!($($argument)+)) };
+}
+
+pub fn say_line(line: fmt::Arguments) {
+    if let Err(error) = writeln!(io::stdout(), "{line}") {
+        FIRST_LOSS.get_or_init(|| error);
+    }
+}
+
+/// Why something that was said could not be written.
+pub fn loss() -> Option<&'static io::Error> {
+    FIRST_LOSS.get()
 }
 
 pub fn say_json(value: &impl Serialize) -> anyhow::Result<()> {

@@ -16,6 +16,12 @@ pub struct Args {
     action: Action,
 }
 
+impl Args {
+    pub fn only_reads(&self) -> bool {
+        matches!(self.action, Action::List { .. })
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Action {
     /// Show the quotas, and what each member has stored
@@ -66,6 +72,7 @@ pub async fn run(Args { action }: Args) -> Result<ExitCode> {
     let list = match &action {
         Action::List { .. } => client.quotas().await?,
         Action::Set { member, changes, .. } => {
+            let client = client.as_of_now().await?;
             let QuotaList { all, members, .. } = client.quotas().await?;
             let before = member.as_ref().map_or(Some(all), |member| members.get(member).copied());
             client.set_quotas(member.as_deref(), changes.over(before.unwrap_or_default())).await?

@@ -14,7 +14,7 @@ type Files = &'static [(&'static str, &'static [u8])];
 const FILES: Files = include!(concat!(env!("OUT_DIR"), "/assemblyscript.rs"));
 const RUST_FILES: Files = include!(concat!(env!("OUT_DIR"), "/rust.rs"));
 /// In a program's folder.
-const COPY: &str = ".sdk";
+pub const COPY: &str = ".sdk";
 /// What an editor needs of the installed SDK, and its name in the copy.
 const TYPES: [(&str, &str); 2] = [
     ("types/hopwire.d.ts", "hopwire.d.ts"),

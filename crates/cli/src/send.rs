@@ -72,7 +72,10 @@ fn describe(outcome: &Outcome, key: &str) {
 
 fn parse_argument(text: &str) -> Result<Map<String, Value>> {
     if text.trim_start().starts_with('{') {
-        return Ok(serde_json::from_str(text)?);
+        let Value::Object(named) = hopwire_model::json::parse(text.as_bytes())? else {
+            unreachable!("it begins with a brace")
+        };
+        return Ok(named);
     }
     let (name, value) = text.split_once('=').context("write NAME=VALUE, or one JSON object")?;
     Ok(Map::from_iter([(name.to_owned(), parse_value(value))]))

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use hopwire_client::{Group, KeyRange};
 
 use crate::connection::Connection;
+use crate::exit::Begun;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,7 +25,7 @@ pub struct Args {
 pub async fn run(Args { controller, at, json, connection }: Args) -> Result<ExitCode> {
     let client = connection.client()?;
     let order = client.split(controller, at.as_deref()).await?;
-    let child = client.await_split(order).await?.with_context(|| {
+    let child = client.await_split(order).await.context(Begun)?.with_context(|| {
         format!(
             "controller {controller} gave up, and is as it was: transactions on those keys did not \
              end in time. `hopwire status` lists any that are in doubt"

@@ -17,6 +17,12 @@ pub struct Args {
     reporting: Reporting,
 }
 
+impl Args {
+    pub fn only_reads(&self) -> bool {
+        self.name.is_none()
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Position {
     On,

@@ -27,7 +27,7 @@ A test file has one step on each line. Those before the first test begin every t
   test WHAT IT SHOWS
   send OBJECT MESSAGE NAME=VALUE ...   must commit; or add `=> RESULT`, or `=> refused CODE`
   get OBJECT => NAME=VALUE ...         or `=> absent`
-  as MEMBER                            send what follows as this member; or `as operator`
+  as MEMBER                            play what follows as this member; or `as operator`
   wait DURATION                        let time pass, such as 90s, and timers fall due
   bounced CODE                         a letter that the last step led to was refused
   mark NAME                            $NAME is then the history identifier of this moment";

@@ -8,12 +8,19 @@ use hopwire_client::{Issued, Token};
 use serde_json::json;
 
 use crate::connection::Reporting;
-use crate::output::{Table, say_json};
+use crate::exit;
+use crate::output::{self, Table, say_json};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
+}
+
+impl Args {
+    pub fn only_reads(&self) -> bool {
+        matches!(self.action, Action::List { .. })
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -27,7 +34,7 @@ enum Action {
         #[arg(required = true)]
         names: Vec<String>,
         /// Such as 90days [default: never]
-        #[arg(long, value_parser = humantime::parse_duration)]
+        #[arg(long, value_parser = hopwire_model::parse_span)]
         expires_in: Option<Duration>,
         #[command(flatten)]
         reporting: Reporting,
@@ -41,7 +48,7 @@ enum Action {
     Expire {
         id: String,
         /// Such as 1h
-        #[arg(long = "in", default_value = "0s", value_parser = humantime::parse_duration)]
+        #[arg(long = "in", default_value = "0s", value_parser = hopwire_model::parse_span)]
         grace: Duration,
         #[command(flatten)]
         reporting: Reporting,
@@ -56,8 +63,12 @@ enum Action {
 
 pub async fn run(Args { action }: Args) -> Result<ExitCode> {
     match action {
-        Action::Issue { role, names, expires_in, reporting } => reporting
-            .show_secrets(&reporting.client()?.issue_tokens(&role, &names, expires_in).await?),
+        Action::Issue { role, names, expires_in, reporting } => {
+            let issued = reporting.client()?.issue_tokens(&role, &names, expires_in).await;
+            let issued = issued.map_err(|error| with_advice(error.into()))?;
+            reporting.show_secrets(&issued)?;
+            check_shown(&issued)
+        }
         Action::List { reporting } => reporting.show_tokens(&reporting.client()?.tokens().await?),
         Action::Expire { id, grace, reporting } => {
             reporting.show_tokens(&[reporting.client()?.expire_token(&id, grace).await?])
@@ -67,6 +78,25 @@ pub async fn run(Args { action }: Args) -> Result<ExitCode> {
         }
     }?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn with_advice(error: anyhow::Error) -> anyhow::Error {
+    match exit::for_error(&error) == exit::UNKNOWN.into() {
+        true => {
+            error.context("`hopwire token list` may show new tokens that nobody has; revoke those")
+        }
+        false => error,
+    }
+}
+
+/// A secret cannot be asked for again, so here even a closed pipe is a loss.
+fn check_shown(issued: &[Issued]) -> Result<()> {
+    let Some(loss) = output::loss() else { return Ok(()) };
+    let ids: Vec<_> = issued.iter().map(|issued| issued.about.id.as_str()).collect();
+    anyhow::bail!(
+        "these tokens were issued, but not shown ({loss}); revoke them: {}",
+        ids.join(" ")
+    )
 }
 
 impl Reporting {

@@ -408,14 +408,14 @@ pub(crate) mod as_text {
 mod as_span {
     use std::time::Duration;
 
-    use serde::{Deserializer, Serializer};
+    use serde::{Deserialize, Deserializer, Serializer, de};
 
     pub fn serialize<S: Serializer>(span: &Duration, out: S) -> Result<S::Ok, S::Error> {
         out.collect_str(&humantime::format_duration(*span))
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
-        super::as_text::deserialize::<D, humantime::Duration>(input).map(Into::into)
+        hopwire_model::parse_span(&String::deserialize(input)?).map_err(de::Error::custom)
     }
 }
 

@@ -1,6 +1,7 @@
 //! A small Tallyhall, and its traffic. It is chosen to be worth watching: payments that hop, one
 //! hot escrow, one hot book, sweeps that collide with trades, and a few refusals.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,8 +13,8 @@ use hopwire_client::{Client, Cursor, Outcome};
 use hopwire_local::{DevNode, LocalCluster};
 use rand::random_range;
 use serde_json::{Value, json};
-use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 pub const FIRMS: [&str; 10] =
     ["acme", "bolt", "crane", "delta", "ember", "flint", "grove", "haven", "iris", "juno"];
@@ -23,6 +24,8 @@ const HOT_ESCROW: &str = "escrow:guarantee@ember";
 const HOT_BOOK: &str = "book:gilts";
 /// While a controller is down, deals pile up to here and no further.
 const DEALS_OPEN_MAX: usize = 500;
+/// A deal that is older than this gives up its place to a new one, which may not need what it waits for.
+const PLACE_KEPT_FOR: Duration = Duration::from_secs(2);
 const TOTAL_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Market {
@@ -81,17 +84,7 @@ impl Market {
     }
 
     pub async fn trade(self: &Arc<Self>, deals_per_second: u32) -> Infallible {
-        let mut pace = interval(Duration::from_secs(1) / deals_per_second);
-        pace.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let (mut open, mut number) = (JoinSet::new(), 0);
-        loop {
-            pace.tick().await;
-            while open.try_join_next().is_some() {}
-            if open.len() < DEALS_OPEN_MAX {
-                number += 1;
-                open.spawn(self.clone().deal(number));
-            }
-        }
+        keep_dealing(deals_per_second, |number| self.clone().deal(number)).await
     }
 
     async fn deal(self: Arc<Self>, number: u64) {
@@ -149,6 +142,30 @@ impl Market {
     }
 }
 
+async fn keep_dealing<Deal>(deals_per_second: u32, deal: impl Fn(u64) -> Deal) -> Infallible
+where
+    Deal: Future<Output = ()> + Send + 'static,
+{
+    let mut pace = interval(Duration::from_secs(1) / deals_per_second);
+    pace.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let (mut tasks, mut number) = (JoinSet::new(), 0);
+    let mut open = VecDeque::<(Instant, AbortHandle)>::new();
+    loop {
+        pace.tick().await;
+        while tasks.try_join_next().is_some() {}
+        open.retain(|(_, task)| !task.is_finished());
+        if open.len() == DEALS_OPEN_MAX
+            && let Some((_, oldest)) = open.pop_front_if(|(at, _)| at.elapsed() > PLACE_KEPT_FOR)
+        {
+            oldest.abort();
+        }
+        if open.len() < DEALS_OPEN_MAX {
+            number += 1;
+            open.push_back((Instant::now(), tasks.spawn(deal(number))));
+        }
+    }
+}
+
 fn any_firm() -> &'static str {
     FIRMS[random_range(0..FIRMS.len())]
 }
@@ -177,5 +194,29 @@ async fn commit(client: &Client, object: &str, message: &str, arguments: Value) 
     match client.send(object, message, &arguments).await {
         Outcome::Committed(_) => Ok(()),
         other => bail!("{object} {message} ended {other}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn deals_that_wait_for_a_lost_controller_do_not_keep_the_others_out() {
+        let settled = Arc::new(AtomicU64::new(0));
+        let deal = |number: u64| {
+            let settled = settled.clone();
+            async move {
+                if number.is_multiple_of(4) {
+                    settled.fetch_add(1, Ordering::Relaxed);
+                } else {
+                    sleep(Duration::from_secs(30)).await;
+                }
+            }
+        };
+        timeout(Duration::from_secs(20), keep_dealing(200, deal)).await.unwrap_err();
+        assert!(settled.load(Ordering::Relaxed) >= 20 * 200 / 4 - 1);
     }
 }

@@ -228,7 +228,9 @@ fn list_holds_in_doubt(cluster: &Cluster) {
         let (on, waited) = (location(node, replica), span(held.waited_ms));
         [on, held.attempt.clone(), waited, awaited.join(", "), held.holds.join(" ")]
     });
-    say!("\nThe oldest attempts in doubt. Their holds stay until the awaited controllers answer:");
+    say!(
+        "\nThe oldest attempts in doubt. Their holds stay until the directory or the awaited controllers answer:"
+    );
     say!("{:2}", Table::new(["AT", "ATTEMPT", "WAITED", "WAITS FOR", "HOLDS"], rows));
     mention_the_rest(attempts.len());
 }
