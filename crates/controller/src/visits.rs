@@ -3,11 +3,13 @@
 //! Programs run on other threads, and call these between the replica's turns. None of them changes
 //! anything that the replica decides by. What they give may be stale, and the vote finds that out.
 
+use std::time::Duration;
+
 use hopwire_directory::CatalogVersion;
 use hopwire_model::letter::Letter;
 use hopwire_model::{
-    Caller, ControllerId, HistoryId, ObjectId, ReceiptKey, Store, StoreError, StoreResult, Subject,
-    Time,
+    Caller, ControllerId, HistoryId, ObjectId, ReceiptKey, Sent, Store, StoreError, StoreResult,
+    Subject, Time,
 };
 use hopwire_protocol::{Counter, Failure, Job, Message, ObjectCopy, Receipt, Stop};
 use hopwire_task::{Obstacle, Outputs, View};
@@ -106,12 +108,23 @@ impl<S: Store> Replica<S> {
             return if self.is_in_the_way(&pending) { Err(Halt::Wait(pending)) } else { Ok(None) };
         };
         // In log that has yet to come, it may have expired and its key been used again.
-        if history_id.time + view.timing.receipt_retention < time
+        if !record.send.is_undated
+            && history_id.time + view.timing.receipt_retention < time
             && self.state.closed_timestamp() < time
         {
             return Err(Halt::Wait(Obstacle::Open(time)));
         }
         Ok(Some(Receipt { history_id, record }))
+    }
+
+    /// Whether a send of that `age`, which finds no receipt, may yet have been applied.
+    pub fn may_have_forgotten(&self, sent: Sent, age: Duration, view: &View) -> bool {
+        self.state.retention().may_have_forgotten(sent, age, view)
+    }
+
+    /// By this a vote would judge a send's age.
+    pub fn closed_timestamp(&self) -> Time {
+        self.state.closed_timestamp()
     }
 
     /// On whose behalf a waiting letter was sent.
@@ -123,6 +136,11 @@ impl<S: Store> Replica<S> {
     /// Whether the log shuts out requests from before this deployment.
     pub fn requires(&self, deployment: CatalogVersion) -> bool {
         self.state.deployment() >= deployment
+    }
+
+    /// Whether the log shuts out requests from this deployment.
+    pub fn shuts_out(&self, deployment: CatalogVersion) -> bool {
+        self.state.deployment() > deployment
     }
 
     /// Keeps a job until it is worth another try, which may be at once.

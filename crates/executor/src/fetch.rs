@@ -26,7 +26,11 @@ pub fn serve(
     fetch.controller = controller;
     let began = *fetch.stay.began.get_or_insert(view.now);
     let mut copies = Vec::new();
+    let is_shut_out = |deployment| replicas.visit(controller, |it| it.shuts_out(deployment));
     let answer = match copy_all(&fetch, &mut copies, replicas, view, out) {
+        Ok(_) if fetch.unvoted_under.is_some_and(|it| is_shut_out(it) != Some(false)) => {
+            Err(Failure::OutOfDate)
+        }
         Ok(Some(stop)) => Ok(stop),
         Ok(None) => Err(Failure::DiskFull(Some(controller))),
         Err(Halt::Wait(obstacle)) if view.now < began + view.timing.run_patience => {

@@ -194,6 +194,7 @@ impl Gathering {
                 asker: view.me,
                 payer: self.run.payer().clone(),
                 needs: piece.needs.iter().map(pinned).collect(),
+                unvoted_under: journey.cut.map(|_| journey.deployment),
                 room: piece.room,
                 may_wait: !journey.is_for_a_lane(),
                 is_new_work: self.run.is_new_work && !journey.sources().any(has_begun),

@@ -1,5 +1,7 @@
 //! Hosting a travelling program: start or resume it, feed it this node's objects, and send it on.
 
+use std::time::Duration;
+
 use hopwire_controller::{Halt, Replica};
 use hopwire_gateway::prepare_ahead;
 use hopwire_lane::Reservation;
@@ -17,6 +19,8 @@ use crate::{Busy, Replicas, gather};
 const HOPS_BEFORE_READING_AHEAD: u16 = 8;
 /// For a scout, within one region.
 const HOPS_WORTH_A_RUN: u16 = 16;
+/// A run that takes longer to reach its first stop is launched again, after a new date.
+const LAUNCH_LASTS: Duration = Duration::from_secs(8);
 
 /// What a program's first stop finds, before anything is run.
 enum Start {
@@ -161,9 +165,6 @@ fn start(
     replica.stop(view)?;
     // The parent of a split would miss the receipts that its child has made since.
     replica.check_owner(&run.invocation.call.object, out)?;
-    if !date(run, view) {
-        return Ok(Start::End(Ending::Stopped(Failure::NoClock).into()));
-    }
     let call = &run.invocation.call;
     if call.object.is_letter()
         && run.journey.poster.is_none()
@@ -178,6 +179,17 @@ fn start(
     {
         return Ok(Start::Settled(Box::new(receipt)));
     }
+    // The vote is what keeps an old send out. This spares it one, and leaves every send half of the
+    // grace, so that no client can fell a lane's batches by the date that it gives.
+    let Journey { sent, transaction, cut, .. } = run.journey;
+    if cut.is_none()
+        && replica.may_have_forgotten(sent, 2 * transaction.began.since(sent.after), view)
+    {
+        return Ok(Start::End(Ending::TurnedAway(Failure::TooOld).into()));
+    }
+    if is_out_of_date(run, replica, view) {
+        return Ok(Start::End(Ending::Stopped(Failure::OutOfDate).into()));
+    }
     // It has no receipt, settled or pending. That is final once the log shuts out the older
     // versions of its program, since every Yes that they got is before that.
     match run.misfit.clone() {
@@ -186,7 +198,11 @@ fn start(
             Err(failure) => Start::End(Ending::TurnedAway(failure).into()),
         }),
         Some(misfit) if replica.requires(run.journey.deployment) => {
-            Ok(Start::End(Ending::TurnedAway(Failure::Misfit(misfit)).into()))
+            // It gets no vote, so its age is judged here, as a vote would.
+            let age = replica.closed_timestamp().since(sent.after);
+            let is_old = replica.may_have_forgotten(sent, age, view);
+            let failure = if is_old { Failure::TooOld } else { Failure::Misfit(misfit) };
+            Ok(Start::End(Ending::TurnedAway(failure).into()))
         }
         Some(_) => Err(Halt::Wait(Obstacle::Deployment(run.journey.deployment))),
     }
@@ -211,13 +227,14 @@ fn check_storage_quota(
     Ok(())
 }
 
-/// The first stop is the request's second clock. If this returns false, its gateway must ask around.
-fn date(run: &mut Run, view: &View) -> bool {
-    let Some(undated) = run.undated else { return true };
-    let Some(fresh) = view.date(undated, run.home.node) else { return false };
-    run.invocation.time = run.invocation.time.max(fresh);
-    run.undated = None;
-    true
+/// Whether its version may have been replaced. A vote would find that out too, but only at a
+/// controller that has heard of the deployment.
+fn is_out_of_date(run: &Run, replica: &Replica<impl Store>, view: &View) -> bool {
+    let deployment = run.journey.deployment;
+    let is_old = |(launched, passed): (Time, Time)| passed.since(launched) >= LAUNCH_LASTS;
+    replica.shuts_out(deployment)
+        || deployment < view.deployment_in_force()
+        || run.launched.zip(view.passed_time()).is_some_and(is_old)
 }
 
 /// `first` owns the object that the program needs now.
@@ -303,6 +320,7 @@ fn obey(mut run: Box<Run>, refusal: Refusal, view: &View, out: &mut Outputs) {
             out.tell(Local::Serve(owner, run));
         }
         Refusal::BetweenLeases => unreachable!("only a running program reads under a lease"),
+        Refusal::OutOfDate => go_home(*run, Ending::Stopped(Failure::OutOfDate), out),
         Refusal::DiskFull => go_home(*run, Ending::TurnedAway(Failure::DiskFull(Some(owner))), out),
         Refusal::Halt(halt @ (Halt::Detour | Halt::ArchiveFailed)) => {
             run.detours = run.detours.saturating_add(1);

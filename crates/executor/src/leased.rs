@@ -1,6 +1,6 @@
 //! Whether a program's read can be made under a lease.
 //!
-//! Nothing here bears on safety but what it notes in the journey, and its test of a cut: the voters
+//! Nothing here bears on safety but what it notes in the journey, and its tests of a cut and a version: the voters
 //! check the least end. The margins only spare a run that would miss it.
 
 use hopwire_directory::Switch;
@@ -28,8 +28,10 @@ pub fn source<'a>(
     let Some(held) = leased.get(&need.object).filter(|_| lease_use != LeaseUse::Never) else {
         return Source::Owner;
     };
-    // The addressed object's owner votes in any case, on the receipt.
+    // The addressed object's owner votes in any case, on the receipt. And only an owner's vote would
+    // keep a replaced program from what its successor has written.
     let is_ruled_out = need.at.is_some()
+        || journey.deployment < held.lease.deployment
         || need.object == invocation.call.object
         || !view.catalog().is_on(Switch::Leases);
     let Some(fresh) = view.fresh_time().filter(|_| !is_ruled_out) else { return Source::Owner };

@@ -40,6 +40,8 @@ pub enum Refusal {
     /// The replica is in its turn.
     Busy,
     DiskFull,
+    /// It runs at a cut, below which a later version of a program may have written.
+    OutOfDate,
     /// The object's lease is at its end, and another is expected.
     BetweenLeases,
     Halt(Halt),
@@ -143,6 +145,11 @@ impl<'a> Visits<'a> {
             self.stay.waited_for = Some(object.clone());
         }
         let copy = copy?;
+        // No vote covers this read. By the time that a cut can be read, the replica has the
+        // deployment of every commit below it.
+        if self.journey.cut.is_some() && replica.shuts_out(self.journey.deployment) {
+            return Err(Refusal::OutOfDate);
+        }
         stop.into_iter().for_each(|stop| self.note_stop(stop));
         self.reads += 1;
         Ok(copy)

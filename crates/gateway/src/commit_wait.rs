@@ -1,8 +1,8 @@
 //! Answers that may not leave yet.
 //!
 //! Once a client has seen an identifier, every transaction that begins later must get a higher
-//! one, even if it shares no object with this one. Holding each answer until the cluster's clock
-//! has surely passed its identifier is what makes the serial order follow real time.
+//! one, even if it shares no object with this one. Holding each answer until a majority of the
+//! witnesses has said that it shows its identifier's time is what makes the serial order follow real time.
 
 use std::collections::BTreeMap;
 
@@ -11,10 +11,11 @@ use hopwire_protocol::{Answer, Failure};
 use hopwire_task::{Outputs, View};
 
 use crate::Requester;
+use crate::witnesses::Witnesses;
 
 #[derive(Default)]
 pub struct CommitWait {
-    unpassed: BTreeMap<(Time, u64), Held>,
+    unsaid: BTreeMap<(Time, u64), Held>,
     ever_held: u64,
 }
 
@@ -22,7 +23,7 @@ pub struct CommitWait {
 pub struct Final {
     pub requester: Requester,
     pub answer: Answer,
-    /// The identifier that it reveals, which must have passed before it leaves.
+    /// The identifier that it reveals, whose time must have been said before it leaves.
     pub after: Option<HistoryId>,
     pub deadline: Moment,
 }
@@ -42,21 +43,22 @@ impl CommitWait {
         deadline: Moment,
     ) {
         self.ever_held += 1;
-        self.unpassed.insert((until.time, self.ever_held), Held { requester, answer, deadline });
+        self.unsaid.insert((until.time, self.ever_held), Held { requester, answer, deadline });
     }
 
-    pub fn release_passed(&mut self, view: &View, out: &mut Outputs) {
-        while let Some(first) = self.unpassed.first_entry()
-            && Some(first.key().0) <= view.passed_time()
+    pub fn release(&mut self, said: Time, view: &View, out: &mut Outputs) {
+        while let Some(first) = self.unsaid.first_entry()
+            && first.key().0 <= said
         {
             let Held { requester, answer, .. } = first.remove();
             requester.answer(answer, view.now, out);
         }
     }
 
-    pub fn tick(&mut self, view: &View, out: &mut Outputs) {
-        self.release_passed(view, out);
-        for (_, held) in self.unpassed.extract_if(.., |_, held| view.now >= held.deadline) {
+    pub fn tick(&mut self, witnesses: &mut Witnesses, view: &View, out: &mut Outputs) {
+        self.release(witnesses.said(view), view, out);
+        self.unsaid.keys().take(1).for_each(|&(time, _)| witnesses.want_said(time));
+        for (_, held) in self.unsaid.extract_if(.., |_, held| view.now >= held.deadline) {
             let is_settled = matches!(held.answer, Answer::Settled { .. });
             held.requester.fail(
                 if is_settled { Failure::Unknown } else { Failure::NoClock },
@@ -66,12 +68,7 @@ impl CommitWait {
         }
     }
 
-    pub fn next_wakeup(&self, view: &View) -> Moment {
-        let first = self.unpassed.keys().next();
-        first.and_then(|&(time, _)| view.passes_at(time)).unwrap_or(Moment::MAX)
-    }
-
     pub fn count(&self) -> usize {
-        self.unpassed.len()
+        self.unsaid.len()
     }
 }

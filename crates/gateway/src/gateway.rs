@@ -69,6 +69,7 @@ impl Gateway {
             ToGateway::RunResult(_) => {}
             ToGateway::Report(report) => {
                 memory.reminders.note_report(report.from, report.attempt);
+                memory.blame.note_report(report.from, report.attempt, view);
                 transactions.handle_report(report, &mut Turn { memory, view, out });
             }
             ToGateway::LaneReply(id, reply) => {
@@ -78,12 +79,6 @@ impl Gateway {
             ToGateway::Misrouted { read } => reads.handle_misrouted(read, view.now),
             ToGateway::HeldUp { read, by } => reads.handle_held_up(read, by),
             ToGateway::ArchiveFailed { read } => reads.handle_archive_failed(read, view.now),
-            ToGateway::Opinion(opinion) => {
-                if let Some(serials) = memory.second_clock.hear(opinion, view) {
-                    transactions.wake(serials.clone(), &mut Turn { memory, view, out });
-                    reads.wake(serials, memory, view, out);
-                }
-            }
         }
     }
 
@@ -105,26 +100,35 @@ impl Gateway {
     /// Ends a turn, and says when it wants the next.
     pub fn advance(&mut self, view: &View, out: &mut Outputs) -> Moment {
         let Self { memory, transactions, reads, commit_wait, .. } = self;
+        let dated = memory.witnesses.catch_up(view);
+        if !dated.is_empty() {
+            transactions.wake(dated.clone(), &mut Turn { memory, view, out });
+            reads.wake(dated, memory, view, out);
+        }
         if view.now >= self.next_tick {
             self.next_tick = view.now + TICK;
             memory.lanes.throttle.forget(view.now);
             transactions.tick(&mut Turn { memory, view, out });
             reads.tick(memory, view, out);
-            commit_wait.tick(view, out);
+            commit_wait.tick(&mut memory.witnesses, view, out);
         }
+        let said = memory.witnesses.said(view);
         for Final { requester, answer, after, deadline } in
             transactions.take_final().chain(reads.take_final())
         {
-            match after.filter(|id| Some(id.time) > view.passed_time()) {
-                Some(id) => commit_wait.hold(requester, answer, id, deadline),
+            match after.filter(|id| id.time > said) {
+                Some(id) => {
+                    memory.witnesses.want_said(id.time);
+                    commit_wait.hold(requester, answer, id, deadline)
+                }
                 None => requester.answer(answer, view.now, out),
             }
         }
-        commit_wait.release_passed(view, out);
-        memory.second_clock.ask_if_wanted(memory.index, &mut memory.random, view, out);
+        commit_wait.release(said, view, out);
         let is_idle = self.is_idle();
         self.memory.pauses.end_turn(is_idle, view);
-        if is_idle { Moment::MAX } else { self.next_tick.min(self.commit_wait.next_wakeup(view)) }
+        let next_question = self.memory.witnesses.end_turn(self.memory.index, is_idle, view, out);
+        if is_idle { Moment::MAX } else { self.next_tick.min(next_question) }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -7,6 +7,8 @@
 //! Nothing here is durable. If the node dies, the participants finish without it, and the client's
 //! resend finds the receipt. To follow a payment, start at `transaction`.
 
+mod arrival;
+mod blame;
 mod commit;
 mod commit_wait;
 mod coordinator;
@@ -21,10 +23,10 @@ mod memory;
 mod named_call;
 mod read;
 mod requester;
-mod second_clock;
 mod throttle;
 mod transaction;
 mod transactions;
+mod witnesses;
 
 pub use commit::prepare_ahead;
 pub use gateway::Gateway;

@@ -5,16 +5,18 @@ use hopwire_task::View;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::blame::Blame;
 use crate::coordinator::Reminders;
 use crate::hand_over::LaneHints;
 use crate::leads::Leads;
-use crate::second_clock::SecondClock;
 use crate::transaction::Pauses;
+use crate::witnesses::Witnesses;
 
 pub struct Memory {
     /// Among its node's gateways.
     pub index: u8,
-    pub second_clock: SecondClock,
+    pub witnesses: Witnesses,
+    pub blame: Blame,
     pub leads: Leads,
     pub lanes: LaneHints,
     pub reminders: Reminders,
@@ -24,10 +26,11 @@ pub struct Memory {
 
 impl Memory {
     pub fn new(index: u8, seed: u64) -> Self {
-        let (second_clock, leads, lanes, reminders, pauses) = Default::default();
+        let (witnesses, blame, leads, lanes, reminders, pauses) = Default::default();
         Self {
             index,
-            second_clock,
+            witnesses,
+            blame,
             leads,
             lanes,
             reminders,

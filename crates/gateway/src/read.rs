@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS, Time};
+use hopwire_model::{ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS};
 use hopwire_protocol::{
     Answer, Failure, Found, Message, Query, Read, Reader, SCAN_PAGE_BYTES, ToReplica,
 };
@@ -15,9 +15,10 @@ use hopwire_task::timing::{FUTURE_SLACK, TICK};
 use hopwire_task::{Outputs, View};
 
 use crate::Requester;
+use crate::arrival::Arrival;
 use crate::commit_wait::Final;
 use crate::memory::Memory;
-use crate::second_clock::{Arrival, SecondClock};
+use crate::witnesses::Witnesses;
 
 #[derive(Default)]
 pub struct Reads {
@@ -32,9 +33,7 @@ struct OpenRead {
     /// Of a scan: the page so far. `query` is then for the rest of its range.
     found: Option<Found>,
     at: Option<HistoryId>,
-    /// Whether the client chose the cut.
-    is_pinned: bool,
-    /// Until a second machine has told the time.
+    /// Until it has a date.
     arrival: Option<Arrival>,
     asked: Option<NodeId>,
     /// The next to be asked is another controller, so its nearest replica goes first.
@@ -67,7 +66,6 @@ impl Reads {
             query,
             found: None,
             at,
-            is_pinned: at.is_some(),
             arrival: Some(Arrival::new(serial, view)),
             asked: None,
             starts_afresh: false,
@@ -110,7 +108,7 @@ impl Reads {
         }
     }
 
-    /// Goes on with those of them that are waiting to hear the time.
+    /// Goes on with those of them that are waiting for a date.
     pub fn wake(
         &mut self,
         serials: Range<u64>,
@@ -167,23 +165,18 @@ impl OpenRead {
         out: &mut Outputs,
     ) -> Option<Answer> {
         let is_overdue = view.now >= self.deadline;
-        let fresh = match self.tell_time(&mut memory.second_clock, view) {
-            Ok(fresh) => fresh,
+        let at = match self.date(&mut memory.witnesses, view) {
+            Ok(at) => at,
             Err(Failure::NoClock) if !is_overdue => return None,
             Err(failure) => return Some(Answer::Failed(failure)),
         };
-        let at = *self.at.get_or_insert(HistoryId::cut_at(fresh));
-        // A fresh time falls when a better reading comes in, so our own cut can seem early too.
-        if self.is_pinned && at.time > fresh + FUTURE_SLACK {
-            return Some(Answer::Failed(Failure::FutureCut));
-        }
         let Some((query, reader)) = &self.query else { return Some(Answer::Now(at)) };
         let owner = query.owner(view.placement());
         if self.archive_failures >= REPLICAS || (is_overdue && self.archive_failures > 0) {
             return Some(Answer::Failed(Failure::ArchiveUnavailable(owner)));
         }
         if is_overdue {
-            return Some(Answer::Failed(Failure::Unreachable(self.held_up_by.unwrap_or(owner))));
+            return Some(Answer::Failed(memory.blame.of(self.held_up_by.unwrap_or(owner), view)));
         }
         let next = match self.asked.filter(|_| !std::mem::take(&mut self.starts_afresh)) {
             None => view.nearest_alive(owner),
@@ -231,12 +224,18 @@ impl OpenRead {
         None
     }
 
-    fn tell_time(&mut self, clock: &mut SecondClock, view: &View) -> Result<Time, Failure> {
-        let own = view.fresh_time().ok_or(Failure::NoClock)?;
-        let Some(arrival) = &mut self.arrival else { return Ok(own) };
-        let second = arrival.clear(true, clock, view)?;
-        self.arrival = None;
-        Ok(own.max(second.unwrap_or(own)))
+    /// Gives it its cut, once it has a date.
+    fn date(&mut self, witnesses: &mut Witnesses, view: &View) -> Result<HistoryId, Failure> {
+        if let Some(arrival) = &mut self.arrival {
+            let date = arrival.date(witnesses, view).ok_or(Failure::NoClock)?;
+            let at = *self.at.get_or_insert(HistoryId::cut_at(date));
+            if at.time > date.max(view.fresh_time().unwrap_or(date)) + FUTURE_SLACK {
+                return Err(Failure::FutureCut);
+            }
+            witnesses.want_said(at.time);
+            self.arrival = None;
+        }
+        Ok(self.at.expect("it has been dated"))
     }
 }
 

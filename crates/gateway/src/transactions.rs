@@ -62,14 +62,7 @@ impl Transactions {
         timeout: Duration,
         turn: &mut Turn,
     ) {
-        // The catalog may have changed since the token was checked. The resend will be told why.
-        let (view, time) = (turn.view, turn.view.time_if_current().unwrap_or_default());
-        if call.token.is_some_and(|token| view.catalog().has_ended(&token, time)) {
-            return requester.fail(Failure::OutOfDate, view.now, turn.out);
-        }
-        if view.catalog().is_closed() {
-            return requester.fail(Failure::Closed, view.now, turn.out);
-        }
+        let view = turn.view;
         let place = self.places.entry(call.caller.clone()).or_default();
         // No caller may hold more places than it leaves free.
         let own = Arc::strong_count(place) - 1;
@@ -145,20 +138,27 @@ impl Transactions {
         }
     }
 
-    /// Another node has told the time, which those that were never launched may be waiting for.
+    /// The witnesses have dated these requests, and the later tries that were numbered among them.
     pub fn wake(&mut self, serials: Range<u64>, turn: &mut Turn) {
         let answered =
             self.open.extract_if(serials, |_, open| self.by_attempt.step(open, |it| it.wake(turn)));
         self.finals.extend(answered.map(|(_, (_, transaction))| transaction.into_final()));
+        while let Some(serial) = turn.memory.witnesses.next_dated_retry() {
+            self.step(serial, |it| it.wake(turn));
+        }
     }
 
     pub fn tick(&mut self, turn: &mut Turn) {
         let view = turn.view;
+        // An identifier that was pushed, or that a lane chose, is known only with the outcome.
+        if let Some(fresh) = view.fresh_time().filter(|_| !self.open.is_empty()) {
+            turn.memory.witnesses.want_said(fresh);
+        }
         self.leftovers.tick(&mut turn.memory.reminders, view, turn.out);
         let mut tick = |transaction: &mut Transaction| {
             if !transaction.is_overdue(view.now) {
                 transaction.tick(turn);
-            } else if let Some(commit) = transaction.abandon() {
+            } else if let Some(commit) = transaction.abandon(turn) {
                 self.leftovers.adopt(commit, transaction.place(), view);
             }
         };

@@ -1,7 +1,7 @@
 //! Transactions that are voted on together, as one attempt.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Caller, Charge, Claim, ControllerId, Time, Verdict, Write};
+use hopwire_model::{Caller, Charge, Claim, ControllerId, SendId, Sent, Time, Verdict, Write};
 use hopwire_vm::Invocation;
 
 use crate::Limits;
@@ -32,7 +32,9 @@ pub struct Executed {
     /// The owners of what it read at a cut, which no claim names.
     pub sources: Vec<ControllerId>,
     pub charge: Option<Charge>,
-    pub began: Time,
+    /// When its client sent it.
+    pub dates: Sent,
+    pub send: SendId,
     pub deployment: CatalogVersion,
     pub payer: Caller,
     pub holds_up_others: bool,

@@ -3,7 +3,7 @@
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
     AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, Placement, ReceiptKey, Record,
-    Subject, Time, Version,
+    SendId, Sent, Subject, Time, Version,
 };
 use hopwire_vm::{Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -77,8 +77,9 @@ pub struct HandOver {
     /// What it read, if the gateway has that.
     pub copies: Vec<(Need, Version)>,
     pub fuel: u64,
-    /// The lane only passes these on.
-    pub began: Time,
+    /// When its client sent it.
+    pub dates: Sent,
+    pub send: SendId,
     pub deployment: CatalogVersion,
     /// It delivers a letter behind which another payer's wait.
     pub holds_up_others: bool,

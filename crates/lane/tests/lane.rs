@@ -8,8 +8,8 @@ use hopwire_lane::{
     Reservation, Return, Runner, Setback, Timing,
 };
 use hopwire_model::{
-    Call, Caller, Claim, ControllerId, Moment, NodeId, ObjectId, Placement, Revision, Role, State,
-    Subject, TallyClaim, Time, Verdict, Version, Write,
+    Call, Caller, Claim, ControllerId, Moment, NodeId, ObjectId, Placement, Revision, Role, SendId,
+    Sent, State, Subject, TallyClaim, Time, Verdict, Version, Write,
 };
 use hopwire_vm::{Finished, Invocation, Need, Step, World};
 
@@ -62,7 +62,8 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
         needs: subjects.map(|subject| (subject, Reservation::Exclusive)).into(),
         copies: Vec::new(),
         fuel: 50_000,
-        began: time,
+        dates: Sent::first(time),
+        send: SendId::default(),
         deployment: Default::default(),
         holds_up_others: false,
         attempts: 0,

@@ -108,11 +108,23 @@ pub struct LeasedRead {
     pub seq: Seq,
 }
 
+/// Which send of its key a transaction ran for. It serves the receipt, and is no part of history:
+/// no hash covers it, and no export has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendId {
+    /// The send bore no date, so a copy of it may turn up at any time. Its receipt never expires.
+    pub is_undated: bool,
+    /// Its gateway's number for it, by which it tells its own receipt from that of another send.
+    #[serde(with = "crate::encoding::word")]
+    pub serial: u64,
+}
+
 /// The one record that a transaction leaves, on the controller of the object it addressed. It is
 /// the request's receipt, and all that an auditor needs to run the transaction again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub call: Call,
+    pub send: SendId,
     pub program: Digest,
     /// The request's own time, which is below its identifier's. `now()` is the identifier's.
     pub time: Time,

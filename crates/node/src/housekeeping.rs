@@ -16,6 +16,7 @@ use rand::Rng;
 
 use crate::admission::Lag;
 use crate::balancing::Balancing;
+use crate::lately::Lately;
 use crate::liveness::Liveness;
 use crate::survey::Surveys;
 use crate::tasks::{COMPILER, Input};
@@ -27,6 +28,7 @@ pub struct Housekeeping {
     /// Who is waiting for the directory, by the subscriber's ticket.
     petitioners: BTreeMap<u64, Petitioner>,
     started: Option<Time>,
+    lately: Lately,
     settled: Arc<[SettledMark]>,
     /// Whether the subscriber may know more than has been published.
     has_news: bool,
@@ -68,6 +70,7 @@ impl Housekeeping {
             subscriber: Subscriber::new(me, catalog, random.random(), now),
             petitioners: BTreeMap::new(),
             started: None,
+            lately: Lately::default(),
             settled: Arc::default(),
             has_news: false,
             balancing: Balancing::new(settings.balancing, now),
@@ -84,17 +87,21 @@ impl Housekeeping {
     pub fn snapshot(&mut self, now: Moment) -> Snapshot {
         let subscriber = &self.subscriber;
         self.started = self.started.into_iter().chain(subscriber.clock().upper(now)).min();
+        self.lately.note(subscriber.clock().upper(now), now);
         if *self.settled != *subscriber.all_settled() {
             self.settled = subscriber.all_settled().into();
         }
         Snapshot {
             clock: subscriber.clock().clone(),
+            said_version: subscriber.said_version(),
+            steady: self.lately.steady(),
             said: subscriber.said_time(),
             wrong_clock: subscriber.wrong_clock(now),
             outlook: subscriber.outlook(),
             started: self.started,
             catalog: subscriber.catalog().clone(),
             freshness: subscriber.freshness(),
+            newest_catalog: subscriber.newest_version(),
             settled: self.settled.clone(),
             newest_referred: subscriber.newest_referred(),
             stored: self.usage.totals(),
@@ -252,7 +259,7 @@ impl Housekeeping {
                 self.has_news = true;
                 self.usage.hear_totals(&page);
             }
-            ToNode::Status { .. } | ToNode::Stored(..) | ToNode::AskTime { .. } => {}
+            ToNode::Status { .. } | ToNode::Stored(..) => {}
         }
     }
 
@@ -329,7 +336,6 @@ impl Housekeeping {
         self.subscriber.advance(view.now, io.wall());
         // First, so that whoever hears of a change finds it there.
         if std::mem::take(&mut self.has_news) {
-            view.hear_of_catalog(self.subscriber.newest_version());
             node.knowledge.publish(self.snapshot(view.now));
         }
         while let Some(event) = self.subscriber.poll_event() {

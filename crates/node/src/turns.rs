@@ -315,7 +315,7 @@ fn begin_request(
         }
         Request::Read { query, at, timeout, reader, .. } => ((Some((query, reader)), at), timeout),
         Request::Now { timeout } => ((None, None), timeout),
-        // A cut that is long past, for which there is nothing to wait but a second clock.
+        // A cut that is long past, for which there is nothing to wait but a date.
         Request::Confirm { timeout } => ((None, Some(HistoryId::default())), timeout),
         Request::Command(..) | Request::Replace { .. } | Request::Refresh | Request::Survey => {
             unreachable!("for housekeeping")

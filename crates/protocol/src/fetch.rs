@@ -1,5 +1,6 @@
 //! Bringing many objects to a program, instead of sending the program to each.
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{Caller, ControllerId, NodeId, Version};
 use hopwire_vm::Need;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ pub struct Fetch {
     pub payer: Caller,
     pub controller: ControllerId,
     pub needs: Vec<Need>,
+    /// For a run at a cut, whose reads no vote covers: its deployment.
+    pub unvoted_under: Option<CatalogVersion>,
     /// The answer stops once it has this many bytes of plain fields.
     pub room: u32,
     /// Whether to wait for a write that is pending on one of the objects. It waits only once.

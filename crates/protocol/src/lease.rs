@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{Claim, ControllerId, LeasedRead, ObjectId, RequestKey, Seq, Time, Version};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,8 @@ pub struct Lease {
     pub since: Time,
     pub version: Version,
     pub standing: Standing,
+    /// Its controller's when it was granted, and so no earlier than that of the version's writer.
+    pub deployment: CatalogVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,9 +24,9 @@ pub use lease::{Lease, LeaseNews, LeaseTable, LeaseUse, Leasing, Recall, Standin
 pub use message::{
     Address, ArchiveCheck, Job, Message, Repair, Task, ToGateway, ToLane, ToReplica,
 };
-pub use peer::{Forwarded, Opinion, Ping, ToNode};
+pub use peer::{Forwarded, Ping, ToNode};
 pub use read::{Found, Query, Read, Reader, SCAN_PAGE_BYTES, Scan, entry_bytes};
-pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId, Undated};
+pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId};
 pub use shares::{Payer, Pool, Portion, Shares};
 pub use status::{
     ArchiveStatus, BlockedLetter, CertificateStatus, Holdup, InDoubt, Letters, ReplicaStatus,

@@ -6,8 +6,8 @@ use hopwire_model::{Archived, Caller, ControllerId, FileId, GroupId, NodeId, Pie
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Opinion, Read, Report, Run,
-    RunResult, Stay, ToNode,
+    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Read, Report, Run, RunResult, Stay,
+    ToNode,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +48,6 @@ pub enum ToGateway {
         read: u64,
         by: ControllerId,
     },
-    Opinion(Opinion),
     /// A read needs the archive, which has failed this replica.
     ArchiveFailed {
         read: u64,

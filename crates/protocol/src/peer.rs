@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use hopwire_directory::{CatalogVersion, SettledMark};
+use hopwire_directory::SettledMark;
 use hopwire_model::encoding::{decode, encode};
-use hopwire_model::{ControllerId, NodeId, Split, StoredBytes, Time};
+use hopwire_model::{ControllerId, NodeId, Split, StoredBytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Status};
@@ -24,11 +24,6 @@ pub enum ToNode {
     LeaderIs(ControllerId, NodeId),
     /// For a node whose map may not show it yet.
     HasSplit(Split),
-    /// One of the sender's gateways wants an [`Opinion`].
-    AskTime {
-        gateway: u8,
-        question: u64,
-    },
     AskStatus {
         survey: u64,
     },
@@ -60,14 +55,6 @@ pub struct Ping {
     /// Of the sender's process.
     pub incarnation: u64,
     pub is_disk_stalled: bool,
-}
-
-/// What time it is by another node's clock, and the latest catalog that it has heard of.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Opinion {
-    pub question: u64,
-    pub fresh: Time,
-    pub catalog: CatalogVersion,
 }
 
 /// A message on its way through other nodes, which do not decode it.

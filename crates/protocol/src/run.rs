@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hopwire_directory::{CatalogVersion, Freshness};
+use hopwire_directory::CatalogVersion;
 use hopwire_lane::ProgramId;
 use hopwire_model::{
-    AttemptId, Call, Caller, ControllerId, HistoryId, Moment, NodeId, ObjectId, Placement, Time,
-    Version,
+    AttemptId, Call, Caller, ControllerId, HistoryId, Moment, NodeId, ObjectId, Placement, SendId,
+    Sent, Time, Version,
 };
 use hopwire_vm::{Continuation, Finished, Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -26,8 +26,8 @@ pub struct Run {
     pub journey: Journey,
     /// Whether a full disk or its caller's quota may turn it away. Not once it has cost a vote.
     pub is_new_work: bool,
-    /// Until its first stop has been its second clock, if it is to be.
-    pub undated: Option<Undated>,
+    /// When its gateway launched it, having just been told by the witnesses which version is in force.
+    pub launched: Option<Time>,
     /// If the call no longer fits its program, it only looks for a receipt, and this is its answer
     /// if there is none.
     pub misfit: Option<Box<Misfit>>,
@@ -37,14 +37,6 @@ pub struct Run {
     pub detours: u8,
     #[serde(skip)]
     pub stay: Stay,
-}
-
-/// What a second machine must judge by its own clock, for a request that only its gateway has dated.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Undated {
-    /// The gateway's.
-    pub catalog: Freshness,
-    pub token_expires: Time,
 }
 
 /// A job's time with one replica, in however many queues it spends it. None of it travels.
@@ -66,7 +58,7 @@ impl Run {
             invocation,
             journey,
             is_new_work: false,
-            undated: None,
+            launched: None,
             misfit: None,
             suspended: None,
             detours: 0,
@@ -102,10 +94,14 @@ pub struct TransactionId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Journey {
     pub transaction: TransactionId,
-    /// Counts the transaction's launches. A provisional run, which no second clock has dated, is 0.
+    /// Counts the transaction's launches.
     pub launch: u16,
     /// The last that its gateway had heard of.
     pub deployment: CatalogVersion,
+    /// No later than its client sent it, or else than it came to its gateway.
+    pub sent: Sent,
+    /// Its client gave no date.
+    pub is_undated: bool,
     pub stops: SmallVec<[Stop; 8]>,
     /// For each controller that it has had copies from: the replica that last sent any.
     pub fetched_from: Vec<Stop>,
@@ -146,6 +142,8 @@ impl Journey {
             transaction,
             launch,
             deployment,
+            sent: Sent::first(transaction.began),
+            is_undated: false,
             stops,
             fetched_from: Vec::new(),
             gathered: 0,
@@ -192,6 +190,10 @@ impl Journey {
     /// Whether a lane will run it again, so that it need not be careful what it reads.
     pub fn is_for_a_lane(&self) -> bool {
         self.doomed_by.is_some() || self.scout_for.is_some()
+    }
+
+    pub fn send(&self) -> SendId {
+        SendId { is_undated: self.is_undated, serial: self.transaction.serial }
     }
 
     pub fn hops(&self) -> u16 {

@@ -7,12 +7,12 @@ use hopwire_directory::CatalogVersion;
 use hopwire_lane::{LaneId, ProgramId, Reserve};
 use hopwire_model::{
     AttemptId, Charge, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record,
-    RequestKey, Time,
+    RequestKey, Sent, Time,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Address, Payer, Recall, Task, Undated};
+use crate::{Address, Payer, Recall, Task};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LeaderRequest {
@@ -62,8 +62,6 @@ pub struct Prepare {
     pub origin: Origin,
     /// The millisecond that `now()` gave, if a program asked. The identifier must lie in it.
     pub now_ms: Option<u64>,
-    /// Only for the one participant that is to be the request's second clock, if any is.
-    pub undated: Option<Undated>,
     /// The first end of a lease that it read under, or of the window of a dated id that it tried to
     /// create. The identifier must not pass it.
     pub not_after: Option<Time>,
@@ -101,8 +99,7 @@ pub struct NewReceipt {
     pub key: ReceiptKey,
     pub record: Record,
     pub charge: Option<Charge>,
-    /// When the request came to its gateway.
-    pub began: Time,
+    pub sent: Sent,
 }
 
 impl Part {

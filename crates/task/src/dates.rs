@@ -36,6 +36,13 @@ pub struct Wants {
     pub said_version: Option<CatalogVersion>,
 }
 
+impl Wants {
+    pub fn clear(&mut self) {
+        (self.date, self.said_version) = (None, None);
+        self.said.clear();
+    }
+}
+
 impl Dates {
     pub fn progress(&self) -> Progress {
         self.shared.lock().register.progress()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::{ArcSwap, Guard};
 use hopwire_clock::Clock;
@@ -10,7 +10,6 @@ use hopwire_directory::{Catalog, CatalogVersion, Freshness, SettledMark};
 use hopwire_model::{
     ControllerId, GroupId, Moment, NodeId, Placement, Revision, StoredBytes, Time,
 };
-use hopwire_protocol::Undated;
 
 use crate::timing::FUTURE_SLACK;
 use crate::{Dates, Leases, Limits, Peers, Programs, Timing};
@@ -28,7 +27,6 @@ pub struct Knowledge {
     pub leases: Leases,
     pub dates: Dates,
     snapshot: ArcSwap<Snapshot>,
-    newest_catalog: AtomicU64,
     last_serial: Apart<AtomicU64>,
 }
 
@@ -41,6 +39,9 @@ pub struct Snapshot {
     pub clock: Clock,
     /// By the polls alone. See [`View::said_time`].
     pub said: Time,
+    pub said_version: CatalogVersion,
+    /// A fresh time from before any jump of the last second, and when it was read.
+    pub steady: Option<(Moment, Time)>,
     /// The node whose monotonic clock has lately seemed wrong from here.
     pub wrong_clock: Option<NodeId>,
     /// The last time that this node heard of, plus any leap that was then due.
@@ -49,6 +50,8 @@ pub struct Snapshot {
     pub started: Option<Time>,
     pub catalog: Arc<Catalog>,
     pub freshness: Freshness,
+    /// The latest version of the catalog that this process has heard of.
+    pub newest_catalog: CatalogVersion,
     /// By controller.
     pub settled: Arc<[SettledMark]>,
     /// The directory keeps a decision of this time until every participant has closed that time.
@@ -85,7 +88,6 @@ impl Knowledge {
             programs: Programs::default(),
             leases: Leases::default(),
             dates: Dates::default(),
-            newest_catalog: snapshot.freshness.version.0.into(),
             snapshot: ArcSwap::from_pointee(snapshot),
             last_serial: Apart(serial.into()),
         }
@@ -158,18 +160,20 @@ impl View<'_> {
 
     /// Cluster time, unless the catalog is too old to check tokens against.
     pub fn time_if_current(&self) -> Option<Time> {
-        self.fresh.filter(|&time| self.snapshot.freshness.suffices(self.newest_catalog(), time))
+        self.fresh
+            .filter(|&time| self.snapshot.freshness.suffices(self.snapshot.newest_catalog, time))
     }
 
-    /// A fresh time for a request that came to `gateway`, unless this node cannot be its second
-    /// clock, or finds that its token has expired or was checked against too old a catalog.
-    pub fn date(&self, request: Undated, gateway: NodeId) -> Option<Time> {
-        self.fresh.filter(|&fresh| {
-            self.me != gateway
-                && Some(fresh) <= self.horizon()
-                && fresh < request.token_expires
-                && request.catalog.suffices(self.newest_catalog(), fresh)
-        })
+    /// What the time would be if it had not jumped in the last second.
+    pub fn steady_time(&self) -> Option<Time> {
+        self.snapshot.steady.map(|(at, time)| time + self.now.since(at))
+    }
+
+    /// The last deployment in this node's catalog, if every request that is dated from now on will
+    /// know of it too.
+    pub fn deployment_in_force(&self) -> CatalogVersion {
+        let last = self.catalog().last_deployment();
+        if last <= self.snapshot.said_version { last } else { CatalogVersion::default() }
     }
 
     pub fn directory(&self) -> &Snapshot {
@@ -182,17 +186,6 @@ impl View<'_> {
 
     pub fn placement(&self) -> &Arc<Placement> {
         self.snapshot.catalog.placement()
-    }
-
-    /// The latest version of the catalog that this process has heard of.
-    pub fn newest_catalog(&self) -> CatalogVersion {
-        CatalogVersion(self.knowledge.newest_catalog.load(SeqCst))
-    }
-
-    pub fn hear_of_catalog(&self, version: CatalogVersion) {
-        if version > self.newest_catalog() {
-            self.knowledge.newest_catalog.fetch_max(version.0, SeqCst);
-        }
     }
 
     /// A number that no other node uses, and that is above all that this process has drawn. An

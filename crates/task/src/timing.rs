@@ -23,6 +23,8 @@ pub const FUTURE_SLACK: Duration = ms(1_000);
 /// How far beyond a voter's clock the time may be that a program was told. Its holds last until then.
 pub const DATED_AHEAD_MAX: Duration = ms(300);
 
+const GRACE_MAX: Duration = ms(60_000);
+
 /// Any values are safe, and they may differ from node to node. To make progress as well:
 ///
 /// - Each wait for an answer should outlast a round trip. The defaults suit links of up to about
@@ -49,8 +51,6 @@ pub struct Timing {
     pub full_disk_lasts: Duration,
     /// How often a node reports what members have stored, and asks for their totals.
     pub sum_stored_every: Duration,
-    /// How long only the nodes of our own region are asked the time.
-    pub neighbours_first: Duration,
     /// How often a controller that reports on nothing is sent one of its prepares again.
     pub probe_every: Duration,
 
@@ -136,6 +136,20 @@ pub struct LeaseTiming {
     pub appends_apart: Duration,
 }
 
+impl Timing {
+    /// How long a request may be on its way to a vote. Receipts are kept so much longer, so a resend
+    /// that came in time finds its receipt however long it is held up, or else gets No.
+    pub fn grace(&self) -> Duration {
+        self.grace_under(self.receipt_retention)
+    }
+
+    /// Age is judged by a closed timestamp, which is up to a lease ahead once the witnesses have
+    /// stood still.
+    pub fn grace_under(&self, retention: Duration) -> Duration {
+        (retention / 4).min(GRACE_MAX).max(self.vote_cutoff).max(hopwire_clock::LEASE)
+    }
+}
+
 impl Default for Timing {
     fn default() -> Self {
         Self {
@@ -145,7 +159,6 @@ impl Default for Timing {
             commit_slack: ms(200),
             full_disk_lasts: ms(2_000),
             sum_stored_every: ms(1_000),
-            neighbours_first: ms(100),
             probe_every: ms(100),
             resend_after: ms(200),
             relaunch_after: ms(500),

@@ -126,13 +126,6 @@ impl Finished {
         matches!(self.verdict, Verdict::Refused { .. })
     }
 
-    /// Whether it was refused for a cut or a dated id that lay beyond its invocation's `time`. No
-    /// other verdict is made wrong by a later time, up to [`Self::not_after`].
-    pub fn named_the_future(&self) -> bool {
-        let codes = [refusal::FUTURE_IDENTIFIER, refusal::ID_TOO_FAR_AHEAD];
-        matches!(&self.verdict, Verdict::Refused { code, .. } if codes.contains(&code.as_str()))
-    }
-
     /// The call for its record. A caller must not be able to store what it likes by sending to
     /// objects that it may not use.
     pub fn call_to_keep(&self, invocation: &Invocation) -> Call {

@@ -9,9 +9,6 @@ use crate::limits::{MEMORY_BYTES_MAX, OBJECTS_MAX};
 const CODE_BYTES_MAX: usize = 64;
 const MESSAGE_BYTES_MAX: usize = 1024;
 
-pub(crate) const FUTURE_IDENTIFIER: &str = "future_identifier";
-pub(crate) const ID_TOO_FAR_AHEAD: &str = "id_too_far_ahead";
-
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum Refusal {
     #[error("{message}")]
@@ -134,7 +131,7 @@ impl Refusal {
             Self::ForeignKind(_) => "foreign_kind",
             Self::InvalidId => "invalid_id",
             Self::InvalidIdentifier => "invalid_identifier",
-            Self::FutureIdentifier(_) => FUTURE_IDENTIFIER,
+            Self::FutureIdentifier(_) => "future_identifier",
             Self::AbandonedHistory(_) => "abandoned_history",
             Self::Overflow(_) => "overflow",
             Self::OutOfFuel => "out_of_fuel",

@@ -87,6 +87,7 @@ fn transact(store: &mut FileStore, number: u8) -> StoreResult<()> {
         attempts: 1,
         leased: Vec::new(),
         hops: 0,
+        send: Default::default(),
     };
     store.record(call(number).receipt_key(), id(number), &record)
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use hopwire_check::{Call, Reply, probe};
 use hopwire_model::schema::Kind;
-use hopwire_model::{Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Seq, Verdict};
+use hopwire_model::{
+    Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Sent, Seq, Time, Verdict,
+};
 use hopwire_node::{NamedCall, Priority, Request};
 use hopwire_protocol::{Answer, Failure, Found, Misfit, Query, Receipt};
 use serde_json::{Value, json};
@@ -28,6 +30,9 @@ pub fn operator() -> Caller {
     Caller { role: Role::Operator, name: "operator".into() }
 }
 
+/// The date of a send that reaches its gateway at once. A gateway takes the earlier of the two times.
+pub const JUST_SENT: Sent = Sent { after: Time::MAX, doubt_after: None };
+
 pub fn request(call: &Call, priority: Priority, timeout: Duration) -> Request {
     request_as(operator(), call, priority, timeout)
 }
@@ -37,8 +42,9 @@ pub fn request_as(caller: Caller, call: &Call, priority: Priority, timeout: Dura
     let cut = |at: &Option<String>| at.as_ref().map(|at| at.parse().expect("one that we gave"));
     match call {
         Call::Send { object, message, arguments, key } => {
-            let call =
+            let mut call =
                 NamedCall::new(id(object), message, arguments.to_string(), caller, key.into());
+            call.sent = Some(JUST_SENT);
             Request::Send { call, priority, timeout, is_traced: false }
         }
         Call::Get { object, at } => Request::Read {

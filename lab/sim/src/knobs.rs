@@ -70,7 +70,6 @@ fn draw_timing(vote: Duration, random: &mut impl Rng) -> Timing {
     Timing {
         ping_every: vary(usual.ping_every, vote / 2),
         watch_for: vary(usual.watch_for, ms(1)),
-        neighbours_first: vary(usual.neighbours_first, ms(1)),
         probe_every: vary(usual.probe_every, ms(1)),
         resend_after: vary(usual.resend_after, vote / 4),
         relaunch_after,

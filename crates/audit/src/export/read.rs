@@ -328,6 +328,7 @@ mod tests {
             attempt: AttemptId { time: Time(1), serial: 1 },
             attempts: 1,
             hops: 0,
+            send: Default::default(),
         };
         let mut row = vec![Cell::Null; TABLES[0].columns.len() - 1];
         row.push(Cell::Bytes(encode(&Item::Record(through, record)).into()));

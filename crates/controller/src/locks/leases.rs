@@ -21,6 +21,8 @@ use crate::state::{Command, Committed, LeaseCommand, Vote};
 const READS_COUNTED_MAX: usize = 64;
 /// An object that more want to write during one recall is no longer rarely written.
 const WRITERS_MAX: usize = 4;
+/// Two polls. That is the most by which the time that the witnesses have said should lag.
+const SAID_LAGS_BY: Duration = Duration::from_millis(500);
 
 pub struct Leases {
     /// Of those that are being renewed.
@@ -211,7 +213,8 @@ impl LockManager {
         for (object, reads_per_second) in candidates {
             self.consider(object, reads_per_second, passed, committed, view, out)?;
         }
-        let end = passed + view.timing.lease.term;
+        // A clock that has jumped must not keep writers waiting for as long.
+        let end = passed.min(view.said_time() + SAID_LAGS_BY) + view.timing.lease.term;
         let is_renewed = |row: &Row| row.standing == Standing::Renewed;
         // Renewals that take a whole term to commit arrive lapsed, and more would only fill the log.
         let keeps_up = self.leases.end <= committed.state.leases().end + view.timing.lease.term;

@@ -41,7 +41,7 @@ use self::reservations::Reservations;
 use self::room::Room;
 use self::table::{RowId, Table};
 use self::uses::{AppendRows, Use, Uses};
-use crate::state::{self, Aging, Command, Committed, Pending, StateMachine, Vote};
+use crate::state::{Aging, Command, Committed, Pending, StateMachine, Vote};
 
 pub struct LockManager {
     controller: ControllerId,
@@ -151,7 +151,7 @@ impl LockManager {
         if self.has_ruled(attempt) || self.vote_if_misrouted(&prepare, out) {
             return Ok(());
         }
-        self.require_deployment(prepare.deployment());
+        self.require_deployment(prepare.deployment().max(view.deployment_in_force()));
         let claims =
             prepare.parts.iter().flat_map(|part| part.claims.iter().map(|it| (part.place, it)));
         let (uses, append_rows) = Uses::pin(claims, &mut self.table);
@@ -162,11 +162,8 @@ impl LockManager {
             Some(fresh) => attempt.time > fresh + FUTURE_SLACK,
             None => self.votes_without_time > view.limits.votes_without_time,
         };
-        // As the request's second clock, this is the one vote that stands between it and a commit.
-        let gateway = prepare.coordinator.address.node;
-        let dated = prepare.undated.map(|undated| view.date(undated, gateway));
-        let proposal = self.proposal(&prepare).max(dated.flatten().map_or(Time(0), Time::next));
-        if is_unbelievable || dated == Some(None) || !objections.is_empty() {
+        let proposal = self.proposal(&prepare);
+        if is_unbelievable || !objections.is_empty() {
             out.count(Counter::VotedNo);
             self.room.settle(attempt);
             uses.unpin(&mut self.table);
@@ -281,16 +278,15 @@ impl LockManager {
         Ok(None)
     }
 
-    /// By when it began, since its time may be from a first stop that it was long in reaching. A
-    /// delivery needs no receipt, since it destroys its letter.
+    /// A delivery needs no receipt, since it destroys its letter.
     fn may_have_outlived_its_receipt(
         &self,
         request: &NewReceipt,
         state: &StateMachine,
         view: &View,
     ) -> bool {
-        state.expired_before() > Time(0)
-            && request.began + state::grace(view) < self.closed_timestamp
+        let age = self.closed_timestamp.since(request.sent.after);
+        state.retention().may_have_forgotten(request.sent, age, view)
             && !request.record.call.object.is_letter()
     }
 

@@ -8,8 +8,8 @@ use hopwire_lane::ProgramId;
 use hopwire_model::encoding::{FORMAT, encode};
 use hopwire_model::{
     AttemptId, Call, Caller, Charge, Claim, ControllerId, Digest, HistoryId, Key, KeyRange,
-    LeasedRead, Moment, NodeId, Record, Revision, Role, Seq, Split, State, StoreError, TallyClaim,
-    Time, Verdict, Version, Write,
+    LeasedRead, Moment, NodeId, Record, Revision, Role, SendId, Sent, Seq, Split, State,
+    StoreError, TallyClaim, Time, Verdict, Version, Write,
 };
 use hopwire_protocol::{
     Address, NewReceipt, Objection, Origin, Part, Payer, Prepare, Reason, ReplyTo, Standing, Task,
@@ -56,6 +56,7 @@ fn record(verdict: Verdict) -> Record {
         attempt: ATTEMPT,
         attempts: 13,
         hops: 14,
+        send: SendId { is_undated: true, serial: 43 },
     }
 }
 
@@ -68,7 +69,7 @@ fn vote(origin: Origin) -> Arc<Vote> {
         key: record.call.receipt_key(),
         record,
         charge: Some(Charge { member: "acme".into(), entry_bytes: 41 }),
-        began: Time(29),
+        sent: Sent { after: Time(29), doubt_after: Some(Time(41)) },
     }));
     let part = Part {
         place: 15,
@@ -87,7 +88,6 @@ fn vote(origin: Origin) -> Arc<Vote> {
         participants: [ControllerId(17), ControllerId(18)].into_iter().collect(),
         origin,
         now_ms: Some(30),
-        undated: None,
         not_after: None,
         sample: 0,
         parts: [part].into(),
@@ -130,7 +130,11 @@ fn every_command() -> Vec<Command> {
         Command::Split(SplitCommand::Forgo(ControllerId(51))),
         Command::Split(SplitCommand::Confirmed(ControllerId(52))),
         Command::RequireDeployment(CatalogVersion(35)),
-        Command::Age(Aging { elapsed: Duration::from_secs(32), keep_for: Duration::from_secs(33) }),
+        Command::Age(Aging {
+            elapsed: Duration::from_secs(32),
+            keep_for: Duration::from_secs(33),
+            retention: Duration::from_secs(42),
+        }),
     ]
 }
 

@@ -49,7 +49,9 @@ impl StateMachine {
             LeaseCommand::Grant(object) => {
                 if let Some(Entry { seq, history_id, version, .. }) = archive.head(object)? {
                     let (since, standing) = (history_id.time, Standing::Renewed);
-                    table.leases.insert(object.clone(), Lease { seq, since, version, standing });
+                    let lease =
+                        Lease { seq, since, version, standing, deployment: self.deployment };
+                    table.leases.insert(object.clone(), lease);
                 }
             }
             LeaseCommand::Recall(object) => stop_renewing(object, Standing::Recalled),

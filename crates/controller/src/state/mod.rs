@@ -36,7 +36,7 @@ pub use self::leases::LeaseCommand;
 pub use self::lineage::{Lineage, SplitCommand};
 use self::outbox::{Outbox, Waiting};
 use self::retention::Retention;
-pub use self::retention::{Aging, Stopwatch, grace};
+pub use self::retention::{Aging, Stopwatch};
 pub use self::vote::{Effects, Pending, Stance, Vote};
 
 #[derive(Serialize, Deserialize)]
@@ -334,6 +334,10 @@ impl StateMachine {
 
     pub fn has_receipts_to_expire(&self) -> bool {
         self.retention.has_more_to_expire(self.receipts_complete_before())
+    }
+
+    pub fn retention(&self) -> &Retention {
+        &self.retention
     }
 
     pub fn expired_before(&self) -> Time {

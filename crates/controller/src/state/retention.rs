@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hopwire_model::{Moment, Time};
+use hopwire_model::{Moment, Sent, Time};
 use hopwire_task::View;
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +17,6 @@ const PARTS: u32 = 64;
 /// What a leader has counted and not logged is lost with it. An idle one logs only once a part,
 /// since every entry wakes its group and calls for a checkpoint.
 const LOG_EVERY_MAX: Duration = Duration::from_secs(10);
-/// Longer than a gateway tries, or a request that is merely slow could never get a Yes.
-const GRACE_MIN: Duration = Duration::from_secs(2);
-const GRACE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Retention {
@@ -27,6 +24,8 @@ pub struct Retention {
     /// By that uptime, every receipt from before that time was here. Oldest first.
     notes: VecDeque<(Duration, Time)>,
     expired_before: Time,
+    /// The setting of the leader under which receipts last expired.
+    expired_under: Duration,
 }
 
 /// What a leader logs.
@@ -35,6 +34,8 @@ pub struct Aging {
     /// All of it passed after the last such command had committed.
     pub elapsed: Duration,
     pub keep_for: Duration,
+    /// Its setting, which is that without the grace.
+    pub retention: Duration,
 }
 
 /// A leader's measure of the time in which it could have served a resend.
@@ -42,16 +43,12 @@ pub struct Aging {
 pub struct Stopwatch {
     counted: Duration,
     read_at: Option<Moment>,
+    /// The latest cluster time that it has seen pass.
+    passed: Time,
     /// Its last count is on its way through the log.
     is_stopped: bool,
     /// Nothing has been applied since its last count was.
     is_idle: bool,
-}
-
-/// How long a request may be on its way to a vote. Receipts are kept so much longer, so a resend
-/// that came in time finds its receipt however long it is held up, or else gets No.
-pub fn grace(view: &View) -> Duration {
-    (view.timing.receipt_retention / 4).clamp(GRACE_MIN, GRACE_MAX).max(view.timing.vote_cutoff)
 }
 
 impl Retention {
@@ -59,12 +56,20 @@ impl Retention {
         self.expired_before
     }
 
+    /// Whether a request of that `age`, which finds no receipt, may yet have been applied. Settings
+    /// differ between nodes and change, so this goes by what has in fact expired.
+    pub fn may_have_forgotten(&self, sent: Sent, age: Duration, view: &View) -> bool {
+        let grace = view.timing.grace_under(self.expired_under.min(view.timing.receipt_retention));
+        self.expired_before > Time(0)
+            && (age > grace || sent.doubt_after.is_some_and(|time| time < self.expired_before))
+    }
+
     /// No receipt from before `complete_before` is still to come.
-    pub fn age(&mut self, Aging { elapsed, keep_for }: Aging, complete_before: Time) {
+    pub fn age(&mut self, Aging { elapsed, keep_for, retention }: Aging, complete_before: Time) {
         self.uptime = self.uptime.saturating_add(elapsed);
         let age = |(noted_at, _): &(Duration, Time)| self.uptime.saturating_sub(*noted_at);
         while let Some((_, time)) = self.notes.pop_front_if(|note| age(note) >= keep_for) {
-            self.expired_before = time;
+            (self.expired_before, self.expired_under) = (time, retention);
         }
         let is_due = self.notes.back().is_none_or(|last| age(last) >= keep_for / PARTS);
         if is_due && complete_before > self.noted_before() {
@@ -84,18 +89,24 @@ impl Retention {
 
 impl Stopwatch {
     /// Called at every `forget_every`. A longer gap was a pause, which nobody saw pass.
-    pub fn read(&mut self, view: &View) -> Option<Aging> {
+    ///
+    /// A request grows old by the `closed` timestamp, so receipts must not age while the witnesses
+    /// stand still.
+    pub fn read(&mut self, closed: Time, view: &View) -> Option<Aging> {
         let last = self.read_at.replace(view.now).filter(|_| !self.is_stopped)?;
-        view.passed_time()?;
-        self.counted += view.now.since(last).min(2 * view.timing.forget_every);
+        let before = if self.passed == Time(0) { closed } else { self.passed };
+        self.passed = view.passed_time()?.max(before);
+        let elapsed = view.now.since(last).min(self.passed.since(before));
+        self.counted += elapsed.min(2 * view.timing.forget_every);
         let part = view.timing.receipt_retention / PARTS;
         self.is_stopped = self.counted >= if self.is_idle { part } else { part.min(LOG_EVERY_MAX) };
-        let keep_for = view.timing.receipt_retention.saturating_add(grace(view));
-        self.is_stopped.then_some(Aging { elapsed: self.counted, keep_for })
+        let retention = view.timing.receipt_retention;
+        let keep_for = retention.saturating_add(view.timing.grace());
+        self.is_stopped.then_some(Aging { elapsed: self.counted, keep_for, retention })
     }
 
     pub fn restart(&mut self, now: Moment) {
-        *self = Self { read_at: Some(now), is_idle: true, ..Self::default() };
+        *self = Self { read_at: Some(now), passed: self.passed, is_idle: true, ..Self::default() };
     }
 
     pub fn note_activity(&mut self) {
@@ -110,7 +121,11 @@ mod tests {
     #[test]
     fn receipts_last_for_their_uptime_in_few_notes_however_their_times_leap() {
         let mut retention = Retention::default();
-        let aging = Aging { elapsed: Duration::from_secs(1), keep_for: Duration::from_secs(640) };
+        let aging = Aging {
+            elapsed: Duration::from_secs(1),
+            keep_for: Duration::from_secs(640),
+            retention: Duration::from_secs(580),
+        };
         let time = |second: u64| Time(second.pow(4));
         for second in 1..3_000 {
             retention.age(aging, time(second));

@@ -6,7 +6,7 @@ mod snapshot;
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{AttemptId, ControllerId, Moment, Record, Time};
-use hopwire_protocol::{Address, AttemptStatus, Undated};
+use hopwire_protocol::{Address, AttemptStatus};
 use hopwire_task::{Outputs, View};
 
 pub use self::ahead::prepare_ahead;
@@ -25,16 +25,12 @@ impl Commit {
     pub fn begin(
         mut plan: Plan,
         record: Record,
-        second_clock: Option<(ControllerId, Undated)>,
         me: Address,
         view: &View,
         out: &mut Outputs,
     ) -> Self {
         let owners = owners(&record, &plan.finished.claims, view.placement());
-        let mut coordinator = plan.divide(&record, &owners, me, view);
-        if let Some((voter, undated)) = second_clock {
-            coordinator.leave_dating_to(voter, undated);
-        }
+        let coordinator = plan.divide(&record, &owners, me, view);
         coordinator.ask(|_| true, view, out);
         Self { plan, record, coordinator, snapshot: None }
     }

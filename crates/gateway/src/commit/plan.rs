@@ -43,6 +43,7 @@ impl Plan {
     pub fn record(&self, attempt: AttemptId, attempts: u16) -> Record {
         Record {
             call: self.finished.call_to_keep(&self.invocation),
+            send: self.journey.send(),
             program: self.invocation.program,
             time: self.invocation.time,
             verdict: self.finished.verdict.clone(),
@@ -60,7 +61,7 @@ impl Plan {
             record,
             charge: Charge::to(&payer.caller, self.finished.entry_bytes),
             payer,
-            began: self.journey.transaction.began,
+            sent: self.journey.sent,
             deployment: self.journey.deployment,
         }
     }
@@ -68,15 +69,6 @@ impl Plan {
     /// Every controller that it read from, even if it read only at a past identifier.
     pub fn sources(&self) -> impl Iterator<Item = ControllerId> {
         self.journey.sources().map(|stop| stop.controller)
-    }
-
-    /// A participant that could be the second clock of a provisional run: one that is led on
-    /// another node. There is none if a later time might have changed what the program did.
-    pub fn second_clock(&self, view: &View) -> Option<ControllerId> {
-        if self.finished.called_now || self.finished.named_the_future() {
-            return None;
-        }
-        self.journey.sources().find(|stop| stop.leader != view.me).map(|stop| stop.controller)
     }
 
     pub fn learn_leaders(&self, view: &View) {

@@ -1,7 +1,9 @@
 //! Dividing an attempt into each participant's share.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{AttemptId, Charge, Claim, ControllerId, NodeId, Placement, Record, Time};
+use hopwire_model::{
+    AttemptId, Charge, Claim, ControllerId, NodeId, Placement, Record, Sent, Time,
+};
 use hopwire_protocol::{
     Address, LeaseUse, Leasing, NewReceipt, Origin, Part, Participants, Payer, Prepare, ReplyTo,
 };
@@ -30,7 +32,7 @@ pub struct Submission<'a> {
     pub record: &'a Record,
     pub charge: Option<Charge>,
     pub payer: Payer,
-    pub began: Time,
+    pub sent: Sent,
     pub deployment: CatalogVersion,
 }
 
@@ -81,9 +83,9 @@ impl Attempt {
         sources: impl IntoIterator<Item = ControllerId>,
     ) -> Vec<Claim> {
         sources.into_iter().for_each(|source| _ = self.part(source, &submission));
-        let Submission { record, began, .. } = submission;
+        let Submission { record, sent, .. } = submission;
         let (key, charge) = (record.call.receipt_key(), submission.charge.clone());
-        let receipt = Box::new(NewReceipt { key, record: record.clone(), charge, began });
+        let receipt = Box::new(NewReceipt { key, record: record.clone(), charge, sent });
         self.part(owners[0], &submission).receipt = Some(receipt);
         let mut leased = Vec::new();
         for (claim, &owner) in claims.into_iter().zip(&owners[1..]) {
@@ -134,7 +136,6 @@ impl Attempt {
                 origin,
                 now_ms,
                 not_after,
-                undated: None,
                 sample,
                 parts,
             };

@@ -45,7 +45,8 @@ impl Votes {
                 claims,
                 sources,
                 charge,
-                began,
+                dates,
+                send,
                 deployment,
                 payer,
                 holds_up_others,
@@ -56,6 +57,7 @@ impl Votes {
             let (appended, own) = (Claim::appended(&claims), AttemptId { serial, ..id });
             let record = Record {
                 call,
+                send,
                 program,
                 time,
                 verdict,
@@ -67,7 +69,7 @@ impl Votes {
             };
             let owners = owners(&record, &claims, view.placement());
             let payer = Payer { caller: payer, holds_up_others };
-            let submission = Submission { record: &record, charge, payer, began, deployment };
+            let submission = Submission { record: &record, charge, payer, sent: dates, deployment };
             attempt.push(submission, (claims, &owners), sources);
             records.push(record);
         }

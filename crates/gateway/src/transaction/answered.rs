@@ -32,7 +32,7 @@ impl Request {
     /// Its key has been settled, by this send or another.
     pub(super) fn answer_from(&mut self, receipt: Receipt, turn: &mut Turn) -> Phase {
         let id = receipt.history_id;
-        let may_be_own = self.may_have_committed && self.times.may_be_own(receipt.record.time);
+        let may_be_own = self.may_have_committed && receipt.record.send.serial == self.serial;
         let answer = match self.call.is_resend_of(&receipt.record, turn.view.catalog()) {
             Some(true) if may_be_own => return self.answer_committed(id, receipt.record, turn),
             Some(true) => Answer::Settled { receipt: Box::new(receipt), route: Vec::new() },
@@ -46,15 +46,5 @@ impl Request {
     fn settle(&mut self, answer: Answer, id: HistoryId, turn: &Turn) -> Phase {
         self.trace(turn, || Event::Settled);
         Phase::Answered(Answered { answer, after: Some(id) })
-    }
-
-    pub(super) fn give_up(&self) -> Phase {
-        self.fail(self.patience.obstacle.clone())
-    }
-
-    /// Invariant: every failure is answered here, and is `Unknown` if an attempt may have committed.
-    pub(super) fn fail(&self, failure: Failure) -> Phase {
-        let failure = if self.may_have_committed { Failure::Unknown } else { failure };
-        Phase::Answered(Answered { answer: Answer::Failed(failure), after: None })
     }
 }

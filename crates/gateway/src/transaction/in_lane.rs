@@ -90,7 +90,8 @@ impl InLane {
             Return::Refused if request.patience.excuses_refusal(self.deployment) => {
                 request.back_off(addressed, turn)
             }
-            Return::Refused | Return::TooOld => request.rest(addressed, turn),
+            Return::Refused => request.rest(addressed, turn),
+            Return::TooOld => request.give_up_for_age(view),
             Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
             Return::Splitting(controller) => {
                 request.rest(Failure::Overloaded(Some(controller)), turn)
@@ -130,10 +131,6 @@ impl Request {
     pub(super) fn contend(&mut self, plan: Plan, object: ObjectId, turn: &mut Turn) -> Phase {
         self.dating.note_run(&plan.invocation, &plan.journey, false);
         self.contention.object = Some(object.clone());
-        // Both would keep the time of a provisional run.
-        if plan.journey.launch == 0 {
-            return self.launch(None, turn);
-        }
         // A snapshot transaction is kept for only so long. In a lane a program does not travel, however
         // slow it is.
         let is_quick = 2 * self.trip <= turn.view.timing.vote_cutoff;

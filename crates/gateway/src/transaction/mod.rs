@@ -13,6 +13,7 @@
 //! the [`Request`].
 
 mod answered;
+mod failing;
 mod in_lane;
 mod patience;
 mod request;
@@ -30,6 +31,7 @@ use hopwire_protocol::{AttemptStatus, Journey, RunResult};
 use hopwire_task::{Outputs, View};
 
 use self::answered::Answered;
+use self::failing::Failing;
 use self::in_lane::InLane;
 pub use self::patience::Pauses;
 use self::request::Request;
@@ -54,6 +56,7 @@ enum Phase {
     Early(Early),
     Voting(Voting),
     InLane(InLane),
+    Failing(Failing),
     Answered(Answered),
 }
 
@@ -74,7 +77,9 @@ impl Transaction {
     ) -> Self {
         let mut request = Request::new(requester, call, place, timeout, turn.view);
         let phase = request.launch(None, turn);
-        Self { request, phase }
+        let mut transaction = Self { request, phase };
+        transaction.step(turn, |phase, _, _| phase);
+        transaction
     }
 
     pub fn serial(&self) -> u64 {
@@ -102,7 +107,7 @@ impl Transaction {
         if !self.request.times.is_own(&result.journey) {
             return;
         }
-        self.step(|phase, request| match phase {
+        self.step(turn, |phase, request, turn| match phase {
             Phase::Running(running) if running.awaits(&result.journey) => {
                 running.handle_result(result, request, turn)
             }
@@ -116,14 +121,14 @@ impl Transaction {
 
     /// A report on its [`attempt`](Self::attempt).
     pub fn handle_report(&mut self, from: ControllerId, status: AttemptStatus, turn: &mut Turn) {
-        self.step(|phase, request| match phase {
+        self.step(turn, |phase, request, turn| match phase {
             Phase::Voting(voting) => voting.count(from, status, request, turn),
             phase => phase,
         });
     }
 
     pub fn handle_lane_reply(&mut self, id: HandOverId, reply: Reply, turn: &mut Turn) {
-        self.step(|phase, request| match phase {
+        self.step(turn, |phase, request, turn| match phase {
             Phase::InLane(in_lane) if in_lane.awaits(id) => {
                 in_lane.handle_reply(reply, request, turn)
             }
@@ -132,29 +137,30 @@ impl Transaction {
     }
 
     pub fn handle_refreshed(&mut self, is_fresh: bool, turn: &mut Turn) {
-        self.step(|phase, request| match phase {
+        self.step(turn, |phase, request, turn| match phase {
             Phase::Refreshing => request.handle_refreshed(is_fresh, turn),
             phase => phase,
         });
     }
 
-    /// Another node has told the time, which its first launch may be waiting for.
+    /// The witnesses have given the date that its next launch may be waiting for.
     pub fn wake(&mut self, turn: &mut Turn) {
-        self.step(|phase, request| match phase {
-            Phase::Resting(_) if request.launches == 0 => request.launch(None, turn),
+        self.step(turn, |phase, request, turn| match phase {
+            Phase::Resting(resting) => resting.tick(request, turn),
+            Phase::Running(running) => running.tick(request, turn),
             phase => phase,
         });
     }
 
     /// Until then it is not overdue, and [`Self::tick`] does nothing.
     pub fn next_due(&self) -> Moment {
-        let Request { patience, recalls, .. } = &self.request;
+        let Request { patience, recalls, times, .. } = &self.request;
         patience.deadline().min(recalls.next_due()).min(match &self.phase {
-            Phase::Resting(resting) => resting.until,
-            Phase::Running(running) => running.relaunch_at,
+            Phase::Resting(resting) => times.asks_at(resting.until),
+            Phase::Running(running) => times.asks_at(running.relaunch_at),
             Phase::Voting(voting) => voting.commit.next_due(),
             Phase::Refreshing | Phase::Answered(_) => Moment::MAX,
-            Phase::Early(_) | Phase::InLane(_) => Moment::default(),
+            Phase::Early(_) | Phase::InLane(_) | Phase::Failing(_) => Moment::default(),
         })
     }
 
@@ -162,13 +168,13 @@ impl Transaction {
         if turn.view.now >= self.request.recalls.next_due() {
             self.request.send_recalls(turn);
         }
-        self.step(|phase, request| match phase {
+        self.step(turn, |phase, request, turn| match phase {
             Phase::Resting(resting) => resting.tick(request, turn),
             Phase::Running(running) => running.tick(request, turn),
             Phase::Early(early) => early.tick(request, turn),
             Phase::Voting(voting) => voting.tick(turn),
             Phase::InLane(in_lane) => in_lane.tick(request, turn),
-            Phase::Refreshing | Phase::Answered(_) => phase,
+            Phase::Refreshing | Phase::Failing(_) | Phase::Answered(_) => phase,
         });
     }
 
@@ -177,12 +183,14 @@ impl Transaction {
     }
 
     /// Answers the client now. An attempt that is being voted on goes on without it.
-    pub fn abandon(&mut self) -> Option<Box<Commit>> {
+    pub fn abandon(&mut self, turn: &mut Turn) -> Option<Box<Commit>> {
         let mut commit = None;
-        self.step(|phase, request| {
+        self.step(turn, |phase, request, _| {
             request.may_have_committed |= matches!(phase, Phase::Voting(_) | Phase::InLane(_));
-            if let Phase::Voting(voting) = phase {
-                commit = Some(voting.commit);
+            match phase {
+                Phase::Voting(voting) => commit = Some(voting.commit),
+                Phase::Failing(_) => return phase,
+                _ => {}
             }
             request.give_up()
         });
@@ -202,8 +210,15 @@ impl Transaction {
         Final { requester, answer, after, deadline: patience.deadline() }
     }
 
-    fn step(&mut self, step: impl FnOnce(Phase, &mut Request) -> Phase) {
+    fn step(
+        &mut self,
+        turn: &mut Turn,
+        step: impl FnOnce(Phase, &mut Request, &mut Turn) -> Phase,
+    ) {
         let phase = std::mem::replace(&mut self.phase, Phase::Refreshing);
-        self.phase = step(phase, &mut self.request);
+        self.phase = match step(phase, &mut self.request, turn) {
+            Phase::Failing(failing) => failing.conclude(&self.request, turn),
+            phase => phase,
+        };
     }
 }

@@ -51,7 +51,7 @@ impl Request {
     ) -> Self {
         let serial = view.serial();
         Self {
-            times: Times::new(&call, serial, view),
+            times: Times::new(serial, view),
             requester,
             call,
             serial,

@@ -22,13 +22,35 @@ impl Resting {
     }
 
     pub fn tick(self, request: &mut Request, turn: &mut Turn) -> Phase {
-        if turn.view.now < self.until { Phase::Resting(self) } else { request.launch(None, turn) }
+        if request.is_due(self.until, turn) {
+            request.launch(None, turn)
+        } else {
+            Phase::Resting(self)
+        }
     }
 }
 
 impl Request {
+    /// Whether a try that is `due` then is to be launched. Shortly before, it asks for its date.
+    pub(super) fn is_due(&mut self, due: Moment, turn: &mut Turn) -> bool {
+        let now = turn.view.now;
+        if (self.times.asks_at(due)..due).contains(&now) {
+            self.times.ask_for_date(turn);
+        }
+        now >= due
+    }
+
     /// Waits a little before the next launch, unless it is time to tell the client.
     pub(super) fn rest(&mut self, obstacle: Failure, turn: &mut Turn) -> Phase {
+        let obstacle = match (obstacle, &self.patience.obstacle) {
+            // The next try has the version in force, or else finds what stands in its way.
+            (Failure::OutOfDate, earlier) => return self.back_off(earlier.clone(), turn),
+            // It is not the moment of a leap that has used up its patience.
+            (Failure::NoClock, earlier @ Failure::Contended(_)) if self.is_in_a_leap(turn.view) => {
+                earlier.clone()
+            }
+            (obstacle, _) => obstacle,
+        };
         // A dispatcher tries again by itself, and meanwhile has a use for the place.
         let is_futile = matches!(obstacle, Failure::Unreachable(_)) && self.call.object.is_letter();
         let resting = self.back_off(obstacle, turn);

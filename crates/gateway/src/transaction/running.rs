@@ -4,7 +4,6 @@ use hopwire_model::{Call, ControllerId, Digest, Moment, NodeId};
 use hopwire_protocol::trace::Event;
 use hopwire_protocol::{Counter, Ending, Failure, Job, Journey, Message, Run, RunResult};
 use hopwire_task::Local;
-use hopwire_task::timing::TICK;
 use hopwire_vm::Invocation;
 
 use super::times::Hindrance;
@@ -30,10 +29,9 @@ impl Running {
     }
 
     pub fn tick(self, request: &mut Request, turn: &mut Turn) -> Phase {
-        if turn.view.now < self.relaunch_at {
+        if !request.is_due(self.relaunch_at, turn) {
             return Phase::Running(self);
         }
-        turn.out.count(Counter::RunRelaunched);
         request.launch(Some(self), turn)
     }
 
@@ -41,18 +39,13 @@ impl Running {
     pub fn handle_result(self, result: RunResult, request: &mut Request, turn: &mut Turn) -> Phase {
         let RunResult { mut journey, ending } = result;
         request.trip = turn.view.now.since(self.since);
+        request.times.drop_date();
         request.trace(turn, || journey.came_home());
         request.leases.note_run(&journey.leasing);
         if let Ending::Finished { ahead: None, .. } = ending {
             forgo_if_outlasted(&mut journey.leasing, request.trip, turn.view);
         }
         match ending {
-            Ending::Finished { invocation, finished, .. } if journey.launch == 0 => {
-                let plan = Plan { invocation, finished, journey };
-                let voting = request.commit_provisional(plan, turn);
-                voting.unwrap_or_else(|| self.drop_provisional(request, turn))
-            }
-            _ if journey.launch == 0 => self.drop_provisional(request, turn),
             Ending::Finished { invocation, finished, ahead } => {
                 request.times.note_run(invocation.time, finished.not_after);
                 request.route = journey.route();
@@ -70,11 +63,6 @@ impl Running {
             Ending::TurnedAway(failure) => request.fail(failure),
         }
     }
-
-    /// Runs the program again once another node has told the time, unless that is under way.
-    fn drop_provisional(self, request: &mut Request, turn: &mut Turn) -> Phase {
-        if request.launches == 0 { request.launch(None, turn) } else { Phase::Running(self) }
-    }
 }
 
 impl Request {
@@ -82,16 +70,21 @@ impl Request {
     pub(super) fn launch(&mut self, earlier: Option<Running>, turn: &mut Turn) -> Phase {
         let view = turn.view;
         let owner = view.placement().owner(&self.call.object);
-        // The first stop is the second clock, unless it is this node or has sent the program back.
-        let must_ask = view.nearest(owner) == view.me || self.patience.obstacle == Failure::NoClock;
-        let reading = match self.times.read(&mut self.call, must_ask, turn) {
+        let reading = match self.times.read_clock(turn) {
             Ok(reading) => reading,
-            Err(hindrance) => return self.put_off(hindrance, turn),
+            Err(hindrance) => return self.put_off(hindrance, earlier, turn),
         };
         if let Failure::Unreachable(needed) = self.patience.obstacle
             && view.leader_or_alive(needed).is_none()
         {
+            self.times.drop_date();
             return self.rest(Failure::Unreachable(needed), turn);
+        }
+        if let Err(hindrance) = self.times.date(&self.call, reading, turn) {
+            return self.put_off(hindrance, earlier, turn);
+        }
+        if self.patience.obstacle == Failure::NoClock {
+            self.patience.obstacle = Failure::Unknown;
         }
         let catalog = view.catalog();
         let (program, misfit) = match self.call.encode(catalog) {
@@ -104,27 +97,19 @@ impl Request {
             }
             Err(misfit) => return self.fail(Failure::Misfit(Box::new(misfit))),
         };
-        let (transaction, time, now) = self.times.stamp(self.serial, reading);
+        let (transaction, time, now) = self.times.stamp(reading);
         let (call, dated_id_window) = (Call::clone(&self.call), view.timing.dated_id_window);
-        let invocation = Invocation {
-            call,
-            program,
-            time,
-            now,
-            dated_id_window,
-            eras: view.catalog().eras().clone(),
-        };
-        if reading.is_provisional {
-            // So that it has lost no time, should it need the answer after all.
-            turn.memory.second_clock.want();
-        } else {
-            self.launches += 1;
-        }
+        let eras = view.catalog().eras().clone();
+        let invocation = Invocation { call, program, time, now, dated_id_window, eras };
+        earlier.inspect(|_| turn.out.count(Counter::RunRelaunched));
+        self.launches += 1;
         let launch = self.launches;
         self.trace(turn, || Event::Launched(launch));
         let journey = Journey {
             marks: self.requester.is_traced().then(Vec::new),
             lead: self.dating.lead(&self.call, &turn.memory.leads, view),
+            sent: self.call.sent_no_later_than(transaction.began),
+            is_undated: self.call.is_undated(),
             leasing: self.leases.for_a_run(),
             deployment: catalog.last_deployment(),
             doomed_by: self.contention.object.clone(),
@@ -132,7 +117,7 @@ impl Request {
             ..Journey::new(transaction, launch, view.time_at(self.patience.deadline()))
         };
         let run = Run {
-            undated: self.times.undated(view).filter(|_| !reading.is_provisional),
+            launched: view.fresh_time(),
             misfit,
             is_new_work: self.attempts == 0,
             ..Run::new(turn.memory.address(view), invocation, journey)
@@ -148,19 +133,28 @@ impl Request {
         Phase::Running(Running { first_launch, since, relaunch_at })
     }
 
-    fn put_off(&mut self, hindrance: Hindrance, turn: &mut Turn) -> Phase {
+    fn put_off(
+        &mut self,
+        hindrance: Hindrance,
+        earlier: Option<Running>,
+        turn: &mut Turn,
+    ) -> Phase {
         let now = turn.view.now;
         match hindrance {
-            // The usual wait for a neighbour, which is no obstacle yet.
-            Hindrance::Undated if self.launches == 0 && now < self.patience.give_up_at() => {
-                Phase::Resting(Resting { until: now + TICK })
+            // The usual wait, which is no obstacle yet. Every deployment brings one, even to a request
+            // whose patience something else has used up.
+            Hindrance::Undated(waited)
+                if now < self.patience.give_up_at() || waited < turn.view.timing.withdraw_after =>
+            {
+                earlier.map_or_else(|| Resting::briefly(turn), Phase::Running)
             }
-            Hindrance::Undated | Hindrance::NoClock => self.rest(Failure::NoClock, turn),
+            Hindrance::Undated(_) | Hindrance::NoClock => self.rest(Failure::NoClock, turn),
             Hindrance::Blurred => {
                 self.patience.renew(now, turn.view);
                 self.rest(Failure::NoClock, turn)
             }
-            Hindrance::Final(failure) => self.fail(failure),
+            Hindrance::Closed => self.fail(Failure::Closed),
+            Hindrance::TokenEnded => self.fail(Failure::OutOfDate),
         }
     }
 

@@ -1,26 +1,32 @@
-//! The times that a request bears.
+//! The times that a request bears, and the date that each of its tries waits for.
 
-use hopwire_model::Time;
-use hopwire_protocol::{Counter, Failure, Journey, TransactionId, Undated};
+use std::time::Duration;
+
+use hopwire_model::{Moment, Time};
+use hopwire_protocol::{Counter, Journey, TransactionId};
 use hopwire_task::View;
+use hopwire_task::timing::TICK;
 
 use super::Turn;
 use crate::NamedCall;
-use crate::second_clock::{self, Arrival};
+use crate::arrival::Arrival;
 
 pub struct Times {
-    /// It was checked when the request came, but this clock may have stood still.
-    token_expires: Time,
-    arrival: Arrival,
+    serial: u64,
+    /// Of the try that is about to be launched. Each has its own, and so the version then in force.
+    arrival: Option<Arrival>,
+    /// How long the first try waited for its date.
+    wait_for_date: Duration,
+    came_at: Moment,
     /// No later than it came, however long this machine may stand still before the first launch.
     came: Time,
+    /// When it came, had time not jumped just before.
+    steady: Option<Time>,
     began: Option<Time>,
     /// The lowest fresh time since it came. Any from here on is above all that was acknowledged before.
     earliest: Time,
-    /// The request's own time, once a second machine's clock has had its say.
+    /// The request's own time, once it has a date.
     time: Option<Time>,
-    /// The time of its one provisional run, if it has had that.
-    provisional: Option<Time>,
     /// When the window closes of a dated id that the last run tried to create.
     not_after: Option<Time>,
 }
@@ -31,7 +37,6 @@ pub struct Reading {
     fresh: Time,
     /// The time to give the run. It is `fresh`, unless the clock is blurred.
     now: Time,
-    pub is_provisional: bool,
 }
 
 /// Why a request cannot be launched now.
@@ -39,22 +44,25 @@ pub enum Hindrance {
     NoClock,
     /// The clock is too vague. The request waits, though no longer than its answer would have had to.
     Blurred,
-    /// Another node is being asked the time.
-    Undated,
-    Final(Failure),
+    /// The witnesses are being asked. This try has been waiting for them for so long.
+    Undated(Duration),
+    /// Its token was checked against an older catalog, or by a clock that had stood still.
+    TokenEnded,
+    Closed,
 }
 
 impl Times {
-    pub fn new(call: &NamedCall, serial: u64, view: &View) -> Self {
-        let credential = call.token.and_then(|token| view.catalog().credential(&token));
+    pub fn new(serial: u64, view: &View) -> Self {
         Self {
-            token_expires: credential.map_or(Time::MAX, |credential| credential.expires),
-            arrival: Arrival::new(serial, view),
+            serial,
+            arrival: Some(Arrival::new(serial, view)),
+            wait_for_date: Duration::ZERO,
+            came_at: view.now,
             came: view.fresh_time().unwrap_or(view.directory().outlook),
+            steady: view.steady_time(),
             began: None,
             earliest: Time::MAX,
             time: None,
-            provisional: None,
             not_after: None,
         }
     }
@@ -64,72 +72,91 @@ impl Times {
         self.began == Some(journey.transaction.began)
     }
 
-    /// Every run of one send bears one of these times. So does another send, now and then.
-    pub fn may_be_own(&self, time: Time) -> bool {
-        [self.time, self.provisional].contains(&Some(time))
-    }
-
-    /// The first stop is the second clock, unless the gateway `must_ask` another node itself.
-    pub fn read(
-        &mut self,
-        call: &mut NamedCall,
-        must_ask: bool,
-        Turn { memory, view, out }: &mut Turn,
-    ) -> Result<Reading, Hindrance> {
-        // Only at the very start, and only for a call that fits its program.
-        let is_provisional = must_ask
-            && self.began.is_none()
-            && self.time.is_none()
-            && second_clock::is_far(view)
-            && call.encode(view.catalog()).is_ok();
-        let cleared = match self.time {
-            Some(_) => Ok(None),
-            None => self.arrival.clear(must_ask && !is_provisional, &mut memory.second_clock, view),
-        };
+    pub fn read_clock(&mut self, Turn { view, out, .. }: &mut Turn) -> Result<Reading, Hindrance> {
         let (fresh, horizon) = view.fresh_time().zip(view.horizon()).ok_or(Hindrance::NoClock)?;
         self.earliest = self.earliest.min(fresh);
         if self.earliest > horizon {
             out.count(Counter::ClockBlurred);
             return Err(Hindrance::Blurred);
         }
-        let now = fresh.min(horizon);
-        match cleared {
-            Ok(Some(second)) if second >= self.token_expires => {
-                return Err(Hindrance::Final(Failure::OutOfDate));
+        Ok(Reading { fresh, now: fresh.min(horizon) })
+    }
+
+    /// Dates the next try. The first date also fixes the request's own time.
+    pub fn date(
+        &mut self,
+        call: &NamedCall,
+        reading: Reading,
+        turn: &mut Turn,
+    ) -> Result<(), Hindrance> {
+        let (view, (date, waited)) = (turn.view, self.ask_for_date(turn));
+        let date = date.ok_or(Hindrance::Undated(waited))?;
+        if self.time.is_none() {
+            if call.token.is_some_and(|token| view.catalog().has_ended(&token, date)) {
+                return Err(Hindrance::TokenEnded);
+            } else if view.catalog().is_closed() {
+                return Err(Hindrance::Closed);
             }
-            Ok(second) => self.time = self.time.or(second.map(|second| second.max(now))),
-            Err(Failure::NoClock) => return Err(Hindrance::Undated),
-            Err(failure) => return Err(Hindrance::Final(failure)),
+            self.wait_for_date = waited.min(view.timing.resend_after);
+            self.time = Some(date.max(reading.now).max(call.not_before));
         }
-        Ok(Reading { fresh, now, is_provisional })
+        // What a version does may be seen before its deployment is answered. No later request may
+        // then be dated by a majority that knows only the older one.
+        let is_in_force = turn.memory.witnesses.has_said_version(view.catalog().last_deployment());
+        is_in_force.then_some(()).ok_or(Hindrance::Undated(waited))
+    }
+
+    /// When to ask for the date of a try that is `due`, so as to have it by then.
+    pub fn asks_at(&self, due: Moment) -> Moment {
+        due - (self.wait_for_date + TICK)
+    }
+
+    /// With how long that has taken so far.
+    pub fn ask_for_date(
+        &mut self,
+        Turn { memory, view, .. }: &mut Turn,
+    ) -> (Option<Time>, Duration) {
+        let witnesses = &mut memory.witnesses;
+        let again = || Arrival::new(witnesses.number_retry(self.serial, view), view);
+        let arrival = self.arrival.get_or_insert_with(again);
+        (arrival.date(witnesses, view), arrival.waited(view.now))
+    }
+
+    /// The try that the date was asked for will not be made now, and a later one needs its own.
+    pub fn drop_date(&mut self) {
+        self.arrival = None;
     }
 
     /// For a run that is being launched: its transaction's name, the request's time, and `now()`.
-    pub fn stamp(&mut self, serial: u64, reading: Reading) -> (TransactionId, Time, Time) {
-        let Reading { fresh, now, is_provisional } = reading;
+    pub fn stamp(&mut self, Reading { fresh, now }: Reading) -> (TransactionId, Time, Time) {
         // At its first time it could never commit. At this one it is refused, or dates its ids anew.
         if self.not_after.take_if(|&mut last| last < now).is_some() {
-            self.time = Some(now);
+            self.time = self.time.max(Some(now));
         }
-        let time = self.time.unwrap_or(now);
-        if is_provisional {
-            self.provisional = Some(time);
-        }
+        self.drop_date();
+        let time = self.time.expect("it has been dated");
         let began = *self.began.get_or_insert(self.came.min(fresh));
-        (TransactionId { began, serial }, time, now.max(time.next()))
-    }
-
-    /// What a second clock must still check, unless one has.
-    pub fn undated(&self, view: &View) -> Option<Undated> {
-        self.time.is_none().then(|| self.to_check(view))
-    }
-
-    pub fn to_check(&self, view: &View) -> Undated {
-        Undated { catalog: self.arrival.catalog(view), token_expires: self.token_expires }
+        (TransactionId { began, serial: self.serial }, time, now.max(time.next()))
     }
 
     /// A run has finished, at this time.
     pub fn note_run(&mut self, time: Time, not_after: Option<Time>) {
         (self.time, self.not_after) = (Some(time), not_after);
+    }
+
+    /// How much more cluster time than real time has passed since the request came. All of it, for
+    /// all that a node without the time can tell.
+    pub fn gain_since_it_came(&self, view: &View) -> Duration {
+        self.gain(self.began.unwrap_or(self.came), view.fresh_time().unwrap_or(Time::MAX), view)
+    }
+
+    /// The same since a second before it came, counting a leap that this node has only been told of.
+    pub fn jump(&self, view: &View) -> Duration {
+        let before = self.earliest.min(self.steady.unwrap_or(Time::MAX));
+        self.gain(before, view.fresh_time().unwrap_or(view.directory().outlook), view)
+    }
+
+    fn gain(&self, from: Time, to: Time, view: &View) -> Duration {
+        to.since(from).saturating_sub(view.now.since(self.came_at))
     }
 }

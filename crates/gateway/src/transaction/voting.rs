@@ -93,6 +93,9 @@ impl Voting {
         turn: &mut Turn,
     ) -> Phase {
         let Self { commit } = self;
+        if objections.iter().any(|no| no.reason == Reason::TooOld) {
+            return request.give_up_for_age(turn.view);
+        }
         let leases =
             Vec::from_iter(objections.iter().filter_map(Objection::lease).map(Barrier::recalled));
         if !leases.is_empty() {
@@ -174,26 +177,16 @@ impl Request {
             }
             Some(attempt) => {
                 let record = self.record(&plan, attempt, turn);
-                Voting::begin(Commit::begin(plan, record, None, me, view, turn.out))
+                Voting::begin(Commit::begin(plan, record, me, view, turn.out))
             }
             None => self.rest(Failure::NoClock, turn),
         }
     }
 
-    /// Puts a provisional run to the vote, if a participant can be its second clock.
-    pub(super) fn commit_provisional(&mut self, plan: Plan, turn: &mut Turn) -> Option<Phase> {
-        let (view, me) = (turn.view, turn.memory.address(turn.view));
-        let voter = plan.second_clock(view).filter(|_| plan.journey.doomed_by.is_none())?;
-        let attempt = Plan::name_attempt((&plan.invocation, &plan.journey), false, view)?;
-        self.route = plan.journey.route();
-        let record = self.record(&plan, attempt, turn);
-        let second_clock = Some((voter, self.times.to_check(view)));
-        Some(Voting::begin(Commit::begin(plan, record, second_clock, me, view, turn.out)))
-    }
-
     /// Of the next attempt.
-    pub(super) fn record(&mut self, plan: &Plan, attempt: AttemptId, turn: &Turn) -> Record {
+    pub(super) fn record(&mut self, plan: &Plan, attempt: AttemptId, turn: &mut Turn) -> Record {
         self.attempts += 1;
+        turn.memory.witnesses.want_said(attempt.time);
         let record = plan.record(attempt, self.attempts);
         self.trace(turn, || Event::Asked { changes: record.appended.clone() });
         record

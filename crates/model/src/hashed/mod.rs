@@ -36,7 +36,8 @@ pub fn letters(ReceiptKey(request): ReceiptKey, Time(time): Time) -> Digest {
 }
 
 pub fn record(id: HistoryId, record: &Record) -> Digest {
-    let Record { call, program, time, verdict, appended, leased, attempt, attempts, hops } = record;
+    let Record { call, program, time, verdict, appended, leased, attempt, attempts, hops, send: _ } =
+        record;
     let mut preimage =
         Preimage::new(if leased.is_empty() { Form::Record } else { Form::RecordWithLeases });
     preimage.id(id).raw(&program.0).word(time.0).stamp(attempt.time, attempt.serial);

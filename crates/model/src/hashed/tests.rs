@@ -44,6 +44,7 @@ fn a_record(verdict: Verdict) -> Record {
         attempt: AttemptId { time: Time(0x31), serial: 0x32 },
         attempts: 3,
         hops: 4,
+        send: Default::default(),
     }
 }
 

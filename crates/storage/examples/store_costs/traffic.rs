@@ -63,6 +63,7 @@ pub fn record(number: u64, key: RequestKey, appended: Vec<ObjectId>) -> Record {
         attempt: AttemptId { time, serial },
         attempts: 1,
         hops: 3,
+        send: Default::default(),
     }
 }
 

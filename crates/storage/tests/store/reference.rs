@@ -58,6 +58,7 @@ fn record(number: u64, tick: u64) -> Record {
         attempts: 1,
         leased: Vec::new(),
         hops: 2,
+        send: Default::default(),
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, Time};
+use hopwire_model::{ControllerId, Sent, Time};
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Failure};
 use hopwire_sim::Plan;
+use hopwire_sim::interface::JUST_SENT;
 use hopwire_sim::world::{Cut, Death, World};
 
 use crate::retention::{RETENTION, SLACK, pass, pay, stage_with_short_retention};
@@ -31,7 +32,7 @@ fn a_resend_that_is_held_up_while_the_witnesses_freeze_does_not_pay_twice() {
 
 fn dated(mut request: Request, time: Time) -> Request {
     if let Request::Send { call, .. } = &mut request {
-        call.sent_after = Some(time);
+        call.sent = Some(Sent::first(time));
     }
     request
 }
@@ -57,8 +58,11 @@ fn a_send_that_was_held_before_any_node_read_it_finds_its_receipt_or_is_too_old(
 #[test]
 fn so_does_one_without_a_date() {
     let (mut world, cells) = stage_with_short_retention();
-    let held = append(&[&cells[0], &cells[1]], "pay");
-    assert_eq!(pay(&mut world, &cells), 1);
+    let mut held = append(&[&cells[0], &cells[1]], "pay");
+    if let Request::Send { call, .. } = &mut held {
+        call.sent = None;
+    }
+    assert!(is_committed(&world.ask(GATEWAY, held.clone())));
     pass(&mut world, RETENTION + 2 * SLACK);
     world.ask(GATEWAY, held);
     assert_eq!(history(&mut world, &cells[0]), ["open", "pay"], "it paid twice");
@@ -95,7 +99,7 @@ fn raise_the_retention_after_an_expiry(world: &mut World, cells: &[String; 3]) -
     let in_time = world.cluster_time();
     pass(world, SLACK + ms(6_000));
     world.set_retention(Duration::from_secs(86_400));
-    for node in world.placement().nodes().filter(|node| !DIRECTORY.contains(&node)) {
+    for node in world.placement().nodes().filter(|node| !DIRECTORY.contains(node)) {
         world.crash(node, Death::Killed, ms(10));
     }
     world.run_for(ms(5_000));
@@ -109,7 +113,7 @@ fn a_longer_retention_does_not_let_a_resend_in_doubt_pass_for_new() {
     let resend = |key, doubt_after| {
         let mut request = append(&[&cells[0], &cells[1]], key);
         if let Request::Send { call, .. } = &mut request {
-            call.doubt_after = Some(doubt_after);
+            call.sent = Some(Sent { doubt_after: Some(doubt_after), ..JUST_SENT });
         }
         request
     };

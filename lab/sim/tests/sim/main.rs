@@ -32,9 +32,7 @@ mod lane;
 mod lane_faults;
 mod lane_neighbours;
 mod large;
-#[cfg(awaits = "dates")]
 mod late_sends;
-#[cfg(awaits = "dates")]
 mod leaps;
 mod lease_rules;
 mod leases;

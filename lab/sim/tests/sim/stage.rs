@@ -12,6 +12,7 @@ use hopwire_protocol::{
     Address, Answer, Found, LeaderRequest, Message, Prepare, Receipt, ReplicaStatus, Task,
     ToGateway, ToReplica,
 };
+use hopwire_sim::interface::JUST_SENT;
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World, request_in};
 use hopwire_sim::{Plan, await_drained, interface};
 use serde_json::json;
@@ -95,7 +96,8 @@ pub fn send(object: &str, message: &str, steps: &[String], key: &str) -> Request
 
 pub fn send_as(from: Caller, object: &str, message: &str, steps: &[String], key: &str) -> Request {
     let json = json!({ "tag": 1, "steps": steps }).to_string();
-    let call = NamedCall::new(object.parse().unwrap(), message, json, from, key.into());
+    let mut call = NamedCall::new(object.parse().unwrap(), message, json, from, key.into());
+    call.sent = Some(JUST_SENT);
     Request::Send { call, priority: Priority::FIRST, timeout: ms(5_000), is_traced: false }
 }
 

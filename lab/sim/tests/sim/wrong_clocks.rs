@@ -200,7 +200,6 @@ fn not_even_a_receipt_is_shown_for_a_token_that_was_revoked_while_a_region_stood
     assert!(matches!(answer, Answer::Failed(Failure::OutOfDate)), "{answer:?}");
 }
 
-#[cfg(awaits = "dates")]
 #[test]
 fn one_fast_witness_is_outvoted_and_named_even_after_the_directory_restarts() {
     let mut world = stage();
@@ -248,19 +247,19 @@ fn a_clock_that_once_ran_slow_does_not_make_an_idle_cluster_overloaded() {
     }
 }
 
-/// A gateway that has lost a lane's reply knows its own receipt by its time.
+/// A gateway that has lost a lane's reply knows its own receipt by the send that it names.
 #[test]
-fn no_two_sends_bear_the_same_time() {
+fn no_two_sends_bear_the_same_name() {
     let mut world = stage();
     for (cell, name) in cells(&world, 0).take(4_200).zip(["one", "other"].into_iter().cycle()) {
         let caller = Caller { role: Role::Operator, name: name.into() };
         world.request(GATEWAY, send_as(caller, &cell, probe::OPEN, &[], "open"));
     }
-    let times = world.run_for(ms(5_000)).into_iter().filter_map(|notice| match notice {
-        Notice::Answered(_, Answer::Settled { receipt, .. }) => Some(receipt.record.time),
+    let names = world.run_for(ms(5_000)).into_iter().filter_map(|notice| match notice {
+        Notice::Answered(_, Answer::Settled { receipt, .. }) => Some(receipt.record.send.serial),
         _ => None,
     });
-    assert_eq!(std::collections::BTreeSet::from_iter(times).len(), 4_200);
+    assert_eq!(std::collections::BTreeSet::from_iter(names).len(), 4_200);
 }
 
 #[test]

@@ -136,6 +136,7 @@ fn receipt(call: hopwire_model::Call, result: &str) -> Box<Receipt> {
         attempt: Default::default(),
         attempts: 1,
         hops: 0,
+        send: Default::default(),
     };
     Box::new(Receipt { history_id: HistoryId::default(), record })
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hopwire_model::{ControllerId, GroupId};
+use hopwire_node::Request;
 use hopwire_protocol::Answer;
 use hopwire_sim::world::{Backup, Cut, Death, Notice, World};
 use hopwire_sim::{await_drained, await_service};
@@ -68,15 +69,14 @@ fn the_directory_answers_commands_while_no_controller_runs() {
     assert!(matches!(answer, Some(Notice::Answered(_, Answer::Directory(Ok(()))))), "{answer:?}");
 }
 
-/// No client is told the time by then, but an operator's command must still be dated.
-#[cfg(awaits = "dates")]
+/// An operator's command must still be dated.
 #[test]
 fn a_node_knows_the_date_after_a_minute_without_any_controller() {
     let mut world = stage();
     let (before, controllers) = (time(&mut world), world.others(&DIRECTORY));
     stop(&mut world, controllers);
     world.run_for(ms(60_000));
-    let answer = world.ask(GATEWAY, Request::Date { timeout: ms(1_000) });
+    let answer = world.ask(GATEWAY, Request::Now { timeout: ms(1_000) });
     assert!(matches!(answer, Answer::Now(cut) if cut.time > before + ms(59_000)), "{answer:?}");
 }
 
