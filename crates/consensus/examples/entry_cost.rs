@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hopwire_consensus::{Aim, Event, Group, Message, Settings, Tuning, founding_log};
+use hopwire_consensus::{Aim, Event, Group, Message, Scheme, Settings, Tuning, founding_log};
 use hopwire_model::{Checkpoint, Checkpoints, Moment, NodeId, ReplicaId, ReplicaSet, SavedLog};
 
 #[path = "../tests/group/store.rs"]
@@ -25,7 +25,15 @@ fn main() {
     saved.apply(&founding_log(aim));
     let mut replicas = ids.map(|me| {
         let (seed, tuning) = (me.as_u64(), Tuning::default());
-        let settings = Settings { me, aim, counts_down: false, seed, trust_disk: false, tuning };
+        let settings = Settings {
+            scheme: Scheme::Quorum,
+            me,
+            aim,
+            counts_down: false,
+            seed,
+            trust_disk: false,
+            tuning,
+        };
         let mut group =
             Group::new(settings, saved.clone(), &Checkpoint::default(), Moment(0)).unwrap();
         group.allow_sleep();

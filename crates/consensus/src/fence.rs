@@ -39,6 +39,8 @@ pub(crate) struct Fences {
 struct Fence {
     admitted: Option<Incarnation>,
     challenge: u64,
+    /// A message of the admitted incarnation's has been let in.
+    has_met: bool,
 }
 
 impl Fences {
@@ -68,9 +70,9 @@ impl Fences {
         hello: Hello,
         random: &mut impl Rng,
     ) -> Option<Hello> {
-        let Fence { admitted, challenge } = self.fence(peer, random);
+        let Fence { admitted, challenge, has_met } = self.fence(peer, random);
         if *admitted != Some(incarnation) && hello.echo == Some(*challenge) {
-            *admitted = Some(incarnation);
+            (*admitted, *has_met) = (Some(incarnation), false);
             *challenge = random.random();
         }
         let challenge = (*admitted != Some(incarnation)).then_some(*challenge);
@@ -83,14 +85,26 @@ impl Fences {
         self.admitted(peer) == Some(message.from) && message.to == Some(self.incarnation)
     }
 
+    /// A message from `peer` has been let in. Returns whether it is that incarnation's first.
+    pub fn note_met(&mut self, peer: ReplicaId) -> bool {
+        self.peers.get_mut(&peer).is_some_and(|it| !std::mem::replace(&mut it.has_met, true))
+    }
+
+    /// Whether each side is known to have admitted the other.
+    pub fn has_met(&self, peer: ReplicaId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.has_met)
+    }
+
     /// Forgetting a peer is as safe as starting is: it must prove itself again.
     pub fn retain(&mut self, is_kept: impl Fn(ReplicaId) -> bool) {
         self.peers.retain(|&peer, _| is_kept(peer));
     }
 
     fn fence(&mut self, peer: ReplicaId, random: &mut impl Rng) -> &mut Fence {
-        self.peers
-            .entry(peer)
-            .or_insert_with(|| Fence { admitted: None, challenge: random.random() })
+        self.peers.entry(peer).or_insert_with(|| Fence {
+            admitted: None,
+            challenge: random.random(),
+            has_met: false,
+        })
     }
 }

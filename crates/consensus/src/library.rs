@@ -2,6 +2,10 @@
 //!
 //! `Raft` is driven directly, without `RawNode`, whose fixed order of sending and syncing is not
 //! the one in `outbox`.
+//!
+//! The library's majorities are not the quorums of either scheme. So it is told that the voters are
+//! this replica and one that never answers, and that all the peers are learners. It then elects
+//! nobody and commits nothing, and the group tells it when to lead and what is committed.
 
 use bytes::Bytes;
 use hopwire_model::{EntryKind, LogEntry, LogPosition, ReplicaId};
@@ -9,12 +13,14 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry, Message, MessageTyp
 use raft::{Changer, Config, GetEntriesContext, ProgressTracker, RaftState, Storage, StorageError};
 
 use crate::Settings;
-use crate::configuration::{Configuration, Stage};
 use crate::disk::TermAndVote;
 use crate::log::{Log, weight};
-use crate::message::{Append, Ballot, Rpc};
+use crate::message::{Append, Rpc};
 
 pub(crate) type Raft = raft::Raft<Log>;
+
+/// The voter that never answers.
+const NOBODY: u64 = u64::MAX;
 
 /// Enough for small appends to fill a long link.
 pub(crate) const APPENDS_IN_FLIGHT: usize = 4096;
@@ -23,7 +29,7 @@ pub(crate) const APPENDS_IN_FLIGHT: usize = 4096;
 /// changes wait for the state machine, and say how to change and not what into.
 const CONFIGURATION: Bytes = Bytes::from_static(b"c");
 
-/// A follower with this log, which is committed and applied up to `applied`. It has no voters until
+/// A follower with this log, which is committed and applied up to `applied`. It has no peers until
 /// [`configure`] gives it some.
 pub(crate) fn start(
     settings: &Settings,
@@ -32,6 +38,7 @@ pub(crate) fn start(
     applied: u64,
 ) -> Raft {
     let config = Config {
+        // So that a leader of an earlier term is told of the later one.
         pre_vote: true,
         skip_bcast_commit: true,
         max_size_per_msg: settings.tuning.append_bytes,
@@ -48,47 +55,28 @@ pub(crate) fn start(
     raft
 }
 
-/// Puts `configuration` in force, with the other `peers` as learners, and keeps their progress.
-pub(crate) fn configure(raft: &mut Raft, configuration: &Configuration, peers: &[ReplicaId]) {
-    use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
-    if configuration.voters.is_empty() {
-        return;
-    }
-    let change = |change_type, replica: &ReplicaId| ConfChangeSingle {
-        change_type,
-        node_id: replica.as_u64(),
-        ..ConfChangeSingle::default()
-    };
-    let next_index = raft.raft_log.last_index() + 1;
+/// Makes these the replicas that a leader feeds, and keeps the progress of those that it knew.
+pub(crate) fn configure(raft: &mut Raft, peers: &[ReplicaId]) {
+    let voters = [raft.id, NOBODY].map(|id| (ConfChangeType::AddNode, id));
+    let learners = peers.iter().map(|peer| (ConfChangeType::AddLearnerNode, peer.as_u64()));
     let mut tracker = ProgressTracker::new(APPENDS_IN_FLIGHT);
-    let mut make = |step: &dyn Fn(&mut Changer) -> raft::Result<_>| {
-        let (next, changes) = step(&mut Changer::new(&tracker)).expect("it is well formed");
-        tracker.apply_conf(next, changes, next_index);
-    };
-
-    let me = ReplicaId::from_u64(raft.id);
-    let voters = &configuration.voters;
-    let first = if let Stage::Joint(outgoing) = &configuration.stage { outgoing } else { voters };
-    for voter in first.iter() {
-        make(&|changer| changer.simple(&[change(AddNode, voter)]));
+    for (change_type, node_id) in voters.into_iter().chain(learners) {
+        let change = ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() };
+        let (next, changes) = Changer::new(&tracker).simple(&[change]).expect("it is one step");
+        tracker.apply_conf(next, changes, raft.raft_log.last_index() + 1);
     }
-    for learner in peers.iter().chain([&me]).filter(|&&it| !configuration.is_voter(it)) {
-        make(&|changer| changer.simple(&[change(AddLearnerNode, learner)]));
-    }
-    if first != voters {
-        let added = voters.iter().map(|it| change(AddNode, it));
-        let removed = first.without(voters).into_iter().map(|it| change(RemoveNode, &it));
-        let changes = Vec::from_iter(added.chain(removed));
-        make(&|changer| changer.enter_joint(false, &changes));
-    }
-
     for (&id, progress) in tracker.iter_mut() {
         if let Some(known) = raft.mut_prs().get_mut(id) {
             std::mem::swap(progress, known);
         }
     }
     *raft.mut_prs() = tracker;
-    raft.post_conf_change();
+}
+
+/// Makes it the leader of its present term, which opens with an empty entry.
+pub(crate) fn lead(raft: &mut Raft) {
+    raft.state = raft::StateRole::Candidate;
+    raft.become_leader();
 }
 
 pub(crate) fn entry(term: u64, index: u64, kind: EntryKind, data: Bytes) -> Entry {
@@ -124,7 +112,7 @@ pub(crate) fn to_library(from: ReplicaId, term: u64, rpc: Rpc) -> Option<Message
     let of = |kind| Message { term, ..local_message(kind, from) };
     let at = |kind, at: LogPosition| Message { index: at.index, log_term: at.term, ..of(kind) };
     Some(match rpc {
-        Rpc::Append(Append { previous, entries, committed }) => {
+        Rpc::Append(Append { previous, entries, committed, .. }) => {
             let numbered = entries.into_iter().zip(previous.index + 1..);
             let entries = numbered
                 .map(|((term, kind, data), index)| entry(term, index, kind, data))
@@ -142,16 +130,7 @@ pub(crate) fn to_library(from: ReplicaId, term: u64, rpc: Rpc) -> Option<Message
         // Its commit is withheld: the library would take the index on trust, or panic.
         Rpc::Heartbeat { .. } => of(MessageType::MsgHeartbeat),
         Rpc::HeartbeatReply(_) => of(MessageType::MsgHeartbeatResponse),
-        Rpc::AskVote { ballot: Ballot::Trial, last } => at(MessageType::MsgRequestPreVote, last),
-        Rpc::AskVote { last, .. } => at(MessageType::MsgRequestVote, last),
-        Rpc::Vote { is_trial: true, granted } => {
-            Message { reject: !granted, ..of(MessageType::MsgRequestPreVoteResponse) }
-        }
-        Rpc::Vote { is_trial: false, granted } => {
-            Message { reject: !granted, ..of(MessageType::MsgRequestVoteResponse) }
-        }
-        Rpc::TakeOver => of(MessageType::MsgTimeoutNow),
-        Rpc::Piece(_) | Rpc::PiecesTaken { .. } | Rpc::TermEnds(_) => return None,
+        _ => return None,
     })
 }
 
@@ -159,8 +138,6 @@ pub(crate) fn to_library(from: ReplicaId, term: u64, rpc: Rpc) -> Option<Message
 /// and for a heartbeat's reply, which says more than the library knows.
 pub(crate) fn from_library(message: Message) -> Option<Rpc> {
     let position = LogPosition { term: message.log_term, index: message.index };
-    let ask_vote = |ballot| Rpc::AskVote { ballot, last: position };
-    let vote = |is_trial| Rpc::Vote { is_trial, granted: !message.reject };
     Some(match message.msg_type {
         MessageType::MsgAppend => Rpc::Append(Append {
             previous: position,
@@ -170,18 +147,13 @@ pub(crate) fn from_library(message: Message) -> Option<Rpc> {
                 .map(|entry| (entry.term, kind_of(&entry), entry.data))
                 .collect(),
             committed: message.commit,
+            introduction: None,
         }),
         MessageType::MsgAppendResponse if message.reject => Rpc::Rejected {
             index: message.index,
             hint: LogPosition { term: message.log_term, index: message.reject_hint },
         },
         MessageType::MsgAppendResponse => Rpc::Accepted { index: message.index },
-        MessageType::MsgRequestPreVote => ask_vote(Ballot::Trial),
-        MessageType::MsgRequestVote if message.context.is_empty() => ask_vote(Ballot::Real),
-        MessageType::MsgRequestVote => ask_vote(Ballot::Handover),
-        MessageType::MsgRequestPreVoteResponse => vote(true),
-        MessageType::MsgRequestVoteResponse => vote(false),
-        MessageType::MsgTimeoutNow => Rpc::TakeOver,
         MessageType::MsgSnapshot | MessageType::MsgHeartbeatResponse => return None,
         other => unreachable!("nothing here makes the library send {other:?}"),
     })

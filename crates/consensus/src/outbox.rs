@@ -10,6 +10,7 @@ use std::mem;
 use hopwire_model::ReplicaId;
 
 use crate::disk::{AfterSync, Disk};
+use crate::group::Canvass;
 use crate::message::{Body, Message, Rpc};
 
 pub(crate) struct Outgoing {
@@ -24,13 +25,16 @@ enum RestsOn {
 }
 
 fn rests_on(body: &Body) -> RestsOn {
-    let Body::Raft { rpc, .. } = body else {
+    let rpc = match body {
+        Body::Raft { rpc, .. } => rpc,
+        Body::Canvass(Canvass::AskVote { .. } | Canvass::Vote { .. }) => return RestsOn::Log,
         // A report promises nothing: one that overstates only makes the asker more careful.
-        return RestsOn::Nothing;
+        _ => return RestsOn::Nothing,
     };
     match rpc {
         Rpc::Append(_)
         | Rpc::Accepted { .. }
+        | Rpc::AlsoAccepted { .. }
         | Rpc::Rejected { .. }
         | Rpc::AskVote { .. }
         | Rpc::Vote { .. } => RestsOn::Log,
@@ -39,7 +43,7 @@ fn rests_on(body: &Body) -> RestsOn {
         | Rpc::TakeOver
         | Rpc::Piece(_)
         | Rpc::PiecesTaken { .. }
-        | Rpc::TermEnds(_) => RestsOn::TermAndVote,
+        | Rpc::Introduction(_) => RestsOn::TermAndVote,
     }
 }
 
@@ -98,9 +102,13 @@ fn absorb(earlier: &mut Message, later: &mut Message, append_bytes: u64) -> bool
         return false;
     }
     match (rpc, later_rpc) {
-        (Rpc::Accepted { index }, Rpc::Accepted { index: later }) => *index = (*index).max(*later),
+        (Rpc::Accepted { index }, Rpc::Accepted { index: later })
+        | (Rpc::AlsoAccepted { index }, Rpc::AlsoAccepted { index: later }) => {
+            *index = (*index).max(*later)
+        }
         (Rpc::Append(append), Rpc::Append(later))
             if append.last_index() == later.previous.index
+                && later.introduction.is_none()
                 && append.bytes() + later.bytes() <= append_bytes =>
         {
             append.entries.extend(mem::take(&mut later.entries));

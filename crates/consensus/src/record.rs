@@ -10,7 +10,6 @@
 //! enough to reach that. Under a full one every commit is on all the named incarnations, so it is
 //! enough to be one of them, or to be no shorter than a member whose disk has forgotten nothing.
 
-use bytes::Bytes;
 use hopwire_model::{LogPosition, REPLICAS, ReplicaId, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
@@ -152,11 +151,6 @@ impl Members {
         (usize::from(REPLICAS)..=VOTERS_MAX).contains(&self.replicas.len())
             && self.replicas.iter().all(|it| it.serial > 0)
             && [0, self.replicas.len()].contains(&self.named.len())
-    }
-
-    #[expect(dead_code)]
-    pub(crate) fn encode(&self) -> Bytes {
-        hopwire_model::encoding::encode(self).into()
     }
 }
 

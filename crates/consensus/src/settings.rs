@@ -6,8 +6,19 @@ use hopwire_model::ReplicaId;
 
 use crate::Aim;
 
+/// Who decides a group's terms and members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scheme {
+    /// Its own voters. This is the directory's.
+    #[default]
+    Quorum,
+    /// The directory. The owner passes on [`crate::Group::poll_request`] and the replies.
+    Granted,
+}
+
 #[derive(Clone, Debug)]
 pub struct Settings {
+    pub scheme: Scheme,
     pub me: ReplicaId,
     /// Until [`crate::Group::aim_at`] says otherwise.
     pub aim: Aim,
@@ -17,8 +28,8 @@ pub struct Settings {
     /// **Must differ at every start.** Peers tell one incarnation of a replica from the next by a
     /// number drawn from it.
     pub seed: u64,
-    /// The operator's word that this disk is current, so that it need not wait for an absent
-    /// peer. If the word is wrong, acknowledged entries can be lost.
+    /// This process ran the last incarnation, which had forgotten nothing, so the disk is current.
+    /// A replica of the directory then need not wait for an absent voter.
     pub trust_disk: bool,
     pub tuning: Tuning,
 }
@@ -41,8 +52,16 @@ pub struct Tuning {
     pub disk_probation: Duration,
     /// How long the preferred leader must keep up before it is handed the lead.
     pub handover_after: Duration,
-    /// A voter that has been silent for this long is demoted, if it is one of three or of five.
+    /// A voter that has been silent for this long is demoted, if the directory can spare it.
     pub demote_after: Duration,
+    /// A controller goes short when one member has lacked for this long what two others have,
+    pub late_after: Duration,
+    /// and full once all have kept up for this long. Each relapse doubles that.
+    pub full_after: Duration,
+    /// How often a controller's leader tells the directory of a landmark that nothing waits for.
+    pub landmark_every: Duration,
+    /// A controller's replica that has heard no member for this long may lead without them.
+    pub alone_after: Duration,
     /// A snapshot that makes no progress for this long is given up, and frees the log.
     pub snapshot_patience: Duration,
     /// A checkpoint is taken about this often if anything has changed,
@@ -71,6 +90,10 @@ impl Default for Tuning {
             disk_probation: Duration::from_secs(15),
             handover_after: Duration::from_secs(3),
             demote_after: Duration::from_secs(5),
+            late_after: Duration::from_millis(100),
+            full_after: Duration::from_secs(3),
+            landmark_every: Duration::from_millis(250),
+            alone_after: Duration::from_secs(5),
             snapshot_patience: Duration::from_secs(30),
             checkpoint_every: Duration::from_secs(20),
             checkpoint_every_bytes: 16 << 20,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hopwire_model::{Checkpoint, LogEntry, LogPosition, StoreResult, decode_stored};
 use serde::{Deserialize, Serialize};
 
-use crate::configuration::Logged;
+use crate::change::Change;
 
 /// A replica that has missed more terms than this cannot be told which of its entries were committed.
 pub(crate) const TERMS_MAX: usize = 64;
@@ -12,7 +12,7 @@ pub(crate) const TERMS_MAX: usize = 64;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Summary {
     /// The last change of members.
-    pub configuration: Logged,
+    pub last_change: Option<Change>,
     /// The last entry of each of the latest terms, the oldest first.
     pub term_ends: Vec<LogPosition>,
 }
@@ -30,11 +30,25 @@ impl Summary {
     }
 
     pub fn note_applied(&mut self, entry: &LogEntry) {
-        self.configuration = Logged::of(entry).unwrap_or(self.configuration);
-        self.term_ends.pop_if(|end| end.term == entry.position.term);
-        if self.term_ends.len() >= TERMS_MAX {
-            self.term_ends.remove(0);
+        if let Some(change) = Change::of(entry) {
+            self.last_change = Some(change);
         }
-        self.term_ends.push(entry.position);
+        extend_ends(&mut self.term_ends, entry.position);
     }
+}
+
+/// `ends` are those of a log's latest terms, and `next` is its next entry.
+pub(crate) fn extend_ends(ends: &mut Vec<LogPosition>, next: LogPosition) {
+    ends.pop_if(|end| end.term == next.term);
+    if ends.len() >= TERMS_MAX {
+        ends.remove(0);
+    }
+    ends.push(next);
+}
+
+/// Whether a log whose latest terms have these `ends`, and which has gone on to a later term than
+/// `entry`'s, is sure to lack that entry. A term has one leader, so its end tells.
+pub(crate) fn contradicts(ends: &[LogPosition], entry: LogPosition) -> bool {
+    let is_covered = ends.first().is_some_and(|first| first.term <= entry.term);
+    is_covered && !ends.iter().any(|end| end.term == entry.term && end.index >= entry.index)
 }

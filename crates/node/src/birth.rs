@@ -4,7 +4,6 @@
 //! too few others might have it. Afterwards a child can start empty, and be sent everything, but it
 //! is worth waiting a little for a parent that lags.
 
-use hopwire_consensus::Birthright;
 use hopwire_model::{GroupId, Moment};
 use hopwire_task::View;
 
@@ -12,22 +11,13 @@ use hopwire_task::View;
 pub struct Birth {
     /// The parent has applied the split in this process, and the child's store is there.
     has_store: bool,
-    birthright: Option<Birthright>,
-    /// It may find its store and start before the parent's word of that arrives.
-    has_started: bool,
     /// When the node first found the child confirmed, and had nothing of it.
     missed_at: Option<Moment>,
 }
 
 impl Birth {
-    pub fn note(&mut self, birthright: Option<Birthright>) {
-        (self.has_store, self.birthright) = (true, birthright.filter(|_| !self.has_started));
-    }
-
-    /// For the first start, whatever comes of it.
-    pub fn take_birthright(&mut self) -> Option<Birthright> {
-        self.has_started = true;
-        self.birthright.take()
+    pub fn note_store(&mut self) {
+        self.has_store = true;
     }
 
     /// If `group` is not to be started yet: when to look again, if nothing else happens.

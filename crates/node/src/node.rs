@@ -136,14 +136,12 @@ impl<S: Store> Node<S> {
             (self.slots.get(group).expect("it was opened"), self.tasks.replica(group));
         let (catalog, seed) = (self.catalog(), self.random.lock().random());
         let placement = catalog.placement();
-        let birthright = slot.birth.lock().take_birthright().filter(|_| saved.checkpoint.is_some());
         let next = match placement.replicas(group).hosted.on(self.settings.me) {
             Some(id) => {
                 let settings = (&self.settings, seed);
                 let mut hosted =
                     Hosted::start((group, id), placement, settings, saved, store, now)?;
                 hosted.group_mut().share_log_budget(&self.log_budget);
-                birthright.into_iter().for_each(|it| hosted.group_mut().skip_asking(it));
                 Tenant::Running(hosted)
             }
             None => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopwire_consensus::Group;
+use hopwire_consensus::{Group, Scheme};
 use hopwire_controller::Replica;
 use hopwire_directory::{Directory, DirectoryEvent};
 use hopwire_model::{GroupId, Moment, NodeId, Placement, ReplicaId, Step, Store, StoreResult};
@@ -38,6 +38,7 @@ impl<S: Store> Hosted<S> {
         now: Moment,
     ) -> StoreResult<Self> {
         let settings = hopwire_consensus::Settings {
+            scheme: if id == GroupId::Directory { Scheme::Quorum } else { Scheme::Granted },
             me: replica,
             aim: placement.replicas(id).into(),
             counts_down: rank_on_leaders_node(id, placement) % 2 == 1,
@@ -99,6 +100,8 @@ impl<S: Store> Hosted<S> {
         let wakeup = match &mut self.duty {
             Duty::Controller(replica) => {
                 replica.advance(view, out)?;
+                let asked = self.id.controller().zip(replica.store_and_group().1.poll_request());
+                asked.into_iter().for_each(|(id, it)| out.tell(Local::ToDirectory(id, it)));
                 replica.next_wakeup(view)
             }
             Duty::Directory(directory, store) => {
@@ -150,9 +153,11 @@ impl<S: Store> Hosted<S> {
             (Input::Local(Local::Delivered { serial, result, .. }), Duty::Controller(replica)) => {
                 replica.handle_delivered(serial, result, view, out)
             }
-            (Input::Local(Local::FromDirectory(..)), Duty::Controller(_)) => {}
             (Input::Local(Local::Spent { poster, fuel, .. }), Duty::Controller(replica)) => {
                 replica.handle_spent(&poster, fuel, view)
+            }
+            (Input::Local(Local::FromDirectory(_, reply)), Duty::Controller(replica)) => {
+                replica.handle_directory_reply(*reply, view, out)?
             }
             (Input::Local(Local::Decided { decisions, .. }), Duty::Controller(replica)) => {
                 replica.handle_decided(decisions, view, out)?

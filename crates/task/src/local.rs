@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_consensus::{Birthright, GroupReply, GroupRequest};
+use hopwire_consensus::{GroupReply, GroupRequest};
 use hopwire_directory::{CatalogVersion, Decisions, Referral, SettledMark};
 use hopwire_model::{
     Caller, ControllerId, Digest, GroupId, ObjectId, Step, StoredBytes, Subject, Time,
@@ -61,7 +61,7 @@ pub enum Local {
     },
 
     /// From a split's parent: its child has a store here, and may be started.
-    Born(ControllerId, Option<Birthright>),
+    Born(ControllerId),
 
     /// From a replica, for the directory.
     Settled(ControllerId, SettledMark),

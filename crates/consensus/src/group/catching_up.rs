@@ -7,7 +7,6 @@ use raft::ProgressState;
 
 use super::Group;
 use crate::log::Log;
-use crate::membership::Membership;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
 use crate::summary::Summary;
@@ -115,12 +114,11 @@ impl Group {
         Ok(())
     }
 
-    /// A follower that needs a snapshot gets no append that fits its log, and so could not tell how
-    /// much of that is committed. Yet what it makes of its log may be the only sound copy of a
-    /// file that the snapshot needs.
-    pub(super) fn send_term_ends(&mut self, peer: ReplicaId) {
-        if self.needs_snapshot(peer) {
-            self.send_rpc(peer, Rpc::TermEnds(self.summary.term_ends.clone()));
+    pub(super) fn introduce_snapshot(&mut self, peer: ReplicaId) {
+        if self.needs_snapshot(peer)
+            && let Some(introduction) = self.introduction(peer)
+        {
+            self.send_rpc(peer, Rpc::Introduction(introduction));
         }
     }
 
@@ -227,9 +225,9 @@ impl Group {
                 "a peer's checkpoint is not the one it named",
             ));
         }
-        self.applied = position;
+        self.note_applied(position);
         self.summary = Summary::of(&checkpoint)?;
-        self.membership = Membership::new(self.summary.configuration, *self.membership.newest());
+        self.note_installed();
         self.continue_with(Log::after(position));
         self.checkpoints.note_imported(position);
         self.counters.snapshots_installed += 1;

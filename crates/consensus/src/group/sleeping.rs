@@ -14,7 +14,7 @@
 //! |---|---|
 //! | A proposal | The leader, and the followers by its append |
 //! | The leader's node is in doubt | The followers, with their timers set back to when it fell silent |
-//! | One follower's node is in doubt | Nobody, until it has been silent for so long that the leader demotes it |
+//! | One follower's node is in doubt | A controller's leader, which goes short. The directory's waits until it can demote it |
 //! | So many are that the rest are no quorum | The leader, which resigns unless they answer |
 //! | A node returns | A leader that has not seen that follower asleep, and so one deposed meanwhile |
 //! | The map orders a change | The leader |
@@ -115,15 +115,14 @@ impl Group {
             self.take_detectors_word();
         }
         let is_idle = self.is_idle();
+        let has_quorum = is_idle && self.is_quorum(|voter| !self.is_doubted(voter));
         let is_doubted = |peer: ReplicaId| self.doubts.is_doubted(peer.node, self.now);
-        let configuration = &self.membership.in_force().configuration;
         let Some(leadership) = &mut self.leadership else { return false };
         if !is_idle {
             leadership.followers.values_mut().for_each(|it| it.is_asleep = false);
         }
-        let is_asleep = is_idle
-            && leadership.followers.iter().all(|(&peer, it)| it.is_asleep || is_doubted(peer))
-            && configuration.is_quorum(|voter| !is_doubted(voter));
+        let is_asleep = has_quorum
+            && leadership.followers.iter().all(|(&peer, it)| it.is_asleep || is_doubted(peer));
         match (std::mem::replace(&mut leadership.is_asleep, is_asleep), is_asleep) {
             (false, true) => {
                 self.counters.sleeps += 1;

@@ -236,7 +236,7 @@ fn a_start_hears_all_of_five() {
 }
 
 #[test]
-fn a_start_hears_three_of_four() {
+fn a_start_hears_all_of_four() {
     let mut world = settled_on(&NODES[..4]);
     split(&mut world, &[0, 1]);
     restart(&mut world, 1);
@@ -244,17 +244,9 @@ fn a_start_hears_three_of_four() {
     assert_eq!(awaited_by(&world, 1), [2, 3]);
     world.crash(3);
     world.open_links();
-    world.run_until(3000, |world| world.status(1).ready).unwrap();
-}
-
-#[test]
-fn with_one_of_four_silent_a_replica_is_ready_only_after_a_new_entry() {
-    let mut world = settled_on(&NODES[..4]);
-    let last = world.status(0).last;
-    world.crash(3);
-    restart(&mut world, 1);
-    world.run_until(1000, |world| world.status(1).ready).unwrap();
-    assert!(world.status(1).applied > last.index);
+    world.run(3000);
+    assert_eq!(awaited_by(&world, 1), [3]);
+    assert_heals(&mut world);
 }
 
 #[test]
@@ -346,35 +338,19 @@ fn a_group_grows_from_one_voter_and_shrinks_to_one() {
     assert_eq!(world.applied(0), 5);
 }
 
-/// The child of a split, on nodes 0 and 1 alone. Node 1's parent may have restarted since.
-fn child(has_restarted: bool) -> World {
-    let mut parent = settled_on(&FOUNDERS);
-    let founding = parent.process(0).unwrap().group.founding(1).unwrap();
-    if has_restarted {
-        restart(&mut parent, 1);
-    }
-    let mut child = World::new(2);
-    for node in FOUNDERS {
-        let checkpoint: Checkpoint = founding.checkpoint(State::default().encode());
-        child.machine(node).disk = Disk { checkpoint, ..Disk::default() };
-    }
-    for node in [0, 1] {
-        child.start(node);
-        if let Some(birthright) = parent.process(node).unwrap().group.birthright(&founding) {
-            child.machine(node).process.as_mut().unwrap().group.skip_asking(birthright);
-        }
-    }
-    child
-}
-
 #[test]
-fn a_splits_child_asks_unless_the_split_names_this_incarnation() {
-    let mut world = child(false);
-    world.run_until(500, |world| world.leader() == Some(0)).unwrap();
-    assert_heals(&mut world);
+fn a_splits_child_goes_on_from_any_two_replicas_and_never_from_an_empty_one() {
+    let founding = settled_on(&FOUNDERS).process(0).unwrap().group.founding(1).unwrap();
+    let checkpoint: Checkpoint = founding.checkpoint(State::default().encode());
+    let mut world = World::new(2).granted();
+    for node in [0, 1] {
+        world.restart_with(node, Disk::default());
+    }
+    assert_eq!(world.run_until(10_000, |world| world.leader().is_some()), None);
 
-    let mut world = child(true);
-    world.run(3000);
-    assert_eq!((awaited_by(&world, 1), world.leader()), (vec![2], None));
+    world.crash(1);
+    world.restart_with(0, Disk { checkpoint: checkpoint.clone(), ..Disk::default() });
+    world.restart_with(2, Disk { checkpoint, ..Disk::default() });
+    world.run_until(500, |world| world.leader() == Some(0)).unwrap();
     assert_heals(&mut world);
 }

@@ -44,13 +44,13 @@ fn the_two_that_remain_survive_a_power_cut() {
 }
 
 #[test]
-fn five_voters_become_four_and_no_fewer_and_then_any_can_restart_with_two_dead() {
+fn five_voters_become_three_and_no_fewer_and_then_any_can_restart_with_two_dead() {
     let mut world = World::founded_on(&NODES[..5], 1);
     NODES.into_iter().for_each(|node| world.start(node));
     world.run(1000);
     [3, 4].into_iter().for_each(|node| world.crash(node));
     world.run(30_000);
-    assert_eq!(world.voters(0).len(), 4);
+    assert_eq!(world.voters(0), FOUNDERS);
     for node in FOUNDERS {
         world.crash(node);
         world.start(node);
@@ -58,10 +58,8 @@ fn five_voters_become_four_and_no_fewer_and_then_any_can_restart_with_two_dead()
         assert_commits_within(&mut world, 1000);
     }
     world.run(5000);
-    // The one that returns takes the place of the one that is still silent.
-    let demoted = if world.voters(0).contains(&3) { 4 } else { 3 };
-    world.start(demoted);
-    world.run_until(3000, |world| world.voters(0) == [0, 1, 2, demoted]).unwrap();
+    world.start(4);
+    world.run_until(3000, |world| world.voters(0) == [0, 1, 2, 4]).unwrap();
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! As much of the directory and of the nodes as a move needs.
 
-use hopwire_consensus::{Aim, Stage};
+use hopwire_consensus::{Aim, Carried, Stage};
 use hopwire_model::{NodeId, ReplicaId, ReplicaSet};
 
 use crate::world::{Disk, NODES, World};
@@ -22,6 +22,9 @@ impl World {
     }
 
     pub fn is_reached(&self) -> bool {
+        if let Some(grantor) = &self.grantor {
+            return grantor.record.carried(self.map) == Carried::Fully;
+        }
         let mut processes = NODES.into_iter().filter_map(|node| self.process(node));
         processes.any(|process| process.group.reached() == Some(self.map.epoch))
     }

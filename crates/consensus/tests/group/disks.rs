@@ -91,6 +91,7 @@ fn a_forgotten_vote_is_not_cast_again() {
     let old = world.machine(0).disk.clone();
     // Node 1 wins with the vote of node 0, and loses power before its term leaves any entry.
     world.preferred_leader = 1;
+    world.cut_between(1, 2);
     world.restart_with(0, old.clone());
     world.run_until(500, has_rejoined(0)).unwrap();
     world.isolate(2);

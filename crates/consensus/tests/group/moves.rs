@@ -36,7 +36,11 @@ impl Storm {
         match self.world.random.random_range(0..16) {
             0..=2 => self.replace_one(),
             3 => {
-                let count = self.pick(&[2, 3, 3, 4, 5, 5]);
+                let count = match (&self.world.grantor, self.liars_max) {
+                    (Some(_), _) => 3,
+                    (None, 1) => self.pick(&[2, 3, 3, 4, 5, 5]),
+                    (None, _) => self.pick(&[4, 5]),
+                };
                 let nodes = NODES.choose_multiple(&mut self.world.random, count);
                 self.world.order(&Vec::from_iter(nodes.copied()));
             }
@@ -49,10 +53,10 @@ impl Storm {
                 self.start_all();
             }
             // The disk of a replica that was deleted comes back, with the map of its time.
-            12 if self.liar.is_none() => {
+            12 if self.liars.len() < self.liars_max => {
                 let (disk, map) = self.backups[usize::from(node)].last().unwrap().clone();
-                (self.liar, self.world.machine(node).stale_map) = (Some(node), Some(map));
-                self.crash(node);
+                self.crash_liar(node);
+                self.world.machine(node).stale_map = Some(map);
                 self.world.restart_with(node, disk);
             }
             _ => {}

@@ -18,12 +18,10 @@ impl Storm {
     fn outlive(&mut self, dead: &[u8]) {
         self.refresh_maps();
         let others = Vec::from_iter(self.world.hosts().into_iter().filter(|it| !dead.contains(it)));
-        let is_sound = |&node: &u8| {
-            self.world.process(node).is_some() && self.world.status(node).has_forgotten_nothing()
-        };
+        let is_sound = |&node: &u8| self.world.is_sound(node);
         if others.is_empty()
             || !others.iter().all(is_sound)
-            || self.liar.is_some_and(|it| !dead.contains(&it))
+            || self.liars.iter().any(|it| !dead.contains(it))
         {
             return;
         }
@@ -47,7 +45,7 @@ impl Storm {
             assert!(is_served(&self.world), "without {dead:?}: {:#?}", statuses(&self.world));
 
             let node = self.pick(&others);
-            let is_emptied = self.liar.is_none() && self.pick(&[true, false]);
+            let is_emptied = self.liars.is_empty() && self.pick(&[true, false]);
             self.crash(node);
             if is_emptied {
                 self.world.machine(node).disk = Disk::default();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hopwire_consensus::{LogBudget, Role, Tuning};
 
+use crate::detector::PING_EVERY_MS;
 use crate::world::{FOUNDERS, Link, World, founder};
 
 pub fn asleep(seed: u64) -> World {
@@ -17,6 +18,12 @@ fn asleep_with(seed: u64, tuning: Tuning) -> World {
     world.run_until(2000, World::is_asleep).unwrap();
     world.run(100 + seed % 100);
     world
+}
+
+/// So that no detector doubts anybody for the next 400 ms.
+fn isolate_after_a_ping(world: &mut World, node: u8) {
+    world.run_until(PING_EVERY_MS, |world| world.now_ms.is_multiple_of(PING_EVERY_MS));
+    world.isolate(node);
 }
 
 fn has_other_leader(world: &World) -> bool {
@@ -96,7 +103,7 @@ fn the_death_of_a_follower_wakes_nobody_and_what_it_missed_is_kept_only_until_it
     for seed in 0..20 {
         let mut world =
             asleep_with(seed, Tuning { demote_after: Duration::MAX, ..Tuning::default() });
-        world.isolate(2);
+        isolate_after_a_ping(&mut world, 2);
         assert!(messages_in(&mut world, 400) == 0 && world.status(0).asleep);
         world.crash(2);
         assert_eq!(messages_in(&mut world, 10_000), 0);
@@ -119,7 +126,7 @@ fn the_death_of_a_follower_wakes_nobody_and_what_it_missed_is_kept_only_until_it
 fn once_a_dead_follower_is_demoted_it_wakes_nobody_and_what_it_missed_is_kept_until_it_is_back() {
     for seed in 0..20 {
         let mut world = asleep(seed);
-        world.isolate(2);
+        isolate_after_a_ping(&mut world, 2);
         assert!(messages_in(&mut world, 400) == 0 && world.status(0).asleep);
         world.crash(2);
         world.run(10_000);

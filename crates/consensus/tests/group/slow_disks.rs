@@ -62,6 +62,18 @@ fn the_lead_returns_to_a_disk_that_has_recovered_once_its_probation_is_over() {
 }
 
 #[test]
+fn a_second_slow_leader_hands_over_while_the_first_is_still_on_probation() {
+    let mut world = busy(1);
+    world.machine(0).group_sync_ms = 300;
+    world.run_until(5000, |world| world.leader().is_some_and(|node| node != 0)).unwrap();
+    let second = world.leader().unwrap();
+    world.machine(0).group_sync_ms = 0;
+    world.run(1000);
+    world.machine(second).group_sync_ms = 300;
+    world.run_until(2500, |world| world.leader() == Some(3 - second)).unwrap();
+}
+
+#[test]
 fn a_disk_that_keeps_slowing_and_recovering_seldom_has_the_lead_back() {
     let flicker = |world: &mut World| {
         world.machine(0).group_sync_ms = if world.now_ms % 8000 < 3000 { 300 } else { 0 };

@@ -5,7 +5,9 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use hopwire_consensus::{Aim, Event, Group, Message, Role, Settings, Status, Tuning, founding_log};
+use hopwire_consensus::{
+    Aim, Event, Group, Message, Role, Scheme, Settings, Status, Tuning, founding_log,
+};
 use hopwire_model::{
     Checkpoint, Checkpoints, LogWrite, Moment, NodeId, ReplicaId, ReplicaSet, SavedLog,
 };
@@ -13,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::detector::{PING_EVERY_MS, Watch};
+use crate::granting::Grantor;
 use crate::history::{History, State};
 use crate::store::MemoryStore;
 
@@ -59,6 +62,8 @@ pub struct Machine {
     /// Its copy of the map, if that has stopped following [`World::map`].
     pub stale_map: Option<Aim>,
     pub trust_disk: bool,
+    /// The nodes that the operator has told it are gone.
+    pub gone: Vec<u8>,
     pub paused_until: u64,
     pub disk_stalled_until: u64,
     /// Added to every sync.
@@ -125,6 +130,8 @@ pub struct World {
     pub map: Aim,
     pub preferred_leader: u8,
     pub counts_down: bool,
+    /// The directory, if the group is a controller.
+    pub grantor: Option<Grantor>,
     /// Whether the machines watch each other, and let the group sleep.
     pub may_sleep: bool,
     pub snapshot_chunks: usize,
@@ -154,6 +161,7 @@ impl World {
             map,
             preferred_leader: 0,
             counts_down: false,
+            grantor: None,
             may_sleep: false,
             snapshot_chunks: 20,
             history: History::default(),
@@ -162,6 +170,11 @@ impl World {
             in_flight: BTreeMap::new(),
             serial: 0,
         }
+    }
+
+    /// Makes a world that has yet to start a controller's.
+    pub fn granted(self) -> Self {
+        Self { grantor: Some(Grantor::new(self.map)), ..self }
     }
 
     /// A quiet group that node 0 leads.
@@ -189,6 +202,15 @@ impl World {
         self.process(node).expect("it is running").group.status(self.now())
     }
 
+    /// Whether it runs, and its group need no longer doubt its disk.
+    pub fn is_sound(&self, node: u8) -> bool {
+        let is_sound = |it: Status| match self.grantor {
+            Some(_) => it.ready,
+            None => it.has_forgotten_nothing(),
+        };
+        self.process(node).is_some() && is_sound(self.status(node))
+    }
+
     pub fn applied(&self, node: u8) -> u64 {
         self.process(node).map_or(0, |process| process.state.count)
     }
@@ -214,11 +236,13 @@ impl World {
         let preferred_leader = NodeId(self.preferred_leader.into());
         let aim = Aim { preferred_leader, ..self.map_at(node) };
         let Some(id) = aim.hosted.on(NodeId(node.into())) else { return };
-        let Machine { disk, trust_disk, process: None, .. } = &self.machines[usize::from(node)]
+        let Machine { disk, trust_disk, gone, process: None, .. } =
+            &self.machines[usize::from(node)]
         else {
             return;
         };
         let settings = Settings {
+            scheme: if self.grantor.is_some() { Scheme::Granted } else { Scheme::Quorum },
             me: id,
             aim,
             counts_down: self.counts_down,
@@ -238,6 +262,7 @@ impl World {
             unsynced: VecDeque::new(),
             proposed: VecDeque::new(),
         };
+        gone.iter().for_each(|&node| process.group.note_gone(NodeId(node.into())));
         if self.may_sleep {
             process.group.allow_sleep();
         }
@@ -318,6 +343,7 @@ impl World {
         for packet in self.in_flight.remove(&self.now_ms).unwrap_or_default() {
             self.deliver(packet);
         }
+        self.advance_grantor();
         for node in NODES {
             if self.process(node).is_some() && self.machine(node).paused_until <= self.now_ms {
                 self.sync(node);
@@ -410,7 +436,7 @@ impl World {
         }
     }
 
-    fn obey(&mut self, node: u8) {
+    pub fn obey(&mut self, node: u8) {
         let (now, mut packets) = (self.now(), Vec::new());
         let machine = &mut self.machines[usize::from(node)];
         let process = machine.process.as_mut().expect("it is running");
@@ -453,6 +479,9 @@ impl World {
         if let Status { role: Role::Leader, term, .. } = process.group.status(now) {
             self.history.check_leader(term, node, process.incarnation);
         }
+        if let Some(request) = process.group.poll_request() {
+            self.ask_grantor(node, request);
+        }
         packets.into_iter().for_each(|packet| self.send(packet));
     }
 
@@ -470,10 +499,15 @@ impl World {
         self.launch(packet);
     }
 
-    fn launch(&mut self, packet: Packet) {
+    /// When a message that is sent now will arrive.
+    pub fn arrival(&mut self) -> u64 {
         let is_straggler = self.random.random_bool(self.weather.straggling);
         let extra = if is_straggler { 3000 } else { self.weather.jitter_ms };
-        let at = self.now_ms + self.weather.delay_ms + self.random.random_range(0..=extra);
+        self.now_ms + self.weather.delay_ms + self.random.random_range(0..=extra)
+    }
+
+    fn launch(&mut self, packet: Packet) {
+        let at = self.arrival();
         self.in_flight.entry(at).or_default().push(packet);
     }
 }

@@ -8,7 +8,6 @@
 
 mod sample;
 
-use hopwire_consensus::Birthright;
 use hopwire_model::{
     ControllerId, Key, Moment, NodeId, Split, SplitOrder, Step, Store, StoreResult,
 };
@@ -38,7 +37,7 @@ pub struct Tries {
 #[derive(Default)]
 pub struct Births {
     /// The children whose stores are being made.
-    awaited: Vec<(ControllerId, Option<Birthright>)>,
+    awaited: Vec<ControllerId>,
     /// Of a child: whether it has told its own node that it exists, and whether all the others.
     is_known_here: bool,
     is_announced: bool,
@@ -49,11 +48,11 @@ impl<S: Store> Replica<S> {
         while !self.births.awaited.is_empty()
             && let Some(birth) = self.store.take_birth()
         {
-            let (child, birthright) = self.births.awaited.remove(0);
+            let child = self.births.awaited.remove(0);
             if !birth.is_new {
                 out.count(Counter::ChildSpared);
             }
-            out.tell(Local::Born(child, birthright.filter(|_| birth.is_new)));
+            out.tell(Local::Born(child));
         }
         self.announce_birth(view, out);
         let (map, Some(Leading { locks, .. })) = (view.placement(), &mut self.leading) else {
@@ -124,7 +123,7 @@ impl<S: Store> Replica<S> {
         let has_left = map.has_controller(*child) && !map.replicas(*child).hosts(view.me);
         let is_here = founding.members().on(view.me).is_some() && !has_left;
         self.store.split(*split, is_here.then(|| founding.checkpoint(state.save())))?;
-        self.births.awaited.extend(is_here.then(|| (*child, self.group.birthright(founding))));
+        self.births.awaited.extend(is_here.then_some(*child));
         if let Some(leading) = &mut self.leading {
             leading.dispatcher = Dispatcher::new(self.state.outbox(), view);
         }

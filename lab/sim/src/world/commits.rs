@@ -42,7 +42,7 @@ impl World {
     pub fn has_stopped_for_a_loss(&self, group: GroupId) -> bool {
         let nodes = self.members(group).into_iter();
         let mut logs = nodes.filter_map(|node| self.replica(node, group)).map(|it| it.consensus);
-        self.leader(group).is_none() && logs.any(|log| log.gap.is_some_and(|gap| gap.is_stuck))
+        self.leader(group).is_none() && logs.any(|log| log.lacks_commits())
     }
 
     /// As any running replica of `group` sees it.

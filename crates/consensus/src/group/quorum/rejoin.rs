@@ -1,4 +1,4 @@
-//! What a replica must learn before it takes part, at every start.
+//! What a replica of the directory must learn before it takes part, at every start.
 //!
 //! Raft counts on a replica to remember its votes and the entries it acknowledged. A restored disk
 //! remembers only some, and looks exactly like a current one. But every promise was made *to*
@@ -11,13 +11,15 @@
 //! 3. Vote, or stand, only for a log at least as new as the highest position reported: the *bar*.
 //! 4. A peer replies only once it has shut out the asker's earlier incarnations (see `fence`), and
 //!    has forgotten what they acknowledged.
+//! 5. Only the replies of a *second round* count, which begins once every voter has replied. Until
+//!    then a leader may still commit, on a forgotten acknowledgement, what an earlier reply lacked.
+//!    A voter that is named only later begins the second round again.
 //!
 //! Its own disk cannot say who the voters are, so the replies do. It must hear those of the newest
 //! committed configuration that anybody names, of the one before, and of any that is pending. The
 //! placement map only suggests whom to try: unlike a reply, it comes with no term and no position.
 //!
-//! Of four voters one may stay silent, since any two quorums of four share two. That tolerance is
-//! then used up, so the replica is not ready until an entry made since its start has committed.
+//! No voter is excused but one that is gone, and a peer shuts that out too before it replies.
 //!
 //! The bar may rest on an entry that was never committed, and that has since vanished or is held
 //! only by a replica that cannot stand. One that is below the bar and has no leader therefore keeps
@@ -26,10 +28,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopwire_model::{LogPosition, ReplicaId, ReplicaSet};
+use hopwire_model::{LogPosition, NodeId, ReplicaId, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Logged, is_majority};
+
+/// Counts an incarnation's rounds of asking.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Round(u32);
+
+/// Whatever is asked after the asker has rejoined.
+const LATER: Round = Round(u32::MAX);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Question {
+    pub round: Round,
+    pub gone: Vec<NodeId>,
+}
 
 /// It covers unsynced entries too: they may yet be synced, and then count as committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,8 +55,9 @@ pub(crate) struct Report {
     pub committed: Logged,
     /// and the later ones in its log.
     pub pending: Vec<Logged>,
-    /// It was asked for after the asker had rejoined.
-    pub is_later: bool,
+    /// The question's.
+    pub round: Round,
+    pub gone: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,10 +76,13 @@ pub(crate) struct Rejoin {
     committed: Logged,
     /// Whom it must hear. They are fixed once it has.
     electorates: Vec<ReplicaSet>,
+    round: Round,
+    /// Those that had admitted this incarnation when the round began.
+    admitted_by: BTreeSet<ReplicaId>,
+    gone: Vec<NodeId>,
     stage: Stage,
     /// Everything committed before this incarnation is at or below this position.
     ready_at: Option<LogPosition>,
-    needs_new_entry: bool,
 }
 
 impl Rejoin {
@@ -74,42 +93,74 @@ impl Rejoin {
             highest_term: 0,
             committed: Logged::default(),
             electorates: Vec::new(),
+            round: Round::default(),
+            admitted_by: BTreeSet::new(),
+            gone: Vec::new(),
             stage: Stage::Asking,
             ready_at: None,
-            needs_new_entry: false,
         }
+    }
+
+    /// Returns whether that is news.
+    pub fn note_gone(&mut self, node: NodeId) -> bool {
+        let is_news = node != self.me.node && !self.gone.contains(&node);
+        self.gone.extend(is_news.then_some(node));
+        is_news
+    }
+
+    pub fn gone(&self) -> &[NodeId] {
+        &self.gone
+    }
+
+    pub fn question(&self) -> Question {
+        let round = if self.is_finished() { LATER } else { self.round };
+        Question { round, gone: self.gone.clone() }
     }
 
     pub fn handle_report(&mut self, peer: ReplicaId, report: Report) {
         self.highest_term = self.highest_term.max(report.term);
-        if report.is_later || self.reports.get(&peer).is_none_or(|it| !it.is_later) {
+        if self.reports.get(&peer).is_none_or(|it| it.round <= report.round) {
             self.reports.insert(peer, report);
         }
     }
 
-    /// Works out whom it must hear. `own` names the newest committed configuration of all.
-    pub fn review(&mut self, own: &Report) {
+    /// Works out whom it must hear. `own` names the newest committed configuration of all. Returns
+    /// whether a new round has begun, in which they must all be asked again.
+    pub fn review(&mut self, own: &Report) -> bool {
         self.committed = own.committed;
-        if !self.is_finished() {
-            let pending = self.reports.values().chain([own]).flat_map(|it| &it.pending);
-            let later = pending.filter(|it| it.position > own.committed.position);
-            let configurations = later.chain([&own.committed]).map(|it| &it.configuration);
-            let sets = configurations.flat_map(|it| [Some(&it.voters), it.previous_voters()]);
-            self.electorates = sets.flatten().copied().collect();
+        if self.is_finished() {
+            return false;
         }
+        let pending = self.reports.values().chain([own]).flat_map(|it| &it.pending);
+        let later = pending.filter(|it| it.position > own.committed.position);
+        let configurations = later.chain([&own.committed]).map(|it| &it.configuration);
+        let sets = configurations.flat_map(|it| [Some(&it.voters), it.previous_voters()]);
+        self.electorates = sets.flatten().copied().collect();
+
+        let voters = self.voters();
+        let begins =
+            !voters.is_subset(&self.admitted_by) && voters.iter().all(|&it| self.has_heard(it));
+        if begins {
+            self.round.0 += 1;
+            self.admitted_by = self.reports.keys().copied().collect();
+        }
+        begins
     }
 
     pub fn has_heard(&self, peer: ReplicaId) -> bool {
         self.reports.contains_key(&peer)
     }
 
-    /// The other voters of those configurations.
+    /// The other voters of those configurations, but for any that are gone.
     pub fn voters(&self) -> BTreeSet<ReplicaId> {
-        self.electorates.iter().flat_map(|it| *it).filter(|&it| it != self.me).collect()
+        self.electorates.iter().flat_map(|it| *it).filter(|&it| self.can_answer(it)).collect()
     }
 
+    /// In this round.
     pub fn unheard(&self) -> impl Iterator<Item = ReplicaId> {
-        self.voters().into_iter().filter(|&peer| !self.has_heard(peer))
+        let is_unheard =
+            |peer: &ReplicaId| self.reports.get(peer).is_none_or(|it| it.round < self.round);
+        self.voters().into_iter().filter(is_unheard)
     }
 
     pub fn knows_its_voters(&self) -> bool {
@@ -118,11 +169,9 @@ impl Rejoin {
 
     /// Whether it has heard all that the rules ask for.
     pub fn has_heard_enough(&self) -> bool {
-        let is_enough = |voters: &ReplicaSet| {
-            let silent = voters.iter().filter(|&&it| !self.is_accounted_for(it)).count();
-            silent <= usize::from(voters.len() == 4)
-        };
-        self.knows_its_voters() && self.electorates.iter().all(is_enough)
+        self.knows_its_voters()
+            && self.voters().is_subset(&self.admitted_by)
+            && self.unheard().next().is_none()
     }
 
     /// That is enough if the disk is known to be current.
@@ -133,15 +182,9 @@ impl Rejoin {
 
     /// Ends the wait. Returns the term to adopt.
     pub fn finish(&mut self, own: &Report) -> u64 {
-        self.needs_new_entry = self.has_heard_enough() && self.unheard().next().is_some();
         self.stage = Stage::BelowBar;
         self.ready_at = Some(self.highest_position().max(own.last));
         self.highest_term.max(own.term)
-    }
-
-    /// For a replica that provably has no earlier incarnation.
-    pub fn skip(&mut self, last: LogPosition) {
-        (self.stage, self.ready_at) = (Stage::Whole, Some(last));
     }
 
     pub fn is_finished(&self) -> bool {
@@ -168,24 +211,17 @@ impl Rejoin {
         self.is_finished() && last.index > 0 && self.bar().is_none_or(|bar| last >= bar)
     }
 
-    pub fn needs_new_entry(&self) -> bool {
-        self.needs_new_entry
-    }
-
-    /// An entry that was made since this incarnation began is committed, at or below `committed`.
-    pub fn note_new_entry(&mut self, committed: LogPosition) {
-        if std::mem::take(&mut self.needs_new_entry) {
-            self.ready_at = self.ready_at.max(Some(committed));
-        }
-    }
-
     pub fn is_caught_up(&self, applied: LogPosition) -> bool {
-        !self.needs_new_entry && self.ready_at.is_some_and(|ready_at| applied >= ready_at)
+        self.ready_at.is_some_and(|ready_at| applied >= ready_at)
     }
 
     /// Only once it is whole, for the bar rests on them.
     pub fn retain_reports(&mut self, is_kept: impl Fn(ReplicaId) -> bool) {
         self.reports.retain(|&peer, _| is_kept(peer));
+    }
+
+    fn can_answer(&self, voter: ReplicaId) -> bool {
+        voter != self.me && !self.gone.contains(&voter.node)
     }
 
     fn is_accounted_for(&self, voter: ReplicaId) -> bool {
@@ -195,8 +231,8 @@ impl Rejoin {
     /// A learner's log does not count: its leader's does, or else its entries were not committed.
     fn highest_position(&self) -> LogPosition {
         let present = self.committed.configuration.electorates().flat_map(|it| *it);
-        let present = BTreeSet::from_iter(present.filter(|&it| it != self.me));
-        let has_said_since = |peer| self.reports.get(peer).is_some_and(|it| it.is_later);
+        let present = BTreeSet::from_iter(present.filter(|&it| self.can_answer(it)));
+        let has_said_since = |peer| self.reports.get(peer).is_some_and(|it| it.round == LATER);
         let counted = if present.iter().all(has_said_since) { &present } else { &self.voters() };
         let positions = counted.iter().filter_map(|peer| Some(self.reports.get(peer)?.last));
         positions.fold(self.committed.position, LogPosition::max)

@@ -1,0 +1,149 @@
+//! What is committed in a controller's log, and the landmarks that its leader asks for.
+//!
+//! The invariant: **an entry commits only if no later claim can be granted without it.**
+//!
+//! - An entry under a logged landmark is committed, since a claimant must reach the landmark.
+//! - So is one that all the incarnations named by its full members entry have synced in its own
+//!   term, once a landmark of that term covers the members entry. Until the next landmark a claimant
+//!   is one of them, or has the votes of all, and an incarnation that has claimed or voted
+//!   acknowledges no earlier term. Nobody else may count: a replica could win a term, lose its
+//!   disk, and then acknowledge the old leader.
+
+use hopwire_model::{LogPosition, Moment, ReplicaId};
+
+use super::listings::Listing;
+use super::{COPIES_WHEN_SHORT, Granted};
+use crate::group::Group;
+use crate::group::scheme::Rules;
+use crate::message::Rpc;
+use crate::{GroupRequest, Landmark};
+
+/// The last that a leader has asked for.
+#[derive(Default)]
+pub(super) struct Landmarks {
+    asked: u64,
+    ask_again_at: Moment,
+}
+
+impl Granted {
+    pub fn can_tell_commits(&self, peer: ReplicaId, told: u64) -> bool {
+        let Listing { position, members } = self.listings.latest();
+        members.is_full() && members.replicas.contains(&peer) && told >= position.index
+    }
+
+    /// The index of the logged landmark, or 0 unless that is of `term`.
+    pub(super) fn landmark_in(&self, term: u64) -> u64 {
+        let landmark = self.reply.as_ref().map(|it| it.record.landmark.position);
+        landmark.filter(|it| it.term == term).map_or(0, |it| it.index)
+    }
+}
+
+impl Group {
+    /// A replica learns of a commit only from the leader of its own term, or from a landmark of that
+    /// entry's term. So a committed members entry of its own term is under a landmark of that term.
+    /// A later term's would not do: that leader may lack entries that all three go on to sync.
+    pub(in crate::group) fn commit_by_members(&mut self) {
+        let (term, listings) = (self.raft.term, &self.granted().listings);
+        let Some((listing, end)) = listings.spans().last() else { return };
+        if listing.members.is_full() && listing.position.term == term {
+            let index = self.synced_under(listing).min(end);
+            if index > self.raft.raft_log.committed {
+                self.learn_commit(LogPosition { term, index });
+            }
+        }
+    }
+
+    /// A follower has just told its leader that it has synced up to `index`. It tells the other
+    /// followers too, which then know of the commit as soon as the leader does.
+    pub(in crate::group) fn spread_acceptance(&mut self, index: u64) {
+        let (me, term) = (self.settings.me, self.raft.term);
+        let Rules::Granted(granted) = &mut self.rules else { return };
+        let (members, position) = (&granted.listings.latest().members, LogPosition { term, index });
+        if members.names(me, self.fences.own()) && position > granted.told_accepted {
+            granted.told_accepted = position;
+            let leader = ReplicaId::from_u64(self.raft.leader_id);
+            for follower in members.replicas.without(&[me, leader]) {
+                self.send_rpc(follower, Rpc::AlsoAccepted { index });
+            }
+        }
+    }
+
+    pub(in crate::group) fn handle_also_accepted(&mut self, from: ReplicaId, at: LogPosition) {
+        let Rules::Granted(granted) = &mut self.rules else { return };
+        match granted.also_accepted.iter_mut().find(|(peer, _)| *peer == from) {
+            Some((_, known)) => *known = at.max(*known),
+            None => granted.also_accepted.push((from, at)),
+        }
+        granted.also_accepted.retain(|(peer, _)| self.peers.contains(peer));
+        self.review_commit();
+    }
+
+    /// A landmark that commits something is asked for at once. The others only bound what is lost
+    /// if three disks fail together, and go at a steady pace.
+    pub(in crate::group) fn advance_landmark(&mut self) {
+        let Some((index, listing)) = self.next_landmark() else { return };
+        let (landmarks, is_awaited) =
+            (&self.granted().landmarks, index > self.raft.raft_log.committed);
+        if self.now >= landmarks.ask_again_at || (is_awaited && index > landmarks.asked) {
+            let position = LogPosition { term: self.raft.term, index };
+            let landmark = Landmark { position, members: listing.members.clone() };
+            let ask_again_at = self.now + self.settings.tuning.landmark_every;
+            let granted = self.granted_mut();
+            granted.request = Some(GroupRequest::Landmark { landmark, is_awaited });
+            granted.landmarks = Landmarks { asked: index, ask_again_at };
+        }
+    }
+
+    pub(in crate::group) fn landmark_wakeup(&self) -> Moment {
+        self.next_landmark().map_or(Moment::MAX, |_| self.granted().landmarks.ask_again_at)
+    }
+
+    /// On a leader: how far two of the latest members have synced.
+    pub(in crate::group) fn pace(&self) -> u64 {
+        self.synced_by_two(self.granted().listings.latest())
+    }
+
+    /// The last entry that enough members have synced, if that is beyond the logged landmark.
+    fn next_landmark(&self) -> Option<(u64, &Listing)> {
+        self.leadership.as_ref()?;
+        let (term, granted) = (self.raft.term, self.granted());
+        let own = granted.listings.spans().take_while(|(it, _)| it.position.term == term);
+        own.map(|(listing, end)| (self.synced_under(listing).min(end), listing))
+            .find(|(index, listing)| *index >= listing.position.index)
+            .filter(|(index, _)| *index > granted.landmark_in(term))
+    }
+
+    /// How far enough of these members are known to have synced the log of this term's leader.
+    fn synced_under(&self, listing: &Listing) -> u64 {
+        let members = &listing.members;
+        if !members.is_full() {
+            return self.synced_by_two(listing);
+        }
+        let synced = members.replicas.iter().zip(&members.named).map(|(&member, &named)| {
+            let is_running = self.incarnation_of(member) == Some(named);
+            if is_running { self.synced_by(member) } else { 0 }
+        });
+        synced.min().unwrap_or(0)
+    }
+
+    fn synced_by_two(&self, listing: &Listing) -> u64 {
+        let synced = || listing.members.replicas.iter().map(|&it| self.synced_by(it));
+        let is_on_enough =
+            |index: &u64| synced().filter(|it| it >= index).count() >= COPIES_WHEN_SHORT;
+        synced().filter(is_on_enough).max().unwrap_or(0)
+    }
+
+    /// By its admitted incarnation, and in this term.
+    fn synced_by(&self, member: ReplicaId) -> u64 {
+        if self.leadership.is_some() || member == self.settings.me {
+            return self.matched(member);
+        }
+        // A leader sends only what it has synced.
+        if member.as_u64() == self.raft.leader_id {
+            return u64::MAX;
+        }
+        let mut accepted = self.granted().also_accepted.iter();
+        let found = accepted.find(|(peer, at)| *peer == member && at.term == self.raft.term);
+        found.map_or(0, |(_, at)| at.index)
+    }
+}

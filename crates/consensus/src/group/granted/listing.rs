@@ -1,0 +1,211 @@
+//! Which members a controller's leader lists, and whether in full. None of this bears on safety:
+//! any members entry may follow any other.
+//!
+//! A full group commits without the directory, but waits for its slowest member. So a leader goes
+//! short when a member is late, silent or restarted, and goes full again once all have kept up for
+//! a while. A move is one members entry, made when the newcomers have caught up.
+
+use std::time::Duration;
+
+use hopwire_model::{Moment, ReplicaId, ReplicaSet};
+use raft::ProgressState;
+use smallvec::SmallVec;
+
+use super::COPIES_WHEN_SHORT;
+use crate::Members;
+use crate::change::Roster;
+use crate::group::Group;
+
+/// Going short for a late member this soon after going full is a relapse.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
+/// Each relapse doubles the wait before the group goes full again, up to this many times.
+const RELAPSES_MAX: u32 = 3;
+
+/// How a leader's members keep up.
+#[derive(Default)]
+pub(super) struct Watch {
+    lags: SmallVec<[Lag; 2]>,
+    /// While the group is short: when it may go full, if all keep up until then.
+    full_at: Moment,
+    went_full_at: Option<Moment>,
+    relapses: u32,
+}
+
+/// A member lacks the entry at `goal`, which two others have had `since` then.
+#[derive(Clone, Copy)]
+struct Lag {
+    member: ReplicaId,
+    goal: u64,
+    since: Moment,
+}
+
+impl Group {
+    /// Appends the members entry that opens a term.
+    pub(super) fn open_term(&mut self, members: Members) {
+        let full_at = self.now + self.settings.tuning.full_after;
+        self.granted_mut().watch = Watch { full_at, ..Watch::default() };
+        self.append_roster(Roster::Members(members));
+    }
+
+    pub(in crate::group) fn advance_listing(&mut self) {
+        self.watch_members();
+        if self.is_handing_over() {
+            return;
+        }
+        if let Some(next) = self.next_members() {
+            self.note_change_to(&next);
+            self.append_roster(Roster::Members(next));
+        }
+        // A replica that has started serves only once it has applied an entry made since.
+        let last = self.last().index;
+        let is_owed = |&peer: &ReplicaId| {
+            self.fences.admitted(peer).is_some()
+                && self.follower(peer).is_some_and(|it| it.new_entry > last)
+        };
+        if self.peers.iter().any(is_owed) {
+            self.append_command(Default::default());
+        }
+    }
+
+    /// When a member of a full group will be late.
+    pub(in crate::group) fn listing_wakeup(&self) -> Moment {
+        let granted = self.granted();
+        let is_watching = self.leadership.is_some() && granted.listings.latest().members.is_full();
+        let lags = granted.watch.lags.iter().filter(|_| is_watching);
+        let deadlines = lags.map(|lag| lag.since + self.tolerance()).filter(|&at| at > self.now);
+        deadlines.fold(Moment::MAX, Moment::min)
+    }
+
+    /// A short group rests only while a member is in doubt.
+    pub(in crate::group) fn are_members_at_rest(&self) -> bool {
+        let members = &self.granted().listings.latest().members;
+        (members.is_full() || members.replicas.iter().any(|&it| self.is_doubted(it)))
+            && !self.is_leaving()
+            && self.next_members().is_none()
+    }
+
+    /// These replicas with their admitted incarnations.
+    pub(super) fn in_full(&self, epoch: u32, replicas: ReplicaSet) -> Option<Members> {
+        let named = replicas.iter().map(|&it| self.incarnation_of(it)).collect::<Option<_>>()?;
+        Some(Members { epoch, replicas, named })
+    }
+
+    fn watch_members(&mut self) {
+        let (pace, now, granted) = (self.pace(), self.now, self.granted());
+        let members = &granted.listings.latest().members;
+        let lag_of = |&member: &ReplicaId| {
+            let matched = self.matched(member);
+            let known = granted.watch.lags.iter().find(|it| it.member == member);
+            let new = (matched < pace).then_some(Lag { member, goal: pace, since: now });
+            known.copied().filter(|it| matched < it.goal).or(new)
+        };
+        let lags = members.replicas.iter().filter_map(lag_of).collect();
+        self.granted_mut().watch.lags = lags;
+
+        let (aim, members) = (&self.settings.aim, &self.granted().listings.latest().members);
+        // The replicas that a move has left can be dropped only under a full landmark.
+        let is_drop_due = aim.epoch == members.epoch && aim.hosted != members.replicas;
+        let keeps_up =
+            |&it: &ReplicaId| self.may_be_named(it) && (is_drop_due || !self.is_late(it));
+        if !members.is_full() && !members.replicas.iter().all(keeps_up) {
+            self.put_off_going_full();
+        }
+    }
+
+    fn put_off_going_full(&mut self) {
+        let (now, wait) = (self.now, self.settings.tuning.full_after);
+        let watch = &mut self.granted_mut().watch;
+        watch.full_at = now + wait * (1 << watch.relapses);
+    }
+
+    fn note_change_to(&mut self, next: &Members) {
+        let (now, members) = (self.now, &self.granted().listings.latest().members);
+        let (was_full, is_move) = (members.is_full(), members.replicas != next.replicas);
+        let is_slow = |&it: &ReplicaId| self.is_named_and_well(it, members) && self.is_late(it);
+        let has_slow_member = members.replicas.iter().any(is_slow);
+        self.counters.moves_begun += u64::from(is_move);
+        if next.is_full() && !was_full {
+            self.counters.promotions_begun += 1;
+            self.granted_mut().watch.went_full_at = Some(now);
+        } else if was_full && !next.is_full() {
+            self.counters.demotions_begun += 1;
+            let watch = &mut self.granted_mut().watch;
+            let is_soon = watch.went_full_at.is_some_and(|at| now.since(at) < RELAPSE_WITHIN);
+            let is_relapse = has_slow_member && is_soon;
+            watch.relapses = if is_relapse { RELAPSES_MAX.min(watch.relapses + 1) } else { 0 };
+            self.put_off_going_full();
+        }
+    }
+
+    fn next_members(&self) -> Option<Members> {
+        let (aim, granted) = (&self.settings.aim, self.granted());
+        let members = &granted.listings.latest().members;
+        let is_move = aim.epoch > members.epoch && self.may_move(&members.replicas, &aim.wanted);
+        let (epoch, replicas) =
+            if is_move { (aim.epoch, aim.wanted) } else { (members.epoch, members.replicas) };
+        // A leader that a full landmark omitted would be dropped before it could hand over.
+        let is_full = replicas.contains(&self.settings.me)
+            && (members.is_full() || self.now >= granted.watch.full_at)
+            && replicas.iter().all(|&it| {
+                match members.is_full() && members.replicas.contains(&it) {
+                    // Without the directory a short group could commit nothing at all.
+                    true => {
+                        self.is_named_and_well(it, members)
+                            && (self.is_hindered || !self.is_late(it))
+                    }
+                    false => self.may_be_named(it),
+                }
+            });
+        if !is_move && is_full == members.is_full() {
+            return None;
+        }
+        if is_full { self.in_full(epoch, replicas) } else { Some(Members::short(epoch, replicas)) }
+    }
+
+    /// A group that can commit waits for all its newcomers. One that cannot takes the first.
+    fn may_move(&self, members: &ReplicaSet, wanted: &ReplicaSet) -> bool {
+        let are_enough = |set: &ReplicaSet| {
+            set.iter().filter(|&&it| self.keeps_up(it)).count() >= COPIES_WHEN_SHORT
+        };
+        are_enough(wanted)
+            && (wanted.without(members).iter().all(|&it| self.keeps_up(it)) || !are_enough(members))
+    }
+
+    fn keeps_up(&self, replica: ReplicaId) -> bool {
+        replica == self.settings.me
+            || (self.has_heard_lately(replica)
+                && !self.is_doubted(replica)
+                && (self.progress(replica).state == ProgressState::Replicate
+                    || self.matched(replica) == self.last().index)
+                && self.condition_of(replica).is_some_and(|it| it.keeps_up))
+    }
+
+    /// A named replica's disk must say that its log is complete, or after a power cut no vote might
+    /// be intact.
+    fn may_be_named(&self, replica: ReplicaId) -> bool {
+        if replica == self.settings.me {
+            return self.intact_to().is_some();
+        }
+        self.keeps_up(replica) && self.condition_of(replica).is_some_and(|it| it.is_intact)
+    }
+
+    fn is_named_and_well(&self, member: ReplicaId, members: &Members) -> bool {
+        let is_silent = self.follower(member).is_some_and(|it| !self.is_recent(it.alive_at));
+        self.incarnation_of(member).is_some_and(|it| members.names(member, it))
+            && !is_silent
+            && !self.is_doubted(member)
+    }
+
+    fn is_late(&self, member: ReplicaId) -> bool {
+        let mut lags = self.granted().watch.lags.iter();
+        lags.any(|it| it.member == member && self.now.since(it.since) >= self.tolerance())
+    }
+
+    /// A full members entry gets longer for its landmark, so that a distant member stops no move.
+    fn tolerance(&self) -> Duration {
+        let (tuning, granted) = (&self.settings.tuning, self.granted());
+        let latest = granted.listings.latest();
+        let is_new = granted.landmark_in(self.raft.term) < latest.position.index;
+        if latest.members.is_full() && is_new { tuning.election_timeout } else { tuning.late_after }
+    }
+}
