@@ -79,10 +79,13 @@ pub struct Piece {
     pub file: FileId,
     /// `None` is the file's table of contents.
     pub block: Option<u32>,
+    /// Where it lies in the copy that is being repaired. A peer looks there if it has the file's bytes,
+    /// but no table of contents for them.
+    pub extent: Extent,
 }
 
 /// Where a piece lies in one copy of a file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Extent {
     pub offset: u64,
     pub length: u32,

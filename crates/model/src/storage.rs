@@ -23,6 +23,14 @@ use crate::{
 pub enum StoreError {
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
     Failed(String),
+    /// A write was refused, and nobody would wait for room. A sync that fails is `Failed`.
+    #[error("the disk is full ({0}); free some space")]
+    Full(String),
+    #[error(
+        "{0} belongs to another node, group or cluster; it has been left as it is, so put the \
+         right files back, or start on an empty directory"
+    )]
+    OtherOwner(String),
     #[error("stored data is damaged ({0})")]
     Damaged(Damage),
     /// Unlike damage, this befalls every replica at once, so none may try to repair it.

@@ -1,8 +1,10 @@
 //! The archive, in S3 or a folder, as storage's jobs call it.
 
+use std::fs::{self, Permissions};
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use hopwire_storage::Bucket;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use hopwire_storage::fs::{FileSystem, OsFileSystem};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::{ClientConfigKey, MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig};
@@ -32,6 +35,8 @@ pub struct ObjectArchive {
     store: Box<dyn ObjectStore>,
     /// It ends with the cluster's id, so that clusters can share a bucket.
     prefix: Key,
+    /// Where that is, if the archive is a folder.
+    folder: Option<PathBuf>,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
     /// A circuit breaker. While the last request to end has timed out, only the one that holds the
@@ -44,18 +49,32 @@ impl ObjectArchive {
     /// It makes no request, so a node starts while its archive is down. A relative folder is within
     /// `base`.
     pub fn open(url: &ArchiveUrl, base: &Path, cluster: ClusterId) -> io::Result<Self> {
-        let (store, prefix): (Box<dyn ObjectStore>, _) = match url {
+        match url {
             ArchiveUrl::S3 { bucket, prefix } => {
-                (Box::new(s3(bucket).build()?), Key::from(&**prefix))
+                let store = s3(AmazonS3Builder::from_env(), bucket).build().map_err(explain)?;
+                Self::over(Box::new(store), Key::from(&**prefix).join(cluster.to_string()))
             }
             ArchiveUrl::Folder(folder) => {
                 // A key cannot hold `..`. The folder itself may not be there just now.
-                let folder = Path::new(".").join(base).canonicalize()?.join(folder);
-                let prefix = Key::from_absolute_path(folder).map_err(io::Error::other)?;
-                (Box::new(LocalFileSystem::new().with_fsync(true)), prefix)
+                let base = Path::new(".").join(base).canonicalize()?;
+                let folder = base.join(folder).join(cluster.to_string());
+                let prefix = Key::from_absolute_path(&folder).map_err(io::Error::other)?;
+                let mut archive =
+                    Self::over(Box::new(LocalFileSystem::new().with_fsync(true)), prefix)?;
+                archive.folder = Some(folder);
+                Ok(archive)
             }
-        };
-        Self::over(store, prefix.join(cluster.to_string()))
+        }
+    }
+
+    /// The library makes files by the umask, so the cluster's folder is what keeps other users out.
+    fn close_to_others(&self) -> io::Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        OsFileSystem.create_dir(folder)?;
+        match folder.metadata()?.permissions().mode() & 0o077 {
+            0 => Ok(()),
+            _ => fs::set_permissions(folder, Permissions::from_mode(0o700)),
+        }
     }
 
     fn over(store: Box<dyn ObjectStore>, prefix: Key) -> io::Result<Self> {
@@ -65,7 +84,7 @@ impl ObjectArchive {
             .enable_all()
             .build();
         let (is_silent, probe) = (AtomicBool::new(false), Semaphore::new(1));
-        Ok(Self { store, prefix, runtime: Some(runtime?), is_silent, probe })
+        Ok(Self { store, prefix, folder: None, runtime: Some(runtime?), is_silent, probe })
     }
 
     fn key(&self, name: &str) -> Key {
@@ -113,14 +132,32 @@ impl ObjectArchive {
 }
 
 /// The usual `AWS_` variables give the credentials, the region and the endpoint.
-fn s3(bucket: &str) -> AmazonS3Builder {
+fn s3(given: AmazonS3Builder, bucket: &str) -> AmazonS3Builder {
     // The client takes the process's default. If there is one already, it is this one.
     let _ = Arc::unwrap_or_clone(tls::provider()).install_default();
     // Callers try again, on other nodes too, so these only get over a dropped connection.
     let retry = RetryConfig { max_retries: 1, ..RetryConfig::default() };
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    let mut builder = given.with_bucket_name(bucket).with_retry(retry);
+    // A bucket with Object Lock takes no upload that lacks one.
+    if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
+        builder = builder.with_checksum_algorithm(Checksum::SHA256);
+    }
+    // The client would load the system's authorities all the same, and fail on a machine with none.
+    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
+    let has_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
+    if has_keys && endpoint.is_some_and(|url| url.starts_with("http://")) {
+        let key = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
+        builder = builder.with_config(key, "true");
+    }
     // Each request has a limit of its own.
     builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+}
+
+/// With its causes. The library's own text for a machine with no CA certificates is "builder error".
+fn explain(error: object_store::Error) -> io::Error {
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+    let cause = causes.last().expect("it is among them");
+    io::Error::other(format!("{error}: {cause}"))
 }
 
 impl Bucket for ObjectArchive {
@@ -129,6 +166,7 @@ impl Bucket for ObjectArchive {
         name: &str,
         parts: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
+        self.close_to_others()?;
         let (key, first) = (self.key(name), parts.next().transpose()?.unwrap_or_default());
         self.wait(async {
             let Some(second) = parts.next() else {
@@ -193,6 +231,30 @@ mod tests {
     }
 
     #[test]
+    fn a_folder_of_history_is_closed_to_other_users() {
+        let base = tempfile::tempdir().unwrap();
+        let (archive, own) =
+            (in_folder(base.path()), base.path().join("a folder").join("07".repeat(16)));
+        for name in ["new", "opened since"] {
+            archive.put(name, &mut parts(&["whole"])).unwrap();
+            assert_eq!(own.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+            fs::set_permissions(&own, Permissions::from_mode(0o755)).unwrap();
+        }
+    }
+
+    #[test]
+    fn uploads_bear_a_checksum_and_plain_http_needs_no_authorities() {
+        let given = |url| AmazonS3Builder::new().with_endpoint(url).with_access_key_id("key");
+        let no_roots = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
+        for (url, lacks_roots) in [("http://127.0.0.1:1", "true"), ("https://127.0.0.1:1", "false")]
+        {
+            let builder = s3(given(url), "b");
+            assert_eq!(builder.get_config_value(&AmazonS3ConfigKey::Checksum).unwrap(), "sha256");
+            assert_eq!(builder.get_config_value(&no_roots).unwrap(), lacks_roots);
+        }
+    }
+
+    #[test]
     fn nothing_appears_if_a_part_cannot_be_read() {
         let base = tempfile::tempdir().unwrap();
         let archive = in_folder(base.path());
@@ -207,7 +269,10 @@ mod tests {
     fn requests_to_an_archive_that_hangs_do_not_each_wait_their_turn() {
         let deaf = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("http://{}", deaf.local_addr().unwrap());
-        let store = s3("b").with_endpoint(endpoint).with_allow_http(true).with_skip_signature(true);
+        let store = s3(AmazonS3Builder::new(), "b")
+            .with_endpoint(endpoint)
+            .with_allow_http(true)
+            .with_skip_signature(true);
         let archive =
             ObjectArchive::over(Box::new(store.build().unwrap()), Key::default()).unwrap();
         assert_eq!(archive.get("name", 0..1).unwrap_err().kind(), io::ErrorKind::TimedOut);

@@ -1,26 +1,38 @@
 //! What a node does on a schedule. A chore may wait for a disk or a replica, so no worker does one.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use hopwire_model::{StoreError, StoreResult};
+use hopwire_node::Request;
+use hopwire_protocol::Answer;
 use hopwire_storage::{Storage, Usage};
-use tracing::warn;
+use tokio::task::spawn_blocking;
+use tracing::{info, warn};
 
-use crate::clock;
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, SetAside};
 use crate::disk_space::DiskSpace;
-use crate::handle::Touch;
+use crate::handle::{NodeHandle, Touch};
 use crate::host::Host;
 use crate::metrics::Metrics;
 use crate::progress::Progress;
+use crate::{NodeError, clock};
 
 const EVERY: Duration = Duration::from_millis(100);
 const CHECK_STAMPS_EVERY: Duration = Duration::from_secs(1);
+/// At the least.
+const KEEP_ASIDE_FOR: Duration = Duration::from_secs(60);
 /// A status grows with the number of replicas, so it is taken less often when there are many.
 const REPLICAS_PER_STATUS: usize = 50;
 
 /// These touch the disk, which may be slow to answer.
-pub fn keep_disk(host: &Host, directory: &DataDir, storage: &Storage, mut space: DiskSpace) {
+pub fn keep_disk(
+    host: &Host,
+    directory: &DataDir,
+    storage: &Storage,
+    mut space: DiskSpace,
+) -> StoreResult<()> {
     let mut cached = directory.cached_catalog().map(|catalog| catalog.version());
     let mut stamps_checked = Instant::now();
     while !host.pool.is_stopping() {
@@ -36,13 +48,43 @@ pub fn keep_disk(host: &Host, directory: &DataDir, storage: &Storage, mut space:
         }
         if stamps_checked.elapsed() >= CHECK_STAMPS_EVERY {
             stamps_checked = Instant::now();
-            if let Err(error) = directory.mend_stamps() {
-                warn!(%error, "cannot check the stamps");
+            match directory.mend_stamps() {
+                Err(NodeError::Store(error @ StoreError::Failed(_))) => return Err(error),
+                Err(error) => warn!(%error, "cannot check the stamps"),
+                // The last try may have failed, or its file may have gone with the directory.
+                Ok(()) if cached.is_some() => _ = directory.cache_catalog(&catalog),
+                Ok(()) => {}
             }
         }
         storage.tick(clock::now());
         note_usage(storage.usage(), &host.metrics);
         thread::sleep(EVERY);
+    }
+    Ok(())
+}
+
+/// Deletes each copy that was set aside, once its group is seen to do without it.
+pub async fn delete_superseded(host: &Arc<Host>, directory: &Arc<DataDir>) {
+    let node = NodeHandle::new(host.clone());
+    loop {
+        let listing = directory.clone();
+        let copies = spawn_blocking(move || listing.copies_set_aside()).await.unwrap_or_default();
+        tokio::time::sleep(KEEP_ASIDE_FOR).await;
+        if copies.is_empty() {
+            continue;
+        }
+        let Answer::Survey(statuses) = node.ask_for(Box::new(()), None, Request::Survey).await
+        else {
+            continue;
+        };
+        for SetAside { path, group, .. } in
+            copies.into_iter().filter(|it| it.is_superseded(&statuses))
+        {
+            match spawn_blocking(move || std::fs::remove_dir_all(path)).await {
+                Ok(Err(error)) => warn!(%group, %error, "cannot delete a copy that was set aside"),
+                _ => info!(%group, "its replicas have all that was set aside here; deleted that"),
+            }
+        }
     }
 }
 

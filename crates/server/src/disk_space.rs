@@ -5,6 +5,7 @@
 
 use std::path::PathBuf;
 
+use hopwire_storage::Room;
 use rustix::fs::statvfs;
 use tracing::{info, warn};
 
@@ -16,12 +17,13 @@ const RESERVE_BYTES_DEFAULT: u64 = 1 << 30;
 pub struct DiskSpace {
     path: PathBuf,
     reserve: Option<u64>,
+    room: Room,
     was_nearly_full: bool,
 }
 
 impl DiskSpace {
-    pub fn new(path: PathBuf, reserve: Option<u64>) -> Self {
-        Self { path, reserve, was_nearly_full: false }
+    pub fn new(path: PathBuf, reserve: Option<u64>, room: Room) -> Self {
+        Self { path, reserve, room, was_nearly_full: false }
     }
 
     pub fn is_nearly_full(&mut self, metrics: &Metrics) -> bool {
@@ -29,6 +31,7 @@ impl DiskSpace {
         let Ok(disk) = statvfs(&self.path) else { return false };
         let [size, free_bytes] = [disk.f_blocks, disk.f_bavail].map(|n| n * disk.f_frsize);
         let reserve_bytes = self.reserve.unwrap_or(RESERVE_BYTES_DEFAULT.min(size / 4));
+        self.room.set_reserve(reserve_bytes);
         metrics.disk_free_bytes.set(free_bytes as i64);
         // Without a margin, each trimming of the log would turn it on and off.
         if self.was_nearly_full && free_bytes >= reserve_bytes.saturating_add(reserve_bytes / 8) {
@@ -38,6 +41,7 @@ impl DiskSpace {
             warn!(free_bytes, reserve_bytes, "the disk is nearly full; refusing new work");
             self.was_nearly_full = true;
         }
-        self.was_nearly_full
+        // A quota can refuse a write while the disk has room.
+        self.was_nearly_full || self.room.is_awaited()
     }
 }

@@ -28,6 +28,11 @@ pub enum NodeError {
          they are fixed when a cluster is founded, so change the configuration back"
     )]
     OtherPlacement(PathBuf),
+    #[error(
+        "{path} was written by an earlier version of Hopwire{format}, and has been left as it is; \
+         stop that cluster, and make a new one from all its folders with `hopwire restore --disks`"
+    )]
+    EarlierFormat { path: PathBuf, format: String },
     #[error("{0} already holds a node's data; found a new cluster in an empty directory")]
     AlreadyFounded(PathBuf),
     #[error("the file `catalog` beside cluster.toml is lost or damaged; run `hopwire join` again")]
@@ -40,4 +45,15 @@ pub enum NodeError {
     Store(#[from] StoreError),
     #[error("the operating system refused a thread, timer or signal ({0}); check its limits")]
     System(#[from] io::Error),
+}
+
+impl NodeError {
+    /// Whether it would pass if the disk had more room.
+    pub fn is_lack_of_room(&self) -> bool {
+        match self {
+            Self::Store(error) => matches!(error, StoreError::Full(_)),
+            Self::Directory { cause, .. } => hopwire_storage::is_lack_of_room(cause),
+            _ => false,
+        }
+    }
 }

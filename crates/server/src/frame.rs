@@ -33,14 +33,28 @@ pub fn encode(value: &impl Serialize) -> Result<Vec<u8>, FrameError> {
     append(value, &mut frame).map(|_| frame)
 }
 
+/// For a file, which may be larger than any message.
+pub fn encode_file(value: &impl Serialize) -> Result<Vec<u8>, FrameError> {
+    let mut frame = Vec::new();
+    append_within(u32::MAX as usize, value, &mut frame).map(|_| frame)
+}
+
 /// Returns the length of the frame. After an error, `frames` is as it was.
 pub fn append(value: &impl Serialize, frames: &mut Vec<u8>) -> Result<usize, FrameError> {
+    append_within(PAYLOAD_BYTES_MAX, value, frames)
+}
+
+fn append_within(
+    bytes_max: usize,
+    value: &impl Serialize,
+    frames: &mut Vec<u8>,
+) -> Result<usize, FrameError> {
     let start = frames.len();
     frames.extend_from_slice(&[0; HEADER_BYTES]);
     encoding::encode_into(value, frames);
     let (header, payload) = frames[start..].split_at_mut(HEADER_BYTES);
     let length = payload.len();
-    if length > PAYLOAD_BYTES_MAX {
+    if length > bytes_max {
         frames.truncate(start);
         return Err(FrameError::TooLarge(length));
     }
@@ -70,10 +84,17 @@ pub fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usiz
 
 /// The value in bytes that are exactly one frame.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FrameError> {
-    match decode_first(bytes)? {
-        Some((value, taken)) if taken == bytes.len() => Ok(value),
-        _ => Err(FrameError::Length),
+    Ok(encoding::decode(payload(bytes)?)?)
+}
+
+/// What is in bytes that are exactly one intact frame.
+pub fn payload(bytes: &[u8]) -> Result<&[u8], FrameError> {
+    let (header, payload) = bytes.split_first_chunk().ok_or(FrameError::Length)?;
+    if payload_bytes(header, usize::MAX)? != payload.len() {
+        return Err(FrameError::Length);
     }
+    let is_intact = header[4..] == crc32fast::hash(payload).to_le_bytes();
+    is_intact.then_some(payload).ok_or(FrameError::Checksum)
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use hopwire_model::{GroupId, LogWrite, SavedLog, StoreResult};
-use hopwire_storage::Wal;
+use hopwire_storage::{EndNote, Wal};
 use parking_lot::{Condvar, Mutex};
 
 use crate::clock;
@@ -18,6 +18,9 @@ use crate::host::Host;
 /// How long no write must have come before the log tidies itself.
 const LULL: Duration = Duration::from_millis(10);
 const SCRUBS_PER_SECOND: u32 = 10;
+/// The scrubber reads the device on this thread, so it takes small steps while writes are coming.
+const BUSY_SCRUB_BYTES: u64 = 64 << 10;
+const SYNC_NOTE_EVERY: Duration = Duration::from_millis(100);
 
 /// It needs no bound of its own: consensus limits what may be in flight before it is synced.
 #[derive(Default)]
@@ -70,7 +73,7 @@ impl LogQueue {
 /// holds, so that ends the whole node.
 pub fn run(mut wal: Wal, host: &Host, scrub_rate: Option<NonZeroU64>) -> StoreResult<()> {
     let (mut jobs, mut next_scrub) = (Jobs::default(), Instant::now());
-    let mut next_tidying = Some(Instant::now());
+    let (mut next_tidying, mut batches) = (Some(Instant::now()), 0);
     while !host.pool.is_stopping() {
         host.log.take(&mut jobs, next_tidying.map_or(next_scrub, |at| at.min(next_scrub)));
         let began = Instant::now();
@@ -91,7 +94,9 @@ pub fn run(mut wal: Wal, host: &Host, scrub_rate: Option<NonZeroU64>) -> StoreRe
         if next_scrub <= began {
             next_scrub = began + Duration::from_secs(1) / SCRUBS_PER_SECOND;
             if let Some(rate) = scrub_rate {
-                wal.scrub(rate.get().div_ceil(SCRUBS_PER_SECOND.into()))?;
+                let was_busy = std::mem::replace(&mut batches, wal.stats().batches) < batches;
+                let most = if was_busy { BUSY_SCRUB_BYTES } else { u64::MAX };
+                wal.scrub(rate.get().div_ceil(SCRUBS_PER_SECOND.into()).min(most))?;
             }
             let health = wal.health();
             if !health.repairs.is_empty() {
@@ -103,6 +108,15 @@ pub fn run(mut wal: Wal, host: &Host, scrub_rate: Option<NonZeroU64>) -> StoreRe
             host.node.handle_log_damaged(group, clock::now());
             host.pool.announce(clock::now());
         }
+    }
+    Ok(())
+}
+
+/// On a thread of its own, so that no write waits for a second sync.
+pub fn sync_end_note(note: &EndNote, host: &Host) -> StoreResult<()> {
+    while !host.pool.is_stopping() {
+        note.sync()?;
+        thread::sleep(SYNC_NOTE_EVERY);
     }
     Ok(())
 }

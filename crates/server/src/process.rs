@@ -4,6 +4,8 @@ use std::io;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -11,13 +13,13 @@ use hopwire_balancer::Rules;
 use hopwire_directory::Catalog;
 use hopwire_model::{NodeId, StoreError, StoreResult};
 use hopwire_node::{LeaseLimits, Limits, Node, Settings, Timing};
-use hopwire_storage::Storage;
 use hopwire_storage::fs::OsFileSystem;
+use hopwire_storage::{Owner, Room, Storage};
 use rustix::process::{Signal, setpriority_process};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::answers::Answers;
 use crate::archive::ObjectArchive;
@@ -40,7 +42,9 @@ use crate::tls::{KeyFolder, Tls};
 use crate::{NodeError, api, chores, clock, joining, log_thread};
 
 /// The last words of a node that is not to be started again.
-pub const RETIRED: &str = "this node has been retired, and has deleted its copies of the data";
+pub const RETIRED: &str = "this node has been retired, and has set its copies of the data aside";
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(100);
+const START_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const THREADS_END_WITHIN: Duration = Duration::from_secs(3);
 const MEMORY_BYTES_DEFAULT: u64 = 2 << 30;
 /// Of the memory, log entries get one part in this many, and storage the rest.
@@ -84,23 +88,20 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
     options.config.validate()?;
     options.listen.iter().try_for_each(|host| options.config.check_host(host))?;
     if DataDir::is_retired(&options.data_dir) {
-        DataDir::lock(&options.data_dir, &options.config, options.node)?.delete_replicas()?;
-        info!("{RETIRED}");
-        return Ok(());
+        return retire(&DataDir::lock(&options.data_dir, &options.config, options.node)?);
     }
     descriptors::raise_limit();
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let ended = runtime.block_on(async {
-        let stop = stop_signal()?;
-        let mut running = Running::start(&options)?;
+        let mut stop = std::pin::pin!(stop_signal()?);
+        let mut running = tokio::select! {
+            running = start_when_there_is_room(&options) => running?,
+            () = &mut stop => return Ok(()),
+        };
         let peers = running.host.peers.clone();
         tokio::select! {
             error = running.watch() => Err(error.into()),
-            () = peers.await_retirement() => {
-                running.retire().await?;
-                info!("{RETIRED}");
-                Ok(())
-            }
+            () = peers.await_retirement() => running.retire().await,
             () = stop => {
                 info!("stopping");
                 Ok(())
@@ -112,12 +113,35 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
     ended
 }
 
+async fn start_when_there_is_room(options: &NodeOptions) -> Result<Running, NodeError> {
+    let mut has_warned = false;
+    loop {
+        match Running::start(options) {
+            Err(error) if error.is_lack_of_room() => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    warn!(%error, "the disk is full; waiting for room to start");
+                }
+                tokio::time::sleep(START_AGAIN_AFTER).await;
+            }
+            started => return started,
+        }
+    }
+}
+
+fn retire(directory: &DataDir) -> Result<(), NodeError> {
+    let folder = directory.retire()?;
+    info!("{RETIRED}, in {}; delete that once the cluster is healthy without it", folder.display());
+    Ok(())
+}
+
 /// Dropping it tells the node's threads to end. A node may be killed at any moment, so it has
 /// nothing to save first.
 pub(crate) struct Running {
     host: Arc<Host>,
     storage: Storage,
     directory: Arc<DataDir>,
+    /// While this is set, a write waits for a full disk. A start does not, so that a signal can end it.
+    waits_for_room: Arc<AtomicBool>,
     downs: Downs,
     failures: mpsc::UnboundedReceiver<StoreError>,
     report_failure: mpsc::UnboundedSender<StoreError>,
@@ -129,7 +153,9 @@ impl Running {
         let (me, config) = (options.node, Arc::new(options.config.clone()));
         let tls = Tls::load(&options.keys, &config, me)?;
         let (directory, peer_listener, http_listener) = claim_directory_and_ports(options)?;
-        let (wal, logs) = directory.open_log()?;
+        let waits_for_room = Arc::new(AtomicBool::new(false));
+        let room = room(waits_for_room.clone());
+        let (wal, logs) = directory.open_log(room.clone())?;
         let cached = directory.cached_catalog();
         let has_lost_catalog = cached.is_none();
         let catalog = latest_catalog(options, cached)?;
@@ -151,7 +177,8 @@ impl Running {
         let lease = LeaseLimits::from_rate(config.lease_reads_per_second);
         let limits = Limits { lease, ..usual.limits };
         let settings = Settings { log_memory_bytes, timing, limits, balancing, ..usual };
-        let storage = open_storage(options, memory_bytes - log_memory_bytes)?;
+        let storage =
+            open_storage(options, memory_bytes - log_memory_bytes, directory.owner(), room)?;
 
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
         let cadence = Arc::new(Cadence::default());
@@ -194,13 +221,17 @@ impl Running {
             host: host.clone(),
             storage,
             directory: directory.clone(),
+            waits_for_room,
             downs,
             failures,
             report_failure,
         };
 
         let replicas = Replicas::new(host.clone(), directory.clone(), running.storage.clone());
+        running.waits_for_room.store(true, Relaxed);
         host.pool.start(&host)?;
+        let note = wal.end_note().clone();
+        running.spawn("log-end", move |host| log_thread::sync_end_note(&note, host))?;
         running.spawn("log", move |host| log_thread::run(wal, host, scrub_rate))?;
         running.start_background(options, directory)?;
         let trust_disk = options.trust_disk;
@@ -228,9 +259,11 @@ impl Running {
     pub async fn watch(&mut self) -> StoreError {
         let host = &self.host;
         let mut touching = std::pin::pin!(chores::keep_touch(host));
+        let mut pruning = std::pin::pin!(chores::delete_superseded(host, &self.directory));
         loop {
             tokio::select! {
                 () = &mut touching => {}
+                () = &mut pruning => {}
                 Some(error) = self.failures.recv() => return error,
                 Some(peer) = self.downs.recv() => {
                     host.node.handle_link_down(peer, clock::now());
@@ -240,7 +273,7 @@ impl Running {
         }
     }
 
-    /// Its threads are let end first, or they would take the deletion for damage.
+    /// Its threads are let end first, or they would take the move for damage.
     async fn retire(mut self) -> Result<(), NodeError> {
         let (directory, closed) = (self.directory.clone(), mpsc::unbounded_channel().1);
         let mut failures = std::mem::replace(&mut self.failures, closed);
@@ -248,7 +281,7 @@ impl Running {
         // Each thread holds a sender.
         let ended = async { while failures.recv().await.is_some() {} };
         let _ = tokio::time::timeout(THREADS_END_WITHIN, ended).await;
-        directory.delete_replicas()
+        retire(&directory)
     }
 
     fn start_background(&self, options: &NodeOptions, directory: Arc<DataDir>) -> io::Result<()> {
@@ -273,12 +306,9 @@ impl Running {
                 Ok(())
             })?;
         }
-        let space = DiskSpace::new(options.data_dir.clone(), options.disk_reserve);
-        let storage = self.storage.clone();
-        self.spawn("chores", move |host| {
-            chores::keep_disk(host, &directory, &storage, space);
-            Ok(())
-        })?;
+        let (storage, room) = (self.storage.clone(), self.storage.options().room.clone());
+        let space = DiskSpace::new(options.data_dir.clone(), options.disk_reserve, room);
+        self.spawn("chores", move |host| chores::keep_disk(host, &directory, &storage, space))?;
         self.spawn("progress", |host| {
             chores::report_progress(host);
             Ok(())
@@ -299,6 +329,7 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        self.waits_for_room.store(false, Relaxed);
         self.host.pool.stop();
         self.storage.close();
     }
@@ -313,9 +344,24 @@ fn latest_catalog(options: &NodeOptions, cached: Option<Catalog>) -> Result<Cata
     catalog.placement().has_node(*node).then_some(catalog).ok_or(NodeError::NoCatalog)
 }
 
-fn open_storage(options: &NodeOptions, memory_bytes: u64) -> Result<Storage, NodeError> {
+fn room(waits: Arc<AtomicBool>) -> Room {
+    Room::awaited_by(move || {
+        thread::sleep(LOOK_FOR_ROOM_EVERY);
+        waits.load(Relaxed)
+    })
+}
+
+fn open_storage(
+    options: &NodeOptions,
+    memory_bytes: u64,
+    owner: Owner,
+    room: Room,
+) -> Result<Storage, NodeError> {
     let NodeOptions { config, config_folder, .. } = options;
     let mut storage = hopwire_storage::Options {
+        owner: Some(owner),
+        room,
+        seed: rand::random(),
         memory_bytes: memory_bytes as usize,
         open_files: Shares::current(config.nodes.len()).stores,
         receipt_retention: config.receipt_retention,
@@ -326,6 +372,7 @@ fn open_storage(options: &NodeOptions, memory_bytes: u64) -> Result<Storage, Nod
     if let Some(archive) = &config.archive {
         let bucket = ObjectArchive::open(&archive.url, config_folder, config.cluster_id);
         storage.bucket = Some(Arc::new(bucket.map_err(NodeError::Archive)?));
+        storage.drops_archived = archive.drop_local_copies;
         storage.seal_every = archive.seal_every;
         storage.close_index_every = archive.close_index_every;
     }

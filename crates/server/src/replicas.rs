@@ -1,4 +1,4 @@
-//! Opens and deletes a node's replicas, and starts again any that meets damage, while the others carry on.
+//! Opens a node's replicas and sets them aside, and starts again any that meets damage, while the others carry on.
 //!
 //! A replica that meets damage in the middle of a vote or of applying an entry cannot go on from
 //! there. It starts again from its checkpoint, on the same disk, and repairs that part first.
@@ -47,12 +47,15 @@ pub struct Replicas {
     repairs: Vec<(GroupId, Part, Instant)>,
     /// Those whose damage keeps coming back. They are tried again once the window has passed.
     given_up: Vec<(Instant, Stopped)>,
+    /// Orders for the directory's replica that wait until the map has been saved, oldest first.
+    deferred: Vec<Order>,
 }
 
 impl Replicas {
     pub fn new(host: Arc<Host>, directory: Arc<DataDir>, storage: Storage) -> Self {
         let first_catalog = host.node.catalog().version();
-        Self { host, directory, storage, first_catalog, repairs: Vec::new(), given_up: Vec::new() }
+        let (repairs, given_up, deferred) = Default::default();
+        Self { host, directory, storage, first_catalog, repairs, given_up, deferred }
     }
 
     /// Runs until the pool stops, or a replica fails for another reason than damage.
@@ -63,14 +66,30 @@ impl Replicas {
         orders: &mpsc::Receiver<Order>,
     ) -> StoreResult<()> {
         while !self.host.pool.is_stopping() {
+            let (mut due, has_waited) = (Vec::new(), !self.deferred.is_empty());
             match orders.recv_timeout(LOOK_EVERY) {
-                Ok(Order::Open(group)) => self.open(group, logs.remove(&group), trust_disk),
-                Ok(Order::Delete(group)) => {
-                    logs.remove(&group);
-                    self.delete(group)?;
+                Ok(
+                    order @ (Order::Open(GroupId::Directory) | Order::Delete(GroupId::Directory)),
+                ) => {
+                    self.deferred.push(order);
                 }
-                Ok(Order::Restart(stopped)) => self.restart(stopped)?,
+                Ok(order) => due.push(order),
                 Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected) => {}
+            }
+            if !self.deferred.is_empty() && self.save_map() {
+                due.append(&mut self.deferred);
+            } else if !self.deferred.is_empty() && !has_waited {
+                warn!("the directory's replica is left as it is until the map can be saved");
+            }
+            for order in due {
+                match order {
+                    Order::Open(group) => self.open(group, logs.remove(&group), trust_disk),
+                    Order::Delete(group) => {
+                        logs.remove(&group);
+                        self.set_aside(group)?;
+                    }
+                    Order::Restart(stopped) => self.restart(stopped)?,
+                }
             }
             let rested = self.given_up.extract_if(.., |(at, _)| at.elapsed() > REPAIR_WINDOW);
             rested.for_each(|(_, stopped)| drop(self.host.orders.send(Order::Restart(stopped))));
@@ -80,7 +99,6 @@ impl Replicas {
 
     /// `found` is the log that was read at the start.
     fn open(&self, group: GroupId, found: Option<SavedLog>, trust_disk: bool) {
-        self.save_map_for(group);
         let is_trusted = trust_disk && found.is_some();
         if let Some(log) = found.or_else(|| self.host.log.read(group)) {
             self.start(group, log, is_trusted, None);
@@ -88,20 +106,17 @@ impl Replicas {
     }
 
     /// See [`hopwire_node::Output::CatalogChanged`]. False if it had to, and could not.
-    fn save_map_for(&self, group: GroupId) -> bool {
+    fn save_map(&self) -> bool {
         let catalog = self.host.node.catalog();
-        group != GroupId::Directory
-            || catalog.version() == self.first_catalog
-            || self.directory.cache_catalog(&catalog)
+        catalog.version() == self.first_catalog || self.directory.cache_catalog(&catalog)
     }
 
-    fn delete(&self, group: GroupId) -> StoreResult<()> {
-        if !self.save_map_for(group) {
-            return Ok(());
-        }
-        info!(%group, "its replica has moved to another node; deleting the copy here");
-        let removed = self.host.log.remove(group);
-        removed.map_or(Ok(()), |()| self.storage.delete(&self.directory.replica(group)))
+    fn set_aside(&self, group: GroupId) -> StoreResult<()> {
+        let Some(log) = self.host.log.read(group) else { return Ok(()) };
+        let folder = self.directory.set_aside(group, log, &self.storage)?;
+        info!(%group, kept_in = %folder.display(), "its replica has moved to another node");
+        self.host.log.remove(group);
+        Ok(())
     }
 
     fn restart(&mut self, stopped: Stopped) -> StoreResult<()> {

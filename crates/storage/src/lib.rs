@@ -11,13 +11,14 @@
 //!   tombstones-A-B        the objects that they destroyed
 //!   dated-A-B             the same for dated ids, until their windows have closed
 //!   incoming-*            files of a peer's checkpoint, on their way
+//! NAME.lost, beside it    segments that no manifest names, for peers that may need them
 //! ```
 //!
 //! Logged commands seal segments and close indexes, so every file is the same on every replica.
 //! That gives one way to repair a file, to send it, to compare it and to archive it.
 //!
-//! Replacing the manifest is a store's one commit point. Whatever it does not name is cut off or
-//! deleted at the next start, and the log brings the store forward again.
+//! Replacing the manifest is a store's one commit point. Whatever it does not name counts for
+//! nothing at the next start, and the log brings the store forward again.
 //!
 //! | Module | Runs | Does |
 //! |---|---|---|
@@ -33,8 +34,11 @@ mod frame;
 pub mod fs;
 mod keeper;
 mod node;
+mod owner;
+mod room;
 mod scrubber;
 mod sealed;
+mod sectors;
 mod storage;
 mod store;
 mod wal;
@@ -43,6 +47,8 @@ pub use files::folder::folder_name;
 pub use node::bucket::Bucket;
 pub use node::jobs::{Job, Pool};
 pub use node::options::Options;
+pub use owner::Owner;
+pub use room::{Room, is_lack_of_room};
 pub use storage::{Storage, Usage};
 pub use store::FileStore;
-pub use wal::{Wal, WalOptions, WalStats};
+pub use wal::{EndNote, Wal, WalOptions, WalStats};

@@ -29,7 +29,8 @@ struct Pace {
 }
 
 impl Scrubber {
-    pub fn resume(self: &Arc<Self>, stores: Vec<Arc<Shared>>, rate: u64, now: Moment) {
+    /// `seed` says with which store a round begins.
+    pub fn resume(self: &Arc<Self>, stores: Vec<Arc<Shared>>, rate: u64, seed: u64, now: Moment) {
         let mut pace = lock(&self.pace);
         let elapsed = now.since(pace.ticked_at.replace(now).unwrap_or(now));
         let earned = i128::from(rate) * elapsed.as_millis() as i128 / 1000;
@@ -37,6 +38,9 @@ impl Scrubber {
         if !self.is_running.swap(true, Relaxed) {
             if pace.round.is_empty() {
                 pace.round = stores.iter().rev().map(Arc::downgrade).collect();
+                pace.round.rotate_right(
+                    (seed >> 32).checked_rem(stores.len() as u64).unwrap_or(0) as usize
+                );
             }
             self.add_job(&mut pace);
         }

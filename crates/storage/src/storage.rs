@@ -10,7 +10,8 @@ use serde::Serialize;
 
 use crate::fault::At;
 use crate::files::folder::Folder;
-use crate::files::manifest::Snapshot;
+use crate::files::leftovers::folder_beside;
+use crate::files::manifest::{Manifest, Snapshot};
 use crate::fs::FileSystem;
 use crate::keeper::shared::Shared;
 use crate::keeper::{Keeper, Task};
@@ -95,14 +96,37 @@ impl Storage {
         Ok((store, snapshot.checkpoint.clone()))
     }
 
+    /// That the store in `dir` is not another version's or another owner's. It changes nothing.
+    pub fn check_origin(&self, dir: &Path) -> StoreResult<()> {
+        Manifest::check_origin(&Folder::new(self.0.node.clone(), dir.into()))
+    }
+
+    /// The index of the last checkpoint of the store in `dir`, which must have been dropped.
+    pub fn checkpoint_index(&self, dir: &Path) -> StoreResult<Option<u64>> {
+        let manifest = Manifest::read(&Folder::new(self.0.node.clone(), dir.into()))?;
+        Ok(manifest.and_then(|it| Some(it.checkpoint?.position.index)))
+    }
+
+    /// Moves the store in `dir`, which must have been dropped, into the folder `to`, under the same name.
+    pub fn move_into(&self, dir: &Path, to: &Path) -> StoreResult<()> {
+        let Resources { fs, options, .. } = &*self.0.node;
+        for from in [folder_beside(dir), dir.into()] {
+            if let Some(name) = from.file_name().filter(|_| fs.exists(&from).unwrap_or(true)) {
+                options.room.wait_for(|| fs.rename(&from, &to.join(name))).at(&from)?;
+            }
+        }
+        [to].into_iter().chain(dir.parent()).try_for_each(|it| fs.sync_dir(it).synced(it))
+    }
+
     /// Deletes the store in `dir`, which must have been dropped. A crash leaves it whole, or gone.
     pub fn delete(&self, dir: &Path) -> StoreResult<()> {
         let (fs, doomed) = (&self.0.node.fs, dir.with_extension("deleted"));
-        let remove = |path| if fs.exists(path)? { fs.remove(path) } else { Ok(()) };
+        let remove = |path: &Path| if fs.exists(path)? { fs.remove(path) } else { Ok(()) };
+        remove(&folder_beside(dir)).at(dir)?;
         remove(&doomed).at(&doomed)?;
         if fs.exists(dir).at(dir)? {
             fs.rename(dir, &doomed).at(dir)?;
-            dir.parent().map_or(Ok(()), |parent| fs.sync_dir(parent)).at(dir)?;
+            dir.parent().map_or(Ok(()), |parent| fs.sync_dir(parent)).synced(dir)?;
         }
         remove(&doomed).at(&doomed)
     }
@@ -115,21 +139,24 @@ impl Storage {
             let store = shared.upgrade().filter(|it| !it.is_stopped()).zip(answers.upgrade());
             store.map(|store| stores.push(store)).is_some()
         });
-        let budget = &self.0.node.budget;
+        let Resources { budget, options, .. } = &*self.0.node;
+        let has_room = !options.room.is_awaited();
         budget.divide(stores.iter().map(|(shared, _)| shared.heads_bytes.load(Relaxed)).collect());
         for (shared, answers) in &stores {
             lock(answers).forget_old(now);
             if shared.heads_bytes.load(Relaxed) > budget.share() {
                 shared.wake();
             }
-            if shared.has_repairs() || shared.folder.has_unwanted() {
+            let has_work = shared.has_repairs() || shared.folder.has_unwanted();
+            if has_room && (shared.wants_tick.swap(false, Relaxed) || has_work) {
                 shared.post(Task::Tick);
             }
         }
-        if let Some(rate) = self.0.node.options.scrub_bytes_per_second {
+        if let Some(rate) = options.scrub_bytes_per_second.filter(|_| has_room) {
             self.0.scrubber.resume(
                 stores.into_iter().map(|(shared, _)| shared).collect(),
                 rate.get(),
+                options.seed,
                 now,
             );
         }

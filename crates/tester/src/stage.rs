@@ -12,6 +12,8 @@ use hopwire_vm::{EngineFailure, Finished, InvalidModule, Invocation, Machine, Ne
 
 /// The first moment of 2030. Every test starts then, so that it ends the same way every time.
 const START: Time = Time(1_893_456_000_000_000_000);
+/// Time stops in 2286, at the last date that a letter's id can bear.
+const END: Time = Time(9_999_999_999_999_000_000);
 pub(crate) const DELIVERIES_MAX: usize = 100_000;
 
 /// How a test's transactions moved.
@@ -71,7 +73,7 @@ impl Stage {
     /// Lets time pass, delivering each letter when it is due. False if there is no end to them.
     pub fn wait(&mut self, duration: Duration) -> Result<bool, EngineFailure> {
         let nanoseconds = u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX);
-        let end = Time(self.latest.time.0.saturating_add(nanoseconds));
+        let end = Time(self.latest.time.0.saturating_add(nanoseconds)).min(END);
         for _ in 0..DELIVERIES_MAX {
             let Some(next) = self.mailbag.first_entry().filter(|next| next.key().0 <= end) else {
                 self.latest.time = end;

@@ -1,6 +1,7 @@
 //! The disk as storage sees it.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, MutexGuard};
 
@@ -10,6 +11,7 @@ use crate::tree::{Inode, parts};
 use crate::{Disk, Fault, State, StoredFile};
 
 const EIO: i32 = 5;
+const PAGE_BYTES: u64 = 4096;
 /// What a disk with no capacity says is free.
 const PLENTY_BYTES: u64 = 1 << 40;
 
@@ -68,6 +70,7 @@ impl FileSystem for Disk {
         if let Ok(number) = state.tree.find_file(path) {
             state.file(number).contents.resize(0);
             state.file(number).unreadable.clear();
+            state.file(number).rotten.clear();
             return Ok(self.handle(&mut state, number));
         }
         let number = state.tree.new_number();
@@ -171,8 +174,27 @@ impl File for Handle {
         Ok(())
     }
 
+    fn read_from_device(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_at(bytes, offset)?;
+        let end = offset + bytes.len() as u64;
+        for rot in &self.state()?.file(self.number).rotten {
+            (rot.start.max(offset)..rot.end.min(end))
+                .for_each(|at| bytes[(at - offset) as usize] = 0);
+        }
+        Ok(())
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let mut state = self.state()?;
+        if state.reads_before_writing {
+            let edges = [offset, offset + bytes.len() as u64].into_iter();
+            let mut pages = edges.filter(|it| it % PAGE_BYTES != 0).map(|it| it - it % PAGE_BYTES);
+            let bad = &state.file(self.number).unreadable;
+            if pages.any(|page| bad.iter().any(|it| it.start < page + PAGE_BYTES && page < it.end))
+            {
+                return Err(failure());
+            }
+        }
         let room = state.room_for(self.number).saturating_sub(offset) as usize;
         let (length, outcome) = match state.operate(false) {
             Err(error) if state.is_stopped() => (0, Err(error)),
@@ -182,7 +204,12 @@ impl File for Handle {
         };
         let file = state.file(self.number);
         file.contents.write(offset as usize, &bytes[..length]);
-        file.unreadable.retain(|bad| bad.start < offset || offset + (length as u64) < bad.end);
+        let written = offset..offset + length as u64;
+        file.unreadable.retain(|bad| bad.start < written.start || written.end < bad.end);
+        let rest = |rot: &Range<u64>| {
+            [rot.start..rot.end.min(written.start), rot.start.max(written.end)..rot.end]
+        };
+        file.rotten = file.rotten.iter().flat_map(rest).filter(|it| !it.is_empty()).collect();
         outcome
     }
 

@@ -46,6 +46,7 @@ struct State {
     /// With the count of operations from which it applies.
     fault: Option<(u64, Fault)>,
     capacity: Option<u64>,
+    reads_before_writing: bool,
 }
 
 #[derive(Clone, Default)]
@@ -54,6 +55,8 @@ struct StoredFile {
     handles: usize,
     /// Reads that touch one of these fail, until all of it has been written over.
     unreadable: Vec<Range<u64>>,
+    /// The device has zeros there, beneath a cache that is still sound.
+    rotten: Vec<Range<u64>>,
 }
 
 impl Disk {
@@ -89,7 +92,16 @@ impl Disk {
         state.tree.cut_power(chance(random), random);
         state.forget_the_nameless();
         let kept = chance(random);
-        state.files.values_mut().for_each(|file| file.contents.cut_power(kept, random));
+        for file in state.files.values_mut() {
+            file.contents.cut_power(kept, random);
+            for offset in file.rotten.drain(..).flatten() {
+                file.contents
+                    .bytes_mut()
+                    .get_mut(offset as usize)
+                    .into_iter()
+                    .for_each(|it| *it = 0);
+            }
+        }
     }
 
     /// Makes everything durable, as time does.
@@ -155,6 +167,21 @@ impl Disk {
             }
             Some((number * sector_bytes) as u64)
         })
+    }
+
+    /// These bytes turn to zeros on the device. Ordinary reads do not see that until a power cut.
+    pub fn rot_under_the_cache(&self, path: &Path, range: Range<u64>) {
+        self.state().file_at(path).rotten.push(range);
+    }
+
+    /// From now on a write fails if it covers only part of a page that cannot be read, as on Linux.
+    pub fn read_pages_before_writing(&self) {
+        self.state().reads_before_writing = true;
+    }
+
+    /// The disk gives what it had refused.
+    pub fn make_readable(&self, path: &Path) {
+        self.state().file_at(path).unreadable.clear();
     }
 
     /// Reads of these bytes fail with `EIO`, until they are written again.

@@ -72,6 +72,7 @@ impl S3 {
             url: "s3://bucket/hopwire".parse().unwrap(),
             seal_every: Duration::from_millis(300),
             close_index_every: Duration::from_secs(1),
+            drop_local_copies: true,
         };
         TestCluster::start_with(&binary, packed(3), Some(archive)).await
     }

@@ -17,9 +17,14 @@ pub struct ArchiveConfig {
     /// A segment is sealed, and then archived, once it has been open for this long, or is full.
     #[serde(default = "seal_every", with = "as_span")]
     pub seal_every: Duration,
-    /// The nodes keep between one and two such periods of history.
+    /// With `drop_local_copies`, the nodes keep between one and two such periods of history.
     #[serde(default = "close_index_every", with = "as_span")]
     pub close_index_every: Duration,
+    /// Keeps the nodes' disks small however old the cluster is. It is off because the archive then has the
+    /// only copy of old history, which nothing scrubs or repairs. Turn it on for an archive that keeps
+    /// redundant copies of its own. See journal/join-files.md.
+    #[serde(default)]
+    pub drop_local_copies: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +47,8 @@ fn close_index_every() -> Duration {
 
 impl ArchiveConfig {
     pub fn at(url: ArchiveUrl) -> Self {
-        Self { url, seal_every: seal_every(), close_index_every: close_index_every() }
+        let (seal_every, close_index_every) = (seal_every(), close_index_every());
+        Self { url, seal_every, close_index_every, drop_local_copies: false }
     }
 
     /// A folder that moves with the rest of a cluster on one machine.

@@ -2,15 +2,19 @@
 //! no durable checkpoint, no export and no read under way.
 
 use std::io::{self, ErrorKind};
-use std::mem::take;
+use std::mem::{replace, take};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
-use hopwire_model::{Extent, FileId, GroupId, StoreError, StoreResult};
+use hopwire_model::{Extent, FileId, GroupId, StoreResult};
 
-use crate::fs::File;
+use super::leftovers::Leftovers;
+use crate::Owner;
+use crate::fault::{At, unwritable};
+use crate::fs::{File, FileSystem};
 use crate::node::{Resources, lock};
+use crate::sectors::{is_refusal, read_around};
 
 /// The log shares the disk, and its syncs wait behind any other. So a file is synced as it grows, and
 /// not all at once when it is complete.
@@ -21,6 +25,9 @@ pub struct Folder {
     pub path: PathBuf,
     /// Tells this life of this store from all others in the cache.
     pub serial: u64,
+    pub leftovers: Leftovers,
+    /// As its manifest says.
+    owner: OnceLock<Owner>,
     unwanted: Mutex<Vec<PathBuf>>,
     is_closed: Mutex<bool>,
 }
@@ -45,6 +52,8 @@ impl Folder {
             node,
             path,
             serial,
+            leftovers: Leftovers::default(),
+            owner: OnceLock::new(),
             unwanted: Mutex::default(),
             is_closed: Mutex::default(),
         })
@@ -60,16 +69,60 @@ impl Folder {
         self.name(id, self.node.next_serial.fetch_add(1, Relaxed))
     }
 
-    /// Makes the directory again too, if it has been deleted.
-    pub fn create(&self, path: &Path) -> StoreResult<Arc<dyn File>> {
-        let (fs, is_closed) = (&self.node.fs, lock(&self.is_closed));
-        if *is_closed {
-            return self.or_fail(Err(io::Error::other("its store has stopped")));
-        }
-        self.or_fail(fs.create_dir(&self.path).and_then(|()| fs.create(path)))
+    pub fn owner(&self) -> Owner {
+        *self.owner.get_or_init(|| self.expected_owner().unwrap_or_default())
     }
 
-    /// A job that outlives its store makes no more files. They would bring a deleted directory back.
+    /// For the owner that its manifest names.
+    pub fn check_owner(&self, found: Owner) -> StoreResult<()> {
+        found.check(self.expected_owner(), &self.path).map(|()| _ = self.owner.set(found))
+    }
+
+    fn expected_owner(&self) -> Option<Owner> {
+        self.node.options.owner.map(|node| node.of_store(&self.path))
+    }
+
+    /// For a change that is not a sync, and that is harmless to repeat. It waits for room.
+    pub fn change<T>(
+        &self,
+        mut change: impl FnMut(&dyn FileSystem) -> io::Result<T>,
+    ) -> StoreResult<T> {
+        let mut is_repeated = false;
+        self.or_fail(self.node.options.room.wait_for(|| {
+            if replace(&mut is_repeated, true) && *lock(&self.is_closed) {
+                return Err(stopped());
+            }
+            change(&*self.node.fs)
+        }))
+    }
+
+    /// Makes the directory again too, if it has been deleted.
+    pub fn create(&self, path: &Path) -> StoreResult<Arc<dyn File>> {
+        self.change(|_| self.create_now(path))
+    }
+
+    /// As [`Self::create`], for a file that can be made later. It does not wait for room.
+    pub fn try_create(&self, path: &Path) -> StoreResult<Arc<dyn File>> {
+        self.or_fail(self.create_now(path))
+    }
+
+    fn create_now(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let (fs, is_closed) = (&self.node.fs, lock(&self.is_closed));
+        if *is_closed {
+            return Err(stopped());
+        }
+        if !fs.exists(&self.path)? {
+            fs.create_dir(&self.path)?;
+            // Another thread may have made a folder above it, and have yet to sync that.
+            if !self.node.options.is_scratch {
+                fs.sync_path(&self.path).map_err(io::Error::other)?;
+            }
+        }
+        fs.create(path)
+    }
+
+    /// A job that outlives its store makes no more files, which would bring a deleted directory back. Nor
+    /// does it wait for room, or delete the files that the store lets go as it ends.
     pub fn close(&self) {
         *lock(&self.is_closed) = true;
     }
@@ -82,21 +135,36 @@ impl Folder {
     }
 
     pub fn write(&self, file: &dyn File, bytes: &[u8], offset: u64) -> StoreResult<()> {
-        self.node.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.change(|_| file.write_at(bytes, offset))?;
+        self.note_written(file, bytes, offset)
+    }
+
+    /// As [`Self::write`], but it does not wait for room.
+    pub fn try_write(&self, file: &dyn File, bytes: &[u8], offset: u64) -> StoreResult<()> {
         self.or_fail(file.write_at(bytes, offset))?;
+        self.note_written(file, bytes, offset)
+    }
+
+    fn note_written(&self, file: &dyn File, bytes: &[u8], offset: u64) -> StoreResult<()> {
+        self.node.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         let end = offset + bytes.len() as u64;
         if end / SYNC_EVERY_BYTES > offset / SYNC_EVERY_BYTES { self.sync(file) } else { Ok(()) }
     }
 
     pub fn sync(&self, file: &dyn File) -> StoreResult<()> {
-        if self.node.options.is_scratch { Ok(()) } else { self.or_fail(file.sync()) }
+        if self.node.options.is_scratch { Ok(()) } else { file.sync().synced(&self.path) }
     }
 
     pub fn sync_names(&self) -> StoreResult<()> {
         match self.node.options.is_scratch {
             true => Ok(()),
-            false => self.or_fail(self.node.fs.sync_dir(&self.path)),
+            false => self.node.fs.sync_dir(&self.path).synced(&self.path),
         }
+    }
+
+    /// How much is free beyond the reserve. A disk that cannot say will fail a write too.
+    pub fn spare_bytes(&self, reserve_bytes: u64) -> u64 {
+        self.node.fs.free_bytes(&self.path).unwrap_or(u64::MAX).saturating_sub(reserve_bytes)
     }
 
     pub fn list(&self) -> StoreResult<Vec<String>> {
@@ -121,14 +189,12 @@ impl Folder {
         if !fs.open(path).and_then(|file| file.names()).is_ok_and(|names| names > 1) {
             return Ok(());
         }
-        let bytes = match fs.read(path) {
-            Err(error) if is_damage(&error) => Vec::new(),
-            read => self.or_fail(read)?,
-        };
+        let bytes =
+            self.or_fail(fs.open(path).and_then(|it| read_around(&*it, 0..u64::MAX)))?.bytes;
         let draft = self.path.join("unshared");
         let file = self.create(&draft)?;
         self.write(&*file, &bytes, 0).and_then(|()| self.sync(&*file))?;
-        self.or_fail(fs.rename(&draft, path)).and_then(|()| self.sync_names())
+        self.change(|fs| fs.rename(&draft, path)).and_then(|()| self.sync_names())
     }
 
     pub fn has_unwanted(&self) -> bool {
@@ -136,14 +202,18 @@ impl Folder {
     }
 
     pub fn delete_unwanted(&self) -> StoreResult<()> {
-        let paths = take(&mut *lock(&self.unwanted));
-        paths.iter().try_for_each(|path| self.delete(path))
+        let (is_closed, paths) = (lock(&self.is_closed), take(&mut *lock(&self.unwanted)));
+        paths.iter().filter(|_| !*is_closed).try_for_each(|path| self.delete(path))
     }
 
     /// A disk that cannot be written stops the replica.
     pub fn or_fail<T>(&self, result: io::Result<T>) -> StoreResult<T> {
-        result.map_err(|error| StoreError::Failed(format!("{}: {error}", self.path.display())))
+        result.map_err(|error| unwritable(&self.path, &error))
     }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("its store has stopped")
 }
 
 /// A node's stores lie side by side under these names, so that a parent can make its child's.
@@ -151,14 +221,27 @@ pub fn folder_name(group: GroupId) -> String {
     group.controller().map_or("directory".into(), |controller| format!("controller-{controller}"))
 }
 
+/// With zeros for any sector that the disk refuses, so that a copy which is damaged elsewhere can
+/// complete it.
 pub fn read(file: &dyn File, extent: Extent) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; extent.length as usize];
-    file.read_at(&mut bytes, extent.offset).map(|()| bytes)
+    match file.read_at(&mut bytes, extent.offset) {
+        Err(error) if is_refusal(&error) => {
+            Ok(read_around(file, extent.offset..extent.end())?.bytes)
+        }
+        read => read.map(|()| bytes),
+    }
+}
+
+/// What the device holds, whatever the cache does.
+pub fn read_from_device(file: &dyn File, extent: Extent) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; extent.length as usize];
+    file.read_from_device(&mut bytes, extent.offset).map(|()| bytes)
 }
 
 /// Nothing is read unless something checksummed says that it is there. A sector that the disk
 /// refuses is damage too: the scrubber would otherwise stop the node there at every start.
 pub fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData)
-        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+        || is_refusal(error)
 }

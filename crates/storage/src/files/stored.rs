@@ -272,6 +272,28 @@ impl Stored {
         read.map(Bytes::from).map_err(|error| self.unreadable(error))
     }
 
+    /// That the device has these blocks, and with block 0 the table of contents, under the file's name.
+    /// That is how the next start will find them.
+    pub fn check_on_device(&self, blocks: &[Block], first: usize) -> StoreResult<()> {
+        let local = self.local.as_ref().expect("only this disk is scrubbed");
+        let file = self.folder.node.fs.open(&local.name.path).map_err(|it| self.unreadable(it))?;
+        let read =
+            |extent| folder::read_from_device(&*file, extent).map_err(|it| self.unreadable(it));
+        if let Some(extent) = local.contents.filter(|_| first == 0) {
+            self.decode_contents(&read(extent)?)?;
+        }
+        let mut numbers = first..;
+        for adjoining in blocks.chunk_by(|a, b| a.extent.end() == b.extent.offset) {
+            let length = adjoining.iter().map(|block| block.extent.length).sum();
+            let mut bytes = Bytes::from(read(Extent { length, ..adjoining[0].extent })?);
+            for (block, number) in adjoining.iter().zip(&mut numbers) {
+                let stored = bytes.split_to(block.extent.length as usize);
+                block.unpack(stored).ok_or_else(|| self.bad_block(number))?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn check_within(&self, reach: Reach) -> StoreResult<()> {
         if self.local.is_none() && reach < Reach::Archive {
             Err(StoreError::Pending)

@@ -45,7 +45,7 @@ impl Writer {
         Ok(Self {
             description,
             folder: folder.clone(),
-            file: folder.create(&name.path)?,
+            file: folder.try_create(&name.path)?,
             name,
             contents: Contents::default(),
             probes: Vec::new(),
@@ -118,7 +118,7 @@ impl Writer {
     }
 
     fn write(&mut self) -> StoreResult<()> {
-        self.folder.write(&*self.file, &self.unwritten, self.written)?;
+        self.folder.try_write(&*self.file, &self.unwritten, self.written)?;
         self.written = self.end();
         self.unwritten.clear();
         Ok(())

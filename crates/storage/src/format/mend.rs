@@ -6,6 +6,7 @@ use std::mem::replace;
 use hopwire_model::Extent;
 
 use super::contents::fills;
+use crate::fs::SECTOR_BYTES;
 use crate::sealed::flipped_bit;
 
 const SPLICES_MAX: usize = 16;
@@ -17,7 +18,9 @@ pub fn mend(extent: Extent, copies: &[&[u8]], is_right: impl Fn(&[u8]) -> bool) 
     copies.retain(|copy| copy.len() == extent.length as usize);
     let whole = copies.iter().map(|copy| copy.to_vec()).chain(majority(&copies));
     let corrected = whole.filter_map(|bytes| without_a_flipped_bit(bytes, extent.crc));
-    corrected.chain(splices(&copies)).find(|bytes| fills(extent, bytes) && is_right(bytes))
+    corrected
+        .chain(splices(&copies, extent.offset))
+        .find(|bytes| fills(extent, bytes) && is_right(bytes))
 }
 
 fn without_a_flipped_bit(mut bytes: Vec<u8>, crc: u32) -> Option<Vec<u8>> {
@@ -35,16 +38,23 @@ fn majority(copies: &[&[u8]]) -> Option<Vec<u8>> {
     Some(a.iter().zip(*b).zip(*c).map(|((a, b), c)| (a & b) | (a & c) | (b & c)).collect())
 }
 
-/// The beginning of one copy with the end of another, for when there is no third.
-pub fn splices<'a>(copies: &'a [&'a [u8]]) -> impl Iterator<Item = Vec<u8>> {
+/// The beginning of one copy with the end of another, for when there is no third. They lie at `offset`
+/// in their files.
+pub fn splices<'a>(copies: &'a [&'a [u8]], offset: u64) -> impl Iterator<Item = Vec<u8>> {
     let pairs = copies.iter().flat_map(|head| copies.iter().map(move |tail| (*head, *tail)));
-    pairs.flat_map(|(head, tail)| {
-        // The joint is where the second damaged place begins, most likely after much that agrees.
+    pairs.flat_map(move |(head, tail)| {
+        // The joint is where the second damaged place begins. That is most likely after much that agrees.
+        // Where two places touch, it is where a sector begins.
         let differences = (0..head.len().min(tail.len())).filter(|&at| head[at] != tail[at]);
-        let mut joints: Vec<_> =
-            differences.scan(0, |last, at| Some((Reverse(at - replace(last, at)), at))).collect();
-        joints.sort_unstable();
-        joints.into_iter().take(SPLICES_MAX).map(move |(_, at)| [&head[..at], &tail[at..]].concat())
+        let mut after_gaps: Vec<_> = differences
+            .clone()
+            .scan(0, |last, at| Some((Reverse(at - replace(last, at)), at)))
+            .collect();
+        after_gaps.sort_unstable();
+        let mut in_new_sectors = Vec::from_iter(differences);
+        in_new_sectors.dedup_by_key(|at| (offset + *at as u64) / SECTOR_BYTES);
+        let likely = after_gaps.into_iter().take(SPLICES_MAX).map(|(_, at)| at);
+        likely.chain(in_new_sectors).map(move |at| [&head[..at], &tail[at..]].concat())
     })
 }
 
@@ -70,6 +80,32 @@ mod tests {
             let [second, third] = [0b1100, 0b11_0000].map(|bits| spoiled(at, bits));
             assert_eq!(mend(&[&own, &second, &third]).as_ref(), Some(&sound));
         }
+    }
+
+    #[test]
+    fn two_copies_with_neighbouring_sectors_zeroed_make_a_sound_history() {
+        // Its own zeros make many places where the copies agree for a while.
+        let sound =
+            Vec::from_iter((0..9000_u32).map(|at| (at % 16 < 9) as u8 * (at % 251 + 1) as u8));
+        for offset in [0, 100, 4095] {
+            let edge = 4096 - offset as usize % 512;
+            let [own, peers] = [edge - 512, edge].map(|start| {
+                let mut bytes = sound.clone();
+                bytes[start..][..512].fill(0);
+                bytes
+            });
+            let mended = mend(extent_of(&sound, offset), &[&own, &peers], |it| it == sound);
+            assert!(mended.as_ref() == Some(&sound), "at offset {offset}");
+        }
+    }
+
+    #[test]
+    fn a_blend_that_passes_the_checksum_is_not_taken_for_an_entry_whose_hash_it_fails() {
+        let sound = b"a payment of 100".to_vec();
+        let [own, peers] = [b"A pAyment of 900", b"a payment of 9__"];
+        let forged = extent_of(b"a payment of 900", 0);
+        assert!(mend(forged, &[own, peers], |_| true).is_some());
+        assert_eq!(mend(forged, &[own, peers], |it| it == sound), None);
     }
 
     #[test]

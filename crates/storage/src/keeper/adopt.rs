@@ -33,7 +33,7 @@ impl Keeper {
         self.folder.write(&*file, bytes, offset)?;
         self.folder.sync(&*file)?;
         if let Some(whole) = finishes {
-            self.folder.or_fail(self.folder.node.fs.rename(path, whole))?;
+            self.folder.change(|fs| fs.rename(path, whole))?;
         }
         if offset == 0 { self.folder.sync_names() } else { Ok(()) }
     }
@@ -60,7 +60,7 @@ impl Keeper {
                 Source::Archive => None,
                 Source::Staged(path) => {
                     let name = self.folder.fresh_name(description.id);
-                    self.folder.or_fail(self.folder.node.fs.rename(&path, &name.path))?;
+                    self.folder.change(|fs| fs.rename(&path, &name.path))?;
                     Some(Local { name, contents: on_disk.and_then(|it| it.contents), held: None })
                 }
             });

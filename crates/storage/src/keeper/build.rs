@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use hopwire_model::{FileId, FileKind, StoreResult};
+use hopwire_model::{FileId, FileKind, StoreError, StoreResult};
 
 use super::merge::Merge;
 use super::shared::Shared;
 use super::{Task, runs};
 use crate::files::catalog::Catalog;
+use crate::files::folder::Folder;
 use crate::files::stored::{Reach, Stored};
 use crate::node::jobs::Pool;
+use crate::room::Promise;
 
 /// So many runs of one size are merged into one.
 pub const FAN_IN: u32 = 4;
@@ -22,6 +24,16 @@ pub enum Goal {
     Merge(FileId),
     /// A damaged run, from its segments.
     Rebuild(FileId),
+}
+
+impl Goal {
+    /// How much it must leave free. Only a merge can be put off for long, and closing an index may be
+    /// what lets old history leave the disk.
+    fn reserve_bytes(self, folder: &Folder) -> Option<u64> {
+        let Self::Merge(id) = self else { return None };
+        let reserve = folder.node.options.room.reserve_bytes();
+        Some(if id.kind == FileKind::Index { reserve / 2 } else { reserve })
+    }
 }
 
 pub struct Built {
@@ -38,29 +50,48 @@ pub struct Build {
     /// Of a rebuild: the runs still to be made, the next one last, and those not yet merged.
     to_make: Vec<FileId>,
     made: Vec<Stored>,
+    _room: Option<Promise>,
 }
 
 impl Build {
-    pub fn start(goal: Goal, generation: u64, catalog: Catalog, shared: Arc<Shared>) {
-        let mut to_make = Vec::new();
-        if let Goal::Rebuild(id) = goal {
-            list_parts(id, &mut to_make);
+    /// `None` for a merge that does not fit above the reserve, beside all the node's others.
+    pub fn new(goal: Goal, generation: u64, catalog: Catalog, folder: &Folder) -> Option<Self> {
+        let (mut to_make, mut _room) = (Vec::new(), None);
+        match goal {
+            Goal::Runs(_) => {}
+            Goal::Rebuild(id) => list_parts(id, &mut to_make),
+            Goal::Merge(id) => {
+                let (before, runs) = inputs(id, &catalog);
+                let bytes = before.into_iter().chain(runs).map(|input| input.size()).sum();
+                let spare_bytes = folder.spare_bytes(goal.reserve_bytes(folder)?);
+                _room = Some(folder.node.options.room.promise(bytes, spare_bytes)?);
+            }
         }
-        Self { goal, generation, catalog, merge: None, to_make, made: Vec::new() }.add_job(shared);
+        Some(Self { goal, generation, catalog, merge: None, to_make, made: Vec::new(), _room })
     }
 
-    fn add_job(mut self, shared: Arc<Shared>) {
+    pub fn add_job(mut self, shared: Arc<Shared>) {
         let node = shared.folder.node.clone();
         let may_fetch = matches!(self.goal, Goal::Rebuild(_)) && node.options.bucket.is_some();
         node.jobs.add(if may_fetch { Pool::Archive } else { Pool::Disk }, move || {
             if shared.is_stopped() {
                 return;
             }
-            match self.step().transpose() {
+            let (folder, reserve) = (&shared.folder, self.goal.reserve_bytes(&shared.folder));
+            let step = match reserve.is_some_and(|reserve| folder.spare_bytes(reserve) == 0) {
+                true => Err(StoreError::Full("only the reserve is left".into())),
+                false => self.step(),
+            };
+            match step.transpose() {
                 None => self.add_job(shared),
                 Some(files) => {
                     let Self { goal, generation, .. } = self;
                     drop(self);
+                    // The keeper would delete what was written, but it may be waiting for that room.
+                    let files = match files {
+                        Err(full @ StoreError::Full(_)) => folder.delete_unwanted().and(Err(full)),
+                        other => other,
+                    };
                     shared.post(Task::Built(Built { goal, generation, files }));
                 }
             }

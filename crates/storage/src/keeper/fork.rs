@@ -12,6 +12,7 @@ use hopwire_model::{Birth, Checkpoint, Key, KeyRange, Split, StoreResult};
 
 use super::Keeper;
 use super::shared::Shared;
+use crate::fault::At;
 use crate::files::folder::{Folder, folder_name};
 use crate::files::manifest::Snapshot;
 use crate::node::lock;
@@ -47,14 +48,14 @@ impl Keeper {
         }
         let draft = Folder::new(node.clone(), path.with_added_extension("new"));
         draft.delete(&draft.path)?;
-        draft.or_fail(node.fs.create_dir(&draft.path))?;
+        self.folder.change(|fs| fs.create_dir(&draft.path))?;
         for local in snapshot.catalog.all().filter_map(|file| file.local.as_ref()) {
             let name = local.name.path.file_name().expect("a file has a name");
-            match node.fs.link(&local.name.path, &draft.path.join(name)) {
+            self.folder.change(|fs| match fs.link(&local.name.path, &draft.path.join(name)) {
                 // Damage has taken it. The child will find that, and repair it from a peer.
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                linked => draft.or_fail(linked)?,
-            }
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                linked => linked,
+            })?;
         }
         draft.sync_names()?;
         snapshot.manifest().save(&draft)?;
@@ -65,8 +66,8 @@ impl Keeper {
             return draft.delete(&draft.path).map(|()| false);
         }
         draft.delete(path)?;
-        draft.or_fail(node.fs.rename(&draft.path, path))?;
-        draft.or_fail(node.fs.sync_dir(path.parent().expect("a store is in a folder")))?;
+        self.folder.change(|fs| fs.rename(&draft.path, path))?;
+        node.fs.sync_dir(path.parent().expect("a store is in a folder")).synced(path)?;
         Ok(true)
     }
 }

@@ -1,7 +1,7 @@
 //! The repair of one file, in place: finds its bad pieces, and writes a sound copy over each.
 //!
-//! A copy comes from this process if it can: from a file that is still open though it was deleted,
-//! or by correcting one flipped bit. Otherwise it comes from peers or the archive.
+//! A copy comes from this process if it can: from the system's cache, from a file that is still open
+//! though it was deleted, or by correcting one flipped bit. Otherwise it comes from peers or the archive.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use crate::files::stored::{Local, Reach, Stored};
 use crate::format::contents::{Block, Contents, extent_of, fills};
 use crate::format::mend::mend;
 use crate::fs::File;
+use crate::sectors::Patches;
 
 /// So many pieces are asked for at once.
 const WANTED_MAX: usize = 32;
@@ -33,6 +34,10 @@ pub struct Mending {
     blocks_checked: usize,
     /// Each bad piece, with the copies that others have given.
     bad: BTreeMap<Option<u32>, BTreeMap<u8, Bytes>>,
+    /// Pieces are asked for in turn, from this one, so that those which nobody has hold up no other.
+    asked_from: Option<u32>,
+    /// Sound copies that the disk would not take yet.
+    patches: Patches,
     /// The archive has been asked since the last tick.
     pub has_fetched: bool,
     /// A job holds a clone of this while it asks, so that an archive that hangs gets only one.
@@ -49,6 +54,8 @@ impl Mending {
             is_rearranged: false,
             blocks_checked: 0,
             bad: BTreeMap::new(),
+            asked_from: None,
+            patches: Patches::default(),
             has_fetched: false,
             fetching: Arc::default(),
         })
@@ -57,6 +64,10 @@ impl Mending {
     /// Checks some more of the file. True if there is still more.
     pub fn step(&mut self, stored: &Stored) -> StoreResult<bool> {
         self.follow(stored)?;
+        self.write_patches(stored)?;
+        if self.bad.contains_key(&None) {
+            self.mend_contents(stored)?;
+        }
         let mut bytes = 0;
         while let Some(&block) =
             self.contents.as_ref().and_then(|it| it.blocks.get(self.blocks_checked))
@@ -65,14 +76,24 @@ impl Mending {
                 return Ok(true);
             }
             let number = self.blocks_checked as u32;
-            if block.unpack(self.read(block.extent).into()).is_none() {
-                self.bad.insert(Some(number), BTreeMap::new());
+            let on_device = folder::read_from_device(&*self.file, block.extent).unwrap_or_default();
+            if block.unpack(on_device.into()).is_none() {
+                self.bad.entry(Some(number)).or_default();
                 self.mend_block(number, stored)?;
+            } else {
+                // The disk may only have refused it for a while.
+                self.bad.remove(&Some(number));
             }
             (self.blocks_checked, bytes) =
                 (self.blocks_checked + 1, bytes + u64::from(block.extent.length));
         }
         Ok(false)
+    }
+
+    pub fn check_again(&mut self) {
+        if self.contents.as_ref().is_some_and(|it| self.blocks_checked >= it.blocks.len()) {
+            self.blocks_checked = 0;
+        }
     }
 
     /// The open segment grows, and may be sealed, while it is being mended.
@@ -96,6 +117,9 @@ impl Mending {
         stored: &Stored,
     ) -> StoreResult<Option<Contents>> {
         self.follow(stored)?;
+        if self.wanted(stored).last().is_some_and(|last| last.block == block) {
+            self.asked_from = Some(block.map_or(0, |number| number + 1));
+        }
         let Some(copies) = self.bad.get_mut(&block) else { return Ok(None) };
         copies.insert(source, bytes);
         match block {
@@ -114,7 +138,7 @@ impl Mending {
         let decode = |bytes: &[u8]| Contents::decode(bytes, stored.description.digest);
         if let Some(sound) = mend(extent, &copies, |bytes| decode(bytes).is_some()) {
             self.contents = decode(&sound);
-            stored.folder.write(&*self.file, &sound, extent.offset)?;
+            self.write(sound, extent.offset, stored)?;
         } else if let Some(foreign) = copies.iter().find_map(|copy| decode(copy)) {
             // Its replica compressed otherwise. Its blocks will all be fetched, and lie as there.
             (self.contents, self.is_rearranged, self.blocks_checked) = (Some(foreign), true, 0);
@@ -133,7 +157,7 @@ impl Mending {
         let copies = self.copies(&own, Some(number));
         let unpack = |bytes: &[u8]| block.unpack_any_copy(Bytes::copy_from_slice(bytes));
         if let Some(sound) = mend(block.extent, &copies, |bytes| unpack(bytes).is_some()) {
-            stored.folder.write(&*self.file, &sound, block.extent.offset)?;
+            self.write(sound, block.extent.offset, stored)?;
         } else if let Some(plain) = copies.iter().find_map(|copy| unpack(copy)) {
             // Another version of zstd made that copy, and perhaps this replica's too.
             let end = contents.end_of_blocks().max(stored.size());
@@ -141,7 +165,7 @@ impl Mending {
             if fills(block.extent, &bytes) {
                 packed = block;
             }
-            stored.folder.write(&*self.file, &bytes, packed.extent.offset)?;
+            self.write(bytes, packed.extent.offset, stored)?;
             self.is_rearranged |= packed.extent != block.extent;
             self.contents.iter_mut().for_each(|it| it.blocks[number as usize] = packed);
         } else {
@@ -157,6 +181,15 @@ impl Mending {
         own.chain(self.bad[&block].values().map(|copy| &copy[..])).collect()
     }
 
+    fn write(&mut self, bytes: Vec<u8>, offset: u64, stored: &Stored) -> StoreResult<()> {
+        self.patches.add(offset, bytes);
+        self.write_patches(stored)
+    }
+
+    fn write_patches(&mut self, stored: &Stored) -> StoreResult<()> {
+        stored.folder.change(|_| self.patches.write_to(&*self.file, stored.size()))
+    }
+
     fn read(&self, extent: Extent) -> Vec<u8> {
         folder::read(&*self.file, extent).unwrap_or_default()
     }
@@ -169,8 +202,20 @@ impl Mending {
         Arc::strong_count(&self.fetching) > 1
     }
 
-    pub fn wanted(&self) -> Vec<Piece> {
-        self.bad.keys().take(WANTED_MAX).map(|&block| Piece { file: self.id, block }).collect()
+    pub fn wanted(&self, stored: &Stored) -> Vec<Piece> {
+        let from = self.asked_from.filter(|_| self.bad.len() > WANTED_MAX);
+        let in_turn = self.bad.range(from..).chain(self.bad.range(..from)).take(WANTED_MAX);
+        let extent = |block: Option<u32>| match block {
+            Some(number) => Some(self.contents.as_ref()?.blocks.get(number as usize)?.extent),
+            None => stored.contents_extent(),
+        };
+        let piece =
+            |block| Piece { file: self.id, block, extent: extent(block).unwrap_or_default() };
+        in_turn.map(|(&block, _)| piece(block)).collect()
+    }
+
+    pub fn bad_pieces(&self) -> usize {
+        self.bad.len()
     }
 
     pub fn calls_for_a_rebuild(&self) -> bool {
@@ -188,7 +233,7 @@ impl Mending {
         let (Some(contents), Some(mut local)) = (&self.contents, stored.local.clone()) else {
             return Ok(None);
         };
-        if !self.bad.is_empty() {
+        if !self.bad.is_empty() || !self.patches.is_empty() {
             return Ok(None);
         }
         if self.is_rearranged {

@@ -18,6 +18,7 @@ pub mod shared;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hopwire_model::{Checkpoint, FileId, FileKind, Part, Piece, Split, StoreResult, Time, Upkeep};
@@ -88,15 +89,16 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn new(folder: Arc<Folder>, durable: Option<Arc<Snapshot>>) -> Self {
+        let catalog: Catalog = durable.as_ref().map(|it| it.catalog.clone()).unwrap_or_default();
         Self {
+            scrub: Scrub::new(&catalog, folder.node.options.seed),
             folder,
-            catalog: durable.as_ref().map(|it| it.catalog.clone()).unwrap_or_default(),
+            catalog,
             durable,
             is_at_checkpoint: true,
             is_rearranged: false,
             builds: Builds::default(),
             mendings: BTreeMap::new(),
-            scrub: Scrub::default(),
         }
     }
 
@@ -109,6 +111,7 @@ impl Keeper {
         let has_more = self.advance_mendings(shared)?;
         if is_news {
             self.start_builds(shared);
+            shared.wants_tick.fetch_or(self.builds.lacks_room, Relaxed);
             if self.is_rearranged && self.is_at_checkpoint && self.builds.are_idle() {
                 self.save_again(shared)?;
             }
@@ -178,12 +181,15 @@ impl Keeper {
         {
             self.folder.sync(&**file)?;
         }
-        self.folder.or_fail(self.folder.node.fs.create_dir(&self.folder.path))?;
+        self.folder.change(|fs| fs.create_dir(&self.folder.path))?;
         self.folder.sync_names()?;
         let snapshot = Snapshot { checkpoint, catalog: self.catalog.clone(), tail };
         snapshot.manifest().save(&self.folder)?;
         self.durable = Some(Arc::new(snapshot));
         (self.is_at_checkpoint, self.is_rearranged) = (true, false);
-        Ok(())
+        if shared.has_repairs() {
+            return Ok(());
+        }
+        self.folder.delete_leftovers_below(self.catalog.progress.sealed)
     }
 }

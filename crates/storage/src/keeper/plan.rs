@@ -26,6 +26,8 @@ pub struct Builds {
     generation: u64,
     /// The archive failed a rebuild, so none begins until the next tick.
     pub is_resting: bool,
+    /// Some build did not fit on the disk. It is tried again at the next tick.
+    pub lacks_room: bool,
 }
 
 impl Builds {
@@ -44,6 +46,9 @@ impl Builds {
 
 impl Keeper {
     pub(super) fn start_builds(&mut self, shared: &Arc<Shared>) {
+        if self.builds.lacks_room {
+            return;
+        }
         let is_sound = |id| !shared.is_damaged(Part::File(id));
         let progress = &self.catalog.progress;
         let unindexed = (progress.indexed < progress.sealed).then_some(progress.indexed);
@@ -66,9 +71,15 @@ impl Keeper {
         let rebuild = lost.map(|(&id, _)| id).find(has_sound_segments).map(Goal::Rebuild);
 
         for goal in [runs, merge, rebuild].into_iter().flatten() {
-            if !self.builds.has_like(goal) {
-                self.builds.running.push(goal);
-                Build::start(goal, self.builds.generation, self.catalog.clone(), shared.clone());
+            if self.builds.has_like(goal) {
+                continue;
+            }
+            match Build::new(goal, self.builds.generation, self.catalog.clone(), &self.folder) {
+                Some(build) => {
+                    self.builds.running.push(goal);
+                    build.add_job(shared.clone());
+                }
+                None => self.builds.lacks_room = true,
             }
         }
     }
@@ -112,6 +123,10 @@ impl Keeper {
         let files = match shared.reporting(files) {
             Ok(files) => files,
             Err(StoreError::Damaged(_)) => return Ok(()),
+            Err(StoreError::Full(_)) => {
+                self.builds.lacks_room = true;
+                return Ok(());
+            }
             Err(error @ StoreError::Unavailable(_)) => {
                 warn!(%error, "a damaged run cannot be made again yet");
                 self.builds.is_resting = true;

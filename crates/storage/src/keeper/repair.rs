@@ -62,7 +62,7 @@ impl Keeper {
             found.into_iter().for_each(|damage| shared.report(damage));
             return Ok(false);
         }
-        let wanted = mending.wanted();
+        let wanted = mending.wanted(&stored);
         if stored.description.archived.is_some() && !wanted.is_empty() && !mending.has_fetched {
             mending.has_fetched = true;
             fetch_from_archive(&stored, wanted.clone(), shared.clone(), mending.fetching.clone());
@@ -98,15 +98,15 @@ impl Keeper {
         source: u8,
         copies: Vec<(Piece, Bytes)>,
     ) -> StoreResult<()> {
-        for (Piece { file, block }, bytes) in copies {
+        for (Piece { file, block, .. }, bytes) in copies {
             let stored = self.catalog.get(file).filter(|it| it.local.is_some());
             let (Some(mending), Some(stored)) = (self.mendings.get_mut(&file), stored) else {
                 continue;
             };
-            let before = mending.wanted();
+            let before = mending.bad_pieces();
             let moved = mending.take_copy(source, block, bytes, stored)?;
             // An archive that has helped is asked for the next pieces at once.
-            mending.has_fetched &= source != ARCHIVE || mending.wanted() == before;
+            mending.has_fetched &= source != ARCHIVE || mending.bad_pieces() == before;
             if let Some(contents) = moved {
                 let resident =
                     Some(Resident::new(contents.into(), Filter::default(), &self.folder));
@@ -117,7 +117,7 @@ impl Keeper {
     }
 
     pub(super) fn retry(&mut self) {
-        self.builds.is_resting = false;
+        (self.builds.is_resting, self.builds.lacks_room) = (false, false);
         self.mendings
             .values_mut()
             .filter(|it| !it.is_fetching())

@@ -77,6 +77,10 @@ impl Keeper {
         let (file, encoded) = (self.writable(&mut segment)?, contents.encode());
         let extent = extent_of(&encoded, contents.end_of_blocks());
         self.folder.write(&*file, &encoded, extent.offset)?;
+        // An earlier life may have written further, with another version of zstd.
+        if self.folder.or_fail(file.size())? > extent.end() {
+            self.folder.change(|_| file.truncate(extent.end()))?;
+        }
         self.folder.sync(&*file)?;
         segment.local.iter_mut().for_each(|local| local.contents = Some(extent));
         (segment.description.digest, segment.resident) = (contents.digest(), None);
@@ -123,13 +127,14 @@ impl Keeper {
         }
     }
 
-    /// Puts a closed index in place of its runs, and drops what is archived from before its period.
+    /// Puts a closed index in place of its runs, and may drop what is archived from before its period.
     pub(super) fn finish_closing(&mut self, index: Stored, shared: &Shared) {
         let Closing { id, lists, archived, .. } = self.catalog.progress.closings.remove(0);
         let older = self.catalog.of(FileKind::Index).iter().filter(|it| it.local.is_some());
+        let drops = self.folder.node.options.drops_archived;
         let retire = |older: &Arc<Stored>| match older.description.archived {
-            Some(_) => Some(Stored::archived(older.description.clone(), &self.folder)),
-            None => {
+            Some(_) if drops => Some(Stored::archived(older.description.clone(), &self.folder)),
+            _ => {
                 let is_held = older.local.as_ref()?.held.is_some();
                 (is_held || older.resident.is_some()).then(|| older.released())
             }
@@ -139,7 +144,9 @@ impl Keeper {
         }
         self.catalog.put(index);
         self.catalog.retain(FileKind::Heads, |run| run.id().first >= id.end);
-        self.catalog.retain(FileKind::Segment, |segment| segment.id().first >= lists.start);
+        if drops {
+            self.catalog.retain(FileKind::Segment, |segment| segment.id().first >= lists.start);
+        }
         if let Some(copy) = archived {
             self.note_archived(copy, shared);
         }

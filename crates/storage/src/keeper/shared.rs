@@ -24,6 +24,8 @@ pub struct Shared {
     pub heads_bytes: AtomicUsize,
     /// How many of its reads wait for the archive.
     pub fetching: AtomicUsize,
+    /// It has put something off for lack of room.
+    pub wants_tick: AtomicBool,
     wake: Box<dyn Fn() + Send + Sync>,
     inbox: Mutex<Inbox>,
     /// `None` once the store has failed or been dropped.
@@ -54,6 +56,7 @@ impl Shared {
             folder: keeper.folder.clone(),
             heads_bytes: AtomicUsize::new(0),
             fetching: AtomicUsize::new(0),
+            wants_tick: AtomicBool::new(false),
             wake,
             inbox: Mutex::default(),
             keeper: Mutex::new(Some(keeper)),
@@ -99,6 +102,12 @@ impl Shared {
     fn add_job(self: &Arc<Self>) {
         let shared = self.clone();
         self.folder.node.jobs.add_urgent(Pool::Disk, move || {
+            // One more thread that waited for room would be one fewer for reads.
+            if shared.folder.node.options.room.is_awaited() {
+                shared.wants_tick.store(true, Relaxed);
+                lock(&shared.inbox).has_job = false;
+                return;
+            }
             let has_more = shared.step();
             let mut inbox = lock(&shared.inbox);
             inbox.has_job = has_more.is_some_and(|has_more| has_more || !inbox.tasks.is_empty());
@@ -124,6 +133,7 @@ impl Shared {
         let result = work(keeper.as_mut()?);
         result
             .map_err(|error| {
+                self.folder.close();
                 *keeper = None;
                 lock(&self.news).failure = Some(error);
                 self.has_news.store(true, Release);
@@ -136,8 +146,8 @@ impl Shared {
     /// Afterwards no job changes the manifest or deletes a file, so the store can be opened again.
     pub fn stop(&self) {
         self.is_stopped.store(true, Relaxed);
-        *lock(&self.keeper) = None;
         self.folder.close();
+        *lock(&self.keeper) = None;
         lock(&self.inbox).tasks.clear();
     }
 

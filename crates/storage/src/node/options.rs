@@ -3,9 +3,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::bucket::Bucket;
+use crate::{Owner, Room};
 
 #[derive(Clone)]
 pub struct Options {
+    /// Another's store is refused. `None` is for tools, and takes the owner that a store names.
+    pub owner: Option<Owner>,
+    pub room: Room,
+    /// Says where the scrubber begins. If it differs at every start, short lives between them read
+    /// everything.
+    pub seed: u64,
     /// For all the node's stores together: heads, filters, unsealed segments, and what was read lately.
     pub memory_bytes: usize,
     /// How many files they keep open together. Each also needs one for its open segment, and a few
@@ -13,6 +20,12 @@ pub struct Options {
     pub open_files: usize,
     /// Without one, all history stays on the replicas.
     pub bucket: Option<Arc<dyn Bucket>>,
+    /// Whether old history leaves this disk once it is in the archive, and is not sent to new replicas.
+    ///
+    /// It keeps a disk to two periods of history, however old the cluster is. It is off because the archive
+    /// then holds the only copy, and nothing scrubs or repairs that. Turn it on for an archive that keeps
+    /// redundant copies of its own. See journal/join-files.md.
+    pub drops_archived: bool,
     /// About how long receipts are kept, which shapes their runs. The replica says when they expire.
     pub receipt_retention: Duration,
     /// The cluster's. Without it, destroyed dated ids are remembered as others are.
@@ -42,9 +55,13 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
+            owner: None,
+            room: Room::default(),
+            seed: 0,
             memory_bytes: 1 << 30,
             open_files: usize::MAX,
             bucket: None,
+            drops_archived: false,
             receipt_retention: Duration::from_secs(24 * 60 * 60),
             dated_id_window: None,
             segment_bytes: 16 << 20,

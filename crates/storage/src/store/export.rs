@@ -15,6 +15,7 @@ use crate::files::stored::Stored;
 use crate::keeper::shared::Shared;
 use crate::node::jobs::Pool;
 use crate::node::lock;
+use crate::node::options::Options;
 
 /// So many chunks are read ahead of the last one asked for, and kept behind it.
 const WINDOW: u64 = 8;
@@ -40,13 +41,14 @@ pub struct Export {
 }
 
 impl Export {
-    pub fn new(snapshot: Arc<Snapshot>, chunk_bytes: u64) -> Self {
+    pub fn new(snapshot: Arc<Snapshot>, options: &Options) -> Self {
         let decoded = snapshot.manifest();
         let manifest = encode(&(FORMAT, &decoded));
         let label = Label {
             manifest_hash: xxh3_64(&manifest),
             manifest_bytes: manifest.len() as u64,
-            chunk_bytes,
+            chunk_bytes: options.chunk_bytes,
+            is_whole: !options.drops_archived,
         };
         let (files, streams) = (snapshot.catalog.all().cloned().collect(), label.streams(&decoded));
         Self { label, manifest, files, streams, chunks: Arc::default() }

@@ -31,6 +31,7 @@ use self::import::Import;
 use self::recent::Recent;
 use self::upkeep::Schedule;
 use crate::files::catalog::Catalog;
+use crate::files::leftovers;
 use crate::files::manifest::Snapshot;
 use crate::files::stored::Reach;
 use crate::format::row::Address;
@@ -162,8 +163,7 @@ impl Checkpoints for FileStore {
         let position = self.checkpointed()?;
         self.exports.remove(&peer);
         if self.durable.checkpoint.is_some() {
-            self.exports
-                .insert(peer, Export::new(self.durable.clone(), self.options().chunk_bytes));
+            self.exports.insert(peer, Export::new(self.durable.clone(), self.options()));
         }
         Ok(position)
     }
@@ -237,7 +237,7 @@ impl Repairs for FileStore {
         health
     }
 
-    fn copy(&self, piece @ Piece { file, block }: Piece) -> Bytes {
+    fn copy(&self, piece @ Piece { file, block, extent }: Piece) -> Bytes {
         let address = block
             .filter(|_| file.kind == FileKind::Segment)
             .map(|block| Address { segment: file.first, block });
@@ -246,9 +246,20 @@ impl Repairs for FileStore {
         {
             return Bytes::copy_from_slice(plain);
         }
-        let copy = match self.catalog.get(file).filter(|stored| stored.local.is_some()) {
-            Some(it) => it.extent_of(block, Reach::Disk).and_then(|extent| it.read(extent).ok()),
+        let (folder, is_segment) = (&self.shared.folder, file.kind == FileKind::Segment);
+        let leftover = || folder.read_leftover(file.first, extent).filter(|_| is_segment);
+        let stored = self.catalog.get(file);
+        let copy = match stored.and_then(|stored| Some((stored, stored.local.as_ref()?))) {
+            Some((stored, local)) => match stored.extent_of(block, Reach::Disk) {
+                Some(own) => stored.read(own).ok(),
+                // It lies beyond this replica's checkpoint, or the table of contents is damaged.
+                None if is_segment => {
+                    leftover().or_else(|| leftovers::read_at(folder, &local.name.path, extent))
+                }
+                None => None,
+            },
             None if FileKind::RUNS.contains(&file.kind) => None,
+            None if file.end > self.catalog.progress.sealed => leftover(),
             // A peer that lags may need it in order to apply the command that says where it is
             // archived. It will ask again.
             None => self.cold(Query::Copy(piece), false, move |past| past.copy(piece)).ok(),

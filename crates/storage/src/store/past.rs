@@ -259,7 +259,7 @@ impl Past {
     }
 
     /// Of a segment or a closed index that has left this disk. It is not checked.
-    pub fn copy(&self, Piece { file, block }: Piece) -> StoreResult<Bytes> {
+    pub fn copy(&self, Piece { file, block, .. }: Piece) -> StoreResult<Bytes> {
         let stored = match (self.catalog.get(file), file.kind) {
             (Some(stored), _) => stored.clone(),
             (None, FileKind::Segment) => self.catalog.segment(file.first, self.reach)?,

@@ -20,6 +20,8 @@ pub struct Label {
     pub manifest_hash: u64,
     pub manifest_bytes: u64,
     pub chunk_bytes: u64,
+    /// Files that are in the archive are sent too.
+    pub is_whole: bool,
 }
 
 /// One file's chunks.
@@ -40,14 +42,15 @@ impl Label {
         place * self.chunk_bytes..size.min((place + 1) * self.chunk_bytes)
     }
 
-    /// What is in the archive stays there, unless votes or a start read it.
+    /// Unless it is whole, what is in the archive stays there, but for what votes or a start read.
     pub fn streams(self, manifest: &Manifest) -> Vec<Stream> {
         let ids = manifest.files.iter().map(|(description, _)| description.id);
         let last_index = ids.filter(|id| id.kind == FileKind::Index).max();
         let (mut streams, mut next) = (Vec::new(), self.manifest_chunks());
         for (file, (description, on_disk)) in manifest.files.iter().enumerate() {
             let id = description.id;
-            let is_needed = description.archived.is_none()
+            let is_needed = self.is_whole
+                || description.archived.is_none()
                 || Some(id) == last_index
                 || id.end > manifest.progress.indexed;
             if let Some(on_disk) = on_disk.filter(|_| is_needed) {
@@ -64,9 +67,9 @@ impl Label {
     }
 
     pub fn wrap(self, number: u64, payload: &[u8], is_last: bool) -> Chunk {
-        let mut data = Vec::with_capacity(payload.len() + 32);
+        let mut data = Vec::with_capacity(payload.len() + 40);
         data.extend(
-            [self.manifest_hash, self.manifest_bytes, self.chunk_bytes]
+            [self.manifest_hash, self.manifest_bytes, self.chunk_bytes, self.is_whole.into()]
                 .map(u64::to_le_bytes)
                 .as_flattened(),
         );
@@ -78,13 +81,16 @@ impl Label {
     pub fn unwrap(number: u64, chunk: &Chunk) -> StoreResult<(Self, Bytes)> {
         let parse = || {
             let (body, hash) = chunk.data.split_last_chunk()?;
-            let (label, payload) = body.split_first_chunk::<24>()?;
-            let [manifest_hash, manifest_bytes, chunk_bytes] =
-                [0, 1, 2].map(|it| u64::from_le_bytes(label.as_chunks().0[it]));
+            let (label, payload) = body.split_first_chunk::<32>()?;
+            let [manifest_hash, manifest_bytes, chunk_bytes, is_whole] =
+                [0, 1, 2, 3].map(|it| u64::from_le_bytes(label.as_chunks().0[it]));
             let is_sound = xxh3_64_with_seed(body, number).to_le_bytes() == *hash
                 && (1..=CHUNK_BYTES_MAX).contains(&chunk_bytes);
             is_sound.then(|| {
-                (Self { manifest_hash, manifest_bytes, chunk_bytes }, chunk.data.slice_ref(payload))
+                (
+                    Self { manifest_hash, manifest_bytes, chunk_bytes, is_whole: is_whole != 0 },
+                    chunk.data.slice_ref(payload),
+                )
             })
         };
         parse().ok_or_else(|| refused(number, "is not as it was sent"))

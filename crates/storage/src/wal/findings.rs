@@ -23,6 +23,11 @@ impl Findings {
         });
     }
 
+    /// Of damage that lay in no segment.
+    pub fn note_repaired(&mut self) {
+        self.found += 1;
+    }
+
     /// For the result of reading from `segment`: `None` if it met damage.
     pub fn unless_damaged<T>(
         &mut self,

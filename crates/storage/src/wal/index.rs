@@ -1,6 +1,7 @@
 //! Which records make up each group's log, and where they lie.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::once;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -110,19 +111,25 @@ impl Index {
         if term_and_vote.is_some() {
             group.term_and_vote.clone_from(term_and_vote);
         }
-        let number = group.needed.end;
-        let extent = batch.push(Record {
-            group: id,
-            number,
-            clear,
-            trim_below,
-            entries: entries.into(),
-            term_and_vote: group.term_and_vote.clone(),
-        });
-        let place = Place::new(number, entries, batch.segment, extent);
-        self.live.add(&place);
-        group.places.push_back(place);
-        group.needed.end += 1;
+        // A log that is written afresh gets a record for each entry, so that damage does not cost it all.
+        // A term's first entry stays with the one before, since a gap between those is hard to fill.
+        let mut parts = entries.chunk_by(|a, b| !clear || a.position.term != b.position.term);
+        let first = (clear, trim_below, parts.next().unwrap_or_default());
+        for (clear, trim_below, entries) in once(first).chain(parts.map(|it| (false, None, it))) {
+            let number = group.needed.end;
+            let extent = batch.push(Record {
+                group: id,
+                number,
+                clear,
+                trim_below,
+                entries: entries.into(),
+                term_and_vote: group.term_and_vote.clone(),
+            });
+            let place = Place::new(number, entries, batch.segment, extent);
+            self.live.add(&place);
+            group.places.push_back(place);
+            group.needed.end += 1;
+        }
         self.recent.insert(id, batch.number);
     }
 

@@ -5,8 +5,9 @@
 //! the few that pin the oldest segment can be copied forward one by one, and a missing number
 //! tells a group, and that group alone, that it has lost a write.
 //!
-//! It has no threads. Its owner calls it from one.
+//! It has no threads. Its owner calls it from one, and syncs its [`EndNote`] from any.
 
+mod end;
 mod findings;
 mod format;
 mod index;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 use hopwire_model::{GroupId, Health, LogWrite, SavedLog, StoreError, StoreResult};
 
+pub use self::end::EndNote;
 use self::findings::Findings;
 use self::format::{Batch, Body, Record, Trailer};
 use self::index::{Index, Place};
@@ -29,14 +31,18 @@ use self::scrub::Scrubber;
 use self::segments::Segments;
 use crate::fault::At;
 use crate::fs::{FileSystem, PAGE_BYTES};
+use crate::{Owner, Room};
 
 /// How much [`Wal::maintain`] copies at once, which a write may have to wait for.
 const IDLE_COPY_BYTES: usize = 256 << 10;
 /// One huge batch should not keep its memory for good.
 const BUFFER_BYTES_KEPT: usize = 4 << 20;
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct WalOptions {
+    /// Another's files are refused. `None` is for tools, and takes the owner that the files name.
+    pub owner: Option<Owner>,
+    pub room: Room,
     /// Must differ at every start, and be unknown to clients.
     pub seed: u64,
     /// The log is kept, and given up, in files of about this size.
@@ -50,7 +56,14 @@ pub struct WalOptions {
 
 impl WalOptions {
     pub fn new(seed: u64) -> Self {
-        Self { seed, segment_bytes: 16 << 20, slack_bytes: 64 << 20, spare_segments: 8 }
+        Self {
+            owner: None,
+            room: Room::default(),
+            seed,
+            segment_bytes: 16 << 20,
+            slack_bytes: 64 << 20,
+            spare_segments: 8,
+        }
     }
 }
 
@@ -68,9 +81,10 @@ pub struct WalStats {
 }
 
 /// Damage is never an error. An error means that the disk has failed, and every later call fails
-/// too: after a failed sync, one that succeeds proves nothing.
+/// too: after a failed sync, one that succeeds proves nothing. A write waits in [`Room`] for a full disk.
 pub struct Wal {
     segments: Segments,
+    note: EndNote,
     index: Index,
     next_batch: u64,
     buffer: Vec<u8>,
@@ -80,25 +94,30 @@ pub struct Wal {
     scrubber: Scrubber,
     findings: Findings,
     stats: WalStats,
-    failure: Option<String>,
+    failure: Option<StoreError>,
 }
 
 impl Wal {
     /// With the log of every group that has one. A missing directory is an empty log. The caller
-    /// sees to it that nobody else has this one open.
+    /// sees to it that nobody else has this one open. Nothing is changed if any file is another's.
     pub fn open(
         fs: Arc<dyn FileSystem>,
         dir: &Path,
         options: WalOptions,
     ) -> StoreResult<(Self, BTreeMap<GroupId, SavedLog>)> {
+        let noted = end::read(&*fs, dir)?;
+        let mut segments = Segments::find(fs.clone(), dir, options, noted)?;
+        let room = segments.options.room.clone();
+        room.wait_for(|| fs.create_dir(dir)).at(dir)?;
         // A process that died may have left names that only the page cache knows of.
-        fs.create_dir(dir).and_then(|()| fs.sync_path(dir)).at(dir)?;
-        let (needed, spares) = Default::default();
-        let mut segments = Segments { fs, dir: dir.into(), options, needed, spares, active: None };
+        fs.sync_path(dir).synced(dir)?;
         let mut findings = Findings::default();
-        let Replayed { index, next_batch, logs } = replay::replay(&mut segments, &mut findings)?;
+        let Replayed { index, next_batch, logs } =
+            replay::replay(&mut segments, noted, &mut findings)?;
+        let note = EndNote::start(fs, room, dir, segments.end(next_batch))?;
         let wal = Self {
             segments,
+            note,
             index,
             next_batch,
             buffer: Vec::new(),
@@ -156,6 +175,9 @@ impl Wal {
                 return wal.commit(batch).map(|()| true);
             }
             wal.mark_last_batch()?;
+            if wal.segments.grow()? {
+                return Ok(true);
+            }
             wal.segments.delete_a_surplus_spare()
         })
     }
@@ -163,7 +185,18 @@ impl Wal {
     /// Checks about this many bytes, from where the last call left off. [`Self::maintain`] and
     /// [`Self::write`] then repair what it found.
     pub fn scrub(&mut self, bytes: u64) -> StoreResult<()> {
-        self.unless_failed(|wal| wal.scrubber.advance(bytes, &wal.segments, &mut wal.findings))
+        self.unless_failed(|wal| {
+            let passes = wal.findings.scrubs;
+            wal.scrubber.advance(bytes, &wal.segments, &mut wal.findings)?;
+            if wal.findings.scrubs > passes && wal.note.mend()? {
+                wal.findings.note_repaired();
+            }
+            Ok(())
+        })
+    }
+
+    pub fn end_note(&self) -> &EndNote {
+        &self.note
     }
 
     /// The groups that have lost a record while they ran. Each must write its log again, from memory.
@@ -189,11 +222,11 @@ impl Wal {
             Some(failure) => failure,
             None => match call(self) {
                 Ok(value) => return Ok(value),
-                Err(StoreError::Failed(what)) => what,
-                Err(other) => other.to_string(),
+                Err(error @ (StoreError::Failed(_) | StoreError::Full(_))) => error,
+                Err(other) => StoreError::Failed(other.to_string()),
             },
         };
-        Err(StoreError::Failed(self.failure.insert(failure).clone()))
+        Err(self.failure.insert(failure).clone())
     }
 
     fn begin_batch(&mut self) -> StoreResult<Batch> {
@@ -222,6 +255,7 @@ impl Wal {
         batch.finish(trailer);
         self.segments.append(&batch)?;
         self.next_batch += 1;
+        self.note.write(self.segments.end(self.next_batch))?;
         self.is_last_batch_marked = false;
         self.stats.batches += 1;
         self.stats.written_bytes += batch.bytes.len() as u64;
@@ -231,8 +265,8 @@ impl Wal {
         self.segments.delete_a_surplus_spare().map(drop)
     }
 
-    /// Damage to the last batch looks like a torn write, so a quiet log puts an empty batch after
-    /// it. That needs no sync, since the next real batch takes its number and its place.
+    /// A quiet log puts an empty batch after its last, so that damage there costs only the groups that
+    /// wrote in it. That needs no sync, since the next real batch takes its number and its place.
     fn mark_last_batch(&mut self) -> StoreResult<()> {
         if self.segments.active().is_some() && !mem::replace(&mut self.is_last_batch_marked, true) {
             let mut batch = self.empty_batch();

@@ -1,20 +1,26 @@
 //! Reading the log at a start, a segment at a time.
 //!
-//! Only the very last batch can have been torn by a crash, and it is dropped if any of it is
-//! missing. Anything missing before it was once synced. That is damage, and costs only the records
-//! that it touched.
+//! Only the very last batch can have been torn by a crash, and only if the end note does not count it.
+//! It is dropped if any of it is missing. Anything else that is missing was once synced. That is damage,
+//! and costs the records that it touched. If nothing says whose those were, every group has lost its end.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hopwire_model::{GroupId, LogWrite, SavedLog, StoreError, StoreResult};
+use hopwire_model::{GroupId, LogWrite, SavedLog, StoreResult};
 
+use super::end::End;
 use super::findings::Findings;
 use super::format::{Body, Frame, Trailer};
 use super::index::{Group, Index, Place};
-use super::segments::{Segment, Segments};
+use super::segments::Segments;
 use crate::fault::At;
 use crate::fs::PAGE_BYTES;
+use crate::sectors::{Salvaged, read_around};
+
+/// A group whose end may be lost skips so many records' numbers. Those that it wrote may come back, if
+/// the disk only refused them, and must not then fill the gap.
+const RECORDS_SKIPPED: u64 = 1 << 24;
 
 pub(super) struct Replayed {
     pub index: Index,
@@ -22,12 +28,22 @@ pub(super) struct Replayed {
     pub logs: BTreeMap<GroupId, SavedLog>,
 }
 
-/// Fills `segments` from its directory.
-pub(super) fn replay(segments: &mut Segments, findings: &mut Findings) -> StoreResult<Replayed> {
-    for name in segments.fs.list(&segments.dir).at(&segments.dir)? {
-        segments.needed.extend(Segment::from_name(&name).map(|it| (it.number, it)));
+/// Finds where each of `segments` ends, and which of them are spare.
+pub(super) fn replay(
+    segments: &mut Segments,
+    noted: Option<End>,
+    findings: &mut Findings,
+) -> StoreResult<Replayed> {
+    let (found, is_whole) = settle_the_end(segments)?;
+    // Without the note, nothing says that an incomplete batch was never synced.
+    let mut next_batch = noted.map_or(found + u64::from(!is_whole), |end| end.batches.max(found));
+    // A mark or a torn batch has the number of a real batch in the next file, and must not pass for it.
+    let newest = segments.needed.keys().next_back().copied();
+    next_batch += u64::from(noted.is_some_and(|end| end.segments.checked_sub(1) > newest));
+    if next_batch > found {
+        let newest = newest.unwrap_or(0);
+        findings.note(newest, format!("{}: its last writes are lost", segments.dir.display()));
     }
-    let next_batch = settle_the_end(segments)?;
     let oldest = oldest_segment(segments, next_batch)?;
     let needed = segments.needed.split_off(&oldest);
     segments.spares.extend(std::mem::replace(&mut segments.needed, needed).into_values());
@@ -54,9 +70,10 @@ pub(super) fn replay(segments: &mut Segments, findings: &mut Findings) -> StoreR
     Ok(replay.finish(next_batch))
 }
 
-/// Returns the number of the first batch that does not count, having made all before it durable.
-fn settle_the_end(segments: &Segments) -> StoreResult<u64> {
-    let Some(newest) = segments.needed.values().next_back() else { return Ok(0) };
+/// Returns the number of the first batch that does not count, having made all before it durable, and
+/// whether the log ends with a whole batch.
+fn settle_the_end(segments: &Segments) -> StoreResult<(u64, bool)> {
+    let Some(newest) = segments.needed.values().next_back() else { return Ok((0, true)) };
     let (bytes, unreadable) = read(segments, newest.number)?;
     let frames = Frame::scan(&bytes, newest.salt);
     let last = frames.chunk_by(|a, b| a.batch == b.batch).next_back().unwrap_or_default();
@@ -68,17 +85,20 @@ fn settle_the_end(segments: &Segments) -> StoreResult<u64> {
     };
     if unreadable.iter().any(hides_a_batch) {
         // No crash does that, and the page may have held a later batch. So count that one as lost.
-        return Ok(number + 2);
+        return Ok((number + 2, true));
     }
     if !is_complete(last) {
-        return Ok(number);
+        return Ok((number, false));
     }
     // The last process may have died before its sync, or of it. After a failed sync Linux keeps
     // the pages but never writes them, so syncing again would not be enough.
-    let (start, end) = (last[0].extent.start, last[last.len() - 1].extent.end);
+    let (start, end) = (last[0].extent.start, last[last.len() - 1].next_offset());
+    // Whole pages, which the system writes without reading them first.
+    let mut pages = bytes[start as usize..bytes.len().min(end as usize)].to_vec();
+    pages.resize((end - start) as usize, 0);
     let reader = segments.reader(newest.number)?;
-    reader.file.write_at(&bytes[start as usize..end as usize], start).at(&reader.path)?;
-    reader.file.sync().at(&reader.path).map(|()| number + 1)
+    segments.options.room.wait_for(|| reader.file.write_at(&pages, start)).at(&reader.path)?;
+    reader.file.sync().synced(&reader.path).map(|()| (number + 1, true))
 }
 
 /// What the last trailer says.
@@ -105,24 +125,11 @@ fn valid_frames(
     Ok((batches, frames))
 }
 
-/// The whole file, with zeros for any page that the disk refuses, and the offsets of those.
+/// The whole file, with zeros for any sector that the disk refuses, and the offsets of their pages.
 fn read(segments: &Segments, number: u64) -> StoreResult<(Vec<u8>, Vec<u64>)> {
     let reader = segments.reader(number)?;
-    let (mut bytes, mut unreadable) =
-        (vec![0; reader.file.size().at(&reader.path)? as usize], Vec::new());
-    if reader.file.read_at(&mut bytes, 0).is_err() {
-        let offsets = (0..).step_by(PAGE_BYTES as usize);
-        for (page, offset) in bytes.chunks_mut(PAGE_BYTES as usize).zip(offsets) {
-            match reader.file.read_at(page, offset).read_from(&reader.path) {
-                Err(StoreError::Damaged(_)) => {
-                    page.fill(0);
-                    unreadable.push(offset);
-                }
-                other => other?,
-            }
-        }
-    }
-    Ok((bytes, unreadable))
+    let Salvaged { bytes, refused } = read_around(&*reader.file, 0..u64::MAX).at(&reader.path)?;
+    Ok((bytes, refused.iter().map(|sector| sector.start - sector.start % PAGE_BYTES).collect()))
 }
 
 fn is_complete(batch: &[Frame]) -> bool {
@@ -198,8 +205,8 @@ impl Replay {
         for (id, FoundGroup { mut needed, named_in, mut records }) in self.groups {
             records.retain(|number, _| needed.contains(number));
             if unaccounted.is_some() && named_in < unaccounted {
-                // It may have voted in that batch. Count one record as lost, which is all it takes.
-                needed.end += 1;
+                // It may have voted in that batch.
+                needed.end += RECORDS_SKIPPED;
             }
             let (places, writes): (Vec<_>, Vec<_>) = records.into_values().unzip();
             let log = assemble(&needed, places.iter().map(|place| place.number).zip(writes));

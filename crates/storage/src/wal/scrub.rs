@@ -59,7 +59,7 @@ fn check(segments: &Segments, segment: &Segment, mut offset: u64, until: u64) ->
         if offset + (rest.len() as u64) < frame_end {
             let end = until.min(offset + WINDOW_BYTES).max(frame_end);
             (start, window) = (offset, vec![0; (end - offset) as usize]);
-            reader.file.read_at(&mut window, start).read_from(&reader.path)?;
+            reader.file.read_from_device(&mut window, start).read_from(&reader.path)?;
             continue;
         }
         match Frame::parse(rest, offset, reader.salt).filter(|frame| frame.is_intact) {

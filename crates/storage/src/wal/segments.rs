@@ -1,20 +1,26 @@
 //! The log's files: making them, writing to the newest, and using old ones again.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hopwire_model::StoreResult;
+use hopwire_model::{StoreError, StoreResult};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::WalOptions;
+use super::end::{End, EndNote};
 use super::format::{Batch, COUNT_MAX, Frame};
 use crate::fault::At;
 use crate::fs::{File, FileSystem};
+use crate::{Owner, is_lack_of_room};
 
 /// A new file is preallocated this much at a time, so that no one write waits for all of it.
 const GROWTH_BYTES: u64 = 256 << 10;
+/// It is kept this far ahead of its last batch. On a disk that something else has filled, that lasts
+/// for a thousand of the small batches that reads and elections add.
+const AHEAD_BYTES: u64 = 4 << 20;
 
 /// All but `end` is in the file's name, where damage to the contents cannot reach it.
 #[derive(Clone)]
@@ -22,24 +28,27 @@ pub(super) struct Segment {
     pub number: u64,
     /// Batches from this number on do not count in earlier segments: a crash tore them.
     pub first_batch: u64,
+    pub owner: Owner,
     pub salt: u64,
     /// Of its last durable batch.
     pub end: u64,
 }
 
 impl Segment {
-    pub fn from_name(name: &str) -> Option<Self> {
-        let (number, rest) = name.split_once('-')?;
-        let (first_batch, salt) = rest.split_once('-')?;
+    fn from_name(name: &str) -> Option<Self> {
+        let [number, first_batch, owner, salt] = *Vec::from_iter(name.split('-')) else {
+            return None;
+        };
         let count = |text: &str| text.parse().ok().filter(|&count: &u64| count < COUNT_MAX);
+        let word = |text: &str| u64::from_str_radix(text, 16).ok();
         let (number, first_batch) = (count(number)?, count(first_batch)?);
         let segment =
-            Self { number, first_batch, salt: u64::from_str_radix(salt, 16).ok()?, end: 0 };
+            Self { number, first_batch, owner: Owner(word(owner)?), salt: word(salt)?, end: 0 };
         (segment.name() == name).then_some(segment)
     }
 
     fn name(&self) -> String {
-        format!("{:012}-{}-{:016x}", self.number, self.first_batch, self.salt)
+        format!("{:012}-{}-{}-{:016x}", self.number, self.first_batch, self.owner, self.salt)
     }
 
     pub fn path(&self, dir: &Path) -> PathBuf {
@@ -56,6 +65,9 @@ pub(super) struct Segments {
     pub spares: Vec<Segment>,
     /// The last of `needed`. A process never adds to the segments of an earlier one.
     pub active: Option<Active>,
+    owner: Owner,
+    /// No number is used twice, even if its file is missing, since that may come back.
+    next_number: u64,
 }
 
 pub(super) struct Active {
@@ -65,25 +77,69 @@ pub(super) struct Active {
 }
 
 impl Segments {
+    /// Lists the files in `dir` as needed, and changes nothing.
+    pub fn find(
+        fs: Arc<dyn FileSystem>,
+        dir: &Path,
+        options: WalOptions,
+        noted: Option<End>,
+    ) -> StoreResult<Self> {
+        let names = match fs.list(dir) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            listed => listed.at(dir)?,
+        };
+        let (mut needed, mut owner) = (BTreeMap::new(), options.owner);
+        let is_numbered =
+            |name: &&String| name.get(..12).is_some_and(|it| it.parse::<u64>().is_ok());
+        for name in names.iter().filter(is_numbered) {
+            let path = dir.join(name);
+            let unknown = || {
+                StoreError::OtherVersion(format!(
+                    "{} is no log file of this version",
+                    path.display()
+                ))
+            };
+            let segment = Segment::from_name(name).ok_or_else(unknown)?;
+            segment.owner.check(owner, &path)?;
+            owner = Some(segment.owner);
+            needed.insert(segment.number, segment);
+        }
+        noted.map_or(Ok(()), |end| end.owner.check(owner, &EndNote::path(dir)))?;
+        let owner = owner.or(noted.map(|end| end.owner)).unwrap_or_default();
+        let after_last = needed.keys().next_back().map_or(0, |last| last + 1);
+        let next_number = after_last.max(noted.map_or(0, |end| end.segments));
+        let (dir, spares) = (dir.into(), Vec::new());
+        Ok(Self { fs, dir, options, needed, spares, active: None, owner, next_number })
+    }
+
+    pub fn end(&self, batches: u64) -> End {
+        End { batches, segments: self.next_number, owner: self.owner }
+    }
+
     /// The segment that is being written, if any is.
     pub fn active(&self) -> Option<&Segment> {
         self.active.as_ref().and(self.needed.values().next_back())
     }
 
     pub fn start(&mut self, first_batch: u64) -> StoreResult<()> {
-        let number = self.needed.keys().next_back().map_or(0, |last| last + 1);
+        let number = self.next_number;
+        self.next_number += 1;
         let salt = xxh3_64_with_seed(&number.to_le_bytes(), self.options.seed);
-        let segment = Segment { number, first_batch, salt, end: 0 };
-        let (fs, path) = (&self.fs, segment.path(&self.dir));
+        let segment = Segment { number, first_batch, owner: self.owner, salt, end: 0 };
+        let (fs, room, path) = (&self.fs, &self.options.room, segment.path(&self.dir));
         // The log may be about to be written again because its files, or its folder, were deleted.
-        fs.create_dir(&self.dir).at(&self.dir)?;
+        if !fs.exists(&self.dir).at(&self.dir)? {
+            room.wait_for(|| fs.create_dir(&self.dir)).at(&self.dir)?;
+            fs.sync_path(&self.dir).synced(&self.dir)?;
+        }
         let file = match self.spares.pop().map(|spare| spare.path(&self.dir)) {
-            Some(spare) if fs.exists(&spare).at(&spare)? => {
-                fs.rename(&spare, &path).and_then(|()| fs.open(&path)).at(&path)?
-            }
-            _ => fs.create(&path).at(&path)?,
+            Some(spare) if fs.exists(&spare).at(&spare)? => room
+                .wait_for(|| fs.rename(&spare, &path))
+                .and_then(|()| fs.open(&path))
+                .at(&path)?,
+            _ => room.wait_for(|| fs.create(&path)).at(&path)?,
         };
-        fs.sync_dir(&self.dir).at(&self.dir)?;
+        fs.sync_dir(&self.dir).synced(&self.dir)?;
         self.active = Some(Active { size: file.size().at(&path)?, path, file });
         self.needed.insert(number, segment);
         Ok(())
@@ -92,19 +148,34 @@ impl Segments {
     /// Without a sync, and so without moving the segment's end.
     pub fn write(&mut self, batch: &Batch) -> StoreResult<()> {
         let Active { path, file, size } = self.active.as_mut().expect("a batch has a segment");
-        file.write_at(&batch.bytes, batch.offset).at(path)?;
+        self.options.room.wait_for(|| file.write_at(&batch.bytes, batch.offset)).at(path)?;
         if batch.end() >= *size {
-            let goal = (batch.end() + 1).next_multiple_of(GROWTH_BYTES);
-            *size = goal.min(self.options.segment_bytes).max(batch.end());
-            file.preallocate(*size).at(path)?;
+            *size = batch.end();
+            self.grow()?;
         }
         Ok(())
+    }
+
+    /// Preallocates a little more of the active file, if there is room. Returns whether it did.
+    pub fn grow(&mut self) -> StoreResult<bool> {
+        let end = self.active().map_or(0, |active| active.end);
+        let Some(Active { path, file, size }) = &mut self.active else { return Ok(false) };
+        let goal = (*size + 1).next_multiple_of(GROWTH_BYTES).min(self.options.segment_bytes);
+        if goal <= *size || *size > end + AHEAD_BYTES {
+            return Ok(false);
+        }
+        match file.preallocate(goal) {
+            Err(error) if is_lack_of_room(&error) => return Ok(false),
+            grown => grown.at(path)?,
+        }
+        *size = goal;
+        Ok(true)
     }
 
     pub fn append(&mut self, batch: &Batch) -> StoreResult<()> {
         self.write(batch)?;
         let Active { path, file, .. } = self.active.as_ref().expect("it was just written");
-        file.sync().at(path)?;
+        file.sync().synced(path)?;
         self.needed.get_mut(&batch.segment).expect("the active one is needed").end = batch.end();
         Ok(())
     }

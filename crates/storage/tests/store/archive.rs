@@ -188,3 +188,14 @@ fn reads_that_wait_for_a_hanging_archive_leave_room_for_those_of_this_disk() {
     assert_eq!(store.take_stretch(new).unwrap().rows().unwrap().len(), 2);
     assert!(matches!(store.take_stretch(old), Err(StoreError::Pending)));
 }
+
+#[test]
+fn by_default_the_archive_never_has_the_only_copy() {
+    let bucket = Arc::<MemoryBucket>::default();
+    let options = Options { bucket: Some(bucket.clone()), ..tiny() };
+    let mut leader = aged(10, 150, options.clone());
+    let mut follower = Replica::with(options, 0, 1);
+    follower.catch_up(&mut leader).unwrap();
+    assert!(std::mem::take(&mut *bucket.objects.lock().unwrap()).len() > 20);
+    [leader, follower].into_iter().for_each(|replica| replica.restarted().check());
+}

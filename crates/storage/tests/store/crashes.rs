@@ -105,7 +105,7 @@ fn a_full_disk_is_a_failure_and_the_last_checkpoint_survives_it() {
     let saved = replica.reference.clone();
     replica.disk.set_capacity(Some(replica.disk.used_bytes() + 1000));
     let failure = replica.try_apply(200).and_then(|()| replica.save(2));
-    assert!(matches!(failure, Err(StoreError::Failed(_))));
+    assert!(matches!(failure, Err(StoreError::Full(_))));
     Replica { reference: saved, ..replica.restarted() }.check();
 }
 
@@ -142,8 +142,30 @@ fn a_start_deletes_what_no_checkpoint_names() {
     replica.settle().unwrap();
     replica.disk.sync_all();
     let mut replica = Replica { reference: saved, ..replica.restarted() };
-    assert!(replica.contents() == contents);
+    // Only the open segment may have more, which is written over.
+    let (found, open) = (replica.contents(), format!("segment-{}", replica.store.open_segment()));
+    assert!(found.keys().eq(contents.keys()));
+    for (name, bytes) in found {
+        assert!(
+            bytes == contents[&name]
+                || name.ends_with(&open) && bytes.starts_with(&contents[&name])
+        );
+    }
     replica.check();
+}
+
+#[test]
+fn a_folder_that_is_made_again_relies_on_no_other_thread_to_sync_those_above() {
+    for luck in 0..20 {
+        let mut replica = Replica::filled(0, luck, 100);
+        let fs = replica.disk.file_system();
+        fs.remove(Path::new("/data")).unwrap();
+        // Another thread has made it again, and has yet to sync its name.
+        replica.disk.fail_after(1, Fault::Error);
+        fs.create_dir(Path::new("/data")).unwrap_err();
+        replica.apply_and_save(100, 2);
+        replica.restarted().check();
+    }
 }
 
 #[test]

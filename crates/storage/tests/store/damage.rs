@@ -5,6 +5,7 @@ use std::path::Path;
 use hopwire_disk::Disk;
 use hopwire_model::encoding::FORMAT;
 use hopwire_model::*;
+use hopwire_storage::{Options, Owner};
 
 use crate::reference::*;
 use crate::replica::*;
@@ -202,4 +203,39 @@ fn a_repair_is_not_seen_to_end_before_the_store_reads_the_sound_file() {
         }
     }
     assert!(replica.store.version(&object(0)).unwrap().state.is_some());
+}
+
+#[test]
+fn another_nodes_or_another_groups_store_is_refused_and_left_as_it_is() {
+    let of = |node: &str| Options { owner: Some(Owner::named(node.as_bytes())), ..tiny() };
+    let mut replica = Replica::with(of("a"), 0, 0);
+    replica.fill(100);
+    let Replica { disk, reference, .. } = replica;
+    let open = |dir, options| Replica::open_in(dir, disk.clone(), options, reference.clone(), 0);
+    // A tool opens anybody's, and leaves it theirs.
+    open(DIR, tiny()).unwrap().save(2).unwrap();
+    open(DIR, of("a")).unwrap().check();
+
+    let (files, other) = (disk.files("/"), "/data/controller-2");
+    assert!(matches!(open(DIR, of("b")), Err(StoreError::OtherOwner(_))));
+    assert_eq!(disk.files("/"), files);
+    disk.file_system().rename(Path::new(DIR), Path::new(other)).unwrap();
+    assert!(matches!(open(other, of("a")), Err(StoreError::OtherOwner(_))));
+}
+
+#[test]
+fn a_blend_that_passes_the_checksum_is_never_taken_where_no_right_one_can_be_made() {
+    let replica = Replica::filled(0, 0, 300).restarted_after(|disk| {
+        // Both have the same false byte, and a CRC that suits it. Each is also spoiled elsewhere.
+        for (name, start) in [("manifest", 20), ("manifest.copy", 100)] {
+            disk.corrupt(&Path::new(DIR).join(name), |bytes| {
+                let body = 8..bytes.len() - 8;
+                bytes[200] ^= 3;
+                let crc = crc32fast::hash(&bytes[body]);
+                bytes[4..8].copy_from_slice(&crc.to_le_bytes());
+                bytes[start..][..40].iter_mut().for_each(|it| *it ^= 8);
+            });
+        }
+    });
+    assert_eq!(replica.checkpoint, None);
 }

@@ -10,4 +10,6 @@ mod memory;
 mod reference;
 mod repair;
 mod replica;
+mod room;
+mod sectors;
 mod splits;

@@ -11,7 +11,7 @@ use rand::Rng;
 use crate::reference::{close_index, object, put, seal};
 use crate::replica::*;
 
-fn group_of(size: u64, log: u64) -> Vec<Replica> {
+pub fn group_of(size: u64, log: u64) -> Vec<Replica> {
     (0..size).map(|luck| Replica::filled(log, 10 * log + luck, 700)).collect()
 }
 
@@ -33,12 +33,12 @@ fn exchange_copies_through(
     }
 }
 
-fn exchange_copies(group: &mut [Replica]) {
+pub fn exchange_copies(group: &mut [Replica]) {
     exchange_copies_through(group, |_, bytes| bytes);
 }
 
 /// Every answer is right, and a scrub from a fresh start finds nothing.
-fn assert_sound(group: Vec<Replica>, contents: Option<&BTreeMap<PathBuf, Vec<u8>>>) {
+pub fn assert_sound(group: Vec<Replica>, contents: Option<&BTreeMap<PathBuf, Vec<u8>>>) {
     for mut replica in group {
         assert_eq!(replica.store.health().repairs, []);
         replica.check();
@@ -229,4 +229,98 @@ fn a_laggard_is_given_what_its_peer_has_only_in_the_archive() {
     exchange_copies(&mut group);
     assert_eq!(group[0].store.health().repairs, []);
     assert!(group[0].contents() == contents);
+}
+
+#[test]
+fn no_start_cuts_off_history_that_a_peer_may_need() {
+    for loses_manifests in [false, true] {
+        let [mut victim, mut holder] = [0, 1].map(|luck| Replica::filled(0, luck, 200));
+        let first = victim.store.open_segment();
+        victim.fill(300);
+        // The holder has the same history, beyond its checkpoint, and its log is lost.
+        holder.apply(300);
+        holder.settle().unwrap();
+        holder.disk.sync_all();
+        let manifests = holder.files_named("manifest").into_iter().filter(|_| loses_manifests);
+        let holder = holder
+            .restarted_after(|disk| manifests.for_each(|it| disk.corrupt(&it, Vec::clear)))
+            .restarted();
+        let (contents, last) = (victim.contents(), victim.store.open_segment());
+        let later = (first..=last).flat_map(|it| victim.files_named(&format!("segment-{it}.")));
+        let later = Vec::from_iter(later);
+        assert!(later.len() > 3);
+        let victim = victim
+            .restarted_after(|disk| later.iter().for_each(|it| disk.corrupt(it, |it| it.fill(0))));
+        let mut group = [victim, holder];
+        exchange_copies(&mut group);
+        let [mut victim, mut holder] = group;
+        assert!(victim.store.health().repairs.is_empty() && victim.contents() == contents);
+
+        // They go once a checkpoint has those segments again.
+        holder.catch_up(&mut victim).unwrap();
+        holder.fill(100);
+        assert_eq!(holder.disk.files(format!("{DIR}.lost")), [] as [PathBuf; 0]);
+    }
+}
+
+/// One segment of many blocks, and a little after it.
+fn with_a_long_segment(luck: u64) -> Replica {
+    let mut replica = Replica::new(0, luck);
+    (1..1500).for_each(|tick| put(&mut replica.store, &object(tick as u32), "x", tick));
+    seal(&mut replica.store).unwrap();
+    replica.fill(0);
+    replica
+}
+
+#[test]
+fn any_amount_of_lost_history_is_counted_and_keeps_no_other_from_being_repaired() {
+    let mut group = [0, 1, 2].map(with_a_long_segment);
+    let spoil = |replica: &Replica, percents: std::ops::Range<usize>| {
+        replica.disk.corrupt(&replica.files_named("segment-0.")[0], |bytes| {
+            let percent = bytes.len() / 100;
+            bytes[percents.start * percent..percents.end * percent].fill(0);
+        });
+    };
+    group.iter().for_each(|replica| spoil(replica, 0..50));
+    let contents = group[0].contents();
+    // The second place is spoiled only once the repair has been stuck for a while.
+    for percents in [60..70, 72..80] {
+        spoil(&group[0], percents);
+        exchange_copies(&mut group);
+        assert!(group[0].contents() == contents);
+        let repairs = group[0].store.health().repairs;
+        assert!(matches!(&repairs[..], [it] if it.is_stuck && it.wanted.len() == 32));
+    }
+}
+
+#[test]
+fn damage_behind_a_lost_frame_is_repaired_and_waited_for_no_longer_even_with_a_peer_down() {
+    let mut group = [0, 1].map(with_a_long_segment);
+    let path = group[0].files_named("segment-0.").remove(0);
+    for replica in &group {
+        replica.disk.corrupt(&replica.files_named("segment-0.")[0], |it| it[..20_000].fill(0));
+    }
+    let contents = group[0].contents();
+    group[0].disk.corrupt(&path, |bytes| bytes[40_000..41_000].fill(0));
+    exchange_copies(&mut group);
+    assert!(group[0].contents() == contents);
+}
+
+#[test]
+fn the_history_of_another_group_is_not_taken_for_its_own_with_that_groups_summaries_either() {
+    let (mut group, other) = (group_of(2, 0), Replica::filled(1, 0, 700));
+    let (contents, foreign) = (group[0].contents(), other.contents());
+    for path in group[0].files().iter().filter(|it| foreign.contains_key(&it.with_extension(""))) {
+        let bytes = &foreign[&path.with_extension("")];
+        group[0].disk.corrupt(path, |own| own.iter_mut().zip(bytes).for_each(|(a, b)| *a = *b));
+    }
+    is_damage(group[0].try_check());
+    // A peer with another history repairs nothing, and spoils nothing.
+    let mut with_a_stranger = [group.remove(0).restarted(), other];
+    exchange_copies(&mut with_a_stranger);
+    let [mut victim, _] = with_a_stranger;
+    assert!(is_damage(victim.try_check()));
+    group.insert(0, victim);
+    exchange_copies(&mut group);
+    assert_sound(group, Some(&contents));
 }

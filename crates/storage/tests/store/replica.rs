@@ -252,7 +252,7 @@ pub struct MemoryBucket {
 
 impl MemoryBucket {
     pub fn options(self: &Arc<Self>) -> Options {
-        Options { bucket: Some(self.clone()), ..tiny() }
+        Options { bucket: Some(self.clone()), drops_archived: true, ..tiny() }
     }
 
     fn check(&self) -> io::Result<()> {

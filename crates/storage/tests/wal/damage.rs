@@ -5,7 +5,7 @@ use hopwire_storage::fs::FileSystem;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::node::{DIR, Logs, Node, PAGE, appending, entry, group, seeds};
+use crate::node::{DIR, Logs, Node, PAGE, appending, entry, group, seeds, taking_turns};
 
 fn damaged_groups(logs: &Logs) -> Vec<GroupId> {
     logs.iter().filter(|(_, log)| !log.before_damage.is_empty()).map(|(id, _)| *id).collect()
@@ -24,16 +24,6 @@ fn harm(node: &mut Node, files: &[PathBuf]) {
         4 => disk.corrupt(file, |bytes| bytes.truncate(random.random_range(0..=bytes.len()))),
         _ => disk.remove(file).unwrap(),
     }
-}
-
-/// Four groups, of which group `n` writes "`n`/`index`" alone in each of its batches.
-fn taking_turns(rounds: u64) -> Node {
-    let mut node = Node::new(0);
-    for (index, number) in (1..=rounds).flat_map(|index| (0..4).map(move |it| (index, it))) {
-        node.write(&[(group(number), appending(entry(index, format!("<{number}/{index}>"))))])
-            .unwrap();
-    }
-    node
 }
 
 #[test]
@@ -124,21 +114,33 @@ fn damage_does_not_bring_a_removed_group_back() {
     assert_eq!(node.restart()[&group(1)].before_damage, [[]]);
 }
 
-/// The loss of the log's very end cannot be told from an old disk, so the newest file is spared.
 #[test]
 fn a_log_is_as_it_was_written_or_says_that_it_is_not() {
+    assert_as_written_or_told(false);
+}
+
+#[test]
+fn so_is_one_whose_newest_file_is_harmed_too() {
+    assert_as_written_or_told(true);
+}
+
+fn assert_as_written_or_told(harms_the_end: bool) {
     let mut losses = 0;
     for seed in seeds(500) {
         let mut node = Node::new(seed);
         node.run(10 + seed as u32 % 140);
         let mut files = node.files();
-        files.pop();
+        files.pop_if(|_| !harms_the_end);
         (0..node.random.random_range(1..4)).for_each(|_| harm(&mut node, &files));
         let found = node.restart();
         for id in (0..6).map(group) {
             let [log, expected] =
                 [&found, &node.logs].map(|it| it.get(&id).cloned().unwrap_or_default());
             losses += log.before_damage.len();
+            // A group of which nothing at all is left is an empty disk, and knows it.
+            if harms_the_end && !found.contains_key(&id) {
+                continue;
+            }
             assert!(log == expected || !log.before_damage.is_empty(), "seed {seed}");
             let mut entries = log.before_damage.iter().flatten().chain(&log.entries);
             assert!(entries.all(|it| node.entries.contains(&(id, it.clone()))), "seed {seed}");
@@ -199,4 +201,76 @@ fn a_log_whose_folder_is_deleted_is_written_again() {
     node.idle();
     node.wal.take_damaged().into_iter().for_each(|id| node.rewrite(id));
     assert_eq!(node.restart(), node.logs);
+}
+
+fn rewritten(terms: &[u64]) -> Node {
+    let mut node = Node::new(0);
+    for (index, &term) in (1..).zip(terms) {
+        let mut entry = entry(index, format!("<{index}>"));
+        entry.position.term = term;
+        node.write(&[(group(0), appending(entry))]).unwrap();
+    }
+    node.rewrite(group(0));
+    node
+}
+
+#[test]
+fn damage_to_a_log_that_was_written_afresh_costs_only_the_entry_that_it_hits() {
+    // A term's first entry goes with the one before it.
+    for (hit, lost) in [(1, 1..2), (2, 2..3), (3, 3..5), (4, 3..5), (5, 5..6), (6, 6..7)] {
+        let mut node = rewritten(&[1, 1, 1, 2, 2, 2]);
+        let text = format!("<{hit}>");
+        node.disk.corrupt(&node.files().pop().unwrap(), |bytes| {
+            let start = bytes.windows(3).rposition(|it| it == text.as_bytes()).unwrap();
+            bytes[start..][..3].fill(0);
+        });
+        let found = node.restart().remove(&group(0)).unwrap();
+        let mut expected = node.logs[&group(0)].clone();
+        expected.entries.retain(|entry| !lost.contains(&entry.position.index));
+        assert_eq!([found.before_damage.concat(), found.entries].concat(), expected.entries);
+        assert_eq!((found.before_damage.len(), found.term_and_vote), (1, expected.term_and_vote));
+    }
+}
+
+#[test]
+fn a_log_that_is_being_written_afresh_is_the_old_one_until_all_of_it_is_durable() {
+    let entries = Vec::from_iter((5..60).map(|index| entry(index, [7; 100])));
+    let afresh = [(group(0), LogWrite { clear: true, entries, ..LogWrite::default() })];
+    let mut outcomes = [0, 0];
+    for (operations, seed) in (0..6).flat_map(|it| seeds(30).map(move |seed| (it, seed))) {
+        let mut node = taking_turns(1);
+        node.disk.fail_after(operations, hopwire_disk::Fault::Stop);
+        drop(node.write(&afresh));
+        node.disk.power_cut(seed);
+        let found = node.restart();
+        assert!(found == node.logs || found == node.intended, "{operations}, seed {seed}");
+        outcomes[usize::from(found == node.intended)] += 1;
+    }
+    assert!(outcomes.iter().all(|&count| count > 10), "{outcomes:?}");
+}
+
+#[test]
+fn rot_under_a_cached_page_of_the_log_is_found_while_the_cache_can_mend_it() {
+    let mut node = taking_turns(3);
+    node.disk.rot_under_the_cache(&node.files()[0], 0..512);
+    node.wal.scrub(u64::MAX).unwrap();
+    node.idle();
+    node.disk.power_cut(0);
+    assert_eq!(node.restart(), node.logs);
+}
+
+#[test]
+fn the_log_spares_a_sector_that_is_refused_at_a_start_or_beside_a_write() {
+    let mut node = taking_turns(1);
+    node.disk.read_pages_before_writing();
+    let (file, last) = (node.files().remove(0), 3 * PAGE as u64);
+    // In the padding after the last batch, which a start writes again.
+    node.disk.make_unreadable(&file, last + 3584..last + 4096);
+    node.disk.corrupt(&file, |bytes| bytes.truncate(4 * PAGE));
+    drop(crate::node::try_open(&node.disk.snapshot(), 1).unwrap());
+
+    node.disk.make_unreadable(&file, last..last + 512);
+    assert!(!node.restart().contains_key(&group(3)));
+    node.disk.make_readable(&file);
+    assert_eq!(node.restart()[&group(3)].term_and_vote, node.logs[&group(3)].term_and_vote);
 }

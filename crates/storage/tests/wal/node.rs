@@ -15,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 pub const PAGE: usize = 4096;
 pub const SEGMENT_BYTES: u64 = 16 << 10;
 pub const DIR: &str = "/node/log";
+pub const NOTE: &str = "/node/log.end";
 
 pub type Logs = BTreeMap<GroupId, SavedLog>;
 
@@ -35,10 +36,23 @@ pub fn appending(entry: LogEntry) -> LogWrite {
     LogWrite { entries: vec![entry], term_and_vote, ..LogWrite::default() }
 }
 
-pub fn try_open(disk: &Disk, seed: u64) -> StoreResult<(Wal, Logs)> {
+pub fn options(seed: u64) -> WalOptions {
     let (segment_bytes, slack_bytes) = (SEGMENT_BYTES, 3 * SEGMENT_BYTES);
-    let options = WalOptions { seed, segment_bytes, slack_bytes, spare_segments: 2 };
-    Wal::open(disk.file_system(), Path::new(DIR), options)
+    WalOptions { segment_bytes, slack_bytes, spare_segments: 2, ..WalOptions::new(seed) }
+}
+
+pub fn try_open(disk: &Disk, seed: u64) -> StoreResult<(Wal, Logs)> {
+    Wal::open(disk.file_system(), Path::new(DIR), options(seed))
+}
+
+/// Four groups, of which group `n` writes "`n`/`index`" alone in each of its batches.
+pub fn taking_turns(rounds: u64) -> Node {
+    let mut node = Node::new(0);
+    for (index, number) in (1..=rounds).flat_map(|index| (0..4).map(move |it| (index, it))) {
+        node.write(&[(group(number), appending(entry(index, format!("<{number}/{index}>"))))])
+            .unwrap();
+    }
+    node
 }
 
 pub struct Node {
@@ -96,6 +110,7 @@ impl Node {
             }
             1..15 => self.wal.maintain().map(drop),
             15..20 => self.wal.scrub(10_000),
+            20..25 => self.wal.end_note().sync(),
             _ => {
                 let (mut logs, count) = (self.logs.clone(), self.random.random_range(1..=4));
                 let writes = groups[..count].iter().map(|&id| {
@@ -123,6 +138,13 @@ impl Node {
         let SavedLog { entries, term_and_vote, .. } = self.logs[&id].clone();
         self.write(&[(id, LogWrite { clear: true, entries, term_and_vote, ..Default::default() })])
             .unwrap();
+    }
+
+    /// Makes the writes as far as their sync, and no further, as if the power then failed.
+    pub fn write_unnoted(&mut self, writes: &[(GroupId, LogWrite)]) {
+        let note = self.disk.corrupt(Path::new(NOTE), |bytes| bytes.clone());
+        self.wal.write(writes).unwrap();
+        self.disk.corrupt(Path::new(NOTE), |bytes| *bytes = note);
     }
 
     pub fn files(&self) -> Vec<PathBuf> {

@@ -1,14 +1,16 @@
 use hopwire_model::LogWrite;
 
-use crate::node::{Node, SEGMENT_BYTES, appending, entry, group};
+use crate::node::{Node, PAGE, SEGMENT_BYTES, appending, entry, group};
 
-/// Group 0 writes 4 MB, and needs only the last entry. Returns the most that the disk held.
+const NOTE_BYTES: u64 = 3 * PAGE as u64;
+
+/// Group 0 writes 4 MB, and needs only the last entry. Returns the most that the segments held.
 fn churn(node: &mut Node, mut beside: impl FnMut(&mut Node, u64)) -> u64 {
     let most = (1..=2000).map(|index| {
         let write = LogWrite { trim_below: Some(index), ..appending(entry(index, [7; 2000])) };
         node.write(&[(group(0), write)]).unwrap();
         beside(node, index);
-        node.disk.used_bytes()
+        node.disk.used_bytes() - NOTE_BYTES
     });
     most.max().unwrap()
 }

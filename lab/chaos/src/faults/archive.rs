@@ -29,6 +29,7 @@ pub fn create(dir: &Path) -> Result<ArchiveConfig> {
         url: ArchiveUrl::Folder(LINK.into()),
         seal_every: Duration::from_millis(500),
         close_index_every: Duration::from_secs(2),
+        drop_local_copies: true,
     })
 }
 

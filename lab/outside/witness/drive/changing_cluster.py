@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .client import ask_once
 from .dev_cluster import DevCluster, Node
 
-SETTINGS = {"replace_after": '"8s"', "lease_reads_per_second": "1", "seal_every": '"2s"', "close_index_every": '"10s"'}
+SETTINGS = {"replace_after": '"8s"', "lease_reads_per_second": "1", "seal_every": '"2s"', "close_index_every": '"10s"', "drop_local_copies": "true"}
 
 
 class ChangingCluster(DevCluster):

@@ -12,6 +12,8 @@ use super::Disk;
 use crate::chance::Chance;
 
 const DIR: &str = "/log";
+/// A real node syncs the note of the log's end ten times a second.
+const BATCHES_PER_NOTE_SYNC: u64 = 16;
 /// Is written in order to be destroyed.
 const DOOMED: &[u8] = b"a write that will be lost";
 
@@ -19,11 +21,12 @@ impl Disk {
     /// With limits so small that a short run fills segments, and copies records out of them.
     pub fn open_log(&mut self, random: &mut impl Rng) -> Wal {
         let segment_bytes = random.pick(&[8 << 10, 32 << 10, 256 << 10]);
+        let seed = random.random();
         let options = WalOptions {
-            seed: random.random(),
             segment_bytes,
             slack_bytes: segment_bytes * random.pick(&[0, 8]),
             spare_segments: random.pick(&[0, 2]),
+            ..WalOptions::new(seed)
         };
         let (wal, logs) = open(&self.files, options);
         assert_eq!(logs, self.logs, "a start read something other than was written");
@@ -37,6 +40,9 @@ impl Disk {
 
     pub fn write_log(&mut self, wal: &mut Wal, writes: &[(GroupId, LogWrite)]) {
         wal.write(writes).expect("a sound disk");
+        if wal.stats().batches.is_multiple_of(BATCHES_PER_NOTE_SYNC) {
+            wal.end_note().sync().expect("a sound disk");
+        }
         self.logs_replaced += writes.iter().filter(|(_, write)| write.clear).count();
         self.apply(writes);
     }

@@ -71,6 +71,7 @@ pub fn options(plan: &Plan, archive: Arc<dyn Bucket>) -> Options {
     Options {
         memory_bytes: storage.memory_bytes,
         bucket: storage.has_archive.then_some(archive),
+        drops_archived: true,
         receipt_retention: plan.timing.receipt_retention,
         dated_id_window: Some(plan.timing.dated_id_window),
         segment_bytes: storage.segment_bytes,
