@@ -21,6 +21,8 @@ pub enum FileKind {
     Heads,
     /// A sorted run of receipts' keys.
     Receipts,
+    /// The same, of sends that bore no date. It is never dropped.
+    LastingReceipts,
     /// A sorted run of destroyed objects.
     Tombstones,
     /// The same, of those with dated ids. It is dropped once none of them could be created.
@@ -28,17 +30,23 @@ pub enum FileKind {
 }
 
 impl FileKind {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Segment,
         Self::Index,
         Self::Heads,
         Self::Receipts,
+        Self::LastingReceipts,
         Self::Tombstones,
         Self::DatedTombstones,
     ];
     /// Each sealed segment adds one run of each of these, and runs are merged.
-    pub const RUNS: [Self; 4] =
-        [Self::Heads, Self::Receipts, Self::Tombstones, Self::DatedTombstones];
+    pub const RUNS: [Self; 5] = [
+        Self::Heads,
+        Self::Receipts,
+        Self::LastingReceipts,
+        Self::Tombstones,
+        Self::DatedTombstones,
+    ];
 }
 
 /// A file is named by the segments that it covers.
@@ -67,6 +75,7 @@ impl fmt::Display for FileId {
             FileKind::Index => write!(f, "index-{first}-{end}"),
             FileKind::Heads => write!(f, "heads-{first}-{end}"),
             FileKind::Receipts => write!(f, "receipts-{first}-{end}"),
+            FileKind::LastingReceipts => write!(f, "lasting-{first}-{end}"),
             FileKind::Tombstones => write!(f, "tombstones-{first}-{end}"),
             FileKind::DatedTombstones => write!(f, "dated-{first}-{end}"),
         }

@@ -105,8 +105,8 @@ pub trait Archive {
     /// Adds a transaction's record under its call's key. They come only roughly in identifier order.
     fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()>;
 
-    /// Expires the receipts whose identifiers are from before `time`, which only rises. Their
-    /// records stay. No checkpoint keeps this, so say it again after a start and after an import.
+    /// Expires the receipts whose identifiers are from before `time`, which only rises, but for those of
+    /// undated sends. Their records stay. No checkpoint keeps this, so say it again after a start and after an import.
     fn expire_receipts(&mut self, time: Time);
 
     /// Starts offering `gathering` the entries and records that are here now. That takes

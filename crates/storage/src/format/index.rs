@@ -10,8 +10,15 @@ use super::{page, take};
 /// In a run of receipts, under the call's key.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Receipt {
+    /// It expires once the retention has passed since this: see [`super::row::Row::receipt`].
     pub time: Time,
     pub address: Address,
+}
+
+impl Receipt {
+    pub fn run(&self) -> FileKind {
+        if self.time == Time::MAX { FileKind::LastingReceipts } else { FileKind::Receipts }
+    }
 }
 
 /// In a run of tombstones, under the object's id: enough of its last entry to vote by.

@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use hopwire_model::encoding::encode_into;
 use hopwire_model::{
-    Call, Change, Entry, HistoryId, Item, ObjectId, ReceiptKey, Record, Revision, Seq, State,
-    StoreResult, Version,
+    Call, Change, Entry, HistoryId, Item, ObjectId, ReceiptKey, Record, Revision, SendId, Seq,
+    State, StoreResult, Time, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +51,13 @@ pub fn decode_entry(mut body: &[u8]) -> StoreResult<Entry> {
 }
 
 pub fn encode_record(id: HistoryId, record: &Record, body: &mut Vec<u8>) {
-    // `Row::receipt_key` counts on the call being a record's first field.
+    // `Row::receipt` counts on the call and the send being a record's first fields.
     encode_into(&(id, record), body);
+}
+
+/// The receipt of a send with no date never expires, since a copy of that send may come at any time.
+pub fn receipt_time(id: HistoryId, send: SendId) -> Time {
+    if send.is_undated { Time::MAX } else { id.time }
 }
 
 pub fn rows(block: &[u8]) -> impl Iterator<Item = StoreResult<Row<'_>>> {
@@ -104,10 +109,10 @@ impl<'a> Row<'a> {
         take(&mut self.body)
     }
 
-    /// A record's key is a hash, which would not compress, so it is not stored.
-    pub fn receipt_key(mut self) -> StoreResult<(HistoryId, ReceiptKey)> {
-        let (id, call): (_, Call) = take(&mut self.body)?;
-        Ok((id, call.receipt_key()))
+    /// A record's key, which is a hash and so is not stored, and the time of its receipt.
+    pub fn receipt(mut self) -> StoreResult<(ReceiptKey, Time)> {
+        let (id, call, send): (_, Call, _) = take(&mut self.body)?;
+        Ok((call.receipt_key(), receipt_time(id, send)))
     }
 
     pub fn item(self) -> StoreResult<Item> {

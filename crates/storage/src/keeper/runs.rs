@@ -26,7 +26,9 @@ pub fn of_segment(segment: &Stored, kinds: &[FileKind]) -> StoreResult<Vec<Store
             Description::new(FileId { kind, ..segment.id() }, segment.description.span);
         let mut writer = Writer::new(description, &segment.folder)?;
         match kind {
-            FileKind::Receipts => sorted.write_receipts(&mut writer)?,
+            FileKind::Receipts | FileKind::LastingReceipts => {
+                sorted.write_receipts(kind, &mut writer)?
+            }
             FileKind::Tombstones | FileKind::DatedTombstones => {
                 sorted.write_tombstones(kind, &mut writer)?
             }
@@ -57,8 +59,8 @@ impl<'a> Sorted<'a> {
             for row in row::rows(rows) {
                 let row = row?;
                 if row.is_record() {
-                    let (id, key) = row.receipt_key()?;
-                    receipts.push((key, Receipt { time: id.time, address }));
+                    let (key, time) = row.receipt()?;
+                    receipts.push((key, Receipt { time, address }));
                 } else {
                     let start = ids.len() as u32;
                     ids.extend_from_slice(row.object);
@@ -120,9 +122,10 @@ impl<'a> Sorted<'a> {
     }
 
     /// A key may be used again once its receipt has expired. The newest counts.
-    fn write_receipts(&self, writer: &mut Writer) -> StoreResult<()> {
+    fn write_receipts(&self, kind: FileKind, writer: &mut Writer) -> StoreResult<()> {
         let mut value = Vec::new();
-        for (key, receipt) in self.receipts.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last) {
+        let newest = self.receipts.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last);
+        for (key, receipt) in newest.filter(|(_, receipt)| receipt.run() == kind) {
             encode_into(receipt, &mut value);
             writer.push(&key.0, &value)?;
             value.clear();

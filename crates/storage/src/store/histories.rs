@@ -103,17 +103,21 @@ impl FileStore {
 
     fn find_receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<Receipt>> {
         self.check_readable()?;
-        let mut receipt = self.recent.receipt(key);
-        if receipt.is_none() {
-            let found = find_in(self.catalog.of(FileKind::Receipts).iter().rev(), &key.0);
-            receipt = self
-                .shared
-                .reporting(found)?
-                .map(|it| decode_stored(&it, "a receipt"))
-                .transpose()?;
-        }
         // Judged here, and not by when runs happen to be deleted, so that all replicas agree.
-        Ok(receipt.filter(|receipt| receipt.time >= self.expired_before))
+        let is_kept = |receipt: &Receipt| receipt.time >= self.expired_before;
+        if let Some(receipt) = self.recent.receipt(key) {
+            return Ok(Some(receipt).filter(is_kept));
+        }
+        // A key whose receipt has expired may have been used again, with no date.
+        for kind in [FileKind::Receipts, FileKind::LastingReceipts] {
+            let found =
+                self.shared.reporting(find_in(self.catalog.of(kind).iter().rev(), &key.0))?;
+            let receipt = found.map(|it| decode_stored(&it, "a receipt")).transpose()?;
+            if receipt.as_ref().is_some_and(is_kept) {
+                return Ok(receipt);
+            }
+        }
+        Ok(None)
     }
 
     /// Reads a block of a segment, if that takes no I/O.
@@ -353,7 +357,8 @@ impl Archive for FileStore {
         self.check_readable()?;
         self.scratch.clear();
         row::encode_record(id, record, &mut self.scratch);
-        self.recent.add_record(Row { object: &[], body: &self.scratch }, id, key);
+        let time = row::receipt_time(id, record.send);
+        self.recent.add_record(Row { object: &[], body: &self.scratch }, id, key, time);
         self.write_if_full()
     }
 

@@ -288,7 +288,7 @@ pub fn record_in(block: &[u8], key: ReceiptKey) -> StoreResult<(HistoryId, Recor
     let mut found = None;
     for row in row::rows(block) {
         let row = row?;
-        if row.is_record() && row.receipt_key()?.1 == key {
+        if row.is_record() && row.receipt()?.0 == key {
             found = Some(row);
         }
     }

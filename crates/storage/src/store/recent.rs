@@ -8,7 +8,7 @@ use std::mem::take;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hopwire_model::{HistoryId, ObjectId, ReceiptKey};
+use hopwire_model::{HistoryId, ObjectId, ReceiptKey, Time};
 
 use crate::format::contents::Span;
 use crate::format::index::Receipt;
@@ -100,8 +100,8 @@ impl Recent {
         self.open().created.push(object.clone());
     }
 
-    pub fn add_record(&mut self, row: Row, id: HistoryId, key: ReceiptKey) {
-        let receipt = Receipt { time: id.time, address: self.address };
+    pub fn add_record(&mut self, row: Row, id: HistoryId, key: ReceiptKey, time: Time) {
+        let receipt = Receipt { time, address: self.address };
         self.open().receipts.insert(key, receipt);
         self.add_row(row, id);
     }

@@ -56,8 +56,8 @@ impl FileStore {
         for row in row::rows(block) {
             let row = row?;
             if row.is_record() {
-                let (id, key) = row.receipt_key()?;
-                self.recent.add_record(row, id, key);
+                let (key, time) = row.receipt()?;
+                self.recent.add_record(row, row.id()?, key, time);
             } else {
                 let object = row::object_id(row.object)?;
                 let slot = self.heads.find(&object);

@@ -173,3 +173,31 @@ fn a_replica_whose_history_differs_finds_that_out_at_a_later_seal() {
     }
     assert_eq!(group.map(|replica| replica.store.health().diverged_at), [None, None, Some(0)]);
 }
+
+#[test]
+fn the_receipt_of_a_send_with_no_date_outlives_the_retention_a_restart_and_a_move() {
+    let (mut replica, [dated, undated]) = (Replica::new(0, 0), [16, 23]);
+    // Key 2 is used again with no date, while the run with its expired receipt is still there.
+    for (number, tick) in [(0, undated), (1, dated), (2, dated), (2, 20_000 + undated)] {
+        replica.store.expire_receipts(id_at(tick).time - RETENTION);
+        add_record(&mut replica.store, number, tick).unwrap();
+        seal(&mut replica.store).unwrap();
+    }
+    let assert_kept = |replica: &mut Replica| {
+        replica.store.expire_receipts(id_at(1 << 40).time);
+        let mut id =
+            |number| replica.wait(|store| store.receipt(key(number))).unwrap().map(|it| it.0);
+        assert_eq!(
+            [0, 1, 2].map(&mut id),
+            [Some(id_at(undated)), None, Some(id_at(20_000 + undated))]
+        );
+    };
+    assert_kept(&mut replica);
+    replica.settle().unwrap();
+    assert_kept(&mut replica);
+    replica.fill(0);
+    assert!(replica.files_named("receipts").is_empty());
+    let mut newcomer = Replica::new(0, 1);
+    newcomer.catch_up(&mut replica).unwrap();
+    [replica.restarted(), newcomer].iter_mut().for_each(assert_kept);
+}

@@ -58,7 +58,8 @@ fn record(number: u64, tick: u64) -> Record {
         attempts: 1,
         leased: Vec::new(),
         hops: 2,
-        send: Default::default(),
+        // Now and then a key is used with no date, and then never again.
+        send: SendId { is_undated: tick % 16 == 7, serial: tick },
     }
 }
 
@@ -169,7 +170,9 @@ impl Reference {
     }
 
     fn receipt(&self, key: ReceiptKey) -> Option<(HistoryId, Record)> {
-        let kept = |(id, _): &&(HistoryId, Record)| id.time + RETENTION >= self.newest_record;
+        let kept = |(id, record): &&(HistoryId, Record)| {
+            record.send.is_undated || id.time + RETENTION >= self.newest_record
+        };
         self.records.get(&key).filter(kept).cloned()
     }
 }

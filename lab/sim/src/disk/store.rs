@@ -149,7 +149,8 @@ impl Expected {
         chronicle: &'a Chronicle,
         key: ReceiptKey,
     ) -> Option<(HistoryId, &'a Record)> {
-        chronicle.record(key, self.length).filter(|(id, _)| id.time >= self.expired_before)
+        let newest = chronicle.record(key, self.length);
+        newest.filter(|(id, record)| record.send.is_undated || id.time >= self.expired_before)
     }
 
     /// Only a dated id that was destroyed, and only after a commit beyond its window.
