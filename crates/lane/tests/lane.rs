@@ -96,7 +96,6 @@ impl Runner for Adder {
             verdict: Verdict::Returned(Default::default()),
             claims: vec![claim],
             unmade: Vec::new(),
-            forgone: Vec::new(),
             reads: vec![(need, version)],
             called_now: !arguments.is_empty(),
             ignored_arguments: false,

@@ -95,7 +95,13 @@ pub fn kind() -> &'static Kind {
         };
         let names = "member operator sender target message arguments due program refused reason";
         let fields = names.split(' ').map(field).collect();
-        Kind { name: KIND.into(), fields, messages: Vec::new(), owner: Some("member".into()) }
+        Kind {
+            name: KIND.into(),
+            fields,
+            messages: Vec::new(),
+            owner: Some("member".into()),
+            shared: None,
+        }
     });
     &LETTER
 }

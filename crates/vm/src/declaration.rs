@@ -45,6 +45,12 @@ fn check_kind(kind: &Kind, schema: &Schema) -> Checked {
     check_names(kind.messages.iter().map(|message| message.name.as_str()))?;
     kind.plain_fields().try_for_each(|field| check_field(field, schema))?;
     check_owner(kind)?;
+    for name in kind.shared.iter().flatten() {
+        let is_it = |field: &Field| field.name == *name && field.r#type == Type::Tally;
+        require(kind.fields.iter().any(is_it), || {
+            format!("{name:.80} is shared, but is no tally")
+        })?;
+    }
     kind.messages.iter().try_for_each(|message| {
         check_message(message, schema).map_err(|fault| format!("in {}: {fault}", message.name))
     })

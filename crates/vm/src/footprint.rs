@@ -240,8 +240,6 @@ impl Footprint {
         claims.extend(unpinned.clone().map(|touched| touched.claim(commits, revision)));
         let appended = unpinned.zip(&claims).filter(|(_, claim)| claim.appends());
         let entry_bytes = appended.map(|(touched, _)| touched.entry_bytes()).sum();
-        let undone = self.objects.iter().filter(|touched| !commits && touched.need.at.is_none());
-        let forgone = undone.map(|touched| touched.claim(true, revision)).collect();
         let is_unmade = |touched: &&Touched| {
             !commits && touched.written.is_some() && touched.version.state.is_none()
         };
@@ -252,7 +250,6 @@ impl Footprint {
         reads.extend(self.objects.into_iter().map(|touched| (touched.need, touched.version)));
         Finished {
             unmade,
-            forgone,
             verdict,
             claims,
             reads,
@@ -329,6 +326,17 @@ impl Touched {
             self.tallies.insert(place, tally::unused(index));
         }
         Ok(Tally { claim: &mut self.tallies[place], start: self.version.tally(index) })
+    }
+
+    /// Whether an amount fits is a free question about a tally's value. Invariant: this looks at
+    /// neither, and comes before the tally is claimed. So nothing that follows from the refusal, such
+    /// as its holds or its time, depends on them.
+    pub fn check_may_ask(&self, index: u32, member: &str, schema: &Schema) -> Result<(), Refusal> {
+        let Some(plain) = self.plain_as_read() else { return Ok(()) };
+        match self.kind(schema)?.keeps_tally_from(index as usize, plain, member) {
+            true => Err(Refusal::PrivateTally(self.id().clone())),
+            false => Ok(()),
+        }
     }
 
     pub fn check_exists(&self) -> Result<(), Refusal> {

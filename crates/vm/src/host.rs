@@ -262,19 +262,22 @@ pub fn destroy(caller: Caller, handle: Handle) -> Answer<()> {
 fn change_tally<T>(
     caller: Caller,
     handle: Handle,
-    index: u32,
+    (index, is_bounded): (u32, bool),
     change: impl FnOnce(&mut Tally) -> Result<T, Overflow>,
 ) -> Answer<T> {
     serve(caller, |transaction, _, schema| {
+        let sender = &transaction.call().caller;
+        let member = (is_bounded && sender.role == Role::Member).then(|| sender.name.clone());
         let touched = transaction.footprint.get(handle)?;
         touched.check_unpinned()?;
+        member.map_or(Ok(()), |member| touched.check_may_ask(index, &member, schema))?;
         let answer = change(&mut touched.tally(index, schema)?);
         answer.map_err(|Overflow| Refusal::Overflow(touched.id().clone()))
     })
 }
 
 pub fn tally_add(caller: Caller, handle: Handle, index: u32, delta: i64) -> Answer<()> {
-    change_tally(caller, handle, index, |tally| tally.add(delta))
+    change_tally(caller, handle, (index, false), |tally| tally.add(delta))
 }
 
 pub fn tally_try_add(
@@ -285,7 +288,8 @@ pub fn tally_try_add(
     min: i64,
     max: i64,
 ) -> Answer<u32> {
-    change_tally(caller, handle, index, |tally| tally.try_add(delta, min..=max)).map(u32::from)
+    change_tally(caller, handle, (index, true), |tally| tally.try_add(delta, min..=max))
+        .map(u32::from)
 }
 
 pub fn tally_value(caller: Caller, handle: Handle, index: u32) -> Answer<i64> {

@@ -106,9 +106,6 @@ pub struct Finished {
     /// For a refusal: the objects that it would have created. It never leaves the machine that ran it.
     #[serde(skip)]
     pub unmade: Vec<ObjectId>,
-    /// For a refusal: its claims, had it returned where it refused. Nor does this leave the machine.
-    #[serde(skip)]
-    pub forgone: Vec<Claim>,
     /// All that the world gave, in order: enough to run the program again.
     pub reads: Vec<(Need, Version)>,
     /// If so, all this holds only in the millisecond that it was told.
@@ -122,10 +119,6 @@ pub struct Finished {
 }
 
 impl Finished {
-    pub fn is_refusal(&self) -> bool {
-        matches!(self.verdict, Verdict::Refused { .. })
-    }
-
     /// The call for its record. A caller must not be able to store what it likes by sending to
     /// objects that it may not use.
     pub fn call_to_keep(&self, invocation: &Invocation) -> Call {

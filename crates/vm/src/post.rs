@@ -122,7 +122,6 @@ pub(crate) fn finish(mut footprint: Footprint, verdict: Verdict, revision: Revis
         let mut result = Vec::new();
         Token::String(&code).write(&mut result);
         finished.verdict = Verdict::Returned(Bytes::from(result));
-        finished.forgone.clear();
         let refused = Letter { refusal: Some((code, message)), ..letter };
         finished.claims[0].write = Some(Write::Put(revision, refused.encode()));
     }

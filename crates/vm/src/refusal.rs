@@ -59,6 +59,8 @@ pub(crate) enum Refusal {
     FutureIdentifier(PublicId),
     #[error("{0}")]
     AbandonedHistory(Box<AbandonedHistory>),
+    #[error("{0} is another firm's, and a member may make a bounded add only to a shared tally")]
+    PrivateTally(ObjectId),
     #[error("a tally of {0} would not fit in 64 bits")]
     Overflow(ObjectId),
     #[error("the program ran for too long; look for an endless loop, or do less at once")]
@@ -119,7 +121,9 @@ impl Refusal {
             Self::Located { crash, .. } => crash.code(),
             Self::UnknownMessage { .. } => "unknown_message",
             Self::BadArguments => "bad_arguments",
-            Self::NotExposed | Self::ForeignHome | Self::NotCourier => "forbidden",
+            Self::NotExposed | Self::ForeignHome | Self::NotCourier | Self::PrivateTally(_) => {
+                "forbidden"
+            }
             Self::NotDue => "not_due",
             Self::NotFound(_) => "not_found",
             Self::AlreadyExists(_) => "already_exists",

@@ -6,6 +6,9 @@ declare function object(constructor: Function): void;
 /** Marks the string field that names the member to whom the object belongs. */
 declare function owner(target: Object, field: string): void;
 
+/** Marks a tally to which any member may make a bounded add, and so learn its room. */
+declare function shared(target: Object, field: string): void;
+
 /** Who may send a message besides operators: the member that owns the object, or any member. */
 declare type Senders = "owner" | "members";
 

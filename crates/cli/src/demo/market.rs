@@ -43,7 +43,13 @@ impl Market {
     pub async fn open(cluster: &LocalCluster) -> Result<Self> {
         let client = cluster.client();
         try_join_all(FIRMS.map(|firm| open_firm(client, firm))).await?;
-        commit(client, HOT_ESCROW, "open", json!({"cap": 1_000_000_000, "firm": "ember"})).await?;
+        commit(
+            client,
+            HOT_ESCROW,
+            "open",
+            json!({"cap": 1_000_000_000, "firm": "ember", "openToAll": true}),
+        )
+        .await?;
         let fund = json!({"escrow": HOT_ESCROW, "amount": OPENING_BALANCE / 2});
         commit(client, &account("ember", 0), "deposit", fund).await?;
         commit(client, HOT_BOOK, "open", json!({})).await?;

@@ -19,7 +19,9 @@ async fn scene(cluster: &TestCluster) -> Client {
         let account = json!({"balance": 10 * CAP, "firm": name, "position": 100});
         cluster.commit(&format!("account:0@{name}"), "open", account).await;
     }
-    cluster.commit(RIVALS_ESCROW, "open", json!({"cap": CAP, "firm": "rival"})).await;
+    cluster
+        .commit(RIVALS_ESCROW, "open", json!({"cap": CAP, "firm": "rival", "users": ["m"]}))
+        .await;
     client_for(cluster, "member", "m").await
 }
 

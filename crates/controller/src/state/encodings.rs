@@ -178,7 +178,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (17, "e70bbdfe135aabf2a9609328e1a3ade9c0351db17e5c38c746aab882cc763ffa"),
+        (18, "e70bbdfe135aabf2a9609328e1a3ade9c0351db17e5c38c746aab882cc763ffa"),
         "{advice}"
     );
 }

@@ -11,7 +11,7 @@ use hopwire_model::{
 use hopwire_vm::{Continuation, Finished, Invocation, Machine, Need, Step, World, inspect};
 use serde_json::{Value, json};
 
-const FIXTURE: &[u8] = include_bytes!("../fixture/fixture.wasm");
+pub const FIXTURE: &[u8] = include_bytes!("../fixture/fixture.wasm");
 static SCHEMA: LazyLock<Schema> = LazyLock::new(|| inspect(FIXTURE).unwrap());
 pub const NOW: Time = Time(5_000_000_000);
 pub const WINDOW: std::time::Duration = std::time::Duration::from_secs(2);

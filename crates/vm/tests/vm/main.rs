@@ -7,3 +7,4 @@ mod letters;
 mod limits;
 mod metering;
 mod objects;
+mod private_tallies;

@@ -91,7 +91,7 @@ fn bulk_openings(population: &Population, firm: FirmNo) -> impl Iterator<Item = 
         json!({"balance": OPENING_BALANCE, "instrument": "gilt", "position": OPENING_POSITION});
     let kinds = [
         ("openAccounts", ACCOUNTS_PER_FIRM, accounts),
-        ("openEscrows", ESCROWS_PER_FIRM, json!({"cap": ESCROW_CAP})),
+        ("openEscrows", ESCROWS_PER_FIRM, json!({"cap": ESCROW_CAP, "openToAll": true})),
         ("openOrders", ORDERS_PER_FIRM, json!({"quantity": 10, "price": 1_000})),
     ];
     in_bulk(population.controller(firm), firm_id(population, firm), kinds.into()).enumerate()

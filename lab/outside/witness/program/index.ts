@@ -53,7 +53,7 @@ function mix(value: i64, other: i64): i64 {
   cap: i64 = 0;
   value: i64 = 0;
   writes: i64 = 0;
-  balance: Tally = new Tally();
+  @shared balance: Tally = new Tally();
   timer: Timer = new Timer();
 
   @create open(firm: string, cap: i64, balance: i64): void {

@@ -37,7 +37,7 @@ impl Market {
             ("rulebook:r", "open", json!({})),
             (&firm, "open", json!({"name": member, "rulebook": "rulebook:r"})),
             (&firm, "openAccounts", json!({"first": 0, "count": 1, "balance": 1_000})),
-            (&escrow, "open", json!({"cap": 100, "firm": rival})),
+            (&escrow, "open", json!({"cap": 100, "firm": rival, "users": [member]})),
         ] {
             settled(world.ask(GATEWAY, call(object, message, arguments, message)));
         }

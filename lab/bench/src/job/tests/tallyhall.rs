@@ -131,6 +131,25 @@ fn a_buyer_cannot_divert_the_sellers_proceeds_to_its_own_escrows() {
 }
 
 #[test]
+fn only_the_firms_that_its_owner_names_can_use_an_escrow() {
+    let mut hall = two_firms();
+    hall.send("escrow:e@acme", "open", json!({"cap": 10, "firm": "acme"})).unwrap();
+    let mut deposits_after = |admission: Value| {
+        hall.member = Some("acme");
+        hall.send("escrow:e@acme", "admit", admission).unwrap();
+        hall.member = Some("bolt");
+        [1, 11].map(|amount| {
+            let deposit = json!({"escrow": "escrow:e@acme", "amount": amount});
+            hall.send(BOLT, "deposit", deposit).err().unwrap_or_default()
+        })
+    };
+    assert_eq!(deposits_after(json!({"users": ["core", "bolt"]})), ["", "escrow_full"]);
+    assert_eq!(deposits_after(json!({"users": ["core"]})), ["forbidden"; 2]);
+    assert_eq!(deposits_after(json!({"openToAll": true})), ["", "escrow_full"]);
+    assert_eq!(deposits_after(json!({})), ["forbidden"; 2]);
+}
+
+#[test]
 fn a_trade_that_cannot_be_paid_for_says_nothing_of_the_room_in_an_escrow() {
     let mut hall = two_firms();
     hall.send("escrow:e@acme", "open", json!({"cap": 1_000_000, "firm": "acme"})).unwrap();
