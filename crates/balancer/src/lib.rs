@@ -105,6 +105,11 @@ impl Balancer {
         self.loads.hear(from, report);
     }
 
+    /// The node's machine is revoked. Its replicas are made again at once, and then it is retired.
+    pub fn write_off(&mut self, node: NodeId) {
+        self.silence.write_off(node);
+    }
+
     /// Call it once a round, whether or not this node leads. Silence is counted in rounds, so a
     /// pause of this node is not blamed on the others.
     pub fn observe(&mut self, map: &Placement, leads: bool) {

@@ -67,7 +67,8 @@ pub fn plan(board: &mut Board) -> Vec<Action> {
         groups.iter().for_each(|&group| repair(group, reason, board));
     }
     let is_drained = |&node: &NodeId| {
-        board.map.standing(node) == Standing::Draining && board.map.groups_on(node).count() == 0
+        (board.map.standing(node) == Standing::Draining || board.silence.is_revoked(node))
+            && board.map.groups_on(node).count() == 0
     };
     board.map.nodes().filter(is_drained).map(Action::Retire).collect()
 }
@@ -87,11 +88,24 @@ fn take_back_if_stalled(group: GroupId, board: &mut Board) {
     }
 }
 
-/// An order that cannot be carried out would only stand in the way of a better one.
+/// An order that cannot be carried out would only stand in the way of a better one. The directory
+/// needs a majority for that, and a controller one survivor.
 fn takes_orders(group: GroupId, board: &Board) -> bool {
     let replicas = board.map.replicas(group);
     let here = replicas.nodes().filter(|&node| !board.silence.is_away(node)).count();
-    !board.is_moving(group) && 2 * here > replicas.serving.len()
+    let is_given_up = |node| board.silence.is_given_up(node);
+    match group {
+        GroupId::Directory => {
+            let left = replicas.nodes().filter(|&node| !board.silence.is_revoked(node)).count();
+            !board.is_moving(group) && 2 * here > left
+        }
+        // A move ends only once all its replicas have the log, which a dead one never will.
+        GroupId::Controller(_) => {
+            let is_stranded =
+                replicas.serving == replicas.wanted && replicas.nodes().any(is_given_up);
+            here > 0 && (!board.is_moving(group) || is_stranded)
+        }
+    }
 }
 
 /// Each of its moves takes a lease, so one order makes all the changes that are due. Three replicas
@@ -138,6 +152,9 @@ fn repair_directory(board: &mut Board) {
 fn repair(group: GroupId, reason: Reason, board: &mut Board) {
     let replicas = *board.map.replicas(group);
     if !takes_orders(group, board) {
+        return;
+    }
+    if replicas.is_moving() && reason != Reason::Dead {
         return;
     }
     let is_whole = !replicas.nodes().any(|it| board.silence.is_away(it));

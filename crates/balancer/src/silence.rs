@@ -21,6 +21,7 @@ pub struct Silence {
 #[derive(Clone, Copy, Default)]
 struct Record {
     is_ready: bool,
+    is_revoked: bool,
     silent: u32,
     /// The part of that since its region was last lost.
     silent_alone: u32,
@@ -33,6 +34,16 @@ impl Silence {
 
     pub fn hear(&mut self, node: NodeId, is_ready: bool) {
         self.nodes.insert(node, Record { is_ready, ..Record::default() });
+    }
+
+    /// Its machine is revoked, so there is nothing to wait for.
+    pub fn write_off(&mut self, node: NodeId) {
+        let (silent, silent_alone) = (u32::MAX, u32::MAX);
+        self.nodes.insert(node, Record { is_ready: false, silent, silent_alone, is_revoked: true });
+    }
+
+    pub fn is_revoked(&self, node: NodeId) -> bool {
+        self.of(node).is_revoked
     }
 
     pub fn count_round(&mut self, map: &Placement) {

@@ -70,7 +70,7 @@ impl Arrival {
         if self.no_run {
             Ok(ExitCode::SUCCESS)
         } else {
-            crate::node::serve(self.node, config, false)
+            crate::node::serve(self.node, config, Vec::new())
         }
     }
 }

@@ -16,10 +16,10 @@ use tracing_subscriber::EnvFilter;
 pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
-    /// Let its replicas vote and serve without first hearing from both their peers. It is for when a peer is gone for
-    /// good. If this disk is older than it seems, saved transactions may be lost
-    #[arg(long)]
-    trust_disk_and_risk_losing_commits: bool,
+    /// Say that this other node's machine is gone for good, so that nothing waits for it. The cluster then revokes it.
+    /// `hopwire status` says when that is needed. May be given several times
+    #[arg(long, value_name = "NODE")]
+    gone: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -76,10 +76,10 @@ impl NodeArgs {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let config = ClusterConfig::load(&args.node.config)?;
-    serve(args.node, config, args.trust_disk_and_risk_losing_commits)
+    serve(args.node, config, args.gone)
 }
 
-pub fn serve(args: NodeArgs, config: ClusterConfig, trust_disk: bool) -> Result<ExitCode> {
+pub fn serve(args: NodeArgs, config: ClusterConfig, gone: Vec<String>) -> Result<ExitCode> {
     let node = config.node_named(&args.name)?;
     log_to_stderr(args.log_format);
     if tls::is_exposed(&args.config) {
@@ -100,7 +100,7 @@ pub fn serve(args: NodeArgs, config: ClusterConfig, trust_disk: bool) -> Result<
         data_dir,
         keys,
         listen,
-        trust_disk,
+        gone,
         disk_reserve,
         scrub_bytes_per_second,
         threads,

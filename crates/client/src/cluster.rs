@@ -89,8 +89,11 @@ pub struct Outage {
     pub needs: Vec<String>,
     /// They are a quorum, so empty disks in the place of all could lose what was acknowledged.
     pub at_risk: bool,
-    /// Nodes that have restarted, and with whose disks trusted it would go on without those.
-    pub trustable: Vec<String>,
+    /// Nodes that have restarted, and wait. It goes on if one of them is started with `--gone` for
+    /// each node that it needs.
+    pub waiting: Vec<String>,
+    /// No replica that is up has all that was committed.
+    pub lacks_commits: bool,
 }
 
 /// A peer that cannot be reached directly.

@@ -81,6 +81,8 @@ impl Balancing {
             out.send(to, Message::Node(ToNode::Load(Box::new(report.clone()))));
         }
         let leads = node.slots.get(GroupId::Directory).is_some_and(|it| it.leads.load(Relaxed));
+        let revoked = map.nodes().filter(|&node| view.catalog().is_revoked(node));
+        revoked.for_each(|node| self.balancer.write_off(node));
         match directory.hosts(view.me) {
             true => self.balancer.observe(map, leads),
             false => self.balancer = Balancer::new(*self.balancer.rules()),

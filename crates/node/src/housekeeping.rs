@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use hopwire_directory::{
-    Catalog, CatalogVersion, Command, SettledMark, Subscriber, SubscriberEvent,
+    Catalog, CatalogVersion, Command, MachineChange, SettledMark, Subscriber, SubscriberEvent,
 };
 use hopwire_model::{Digest, GroupId, Moment, NodeId, Placement, Store, Time};
 use hopwire_protocol::{Answer, Message, Ticket, ToNode, ToReplica};
@@ -16,8 +16,9 @@ use rand::Rng;
 
 use crate::admission::Lag;
 use crate::balancing::Balancing;
+use crate::gone::Gone;
 use crate::lately::Lately;
-use crate::liveness::Liveness;
+use crate::liveness::{Liveness, PeerNews};
 use crate::survey::Surveys;
 use crate::tasks::{COMPILER, Input};
 use crate::usage::Usage;
@@ -37,6 +38,7 @@ pub struct Housekeeping {
 
     liveness: Liveness,
     balancing: Balancing,
+    gone: Gone,
     surveys: Surveys,
     usage: Usage,
     lag: Lag,
@@ -59,6 +61,8 @@ enum Petitioner {
     /// Tells that a group has reached its order. Its leader says so again until the map shows it.
     Leader(GroupId),
     Balancer,
+    /// Has a machine revoked that the operator has said is gone.
+    Revoker(NodeId),
 }
 
 impl Housekeeping {
@@ -74,6 +78,7 @@ impl Housekeeping {
             settled: Arc::default(),
             has_news: false,
             balancing: Balancing::new(settings.balancing, now),
+            gone: Gone::new(settings.gone.clone(), now),
             surveys: Surveys::default(),
             usage: Usage::default(),
             lag: Lag::default(),
@@ -127,6 +132,7 @@ impl Housekeeping {
                 self.submit_own(Petitioner::Balancer, command, view);
             }
         }
+        self.write_off_the_gone(node, view);
         self.advance_subscriber(node, view, out, io);
         // The map may have grown.
         let view = &node.knowledge.view(|| io.now());
@@ -146,6 +152,17 @@ impl Housekeeping {
             .min(self.subscriber.next_wakeup())
             .min(self.surveys.next_wakeup())
             .min(self.balancing.next_wakeup())
+    }
+
+    fn write_off_the_gone<S: Store>(&mut self, node: &Node<S>, view: &View) {
+        for gone in self.gone.take_due(&node.traffic, view) {
+            let news = Input::Peer(gone, PeerNews::Gone);
+            node.post(node.replica_task(GroupId::Directory), news, view.now);
+            if !self.is_petitioning(Petitioner::Revoker(gone)) {
+                let command = Command::Machine(MachineChange::Revoke { node: gone });
+                self.submit_own(Petitioner::Revoker(gone), command, view);
+            }
+        }
     }
 
     fn handle_input<S: Store>(
@@ -367,7 +384,7 @@ impl Housekeeping {
                             node.is_directory_silent.store(result.is_err(), SeqCst);
                             node.slots.iter().for_each(|it| node.review_slot(it.group, view.now));
                         }
-                        Petitioner::Leader(_) | Petitioner::Balancer => {}
+                        Petitioner::Leader(_) | Petitioner::Balancer | Petitioner::Revoker(_) => {}
                         Petitioner::Gateway { gateway, serial } => {
                             out.tell(Local::Refreshed { gateway, serial, is_fresh: result.is_ok() })
                         }

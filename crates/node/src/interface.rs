@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_balancer::Rules;
-use hopwire_consensus::Tuning;
+use hopwire_consensus::{Tenure, Tuning};
 use hopwire_directory::{Catalog, CatalogVersion, Command};
 use hopwire_gateway::NamedCall;
 use hopwire_model::{
@@ -38,13 +38,15 @@ pub struct Settings {
     pub limits: Limits,
     pub tolerance: Tolerance,
     pub balancing: Rules,
+    /// The operator's word that these nodes' machines will never run again.
+    pub gone: Vec<NodeId>,
 }
 
 /// What a disk has of one group when the node starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
-    /// A term, at least.
-    Log,
+    /// A term, at least. Only a founding log that has never run does not say whose it is.
+    Log(Option<Tenure>),
     /// A store, or what a crash left of one.
     FilesAlone,
 }
@@ -54,7 +56,7 @@ pub enum Found {
 pub struct Saved {
     pub log: SavedLog,
     pub checkpoint: Option<Checkpoint>,
-    /// Somebody's word that this is current, so that it need not wait for both peers.
+    /// This process has had it all along, so it is current and need not wait for every voter.
     pub is_trusted: bool,
 }
 
@@ -119,7 +121,7 @@ pub enum Output {
     /// Call [`crate::Node::start_replica`] with whatever the disk has of it, once all its earlier
     /// writes have been reported.
     Open(GroupId),
-    /// Its replica has moved away. Delete its log and then its store, before any later `Open`.
+    /// Its replica has moved away. Set its log and its store aside, before any later `Open`.
     Delete(GroupId),
     /// The replica could not go on, and has dropped its store. The rest of the node carries on.
     /// Once all its writes have been reported, [`crate::Node::start_replica`] may start it again.
@@ -133,7 +135,7 @@ pub enum Output {
 
 impl Found {
     pub fn of(log: &SavedLog) -> Self {
-        if log.term_and_vote.is_some() { Self::Log } else { Self::FilesAlone }
+        if log.term_and_vote.is_some() { Self::Log(Tenure::of(log)) } else { Self::FilesAlone }
     }
 }
 
@@ -153,6 +155,7 @@ impl Settings {
             limits: Limits::default(),
             tolerance: Tolerance::default(),
             balancing: Rules::default(),
+            gone: Vec::new(),
         }
     }
 }

@@ -44,6 +44,8 @@ pub enum PeerNews {
         silent_for: Duration,
     },
     Return,
+    /// The operator has said that its machine will never run again.
+    Gone,
 }
 
 pub struct Liveness {
@@ -105,6 +107,11 @@ impl Traffic {
         if now.since(Moment(last.load(Relaxed))) >= Duration::from_millis(1) {
             last.store(now.0, Relaxed);
         }
+    }
+
+    /// Since this node started.
+    pub fn has_heard(&self, node: NodeId) -> bool {
+        self.heard_at(node) > Moment::default()
     }
 
     fn heard_at(&self, node: NodeId) -> Moment {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use hopwire_consensus::LogBudget;
+use hopwire_consensus::{LogBudget, Tenure};
 use hopwire_directory::{Catalog, Command};
 use hopwire_executor::{Gatherer, LeaseKeeper, Queue};
 use hopwire_gateway::Gateway;
@@ -136,7 +136,9 @@ impl<S: Store> Node<S> {
             (self.slots.get(group).expect("it was opened"), self.tasks.replica(group));
         let (catalog, seed) = (self.catalog(), self.random.lock().random());
         let placement = catalog.placement();
-        let next = match placement.replicas(group).hosted.on(self.settings.me) {
+        // The map may have changed since it was opened.
+        let is_its_own = |id: &_| Tenure::of(&saved.log).is_none_or(|it| it.replica == *id);
+        let next = match placement.replicas(group).hosted.on(self.settings.me).filter(is_its_own) {
             Some(id) => {
                 let settings = (&self.settings, seed);
                 let mut hosted =
@@ -146,7 +148,7 @@ impl<S: Store> Node<S> {
             }
             None => {
                 drop(store);
-                Tenant::Closed(Some(Found::FilesAlone))
+                Tenant::Closed(Some(Found::of(&saved.log)))
             }
         };
         let mut tenant = slot.tenant.lock();

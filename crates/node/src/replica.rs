@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopwire_consensus::{Group, Scheme};
+use hopwire_consensus::{Aim, Group, Scheme, Tenure};
 use hopwire_controller::Replica;
 use hopwire_directory::{Directory, DirectoryEvent};
 use hopwire_model::{GroupId, Moment, NodeId, Placement, ReplicaId, Step, Store, StoreResult};
@@ -92,7 +92,7 @@ impl<S: Store> Hosted<S> {
                 _ => None,
             }));
         }
-        let aim = view.placement().replicas(self.id).into();
+        let aim: Aim = view.placement().replicas(self.id).into();
         self.group_mut().aim_at(aim);
         inputs.drain(..).try_for_each(|input| self.handle_input(input, view, out))?;
         let (store, group) = self.duty.store_and_group();
@@ -105,6 +105,8 @@ impl<S: Store> Hosted<S> {
                 replica.next_wakeup(view)
             }
             Duty::Directory(directory, store) => {
+                let revoked = aim.hosted.nodes().filter(|&node| view.catalog().is_revoked(node));
+                revoked.for_each(|node| directory.group_mut().note_gone(node));
                 directory.forget_decisions(&view.directory().settled, view.now);
                 directory.advance(view.now, store)?;
                 std::iter::from_fn(|| directory.poll_event())
@@ -217,11 +219,12 @@ impl<S: Store> Hosted<S> {
                 self.group_mut().handle_peer_doubt(peer, silent_for, now)
             }
             PeerNews::Return => self.group_mut().handle_peer_return(peer, now),
+            PeerNews::Gone => self.group_mut().note_gone(peer),
         }
     }
 
-    pub fn id(&self) -> ReplicaId {
-        self.replica
+    pub fn tenure(&self) -> Tenure {
+        self.group().tenure()
     }
 
     pub fn leads(&self, now: Moment) -> bool {

@@ -1,8 +1,12 @@
 //! What a node has of each group. Replicas come and go as the placement map says.
 //!
 //! A map from the disk may be old, or be the founding one because the file was lost. So until the
-//! directory has vouched for it, nothing is deleted, and no replica is made from nothing: one that
-//! was deleted must never answer for an empty log.
+//! directory has vouched for it, nothing is given up, and no replica is made from nothing: one that
+//! was given up must never answer for an empty log.
+//!
+//! Even a map that is vouched for may be from a directory that was put back to an earlier time. So
+//! **a copy is given up only by a map that is no older than the last order that the copy has seen,**
+//! and then it is set aside and not deleted. **A replica never opens another's log.**
 //!
 //! The directory cannot vouch for anything until its own replicas answer each other. So one of those
 //! is made from nothing on the map's word alone, but only once the directory has failed to answer,
@@ -12,8 +16,9 @@
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
+use hopwire_consensus::Tenure;
 use hopwire_gateway::Lanes;
-use hopwire_model::{CONTROLLERS_MAX, GroupId, Placement, ReplicaId, Store};
+use hopwire_model::{CONTROLLERS_MAX, GroupId, NodeId, Placement, Store};
 use parking_lot::Mutex;
 
 use crate::balancing::Meter;
@@ -113,33 +118,41 @@ impl<S> Tenant<S> {
 }
 
 impl<S: Store> Tenant<S> {
-    /// Whether it runs under a name that the map has given up.
-    pub fn is_dismissed(&self, group: GroupId, map: &Placement) -> bool {
-        let is_gone = |id: ReplicaId| {
-            let replicas = map.replicas(group);
-            replicas.epoch >= id.serial && !replicas.hosted.contains(&id)
-        };
-        map.has_group(group) && self.running().map(Hosted::id).is_some_and(is_gone)
+    /// Closes a replica that runs under a name which the map has given up. Returns whether it did.
+    pub fn dismiss(&mut self, group: GroupId, map: &Placement) -> bool {
+        let (Some(hosted), true) = (self.running(), map.has_group(group)) else { return false };
+        let (tenure, replicas) = (hosted.tenure(), map.replicas(group));
+        let is_gone = replicas.epoch >= tenure.epoch && !replicas.hosted.contains(&tenure.replica);
+        if is_gone {
+            *self = Self::Closed(Some(Found::Log(Some(tenure))));
+        }
+        is_gone
     }
 
-    /// What the machine is to do for a closed slot. What an earlier replica left is kept for the
-    /// next, to which it is no worse than an old disk.
+    /// The next thing that the machine is to do for a closed slot.
     pub fn settle(
         &mut self,
-        group: GroupId,
-        is_placed: bool,
+        (group, me): (GroupId, NodeId),
+        map: &Placement,
         is_vouched: bool,
         is_presumed: bool,
     ) -> Option<Output> {
         let &mut Self::Closed(found) = self else { return None };
-        if is_placed && (is_vouched || found == Some(Found::Log) || is_presumed) {
-            *self = Self::Awaited;
-            Some(Output::Open(group))
-        } else if !is_placed && is_vouched && found.is_some() {
-            *self = Self::Closed(None);
-            Some(Output::Delete(group))
+        let replicas = map.has_group(group).then(|| map.replicas(group))?;
+        let placed = replicas.hosted.on(me);
+        let tenure = if let Some(Found::Log(tenure)) = found { tenure } else { None };
+        let may_make = is_vouched || (is_presumed && placed.is_some());
+        if placed.is_some() && tenure.is_none_or(|it| Some(it.replica) == placed) {
+            (may_make || matches!(found, Some(Found::Log(_)))).then(|| {
+                *self = Self::Awaited;
+                Output::Open(group)
+            })
         } else {
-            None
+            let is_outdated = |it: Tenure| it.epoch > replicas.epoch;
+            (may_make && found.is_some() && !tenure.is_some_and(is_outdated)).then(|| {
+                *self = Self::Closed(None);
+                Output::Delete(group)
+            })
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::replica::Hosted;
 use crate::scheduler::TaskId;
 use crate::slots::{Slot, Tenant};
 use crate::tasks::{COMPILER, Input, Kind};
-use crate::{Found, Io, Node, Output, Request, stopped};
+use crate::{Io, Node, Output, Request, stopped};
 
 /// Programs that run in a row keep their code in the cache, and their results make one batch.
 const JOBS_IN_A_ROW: usize = 16;
@@ -180,19 +180,18 @@ impl<S: Store> Node<S> {
         let is_vouched = self.is_map_vouched.load(SeqCst);
         let view = self.knowledge.view(|| io.now());
         let map = view.placement();
-        if tenant.is_dismissed(group, map) {
-            *tenant = Tenant::Closed(Some(Found::FilesAlone));
+        if tenant.dismiss(group, map) {
             Self::note_end(slot, &view);
         }
         let Some(hosted) = tenant.running_mut() else {
-            let is_placed = map.has_group(group) && map.replicas(group).hosts(view.me);
             let is_found = !matches!(*tenant, Tenant::Closed(None));
             let waits_until = slot.birth.lock().waits_until(group, is_found, &view);
-            let is_vouched = is_vouched && map.has_group(group) && waits_until.is_none();
+            let is_vouched = is_vouched && waits_until.is_none();
             let is_presumed = group == GroupId::Directory && self.is_directory_silent.load(SeqCst);
-            let order = tenant.settle(group, is_placed, is_vouched, is_presumed);
+            let settle = || tenant.settle((group, view.me), map, is_vouched, is_presumed);
+            let orders = Vec::from_iter(std::iter::from_fn(settle));
             drop(tenant);
-            order.into_iter().for_each(|order| io.obey(order));
+            orders.into_iter().for_each(|order| io.obey(order));
             let Worker { inputs, out, .. } = worker;
             inputs.drain(..).for_each(|input| stopped::pass_on(group, input, &view, out));
             return waits_until.unwrap_or(Moment::MAX);

@@ -13,6 +13,8 @@ pub enum NodeError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Keys(#[from] KeyError),
+    #[error("--gone {0} names no other node of this cluster; `hopwire status` lists them")]
+    NotAnotherNode(String),
     #[error("{0} is already in use; stop what listens there, or give this node another port")]
     PortInUse(String),
     #[error("cannot listen on {address} ({cause}); it must be an address of this machine")]

@@ -69,9 +69,8 @@ pub struct NodeOptions {
     pub keys: KeyFolder,
     /// Listen on this host, such as `0.0.0.0`, instead of the one in the node's own addresses.
     pub listen: Option<String>,
-    /// The operator's word that the disk holds everything this node ever acknowledged, so that its
-    /// replicas need not hear from both peers first. If that is false, saved transactions can be lost.
-    pub trust_disk: bool,
+    /// The names of other nodes whose machines, on the operator's word, will never run again.
+    pub gone: Vec<String>,
     /// New work is refused while the disk has fewer bytes free. `None` leaves it to the node.
     pub disk_reserve: Option<u64>,
     pub scrub_bytes_per_second: Option<NonZeroU64>,
@@ -176,7 +175,12 @@ impl Running {
         let balancing = Rules { replace_after: config.replace_after, ..usual.balancing };
         let lease = LeaseLimits::from_rate(config.lease_reads_per_second);
         let limits = Limits { lease, ..usual.limits };
-        let settings = Settings { log_memory_bytes, timing, limits, balancing, ..usual };
+        let other = |name: &String| {
+            let node = catalog.placement().node_named(name).filter(|&node| node != me);
+            node.ok_or_else(|| NodeError::NotAnotherNode(name.clone()))
+        };
+        let gone = options.gone.iter().map(other).collect::<Result<_, _>>()?;
+        let settings = Settings { log_memory_bytes, timing, limits, balancing, gone, ..usual };
         let storage =
             open_storage(options, memory_bytes - log_memory_bytes, directory.owner(), room)?;
 
@@ -234,8 +238,7 @@ impl Running {
         running.spawn("log-end", move |host| log_thread::sync_end_note(&note, host))?;
         running.spawn("log", move |host| log_thread::run(wal, host, scrub_rate))?;
         running.start_background(options, directory)?;
-        let trust_disk = options.trust_disk;
-        running.spawn("replicas", move |_| replicas.run(logs, trust_disk, &ordered))?;
+        running.spawn("replicas", move |_| replicas.run(logs, &ordered))?;
 
         let http = HttpThreads::start(http_threads, &host)?;
         let capacity = api::Capacity { threads: cores, memory_bytes };
@@ -430,7 +433,7 @@ mod tests {
             data_dir: folder.path().into(),
             keys: KeyFolder(folder.path().into()),
             listen: None,
-            trust_disk: false,
+            gone: Vec::new(),
             disk_reserve: None,
             scrub_bytes_per_second: None,
             threads: NonZeroUsize::new(1),

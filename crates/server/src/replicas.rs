@@ -62,7 +62,6 @@ impl Replicas {
     pub fn run(
         mut self,
         mut logs: BTreeMap<GroupId, SavedLog>,
-        trust_disk: bool,
         orders: &mpsc::Receiver<Order>,
     ) -> StoreResult<()> {
         while !self.host.pool.is_stopping() {
@@ -83,7 +82,7 @@ impl Replicas {
             }
             for order in due {
                 match order {
-                    Order::Open(group) => self.open(group, logs.remove(&group), trust_disk),
+                    Order::Open(group) => self.open(group, logs.remove(&group)),
                     Order::Delete(group) => {
                         logs.remove(&group);
                         self.set_aside(group)?;
@@ -98,10 +97,9 @@ impl Replicas {
     }
 
     /// `found` is the log that was read at the start.
-    fn open(&self, group: GroupId, found: Option<SavedLog>, trust_disk: bool) {
-        let is_trusted = trust_disk && found.is_some();
+    fn open(&self, group: GroupId, found: Option<SavedLog>) {
         if let Some(log) = found.or_else(|| self.host.log.read(group)) {
-            self.start(group, log, is_trusted, None);
+            self.start(group, log, false, None);
         }
     }
 
@@ -145,11 +143,7 @@ impl Replicas {
     }
 
     fn start(&self, group: GroupId, log: SavedLog, is_trusted: bool, damage: Option<Damage>) {
-        let is_empty = log.term_and_vote.is_none();
-        if is_trusted && is_empty {
-            warn!(%group, "an empty disk cannot be trusted; waiting for both other replicas");
-        }
-        let is_trusted = is_trusted && !is_empty;
+        let is_trusted = is_trusted && log.term_and_vote.is_some();
         if let Err(error) = self.try_start(group, log, is_trusted, damage) {
             let stopped = Stopped { group, error, has_forgotten_nothing: is_trusted };
             drop(self.host.orders.send(Order::Restart(stopped)));

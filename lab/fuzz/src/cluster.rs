@@ -69,7 +69,7 @@ impl Cluster {
                 data_dir,
                 keys: keys.clone(),
                 listen: None,
-                trust_disk: false,
+                gone: Vec::new(),
                 disk_reserve: None,
                 threads: NonZero::new(2),
                 memory: Some(256 << 20),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_disk::Fault;
-use hopwire_model::{GroupId, LogWrite, SavedLog};
+use hopwire_model::{GroupId, LogWrite, NodeId, SavedLog};
 use rand::Rng;
 
 use super::Death;
@@ -26,6 +26,8 @@ pub struct Machine {
     pub(super) lacks_replicas: bool,
     /// Until then a replica that has met damage stays stopped.
     pub(super) restarts_from: Duration,
+    /// The operator's word for its next start.
+    pub(super) gone: Vec<NodeId>,
     pub(super) paused_until: Duration,
     pub(super) disk_stalled_until: Duration,
     /// Until when each sync takes longer, and by how much.

@@ -37,6 +37,7 @@ impl World {
             timing: self.plan.timing_of(node),
             limits: self.plan.limits,
             tolerance: self.plan.tolerance,
+            gone: std::mem::take(&mut machine.gone),
         };
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));
         machine.clocks.reboot(now, self.now);
@@ -49,6 +50,12 @@ impl World {
         machine.process = Some(Process::new(started, wal, storage, self.plan.threads));
         self.trace(format_args!("{node:?} starts"));
         self.wake(node, self.now);
+    }
+
+    /// Starts it now, with the operator's word that the machines of `gone` will never run again.
+    pub fn start_without(&mut self, node: NodeId, gone: &[NodeId]) {
+        self.machine_mut(node).gone = gone.into();
+        self.start_now(node);
     }
 
     pub(super) fn note_stop(&mut self, node: NodeId, group: GroupId, why: StoreError, whole: bool) {

@@ -89,7 +89,7 @@ impl Group {
     pub(in crate::group) fn stand_for_grant(&mut self, is_handover: bool) {
         let (now, timeout) = (self.now, self.settings.tuning.election_timeout);
         let mut backoff = self.doubts.backoff(now);
-        if !self.may_claim() {
+        if !self.takes_part() || self.is_disk_stalled(now) {
             self.end_candidacy();
         } else if self.standing().is_some_and(|it| self.is_in_grace(it.since) || self.may_win()) {
             self.ask_for_grant();
@@ -211,8 +211,9 @@ impl Group {
         (!self.is_incomplete && self.disk.saved().is_complete).then(|| self.last())
     }
 
+    /// One that may not still inquires, so that its status can say why nobody leads.
     fn may_claim(&self) -> bool {
-        self.last().index > 0 && self.would_vote_for(self.last()) && !self.is_disk_stalled(self.now)
+        self.last().index > 0 && self.would_vote_for(self.last())
     }
 
     fn would_vote_for(&self, last: LogPosition) -> bool {
@@ -220,7 +221,9 @@ impl Group {
     }
 
     fn send_trial(&mut self, peer: ReplicaId) {
-        self.send(peer, Body::Canvass(Canvass::Trial { last: self.last() }));
+        if self.may_claim() {
+            self.send(peer, Body::Canvass(Canvass::Trial { last: self.last() }));
+        }
     }
 
     fn handle_trial(&mut self, from: ReplicaId, last: LogPosition) {
@@ -241,7 +244,7 @@ impl Group {
     fn conclude_trial(&mut self) {
         let granted = self.granted();
         let (Some(campaign), Some(reply)) = (&granted.campaign, &granted.reply) else { return };
-        if !campaign.replied_at.is_some_and(|(_, last)| self.is_recent(last)) || !self.may_claim() {
+        if !campaign.replied_at.is_some_and(|(_, last)| self.is_recent(last)) {
             return;
         }
         let opinions = || campaign.opinions.iter().filter(|(_, (at, _))| self.is_recent(*at));
@@ -251,8 +254,12 @@ impl Group {
             opinions().map(|(_, (_, it))| it.term).fold(unused.max(self.raft.term), u64::max);
         let willing = opinions().filter(|(_, (_, it))| it.would_vote);
         let votes = willing.map(|(&by, (_, it))| Vote { by, intact_to: it.intact_to }).collect();
-        let refusal = self.judge(&self.claim(term, votes)).err();
-        let is_due = self.is_taking_over() || self.is_its_turn(campaign, reply);
+        let refusal = match self.may_claim() {
+            true => self.judge(&self.claim(term, votes)).err(),
+            false => Some(Refusal::BelowLandmark),
+        };
+        let is_due = !self.is_disk_stalled(self.now)
+            && (self.is_taking_over() || self.is_its_turn(campaign, reply));
         let mut campaign = self.granted_mut().campaign.take().expect("it was there");
         campaign.refusal = refusal;
         let stands = is_due && refusal.is_none();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hopwire_consensus::Configuration;
+use hopwire_consensus::{Configuration, Refusal};
 use hopwire_model::{GroupId, NodeId, Placement, ReplicaId};
 use hopwire_protocol::Status;
 use serde::Serialize;
@@ -14,10 +14,13 @@ pub struct OutageView<'a> {
     controller: Option<u16>,
     /// The nodes that are down, and that it waits for.
     needs: Vec<&'a str>,
-    /// They are a quorum, so empty disks in the place of all could lose what was acknowledged.
+    /// Empty disks in the place of all those could lose what was acknowledged.
     at_risk: bool,
-    /// Nodes that have restarted, and with whose disks trusted it would go on without those.
-    trustable: Vec<&'a str>,
+    /// Nodes that have restarted, and wait. It goes on if one of them is started with `--gone` for
+    /// each node that it needs.
+    waiting: Vec<&'a str>,
+    /// No replica that is up has all that was committed.
+    lacks_commits: bool,
 }
 
 impl<'a> OutageView<'a> {
@@ -33,24 +36,43 @@ impl<'a> OutageView<'a> {
         let is_waiting = |id| awaited(id).any(is_down);
 
         let replicas = map.replicas(group);
-        let informed = replicas.hosted.into_iter().filter_map(status);
+        let running = || replicas.hosted.into_iter().filter_map(status);
         let newest =
-            informed.filter(|it| !it.configuration.voters.is_empty()).max_by_key(|it| it.last);
-        let placed = Configuration { voters: replicas.serving, ..Configuration::default() };
+            running().filter(|it| !it.configuration.voters.is_empty()).max_by_key(|it| it.last);
+        let placed = Configuration::settled(replicas.epoch, replicas.serving);
         let configuration = newest.map_or(placed, |it| it.configuration);
-        if configuration.is_quorum(|id| !is_down(id) && !is_waiting(id)) {
+        let is_unable = |it: &hopwire_consensus::Status| {
+            it.leader.is_none() && (it.lacks_commits() || it.refusal == Some(Refusal::LacksVotes))
+        };
+        let lacks_commits = running().all(is_unable)
+            && running().any(|it| it.lacks_commits())
+            && !replicas.hosted.into_iter().any(is_waiting);
+        // One replica of a controller that need not wait is enough to claim a term.
+        let goes_on = match group {
+            GroupId::Directory => configuration.is_quorum(|id| !is_down(id) && !is_waiting(id)),
+            GroupId::Controller(_) => {
+                configuration.is_quorum(|id| !is_down(id)) && !running().all(is_unable)
+            }
+        };
+        let voters = || replicas.hosted.into_iter().filter(|&id| configuration.is_voter(id));
+        let needs = voters().chain(voters().flat_map(awaited)).filter(|&id| is_down(id));
+        let down = Vec::from_iter(needs.clone().map(|id| id.node));
+        if !lacks_commits && (goes_on || down.is_empty()) {
             return None;
         }
 
-        let voters = || replicas.hosted.into_iter().filter(|&id| configuration.is_voter(id));
-        let needs = voters().chain(voters().flat_map(awaited)).filter(|&id| is_down(id));
-        let could_go_on = configuration.is_quorum(|id| !is_down(id));
-        let trustable = voters().filter(|&id| could_go_on && is_waiting(id));
+        let could_go_on =
+            group != GroupId::Directory || configuration.is_quorum_without(&down, |_| true);
+        let is_stuck = |&id: &ReplicaId| match group {
+            GroupId::Directory => !is_down(id),
+            GroupId::Controller(_) => is_waiting(id),
+        };
         Some(Self {
             controller: group.controller().map(|controller| controller.0),
             needs: names(needs, map),
-            at_risk: configuration.is_quorum(is_down),
-            trustable: names(trustable, map),
+            at_risk: lacks_commits || configuration.is_quorum(is_down),
+            waiting: names(voters().filter(|id| could_go_on && is_stuck(id)), map),
+            lacks_commits,
         })
     }
 }

@@ -145,7 +145,6 @@ fn two_replicas_go_on_without_the_third_only_if_one_has_every_commit() {
 }
 
 /// The third died with them, while the group was full, so only the operator can write it off.
-#[cfg(awaits = "groups")]
 #[test]
 fn two_replicas_that_start_before_the_directory_go_on_if_the_third_is_declared_gone() {
     let (mut world, [a, b, gone]) = (stage(), NODES);
