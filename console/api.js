@@ -35,6 +35,9 @@ export async function call(method, path, query = {}) {
   } catch {
     throw new Problem(0, "The node does not answer");
   }
+  const [, object] = /^v1\/objects\/([^/]*)/.exec(path) ?? [];
+  const isAboutAnother = object && (response.ok || "id" in body) && body.id !== decodeURIComponent(object);
+  if (isAboutAnother) throw new Problem(0, "The answer is about another object");
   if (!response.ok) throw new Problem(response.status, body.message);
   return body;
 }

@@ -1,6 +1,10 @@
 # A second accepted loss stopped the directory again at a later restart
 
-**Status.** Partly fixed.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `a_directory_whose_disks_are_all_emptied_stops_twice_and_the_disks_restore_everything` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Partly fixed.
 
 **Found by.** A tester of the fixes to landmarks.
 

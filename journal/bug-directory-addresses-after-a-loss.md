@@ -1,6 +1,10 @@
 # After an accepted loss, the directory does not start at new addresses that every node was given
 
-**Status.** Open. There is a way out.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `seats_that_were_replaced_bind_no_restored_cluster_to_any_address` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Open. There is a way out.
 
 **Found by.** The author of the fix for [directory machines that came back](bug-old-directory-machines-come-back.md), which had caused it.
 
@@ -13,6 +17,6 @@ The directory could log its addresses before it is polled, but that wait is what
 
 Start the other nodes with the files that they had, and change those once all are ready, as [the guide](../docs/operating.md#replacing-a-machine) says. Or move one seat at a time with `hopwire replace`.
 
-**Test.** [`storage/directory_cannot_change_addresses_after_a_loss`](../cases/storage/directory_cannot_change_addresses_after_a_loss.py), expected to fail. With `WAY_OUT=1` it plays the first way out.
+**Test.** `storage/directory_cannot_change_addresses_after_a_loss`, expected to fail. With `WAY_OUT=1` it plays the first way out.
 
 **Cost.** One more step in such a move.

@@ -1,10 +1,10 @@
 # `==`, `instanceof` and `typeof` differ from TypeScript in a few corners
 
-**Status.** Partly fixed. The table's first and last rows are fixed, and the other three are open.
+**Status.** Fixed.
 
 **Found by.** A tester of the clients and SDKs, and a tester of the fixes to the SDK's compiler.
 
-**How it showed.** These AssemblyScript programs build, and give another answer than Node.js does. They were seen in the SDK's test harness.
+**How it showed.** These AssemblyScript programs built, and gave another answer than Node.js does. They were seen in the SDK's test harness.
 
 | Program | Here | In TypeScript | Cause |
 |---|---|---|---|
@@ -18,10 +18,11 @@
 
 **Fix.** A string that is held as an `Object` fails to build, and `typeof` of a class is `"function"` (`lib/instances.js`).
 
-None has been tried for the rest. A literal would need a class of its own, a function would have to be allocated each time, and `slice` and its kin would have to
-call a constructor that is known only when running. The build cannot tell where a literal, a function or an array came from, so to refuse
-these would refuse sound uses of `instanceof`, `==` and `slice` too.
+To give the rest their meaning, a literal would need a class of its own, a function would have to be allocated each time, and `slice` and its kin would have to
+call a constructor that is known only when running. So they fail to build (`lib/identity.js`): `instanceof` of a class that any literal
+is made as, or of its base, any comparison of two functions, in the library too, and a class that extends `Array`.
 
-**Test.** `sdk/assemblyscript/test/identity.test.js`. Those marked `todo` are expected to fail.
+**Test.** `sdk/assemblyscript/test/identity.test.js`.
 
-**Cost.** A sound program that held a string as an `Object` must hold it as a `string`. Make with `new` what `instanceof` will test. Do not tell functions apart by `==`. Keep an array in a field, and do not extend `Array`.
+**Cost.** The build cannot tell where a literal, a function or an array came from, so some sound programs are refused too. Hold a string as a
+`string`, make with `new` what `instanceof` will test, tell functions apart by a name, and keep an array in a field.

@@ -1,6 +1,10 @@
 # When the override takes time back, an intact controller aborts what it acknowledged
 
-**Status.** Open.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `an_old_directory_and_an_old_controller_stop_beside_intact_ones_and_are_restored` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Open.
 
 **Found by.** A tester of the fixes for accepted losses.
 

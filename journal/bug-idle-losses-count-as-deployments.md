@@ -1,6 +1,10 @@
 # At a later loss, an earlier one counts as a lost deployment
 
-**Status.** Open. It is an outage with a way out, and no answer is wrong.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `idle_restores_withhold_no_program_when_the_directory_then_goes_back` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Open. It is an outage with a way out, and no answer is wrong.
 
 **Found by.** A tester of the fix for [a node that stayed with the old directory](bug-node-stays-with-the-old-directory.md), which had caused it.
 

@@ -1,6 +1,6 @@
 # A file that is imported only for a type is run
 
-**Status.** Open. A fix was tried and undone. A constant that such a cycle reads too early now traps.
+**Status.** Fixed, by refusing. An earlier fix was undone.
 
 **Found by.** A tester of the fixes to the SDK's compiler.
 
@@ -10,14 +10,17 @@ a sound program [read a constant as 0](bug-global-is-zero-before-it-is-set.md), 
 
 **Cause.** TypeScript drops an import of which no name is used as a value. The compiler runs every one.
 
-**Fix.** None. Commit 3205099 dropped the same imports as TypeScript does. But here a type is enough to reach a file's code, since a stored
+**Fix.** Commit 3205099 dropped the same imports as TypeScript does. But here a type is enough to reach a file's code, since a stored
 object is made without `new`. That [committed a wrong value](bug-object-is-used-before-its-file-runs.md),
 [overflowed a buffer](bug-runtime-buffer-overflows.md) and [broke sound builds](bug-dropped-imports-broke-builds.md), which was worse.
 
-Nor is such a file refused. To refuse all that have anything to run would refuse every file of constants that fills a `Map`. To tell those
-from the ones that touch anything outside needs an analysis of every function that they call.
+So every import still runs its file, and the build compares that order with TypeScript's (`lib/order.js`). If they differ in a file that
+has something to run, it fails, and says to write `import "./file";`, which runs the file in both.
 
-**Test.** The tests marked `TODO` in `sdk/assemblyscript/test/order.test.js`, which are expected to fail. They compare each form of import
-with TypeScript and Node.js. Beside each stands one that must pass, and allows only the fault that is known.
+A first version counted every file for which the compiler emits any start code. It refused two sound programs of the tests, whose
+`@object` files had an empty `Map`. Literals and empty collections now count only in a cycle of imports, and only if some file does more. To tell other
+harmless files from the ones that touch anything outside needs an analysis of every function that they call, and was not tried.
 
-**Cost.** Keep shared types in files that run nothing, or whose top-level code touches only their own globals.
+**Test.** `sdk/assemblyscript/test/order.test.js` compares each form of import with TypeScript and Node.js.
+
+**Cost.** A file of constants that fills a `Map`, and is imported only for a type, needs that one more line.

@@ -1,6 +1,10 @@
 # A vote that was lost counted as No, and undid what an intact controller had acknowledged
 
-**Status.** Partly fixed. What is left is an abort that no disk has any more. It needs accepted losses in two groups.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `a_controller_whose_disks_are_all_old_stops_and_is_restored` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Partly fixed. What is left is an abort that no disk has any more. It needs accepted losses in two groups.
 
 **Found by.** A tester of the fix for doubts after a loss.
 

@@ -1,6 +1,10 @@
 # A node that alone heard an abandoned directory turned the real one away
 
-**Status.** Partly fixed. A whole controller that heard it, and that the override then excused, still does.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `neither_hung_directory_machines_nor_an_abandoned_restore_disturb_a_later_one` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Partly fixed. A whole controller that heard it, and that the override then excused, still does.
 
 **Found by.** A tester of the fix for [directory machines that came back](bug-old-directory-machines-come-back.md).
 

@@ -1,6 +1,10 @@
 # A node that had missed the new directory stayed with the old one, and read stale
 
-**Status.** Partly fixed. Reads can still be stale until that node has its controller's log.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `neither_hung_directory_machines_nor_an_abandoned_restore_disturb_a_later_one` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Partly fixed. Reads can still be stale until that node has its controller's log.
 
 **Found by.** A tester of the fix for [directory machines that came back](bug-old-directory-machines-come-back.md).
 
@@ -18,7 +22,7 @@ A leader logs the leap even if nothing is written.
   A `Read` names no version of the catalog, so its owner cannot refuse it. To add one changes the protocol, and was not tried.
 - By reading: at a second loss the leap may be a random one, which once in 16,000 times is too short to be noticed.
 
-[Turn the old machines off first](../docs/operating.md#all-three-directory-machines-are-gone).
+Turn the old machines off first.
 
 **Test.** `missed_loss.rs` in the simulator, and `only_a_logged_loss_shows_that_a_catalog_is_of_a_directory_that_was_given_up` in `directory`.
 `a_node_that_has_missed_a_loss_reads_nothing_stale_before_it_has_its_controllers_log` is expected to fail.

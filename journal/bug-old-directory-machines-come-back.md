@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the operator's tools.
 
-**How it showed.** The directory's three machines, none of which had ever been replaced, were cut off. The loss was accepted on three new ones, as [the guide](../docs/operating.md#all-three-directory-machines-are-gone) says,
+**How it showed.** The directory's three machines, none of which had ever been replaced, were cut off. The loss was accepted on three new ones, as the guide says,
 and a payment was acknowledged. When the partition healed, the nodes answered reads for a second or two with the balance of before that payment. Then they stopped, until the old machines were killed.
 If the old processes only hung, with their connections open, the new directory never became ready.
 

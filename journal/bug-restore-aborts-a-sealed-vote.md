@@ -1,6 +1,10 @@
 # Restoring a controller's backup aborted payments that were in it
 
-**Status.** Partly fixed. It can still happen after over 8,192 doubts since the backup, or to a vote that the backup has without its seal if the directory is lost too.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `a_controller_whose_disks_are_all_old_stops_and_is_restored` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Partly fixed. It can still happen after over 8,192 doubts since the backup, or to a vote that the backup has without its seal if the directory is lost too.
 
 **Found by.** A tester of the operator's tools.
 

@@ -1,6 +1,10 @@
 # Restoring a controller's backup delivered its letters a second time
 
-**Status.** Open. A partial fix was built, and is not merged.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `a_controller_whose_disks_are_all_old_stops_and_is_restored` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Open. A partial fix was built, and is not merged.
 
 **Found by.** A tester of the operator's tools.
 
@@ -26,4 +30,4 @@ No search can mend the first. Take a past in which the timer was cancelled by a 
 In the second case a trace does survive, but nothing ties it to the first letter: the id of the one that was sent on is a hash over the time of a delivery whose record is lost. To leave the time out of it would change the ids in every
 run, and a second run that sent other letters would have them dismissed for the first's.
 
-The last two tests of `letters_after_a_loss.rs` show the first two, and are expected to fail. The guide says [what to do](../docs/operating.md#letters-after-a-loss).
+The last two tests of `letters_after_a_loss.rs` show the first two, and are expected to fail. The guide says what to do.

@@ -1,6 +1,10 @@
 # After an accepted loss, the directory and a controller that lacks a machine wait for each other
 
-**Status.** Open. There is a way out.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `seats_that_were_replaced_bind_no_restored_cluster_to_any_address` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Open. There is a way out.
 
 **Found by.** A tester of the operator's tools.
 
@@ -11,8 +15,8 @@ The same happened with no move at all, when the directory accepted a loss after 
 And `replace` needs the time.
 
 **Fix.** None is built. To believe the configuration over a move would [let replaced machines back in](bug-backup-after-a-replace.md), and to tell the time without the controller could turn it back.
-The second is what the override does, on the operator's word that the wall clocks are right. So [the way out](../docs/operating.md#restoring-a-whole-cluster) is to restart one directory node with it, and then replace the seat. `hopwire status` now says so.
+The second is what the override does, on the operator's word that the wall clocks are right. So the way out is to restart one directory node with it, and then replace the seat. `hopwire status` now says so.
 
-**Test.** [`storage/whole_restore_waits_for_a_replaced_controller_seat`](../cases/storage/whole_restore_waits_for_a_replaced_controller_seat.py), expected to fail. With `WAY_OUT=1` it plays the way out.
+**Test.** `storage/whole_restore_waits_for_a_replaced_controller_seat`, expected to fail. With `WAY_OUT=1` it plays the way out.
 
 **Cost.** The way out trusts the wall clocks, and fills the replaced seat from its peers and not from its backup.

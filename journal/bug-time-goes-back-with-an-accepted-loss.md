@@ -1,6 +1,10 @@
 # After a loss was accepted in the directory, cluster time could go back
 
-**Status.** Partly fixed. Time does not go back below any commit, vote or read, nor below a time that `/v1/now` or `Hopwire-Time` has told,
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `an_old_directory_and_an_old_controller_stop_beside_intact_ones_and_are_restored` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Partly fixed. Time does not go back below any commit, vote or read, nor below a time that `/v1/now` or `Hopwire-Time` has told,
 unless the override excuses the only controller that had logged it, and the wall clocks are behind.
 
 **Found by.** Not recorded.

@@ -1,6 +1,10 @@
 # After a lost deployment, a read of a kind that does not exist is told to try again
 
-**Status.** Open.
+**Status.** Closed: no loss is accepted any more, and [the way back is a restore](backups.md#what-was-retired).
+On real processes, `a_deployment_that_no_disk_has_is_named_by_the_restore_and_comes_from_the_backup` strikes this fault and restores.
+The rest of this entry is as it stood before.
+
+**Until then.** Open.
 
 **Found by.** The author of the fix for [lost versions](bug-lost-version-runs-when-given-back.md).
 

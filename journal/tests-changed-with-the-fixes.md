@@ -245,3 +245,16 @@ have taken it past 1 MiB, as pages have since f3b2b29, and as [the promises allo
 It now excuses a page only if it is not empty and the very next entry would reach that size (`check/src/checker/reads.rs`). Every entry that is on the page is compared as before.
 `a_page_may_stop_only_before_an_entry_that_does_not_fit` keeps the case.
 The seed passes. A second reader accepted it: the old judge was wrong, and this one never excuses a stop where the system had room. It counts only text, so it could still blame a page within a few hundred bytes of the limit.
+
+## Named answers, and the demand for `Hopwire-Seen`
+
+No second reader has checked these yet.
+
+| Test | Change, and why |
+|---|---|
+| `hopwire-node`: `a_command_goes_by_the_catalog_of_before_the_pause…`, `a_command_that_waited_for_the_directory…`, `a_short_pause_shows_on_a_clock_that_ran` | They tested a node's guess at the age of a command with no version. No such command runs now, which `a_command_that_names_no_version…` shows of each route. The half with a version is kept |
+| `late::nor_does_one_that_names_no_version` | No longer expected to fail. It demands 428, the version, and that the quota is unchanged |
+| `outside/`: the operators of both workloads | They read the catalog's version before each try, from the same node, and send nothing if that fails |
+| `outside/cells`: O14 | A quota may be `overtaken`, but only after an earlier try that was left in doubt, and so may have been applied since the version was read |
+| `outside/witness`: `firms_apart` | It passes over `id` and `key`, but only where they are exactly the request's own |
+| The SDK's `order.test.js` and `meaning.test` | What was allowed to be right or to trap must now fail to build. Two programs gain the bare import that the build asks for. An array that grows by holes traps |

@@ -35,7 +35,8 @@ def serve(
             self.send_response_only(status)
             self.send_header("Hopwire-Time", str(len(dates) * step))
             self.end_headers()
-            self.wfile.write(json.dumps(body).encode())
+            names = {"id": "a:b", "key": self.headers["Idempotency-Key"]}
+            self.wfile.write(json.dumps(names | body).encode())
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()

@@ -43,6 +43,8 @@ class Api:
         }
         self.components = {"schemas": closed(self.document["components"]["schemas"])}
         self.seen: set[tuple[str, str]] = set()
+        #: Of the catalog, as last read.
+        self.version = 0
         self.disagreements: set[str] = set()
         #: What a path's parameter is, unless a call says otherwise.
         self.usual = {"id": "account:a", "message": "statement", "key": "paid", "kind": "account"}
@@ -56,6 +58,9 @@ class Api:
     ) -> tuple[int, Any]:
         method, path = line.format(**self.usual | given).split()
         headers = bearer(self.cluster.token) | {"Idempotency-Key": uuid4().hex} | (headers or {})
+        parameters = {each["name"] for each in self.operations[line].get("parameters", [])}
+        if "Hopwire-Seen" in parameters:
+            headers = {"Hopwire-Seen": str(self.version)} | headers
         sent = body if body is None or isinstance(body, bytes) else json.dumps(body)
         with closing(self.connect()) as connection:
             connection.request(method, path + given.get("query", ""), sent, headers)
@@ -64,6 +69,8 @@ class Api:
         media = response.getheader("Content-Type", "").split(";")[0]
         answer = json.loads(answer) if media == "application/json" else answer
         self.seen.add((line, str(status)))
+        if status == 200 and "Hopwire-Seen" in parameters:
+            self.version = self.expect(200, "GET /v1/catalog")["version"]
         responses = self.operations[line]["responses"]
         described = responses.get(str(status), responses["default"])
         self.compare(f"{line} {status}", described, media, answer)
@@ -139,9 +146,9 @@ def transact(api: Api) -> None:
 
 
 def operate(api: Api) -> None:
+    api.version = api.expect(200, "GET /v1/catalog")["version"]
     api.usual["hash"] = api.expect(200, "GET /v1/modules")["modules"][0]
     api.expect(200, "POST /v1/programs", api.expect(200, "GET /v1/modules/{hash}"))
-    api.expect(200, "POST /v1/modules", api.expect(200, "GET /v1/modules/{hash}"))
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
@@ -152,6 +159,7 @@ def operate(api: Api) -> None:
     api.expect(200, "GET /v1/switches")
     api.expect(200, "PUT /v1/switches/{name}", {"on": True}, name="leases")
     api.expect(200, "POST /v1/controllers/{controller}/split", {"at": None})
+    api.expect(200, "PUT /v1/closed", {"closed": False})
     api.expect(200, "PUT /v1/quotas", {"connections": 1000})
     api.expect(200, "PUT /v1/quotas/{member}", {"fuel_per_second": 1})
     token = api.issue("auditor")["id"]
@@ -178,9 +186,10 @@ def grow(api: Api) -> None:
 
 
 def read_everything(api: Api) -> None:
+    page = f"?first=0&last=0&after={0:032}&at={1:032}"
     for line in api.operations:
         if line.startswith("GET"):
-            api.expect(200, line)
+            api.expect(200, line, query=page if line == "GET /v1/backup/history" else "")
 
 
 def trespass(api: Api) -> None:

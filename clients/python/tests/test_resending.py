@@ -4,7 +4,7 @@ import asyncio
 import json
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
@@ -32,12 +32,15 @@ def serve(*script: Answer, distance: float = 0) -> Iterator[tuple[str, list[str]
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            self.answer(200, "ready", {})
+            self.answer(*(script[0] if self.path.startswith("/v1/") else (200, "ready", {})))
 
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
             keys.append(self.headers["Idempotency-Key"])
-            self.answer(*script[min(len(keys), len(script)) - 1])
+            status, body, headers = script[min(len(keys), len(script)) - 1]
+            if isinstance(body, dict) and "id" not in body:
+                body = {"id": "a:b", "key": keys[-1], **body}
+            self.answer(status, body, headers)
 
         def answer(self, status: int, body: Any, headers: dict[str, str]) -> None:
             time.sleep(distance)
@@ -100,6 +103,43 @@ def test_a_proxys_200_does_not_pass_for_a_commit(body: Any) -> None:
         assert unknown.value.key == keys[0]
         with Client([proxy, url], "t") as client:
             assert client.send("a:b", "m").history_id == "0a"
+
+
+STATE = {"seq": 1, "history_id": "0a", "fields": {}, "at": "0a", "entries": []}
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        (200, SAVED | {"id": "a:b", "key": "j"}, {}),
+        (200, SAVED | {"id": "a:c", "key": "k"}, {}),
+        (422, SAVED | {"id": "a:b", "key": "j", "outcome": "refused", "code": "no"}, {}),
+        (409, {"id": "a:b", "key": "j", "outcome": "rejected", "code": "key_reused"}, {}),
+        (404, {"id": "a:c", "outcome": "rejected", "code": "not_found"}, {}),
+        (200, STATE | {"id": "a:c"}, {}),
+    ],
+)
+def test_the_answer_to_another_request_is_not_believed(answer: Answer) -> None:
+    with serve(answer) as (url, _), Client(url, "t", patience=0) as client:
+        calls: list[Callable[[], object]] = [
+            lambda: client.send("a:b", "m", key="k"),
+            lambda: client.receipt("a:b", "k"),
+            lambda: client.get("a:b"),
+            lambda: list(client.history("a:b")),
+            client.now,
+        ]
+        for call in calls:
+            with pytest.raises(Unknown):
+                call()
+
+
+def test_settings_may_have_marks_spaces_and_line_ends(monkeypatch: pytest.MonkeyPatch) -> None:
+    with serve(COMMITTED) as (url, keys):
+        monkeypatch.setenv("HOPWIRE_URL", f"\ufeff{url}, {url},\r")
+        monkeypatch.setenv("HOPWIRE_TOKEN", "\ufefft\r")
+        monkeypatch.setenv("HOPWIRE_CA", "\r")
+        with Client() as client:
+            assert [client.send("a:b", "m").key] == keys
 
 
 def test_an_overloaded_cluster_is_left_alone_for_as_long_as_it_asks() -> None:

@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import type { Committed, Entry, Fields, HopwireObject, Transaction, Value } from "./answers.js";
 import { Cluster } from "./cluster.js";
 import { HopwireError, Rejected } from "./errors.js";
-import { headerText, path } from "./http.js";
+import { headerText, type Names, path } from "./http.js";
 import { encode } from "./json.js";
 import type { Options } from "./options.js";
 
@@ -39,7 +39,12 @@ export class Client {
       "idempotency-key": headerText("key", key),
       "content-type": "application/json",
     };
-    const request = { path: path(["objects", object, message]), headers, body: encode(args) };
+    const request = {
+      path: path(["objects", object, message]),
+      headers,
+      body: encode(args),
+      names: { id: object, key },
+    };
     try {
       return committed(
         await this.#cluster.ask({ method: "POST", members: COMMITTED, ...request }),
@@ -56,6 +61,7 @@ export class Client {
     const body = await this.#fetchUnlessAbsent<object>(
       path(["objects", object, "requests", key]),
       COMMITTED,
+      { id: object, key },
     );
     return body && committed(body, key);
   }
@@ -65,7 +71,7 @@ export class Client {
     object: string,
     { at }: { at?: string | undefined } = {},
   ): Promise<HopwireObject<State> | null> {
-    return this.#fetchUnlessAbsent(path(["objects", object], { at }), OBJECT);
+    return this.#fetchUnlessAbsent(path(["objects", object], { at }), OBJECT, { id: object });
   }
 
   /** A history identifier that covers everything acknowledged before the call. */
@@ -91,10 +97,11 @@ export class Client {
   ): AsyncIterable<Entry<State>> {
     do {
       const wanted = path(["objects", object, "history"], { after, at, limit: PAGE });
-      const page = await this.#fetch<{ entries: Entry<State>[]; at: string }>(wanted, [
-        "entries",
-        "at",
-      ]);
+      const page = await this.#fetch<{ entries: Entry<State>[]; at: string }>(
+        wanted,
+        ["entries", "at"],
+        { id: object },
+      );
       [after, at] = [page.entries.at(-1)?.seq, page.at];
       yield* page.entries;
     } while (after !== undefined);
@@ -143,13 +150,17 @@ export class Client {
     this.#cluster.close();
   }
 
-  async #fetch<Body>(path: string, members: string[]): Promise<Body> {
-    return (await this.#cluster.ask({ method: "GET", path, members })) as Body;
+  async #fetch<Body>(path: string, members: string[], names: Names = {}): Promise<Body> {
+    return (await this.#cluster.ask({ method: "GET", path, members, names })) as Body;
   }
 
-  async #fetchUnlessAbsent<Body>(path: string, members: string[]): Promise<Body | null> {
+  async #fetchUnlessAbsent<Body>(
+    path: string,
+    members: string[],
+    names: Names,
+  ): Promise<Body | null> {
     try {
-      return await this.#fetch<Body>(path, members);
+      return await this.#fetch<Body>(path, members, names);
     } catch (failure) {
       // Any other 404, such as a misspelt route's, must not pass for absence.
       if (failure instanceof Rejected && failure.code === "not_found") return null;

@@ -40,9 +40,10 @@ export class Cluster {
 
   constructor(options: Options) {
     const given = options.urls ?? variable("HOPWIRE_URL");
-    const urls = typeof given === "string" ? given.split(",") : given;
+    const listed = typeof given === "string" ? given.split(",") : given;
+    const urls = listed.map((url) => url.trim()).filter(Boolean);
     if (urls.length === 0) throw new TypeError("give the URL of at least one node");
-    const caPath = options.ca ?? process.env["HOPWIRE_CA"];
+    const caPath = options.ca ?? process.env["HOPWIRE_CA"]?.trim();
     const ca = caPath ? readFileSync(caPath, "utf8") : undefined;
     const isAlone = urls.length === 1 && !options.followNodes;
     const silenceMs = options.silenceMs ?? (isAlone ? SILENCE_ALONE_MS : 1_000);
@@ -111,7 +112,7 @@ export class Cluster {
         waitMs = response.retryAfterMs;
       }
       try {
-        return { body: success(response, request.members) };
+        return { body: success(response, request) };
       } catch (failure) {
         if (failure instanceof Unknown) node.noteFailure();
         throw failure;

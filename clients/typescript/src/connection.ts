@@ -16,6 +16,8 @@ const SESSION_MEGABYTES = 2 ** 31 - 1;
 
 export class Connection {
   readonly #url: string;
+  /** Left to itself, Node.js drops the brackets of an IPv6 address. */
+  readonly #authority: string;
   readonly #session: ClientHttp2Session;
   readonly #silenceMs: number;
   /** Resolves once the connection is made, or has failed. */
@@ -28,6 +30,7 @@ export class Connection {
 
   constructor(url: string, ca: string | undefined, silenceMs: number) {
     this.#url = url;
+    this.#authority = new URL(url).host;
     this.#silenceMs = silenceMs;
     const settings = { initialWindowSize: WINDOW_BYTES };
     const options = { settings, maxSessionMemory: SESSION_MEGABYTES };
@@ -68,7 +71,8 @@ export class Connection {
 
   #transmit({ method, path, headers, body }: Request, waitMs: number): Promise<Response> {
     return new Promise((resolve, reject) => {
-      const stream = this.#session.request({ ":method": method, ":path": path, ...headers });
+      const target = { ":method": method, ":authority": this.#authority, ":path": path };
+      const stream = this.#session.request({ ...target, ...headers });
       const response: Response = { status: 0, retryAfterMs: 0, body: "" };
       const fail = (reason: string) => {
         clearTimeout(timer);

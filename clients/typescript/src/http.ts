@@ -10,6 +10,13 @@ export interface Request {
   body?: string;
   /** What a node's success has. A proxy may answer 200 too. */
   members?: string[];
+  /** What every answer to it names. */
+  names?: Names;
+}
+
+export interface Names {
+  id?: string;
+  key?: string;
 }
 
 export interface Response {
@@ -36,9 +43,13 @@ const FAILURES = new Map<string, typeof HopwireError>([
   ["aborted", Aborted],
 ]);
 
-/** The body of a node's success. Anything else is thrown. */
-export function success({ status, body }: Response, members: string[] = []): object {
+/** The body of a node's success with this request. Anything else is thrown. */
+export function success({ status, body }: Response, { members = [], names = {} }: Request): object {
   const found = decodeObject(body);
+  if (found && !hasNames(found, names)) {
+    const stray = new Unknown("no_answer", `HTTP ${status}, and not about this object and key`);
+    throw Object.assign(stray, { status });
+  }
   const {
     outcome,
     code,
@@ -69,6 +80,10 @@ export function headerText(what: string, text: string): string {
   // HTTP would drop spaces at either end, and so make two keys into one.
   if (/^[ -~]+$/.test(text) && text === text.trim()) return text;
   throw new TypeError(`the ${what} must be printable ASCII, with no space at either end`);
+}
+
+function hasNames(body: Names, { id, key }: Names): boolean {
+  return body.id === id && body.key === key?.replace(/^[ \t]+|[ \t]+$/g, "");
 }
 
 function decodeObject(body: string): object | null {

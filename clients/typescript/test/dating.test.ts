@@ -8,6 +8,8 @@ import { test } from "node:test";
 
 import { Client } from "@hopwire/client";
 
+import { named } from "./naming.js";
+
 type Answer = [status: number, body: object];
 
 const ID = "0".repeat(32);
@@ -27,7 +29,9 @@ async function serve(
   const server = createServer((request, response) => {
     const seen = dates.push(request.headers[header]);
     const [status, body] = script[Math.min(seen, script.length) - 1];
-    response.writeHead(status, { "hopwire-time": String(seen * step) }).end(JSON.stringify(body));
+    response
+      .writeHead(status, { "hopwire-time": String(seen * step) })
+      .end(named(JSON.stringify(body), request.headers));
   });
   server.on("session", (session) => session.unref());
   await once(server.listen(0, "127.0.0.1").unref(), "listening");

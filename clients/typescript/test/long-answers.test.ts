@@ -12,13 +12,16 @@ import { promisify } from "node:util";
 
 import { Client } from "@hopwire/client";
 
+import { named } from "./naming.js";
+
 const ID = "0".repeat(32);
 
 /** Commits every send, with this JSON for its result. */
 async function serve(...result: string[]): Promise<string> {
   const rest = `"outcome":"committed","history_id":"${ID}","hops":1,"attempts":1`;
-  const body = [`{${rest},"result":`, ...result, "}"];
-  const server = createServer((_, response) => Readable.from(body).pipe(response));
+  const server = createServer(({ headers }, response) =>
+    Readable.from([named(`{${rest},"result":`, headers), ...result, "}"]).pipe(response),
+  );
   server.on("session", (session) => session.unref());
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;

@@ -9,6 +9,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client } from "@hopwire/client";
 
+import { named } from "./naming.js";
+
 type Answer = [status: number, body: string, headers?: Record<string, string>];
 
 const COMMITTED: Answer = [
@@ -37,9 +39,10 @@ async function serve(script: Answer[], distanceMs = 0): Promise<{ url: string; k
   const keys: unknown[] = [];
   const server = createServer(async (request, response) => {
     const seen = request.method === "POST" && keys.push(request.headers["idempotency-key"]);
-    const [status, body, headers] = seen ? script[Math.min(seen, script.length) - 1] : [200, ""];
+    const read: Answer = request.url.startsWith("/v1/") ? script[0] : [200, ""];
+    const [status, body, headers] = seen ? script[Math.min(seen, script.length) - 1] : read;
     await sleep(distanceMs);
-    response.writeHead(status, headers).end(body);
+    response.writeHead(status, headers).end(named(body, request.headers));
   });
   server.on("session", (session) => session.unref());
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
@@ -84,6 +87,47 @@ test("a proxy's 200 does not pass for a commit", async () => {
     const saved = await new Client({ urls: [proxy.url, url], token }).send("a:b", "m");
     assert.equal(saved.historyId, "0a");
   }
+});
+
+test("the answer to another request is not believed", async () => {
+  const saved = { outcome: "committed", history_id: "0a", result: null, hops: 1, attempts: 1 };
+  const answers: [number, object][] = [
+    [200, { id: "a:b", key: "j", ...saved }],
+    [200, { id: "a:c", key: "k", ...saved }],
+    [422, { id: "a:b", key: "j", ...saved, outcome: "refused", code: "no" }],
+    [409, { id: "a:b", key: "j", outcome: "rejected", code: "key_reused" }],
+    [404, { id: "a:c", outcome: "rejected", code: "not_found" }],
+    [200, { id: "a:c", seq: 1, history_id: "0a", fields: {}, at: "0a", entries: [] }],
+  ];
+  for (const [status, body] of answers) {
+    const { url } = await serve([[status, JSON.stringify(body)]]);
+    const client = new Client({ urls: url, token, patienceMs: 0 });
+    for (const call of [
+      () => client.send("a:b", "m", {}, { key: "k" }),
+      () => client.receipt("a:b", "k"),
+      () => client.get("a:b"),
+      () => client.history("a:b")[Symbol.asyncIterator]().next(),
+      () => client.now(),
+    ]) {
+      await assert.rejects(call, { name: "Unknown" });
+    }
+  }
+});
+
+test("settings may have marks, spaces and line ends", async () => {
+  const { url, keys } = await serve([COMMITTED]);
+  await new Client({ urls: `\ufeff${url}, ${url},\r`, token: "\ufefft\r" }).send("a:b", "m");
+  assert.equal(keys.length, 1);
+});
+
+test("a node at an IPv6 address is named with its brackets", async () => {
+  const server = createServer((request, response) =>
+    response.end(JSON.stringify({ history_id: request.authority })),
+  );
+  server.on("session", (session) => session.unref());
+  await once(server.listen(0, "::1").unref(), "listening");
+  const authority = `[::1]:${(server.address() as AddressInfo).port}`;
+  assert.equal(await new Client({ urls: `http://${authority}`, token }).now(), authority);
 });
 
 test("an overloaded cluster is left alone for as long as it asks", async () => {

@@ -8,11 +8,13 @@ import { test } from "node:test";
 
 import { Client } from "@hopwire/client";
 
+import { named } from "./naming.js";
+
 test("a client goes on hearing answers, however much of its bodies was left unread", async (t) => {
-  const server = createServer().on("stream", (stream) => {
+  const server = createServer().on("stream", (stream, headers) => {
     stream.on("error", () => {});
     stream.respond({ ":status": 401 });
-    stream.end('{"outcome":"rejected","code":"unauthorized"}');
+    stream.end(named('{"outcome":"rejected","code":"unauthorized"}', headers));
   });
   server.on("session", (session) => session.unref());
   await once(server.listen(0, "127.0.0.1").unref(), "listening");

@@ -144,13 +144,14 @@ impl KeptDigest {
     }
 
     fn from_line(line: &str) -> Option<Self> {
-        let (at, root) = line.split_once(':')?;
+        let (at, root) = hopwire_model::text::trimmed(line).split_once(':')?;
         let cut: PublicId = at.parse().ok()?;
         Some(Self { at: cut.unchecked(), cut, root: root.parse().ok()?, signposts: None })
     }
 
     fn from_file(bytes: &[u8]) -> Option<Self> {
-        let file: DigestFile = serde_json::from_slice(bytes).ok()?;
+        let file: DigestFile =
+            serde_json::from_value(hopwire_model::json::parse(bytes).ok()?).ok()?;
         let signposts: Signposts = encoding::decode(&hex::decode(file.signposts).ok()?).ok()?;
         let is_sound = signposts.spacing.is_power_of_two() && signposts.buckets.len() == BUCKETS;
         let kept = Self::from_line(&file.digest).filter(|_| is_sound)?;

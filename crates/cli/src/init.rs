@@ -3,12 +3,11 @@
 mod hosts;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hopwire_local::ClusterFolder;
 use hopwire_model::{GroupId, Layout, Placement, REPLICAS};
 use hopwire_server::config::{ArchiveConfig, ArchiveUrl};
@@ -29,7 +28,7 @@ pub struct Args {
     /// ams=10.0.0.1,fra=10.1.0.1,db7@lon=10.2.0.1:7500. A node with no name is REGION-1, REGION-2...
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1")]
     hosts: Vec<Host>,
-    /// The same list from a file, one machine to a line
+    /// The same list from a file, one machine to a line. `#` begins a comment
     #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
     hosts_file: Option<PathBuf>,
     /// Processes, dealt out to the machines in turn [default: one for each, and 3 at least]
@@ -91,7 +90,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let hosts = read_hosts(&args)?;
+    let hosts = args.hosts_file.as_deref().map_or_else(|| Ok(args.hosts.clone()), hosts::read)?;
     let count = args.nodes.unwrap_or(hosts.len().max(REPLICAS.into()).try_into()?);
     let nodes = hosts::plan(&hosts, count, args.regions, args.port)?;
     let names = nodes.iter().map(|node| (&*node.name, &*node.region));
@@ -125,15 +124,6 @@ pub fn parse_layout(text: &str) -> Result<Layout, &'static str> {
         "homed" => Ok(Layout::Homed),
         _ => Err("write spread or homed"),
     }
-}
-
-fn read_hosts(args: &Args) -> Result<Vec<Host>> {
-    let Some(path) = &args.hosts_file else { return Ok(args.hosts.clone()) };
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let lines =
-        text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
-    lines.map(|line| line.parse().with_context(|| format!("{line:?} is no host"))).collect()
 }
 
 fn warn_of_shared_machines(config: &ClusterConfig, placement: &Placement) {

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use hopwire_model::text::unmarked;
 use serde::Deserialize;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,8 +34,11 @@ impl Program {
     pub fn in_folder(dir: &Path) -> Result<Self> {
         let read = |file| fs::read_to_string(dir.join(file));
         let (language, package) = if let Ok(text) = read("package.json") {
-            let package = serde_json::from_str(&text);
-            (Language::AssemblyScript, package.context("package.json gives the program no name")?)
+            let package = serde_json::from_str(unmarked(&text));
+            (
+                Language::AssemblyScript,
+                package.context("package.json must be JSON that gives the program a name")?,
+            )
         } else if let Ok(text) = read("Cargo.toml")
             && let CargoManifest { package: Some(package) } = toml::from_str(&text)?
         {

@@ -23,7 +23,7 @@ pub struct Args {
     /// The idempotency key. With the same key, a message applies at most once [default: random]
     #[arg(long)]
     key: Option<String>,
-    /// Print the answer as one JSON object, with the key
+    /// Print the answer as one JSON object, with the id and the key
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -41,6 +41,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let outcome = client.send_with_key(&args.object, &args.message, &arguments, &key).await;
     if args.json {
         let mut answer = serde_json::to_value(&outcome)?;
+        answer["id"] = args.object.into();
         answer["key"] = key.into();
         say_json(&answer)?;
     } else {

@@ -14,7 +14,7 @@ use crate::program::Program;
 #[derive(clap::Args)]
 #[command(after_help = LANGUAGE)]
 pub struct Args {
-    /// The program's folder. Its tests are tests/*.test
+    /// The program's folder. Its tests are the *.test files in tests/ and its subfolders
     #[arg(default_value = ".")]
     dir: PathBuf,
     /// Run only the tests whose names contain this
@@ -54,9 +54,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn scripts(dir: &Path) -> Result<Vec<(PathBuf, Script)>> {
-    let entries = fs::read_dir(dir.join("tests")).into_iter().flatten().flatten();
-    let mut files: Vec<_> = entries.map(|entry| entry.path()).collect();
-    files.retain(|file| file.extension() == Some("test".as_ref()));
+    let (folder, mut files) = (dir.join("tests"), Vec::new());
+    if folder.is_dir() {
+        find_tests(&folder, &mut files)?;
+    }
     files.sort();
     let read = |file: &PathBuf| {
         let file = file.strip_prefix(".").unwrap_or(file);
@@ -65,6 +66,25 @@ fn scripts(dir: &Path) -> Result<Vec<(PathBuf, Script)>> {
         Ok((file.into(), script))
     };
     files.iter().map(read).collect()
+}
+
+/// Whatever cannot be read is an error, lest a failing test be passed over.
+fn find_tests(folder: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
+    for entry in fs::read_dir(folder).with_context(|| folder.display().to_string())? {
+        let entry = entry.with_context(|| folder.display().to_string())?;
+        let (path, name) = (entry.path(), entry.file_name().to_string_lossy().to_lowercase());
+        if path.is_dir() {
+            find_tests(&path, files)?;
+        } else if name.ends_with(".test") {
+            files.push(path);
+        } else if name.contains(".test") && !name.starts_with('.') && !name.ends_with('~') {
+            eprintln!(
+                "warning: {} is not run, since its name does not end in .test",
+                path.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 fn report(file: &Path, name: &str, ending: Result<Travel, Failure>) {

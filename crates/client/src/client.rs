@@ -275,8 +275,13 @@ fn silence_for(endpoints: &Endpoints) -> Duration {
     if endpoints.current().len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
 }
 
+/// A setting that comes from a file may have its byte order mark, or the end of its line.
+fn trimmed(setting: &str) -> &str {
+    setting.trim_start_matches('\u{feff}').trim()
+}
+
 fn authorization(token: &str) -> Result<HeaderValue, Error> {
-    let value = HeaderValue::try_from(format!("Bearer {token}"));
+    let value = HeaderValue::try_from(format!("Bearer {}", trimmed(token)));
     let mut value = value.map_err(|_| Error::InvalidText("token"))?;
     value.set_sensitive(true);
     Ok(value)

@@ -28,8 +28,9 @@ impl Trust {
         let Some(path) = path else { return Ok(Self::default()) };
         let unusable = |reason: String| Error::InvalidAuthority { path: path.into(), reason };
         let pem = std::fs::read(path).map_err(|error| unusable(error.to_string()))?;
+        let pem = pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&pem);
         let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem).flatten());
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem).flatten());
         if roots.is_empty() {
             return Err(unusable("it holds no certificate".into()));
         }

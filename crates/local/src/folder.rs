@@ -65,7 +65,8 @@ impl ClusterFolder {
 
     pub fn token(&self) -> Result<String, LocalError> {
         let path = self.token_path();
-        Ok(fs::read_to_string(&path).map_err(LocalError::file(&path))?.trim().to_owned())
+        let text = fs::read_to_string(&path).map_err(LocalError::file(&path))?;
+        Ok(hopwire_model::text::trimmed(&text).to_owned())
     }
 
     /// Writes the keys and every node's founding disk. It never overwrites another cluster's.

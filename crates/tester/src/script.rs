@@ -77,8 +77,8 @@ pub struct SyntaxError {
 impl Script {
     pub fn parse(text: &str) -> Result<Self, SyntaxError> {
         let mut script = Self::default();
-        for (number, text) in (1..).zip(text.lines().map(str::trim)) {
-            if let Some(name) = text.strip_prefix("test ") {
+        for (number, text) in (1..).zip(hopwire_model::text::lines(text).map(str::trim)) {
+            if let Some(name) = text.strip_prefix("test ").or(text.strip_prefix("test\t")) {
                 script.tests.push(Test { name: name.trim().into(), steps: Vec::new() });
             } else if !text.is_empty() && !text.starts_with('#') {
                 let steps = script.tests.last_mut().map_or(&mut script.setup, |t| &mut t.steps);

@@ -144,7 +144,7 @@ pub struct Args {
     pub watch_doubt: bool,
     /// Report what a fault of yours cost: its Unix time, and the node if it struck just one
     #[arg(long, value_name = "SECONDS[/NODE]", value_delimiter = ',', requires = "merge")]
-    #[arg(help_heading = FAULTS)]
+    #[arg(value_parser = |fault: &str| fault.trim().parse::<Fault>(), help_heading = FAULTS)]
     pub fault_at: Vec<Fault>,
 
     /// How many hot objects, up to one a firm [default: the workload's]
@@ -162,6 +162,7 @@ pub struct Args {
     /// Also offer this many a second of one shape, such as counter:1000, and report them apart. May
     /// be repeated. docs/benchmark.md lists the shapes
     #[arg(long, value_name = "SHAPE:RATE", value_delimiter = ',', help_heading = TUNING)]
+    #[arg(value_parser = |stream: &str| stream.trim().parse::<Stream>())]
     pub beside: Vec<Stream>,
     // Gains the hardest case for a writer: a write to the rulebook waited 430 ms at worst, at
     // 4d4ea7f. Off because the standard workloads do not share one. Turn it on with --awkward, to

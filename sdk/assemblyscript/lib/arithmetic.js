@@ -12,7 +12,7 @@ const SUMS_AND_PRODUCTS = [Token.Plus, Token.Minus, Token.Asterisk];
 const GROWING = [...SUMS_AND_PRODUCTS, Token.Asterisk_Asterisk, Token.LessThan_LessThan];
 const UNSIGNED_SHIFTS = [Token.GreaterThan_GreaterThan_GreaterThan, Token.GreaterThan_GreaterThan_GreaterThan_Equals];
 const HALVING = [Token.GreaterThan_GreaterThan, Token.GreaterThan_GreaterThan_Equals];
-const BITWISE = ["Ampersand", "Bar", "Caret", "LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"]
+export const BITWISE = ["Ampersand", "Bar", "Caret", "LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"]
   .flatMap((operator) => [Token[operator], Token[`${operator}_Equals`]]);
 
 const BOOL_ADVICE = "a bool is no number; cast it with i32()";

@@ -31,7 +31,7 @@ export async function build(folder, beforeReading = () => {}) {
 
 async function programName(folder) {
   const file = path.join(folder, "package.json");
-  const text = await readFile(file, "utf8").catch(() => "{}");
+  const text = await readFile(file).then((bytes) => new TextDecoder().decode(bytes), () => "{}");
   const name = JSON.parse(text).name?.replace(/^@.*\//, "");
   if (/^[\w-]{1,64}$/.test(name ?? "")) return name;
   throw new Error(`${file} must give the program a "name" of letters, digits, '_' or '-'`);

@@ -2,7 +2,8 @@
 //
 // The corrections reach into one version of the compiler, which package.json pins.
 // The tests need each of them: test/meaning, test/agreement.test.js, test/integers.test.js,
-// test/constructs.test.js, test/order.test.js, test/scopes.test.js, test/statements.test.js, test/text.test.js and test/build.test.js.
+// test/constructs.test.js, test/order.test.js, test/scopes.test.js, test/statements.test.js, test/text.test.js,
+// test/fractions.test.js, test/holes.test.js, test/identity.test.js and test/build.test.js.
 
 import binaryen from "binaryen";
 import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
@@ -12,13 +13,17 @@ import { refuseSightOfUnsetFields, trapReadsOfUnsetFields } from "./construction
 import { keepValues } from "./conversions.js";
 import { countEnumsExactly } from "./enums.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
+import { refuseConstantsThatLoseFractions } from "./fractions.js";
 import { correctFunctions } from "./functions.js";
 import { knowLiteralsOfLaterFiles, trapUsesOfUnsetGlobals } from "./globals.js";
+import { refuseHolesThatLookLikeValues } from "./holes.js";
+import { refuseOtherIdentities } from "./identity.js";
 import { refuseStringsAsObjects, takeTypeofWhenRunning, testInstancesWhenRunning } from "./instances.js";
 import { distrustKnowledge } from "./knowledge.js";
 import { correctLibrary } from "./library.js";
 import { correctModules } from "./modules.js";
 import { bindNamesAsTypeScriptDoes } from "./names.js";
+import { refuseImportsOfTypesThatRunCode } from "./order.js";
 import { isProgram } from "./sources.js";
 import { followEveryJump, refuseThrowsThatDropCode } from "./statements.js";
 import { SIZE_OFFSET, checkIndexesOfStrings } from "./strings.js";
@@ -28,6 +33,7 @@ export function correctCompiler() {
   correctLibrary();
   parseAsTypeScriptDoes();
   correctModules();
+  refuseImportsOfTypesThatRunCode();
   bindNamesAsTypeScriptDoes();
   followEveryJump();
   refuseThrowsThatDropCode();
@@ -41,6 +47,8 @@ export function correctCompiler() {
   testInstancesWhenRunning();
   takeTypeofWhenRunning();
   refuseStringsAsObjects();
+  refuseOtherIdentities();
+  refuseHolesThatLookLikeValues();
   allowNullIds();
   makeEmptyStringsFalse();
   refuseConditionsThatAlwaysHold();
@@ -52,6 +60,7 @@ export function correctCompiler() {
   keepValues();
   // Before `findTargetsOnce`, so that it sees the targets as that has rewritten them.
   checkArithmetic();
+  refuseConstantsThatLoseFractions();
   findTargetsOnce();
   keepOperandsWhole();
   refuseWideningTooLate();

@@ -1,6 +1,6 @@
 // Reads the @object classes of a program, and says what they declare.
 
-import { CommonFlags, LiteralKind, NodeKind, Token } from "assemblyscript";
+import { CommonFlags, LiteralKind, NodeKind, ParameterKind, Token } from "assemblyscript";
 import { childrenOf, isProgram } from "./sources.js";
 
 const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string: "string" };
@@ -176,6 +176,11 @@ function readMessage(node, scope) {
 
 function readParameter(node, scope) {
   const type = readType(node.type, scope);
+  if (node.parameterKind === ParameterKind.Rest) throw new SourceError(node, "a message's arguments go by name; drop the `...`");
+  if (node.parameterKind === ParameterKind.Optional && !node.initializer) {
+    const zero = ZEROS[type] ?? (type.ref ? `new ${node.type.range}()` : "[]");
+    throw new SourceError(node, `there is no \`undefined\`; to let it be left out, write \`${node.name.text}: ${node.type.range} = ${zero}\``);
+  }
   const given = node.initializer ? literal(node.initializer, type, scope) : undefined;
   return { node, name: node.name.text, type, default: given };
 }

@@ -67,7 +67,7 @@ export function knowLiteralsOfLaterFiles() {
   };
 }
 
-function isInCycle(file) {
+export function isInCycle(file) {
   const { filesByName } = file.program;
   const importedBy = ({ source }) => importsIn(source).flatMap(({ internalPath }) => filesByName.get(internalPath) ?? filesByName.get(`${internalPath}/index`) ?? []);
   const reached = new Set(importedBy(file));

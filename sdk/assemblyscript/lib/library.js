@@ -7,6 +7,7 @@ const PAGES_MAX = 128;
 
 export const OVERFLOW = "an i32 overflowed; use i64, or write `| 0` if it is meant to wrap";
 const OTHER_OVERFLOW = "an integer overflowed; bound it, or write `| 0` if it is meant to wrap";
+const NO_HOLES = "this would leave holes in an array; use `push`";
 const NO_POWER = "a negative power of zero is a division by zero";
 
 export function correctLibrary() {
@@ -31,11 +32,16 @@ function correctCollections() {
   for (const check of ["if (<u32>index >= <u32>this.byteLength) throw new RangeError(E_INDEXOUTOFRANGE);\n    ", ""]) {
     replace("typedarray", `value: native<u8>): void {\n    ${check}${clamp}`, `value: i32): void {\n    ${check}${clamp}`);
   }
-  // An array that grew again had its removed elements back.
-  const clearUpTo = (end) =>
-    `if (${end} > this.length_) memory.fill(this.dataStart + (<usize>this.length_ << alignof<T>()), 0, <usize>(${end} - this.length_) << alignof<T>());`;
+  // An array that grew again had its removed elements back. And it may not grow by holes that would pass for values: see holes.js.
+  const clearUpTo = (end) => `if (${end} > this.length_) { allowHoles<T>(); ` +
+    `memory.fill(this.dataStart + (<usize>this.length_ << alignof<T>()), 0, <usize>(${end} - this.length_) << alignof<T>()); }`;
   replace("array", "this.length_ = newLength;", `${clearUpTo("newLength")} this.length_ = newLength;`);
   replace("array", "this.length_ = index + 1;", `${clearUpTo("index")} this.length_ = index + 1;`);
+  asc.libraryFiles.array += `
+    @inline function allowHoles<T>(): void {
+      if (!isReference<T>() || isNullable<T>()) abort("${NO_HOLES}");
+      else if (isDefined(changetype<T>(0).__hash)) abort("${NO_HOLES}");
+    }`;
   // A range that ends before it starts is empty.
   for (const file of ["array", "staticarray", "typedarray"]) {
     replace(file, "min(last - from, len - to)", "max(min(last - from, len - to), 0)");
@@ -86,6 +92,8 @@ function trapAtHoles() {
   replace("array", "return outArray;", "if (isReference<valueof<T>>()) for (let i = 0; i < size; i++) outArray[i]; return outArray;");
   // If the array shrank, the rest of the result was whatever the memory had held.
   replace("array", "let outStart = out.dataStart;\n    for (", "let outStart = out.dataStart; memory.fill(outStart, 0, <usize>len << alignof<U>());\n    for (");
+  const mapping = "; ++i) {\n      let result = fn(";
+  replace("array", `min(len, this.length_)${mapping}`, `len${mapping.replace("{", "{ if (i >= this.length_) { allowHoles<U>(); break; }")}`);
 }
 
 function correctStrings() {

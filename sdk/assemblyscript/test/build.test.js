@@ -7,11 +7,11 @@ import path from "node:path";
 import test from "node:test";
 import { build } from "../lib/build.js";
 
-async function buildSource(source) {
+async function buildSource(source, mark = "") {
   const folder = await mkdtemp(path.join(tmpdir(), "hopwire-sdk-"));
   try {
-    await writeFile(path.join(folder, "package.json"), '{"name": "example"}');
-    await writeFile(path.join(folder, "index.ts"), source);
+    await writeFile(path.join(folder, "package.json"), `${mark}{"name": "example"}`);
+    await writeFile(path.join(folder, "index.ts"), mark + source);
     return (await build(folder)).module;
   } finally {
     await rm(folder, { recursive: true });
@@ -67,6 +67,30 @@ test("a mistake in who owns or may send is an error, never an open or shut door"
   ]) {
     await assert.rejects(buildSource(`@object class A { ${members} }`), complaint);
   }
+});
+
+test("an argument that may be left out needs a default, and the error gives one that builds", async () => {
+  for (const [type, zero] of [["string", '""'], ["i64", "0"], ["i32[]", "[]"], ["Ref<A>", "new Ref<A>()"]]) {
+    const mended = `note: ${type} = ${zero}`;
+    await assert.rejects(buildSource(`@object class A { @create m(note?: ${type}): void {} }`), (error) => error.message.includes(mended));
+    await buildSource(`@object class A { @create m(${mended}): void {} }`);
+  }
+});
+
+test("nothing else that is marked as optional is taken for 0", async () => {
+  for (const [source, complaint] of [
+    ["@object class A { note?: string; }", /Optional properties are not supported/],
+    ["@object class A { @create m(...notes: string[]): void {} }", /drop the `...`/],
+    ["function f(n?: i32): i32 { return n; } @object class A { @create m(): i32 { return f(); } }", /must have an initializer/],
+    ["class B { constructor(public n?: i32) {} } @object class A { @create m(): i32 { return new B().n; } }", /must have an initializer/],
+  ]) {
+    await assert.rejects(buildSource(source), complaint, source);
+  }
+});
+
+test("a byte order mark changes nothing", async () => {
+  const source = "@object class A { @message check(ok: bool): void { assert(ok); } }";
+  assert.deepEqual(await buildSource(source, "\ufeff"), await buildSource(source));
 });
 
 test("a program builds to the same bytes in any folder", async () => {

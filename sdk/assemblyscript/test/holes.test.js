@@ -59,7 +59,24 @@ for (const literal of ["[new Box(), , new Box()]", "[1, , 2]", "[, 1]", "[[1, 2,
   test(`\`${literal}\` does not build`, () => assert.rejects(asProgram(`${BOX} export function run(): i32 { return ${literal}.length; }`), /leaves out an element/));
 }
 
-test("a callback skips a hole among numbers", { todo: "journal/bug-holes-in-arrays.md" }, async () => {
-  const source = "export function run(): string { return new Array<i32>(3).reduce((count, each) => count + 1, 0).toString(); }";
-  assert.equal((await asProgram(source))("run"), inNode(source)("run"));
-});
+for (const [type, blank] of [["i32", "0"], ["i64", "0"], ["f64", "0"], ["bool", "false"], ["Box | null", "null"]]) {
+  const counting = (making) => `${BOX} export function run(n: i32): string { ${making}; return all.reduce((count, each) => count + 1, 0).toString(); }`;
+
+  test(`an array of \`${type}\` is not made with holes`, async () => {
+    for (const making of [`const all = new Array<${type}>(n)`, `const all: Array<${type}> = new Array(3)`, `const all = new Array<${type}>(3).fill(${blank}, 1)`]) {
+      await assert.rejects(asProgram(counting(making)), (error) => error.message.includes(`.fill(${blank})\``));
+    }
+    for (const making of [`const all = new Array<${type}>(n).fill(${blank})`, `const all = new Array<${type}>(0)`]) {
+      assert.equal((await asProgram(counting(making)))("run", 3), inNode(counting(making))("run", 3));
+    }
+  });
+
+  test(`an array of \`${type}\` traps where it would get a hole, and only there`, async () => {
+    for (const growing of ["all.length = n", `all[n] = ${blank}`,
+      `seen = n; all = all.map<${type}>((each, at, same) => { same.length = 4 - seen; return each; })`]) {
+      const source = counting(`let all = new Array<${type}>(2).fill(${blank}); ${growing}`);
+      const program = await asProgram(source);
+      assert.deepEqual([program("run", 2), program("run", 3)], [inNode(source)("run", 2), TRAP], growing);
+    }
+  });
+}

@@ -4,16 +4,32 @@ import assert from "node:assert/strict";
 import test from "node:test";
 import { asProgram, inNode } from "./programs.js";
 
-/** Each has what holds in TypeScript, its declarations, and a value that shows it. */
-const DIFFERENCES = [
-  ["an object literal is no instance of its class", "class Plan { days: i32 = 0; } const plan: Plan = { days: 1 };", "plan instanceof Plan"],
-  ["two arrow functions that one expression made are unequal", "function make(): () => i32 { return (): i32 => 1; }", "make() == make()"],
-  ["a slice of a subclass of `Array` is of that subclass", "class Dues extends Array<i32> {}", "new Dues().slice(0) instanceof Dues"],
-];
+const giving = (declarations, value) => `${declarations} export function run(): string { return \`\${${value}}\`; }`;
+const PLAN = "class Plan { days: i32 = 0; } class Gold extends Plan {} class Box<T> { value: T | null = null; }";
+const MAKE = "function make(): () => i32 { return (): i32 => 1; }";
 
-for (const [what, declarations, value] of DIFFERENCES) {
-  test(what, { todo: "journal/bug-equality-and-instances-differ.md" }, async () => {
-    const source = `${declarations} export function run(): string { return \`\${${value}}\`; }`;
+/** Each would have another value than in TypeScript. */
+for (const [declarations, value, complaint] of [
+  [`${PLAN} const plan: Plan = { days: 1 };`, "plan instanceof Plan", /make this object with `new`/],
+  [`${PLAN} const gold: Gold = { days: 1 };`, "gold instanceof Plan", /make this object with `new`/],
+  [`${PLAN} const box: Box<Plan> = { value: null };`, "box instanceof Box", /make this object with `new`/],
+  [`${PLAN} function is(plan: Plan): bool { return plan instanceof Plan; }`, "is(new Plan()) && is({ days: 1 })", /make this object with `new`/],
+  ...["make() == make()", "make() !== make()", "[make()].includes(make())", "[make()].lastIndexOf(make())", "new Set<() => i32>().add(make()).has(make())",
+    "new Map<() => i32, i32>().set(make(), 1).has(make())"].map((value) => [MAKE, value, /functions cannot be compared/]),
+  [`${MAKE} function same(): bool { switch (make()) { case make(): return true; } return false; }`, "same()", /functions cannot be compared/],
+  [`${MAKE} const one: Object = make(), other: Object = make();`, "one == other", /cannot be held as an Object|not assignable/],
+  ["class Dues extends Array<i32> {}", "new Dues().slice(0) instanceof Dues", /cannot extend Array/],
+]) {
+  test(`\`${value}\` does not build after \`${declarations}\``, () => assert.rejects(asProgram(giving(declarations, value)), complaint));
+}
+
+for (const [declarations, value] of [
+  [`${PLAN} const plan: Plan = { days: 1 }, gold: Plan = new Gold();`, "plan instanceof Gold || !(gold instanceof Gold)"],
+  [`${PLAN} const plan: Plan = { days: 1 };`, "plan instanceof Object"],
+  [`${MAKE} let maybe: (() => i32) | null = make();`, "maybe != null && !(maybe == null)"],
+]) {
+  test(`\`${value}\` is what it is in Node.js`, async () => {
+    const source = giving(declarations, value);
     assert.equal((await asProgram(source))("run"), inNode(source)("run"));
   });
 }

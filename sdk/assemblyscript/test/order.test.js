@@ -27,7 +27,7 @@ const RULES = `import { log } from "./log"; log.push("rules");
   export interface Rule { fee(): i32; } export type Fee = i32; export const enum Kind { A, B } export enum Plain { A }
   export class Plan { days: i32 = 1; } export const RATE = 2; export namespace Types { export interface Inner {} }`;
 
-const TODO = { todo: "journal/bug-import-of-a-type-runs-its-file.md" };
+const DROPPED = /TypeScript drops this import, which gives only types/;
 
 /** The text of index.ts, before its `run`. TypeScript drops its first import of rules.ts. */
 const IMPORTS_OF_TYPES = [
@@ -64,16 +64,20 @@ function importing(text) {
     "log.ts": LOG, "rules.ts": RULES, "other.ts": 'import { log } from "./log"; log.push("other");' };
 }
 
-// A test that is expected to fail hides any other failure, such as that of the build.
 for (const text of IMPORTS_OF_TYPES) {
-  test(`\`${text}\` differs from Node.js at most in running that file first`, async () => {
-    const ran = (await asProgram(importing(text)))("run");
-    assert.ok([text, `import "./rules"; ${text}`].some((it) => ran === filesInNode(importing(it))), ran);
+  test(`\`${text}\` builds only if that file runs nothing, or is also imported to be run`, async () => {
+    await assert.rejects(asProgram(importing(text)), /would run rules.ts; write `import ".\/rules";` above it/);
+    for (const files of [importing(`import "./rules"; ${text}`), { ...importing(text), "rules.ts": RULES.replace('log.push("rules");', "") }]) {
+      assert.equal((await asProgram(files))("run"), filesInNode(files));
+    }
   });
 }
 
-for (const text of [...IMPORTS_OF_TYPES, ...IMPORTS_OF_VALUES]) {
-  test(`\`${text}\` runs the files that it does in Node.js`, IMPORTS_OF_TYPES.includes(text) ? TODO : {}, async () => {
+test("an import of types does not run a third file through one that runs nothing", () => assert.rejects(
+  asProgram({ ...importing('import { Fee } from "./rules"; let fee: Fee = 0;'), "rules.ts": 'import "./other"; export type Fee = i32;' }), /would run other.ts/));
+
+for (const text of IMPORTS_OF_VALUES) {
+  test(`\`${text}\` runs the files that it does in Node.js`, async () => {
     const files = importing(text);
     assert.equal((await asProgram(files))("run"), filesInNode(files));
   });
@@ -95,13 +99,8 @@ async function feeBy(tariff, firstImport = "") {
   return program("run");
 }
 
-function isRightOrTraps(answer, right) {
-  return answer.then((value) => assert.equal(value, right), (thrown) => assert.equal(thrown, TRAP));
-}
-
 for (const [where, tariff] of [["top", INVOICE + TARIFF], ["end", TARIFF + INVOICE]]) {
-  test(`an import of a type at the ${where} of a file closes no cycle`, TODO, async () => assert.equal(await feeBy(tariff), "50"));
-  test(`an import of a type at the ${where} of a file gives no wrong value`, () => isRightOrTraps(feeBy(tariff), "50"));
+  test(`an import of a type at the ${where} of a file closes no cycle that changes the order`, () => assert.rejects(feeBy(tariff), DROPPED));
 }
 
 /** What has a constant initializer and is then changed, and a use of it that gives 50. */
@@ -117,7 +116,8 @@ for (const [declaration, use] of CHANGED) {
   test(`in a cycle of imports, \`${declaration}\` is not seen before its file has run`, async () => {
     const tariff = `${INVOICE} ${declaration} export interface Tariff { fee(invoice: Invoice): i32; }
       export class Gold implements Tariff { fee(invoice: Invoice): i32 { return ${use}; } }`;
-    await isRightOrTraps(feeBy(tariff), "50");
+    await assert.rejects(feeBy(tariff), DROPPED);
+    await assert.rejects(feeBy(`import "./invoice"; ${tariff}`), (thrown) => thrown === TRAP);
     assert.equal(await feeBy(tariff, 'import "./invoice";'), "50");
   });
 }
@@ -161,14 +161,11 @@ async function sumOfRates() {
   return program("run");
 }
 
-test("an import of a type makes no constant be used before its declaration", TODO, async () => assert.equal(await sumOfRates(), "10"));
-
-test("such a constant is right, or the program does not build", () =>
-  sumOfRates().then((sum) => assert.equal(sum, "10"), (thrown) => assert.match(thrown.message, /used before its declaration/)));
+test("an import of a type makes no constant be used before its declaration", () => assert.rejects(sumOfRates(), DROPPED));
 
 test("code of a file that is imported only for a type sees that file's constants", async () => {
   const files = (rate) => ({
-    "index.ts": 'import { Plan } from "./plan"; export function run(): string { const plan: Plan = { days: 3 }; return plan.fee().toString(); }',
+    "index.ts": 'import "./plan"; import { Plan } from "./plan"; export function run(): string { const plan: Plan = { days: 3 }; return plan.fee().toString(); }',
     "plan.ts": `const RATE = ${rate}; export class Plan { days: i32 = 0; fee(): i32 { return this.days * RATE; } }`,
   });
   assert.equal((await asProgram(files("5")))("run"), "15");
@@ -177,7 +174,7 @@ test("code of a file that is imported only for a type sees that file's constants
 
 test("a method of an object that was not made by `new` runs after its file", async () => {
   const program = await asProgram({
-    "index.ts": `import { Tariff } from "./tariff"; interface Source { fee(): i32; }
+    "index.ts": `import "./tariff"; import { Tariff } from "./tariff"; interface Source { fee(): i32; }
       class Stored implements Source { fee(): i32 { return changetype<Tariff>(memory.data(8)).fee(); } }
       const source: Source = new Stored(); const FEE = source.fee(); export function run(): string { return FEE.toString(); }`,
     "tariff.ts": "let rate = 0; rate = 50; export class Tariff { fee(): i32 { return rate; } }",

@@ -16,7 +16,7 @@ _OBJECT = ("id", "seq", "history_id", "fields", "at")
 
 
 class AsyncClient:
-    """A handle on a cluster, for the tasks of one event loop.
+    """A handle on a cluster, for the tasks of one event loop, in the process that first uses it.
 
     `urls` and `token` default to `HOPWIRE_URL` (separated by commas) and `HOPWIRE_TOKEN`. Any node
     accepts any request: the nearest that works is used, and among equals the first.
@@ -48,7 +48,8 @@ class AsyncClient:
         text = json.dumps(dict(arguments or {}), allow_nan=False, ensure_ascii=False)
         # Half of a surrogate pair has no UTF-8. It is escaped, for the node to reject.
         body = text.encode(errors="backslashreplace")
-        request = Request("POST", path("objects", object, message), headers, body, _COMMITTED)
+        target = path("objects", object, message)
+        request = Request("POST", target, headers, body, _COMMITTED, object, key)
         try:
             return build(Committed, await self._cluster.ask(request), key=key)
         except HopwireError as failure:
@@ -57,14 +58,14 @@ class AsyncClient:
 
     async def receipt(self, object: str, key: str) -> Committed | None:
         """The stored answer to a send; a refusal is raised. None if it has not settled so far."""
-        body = await self._fetch_unless_absent(
-            path("objects", object, "requests", key), *_COMMITTED
-        )
+        wanted = path("objects", object, "requests", key)
+        body = await self._fetch_unless_absent(wanted, *_COMMITTED, object=object, key=key)
         return None if body is None else build(Committed, body, key=key)
 
     async def get(self, object: str, *, at: str | None = None) -> Object | None:
         """An object at the cut `at`, or else now. None if it does not exist there."""
-        body = await self._fetch_unless_absent(path("objects", object, at=at), *_OBJECT)
+        wanted = path("objects", object, at=at)
+        body = await self._fetch_unless_absent(wanted, *_OBJECT, object=object)
         return None if body is None else build(Object, body)
 
     async def now(self) -> str:
@@ -85,7 +86,7 @@ class AsyncClient:
         """An object's entries beyond the number `after`, up to the cut `at` or else to now."""
         while True:
             wanted = path("objects", object, "history", after=after, at=at, limit=_PAGE)
-            page = await self._fetch(wanted, "entries", "at")
+            page = await self._fetch(wanted, "entries", "at", object=object)
             if not page["entries"]:
                 return
             for entry in page["entries"]:
@@ -133,12 +134,18 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _fetch(self, path: str, *members: str) -> dict[str, Any]:
-        return await self._cluster.ask(Request("GET", path, members=members))
+    async def _fetch(
+        self, path: str, *members: str, object: str | None = None, key: str | None = None
+    ) -> dict[str, Any]:
+        return await self._cluster.ask(
+            Request("GET", path, members=members, object=object, key=key)
+        )
 
-    async def _fetch_unless_absent(self, path: str, *members: str) -> dict[str, Any] | None:
+    async def _fetch_unless_absent(
+        self, path: str, *members: str, object: str, key: str | None = None
+    ) -> dict[str, Any] | None:
         try:
-            return await self._fetch(path, *members)
+            return await self._fetch(path, *members, object=object, key=key)
         except Rejected as rejection:
             # Any other 404, such as a misspelt route's, must not pass for absence.
             if rejection.code == "not_found":

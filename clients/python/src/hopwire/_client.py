@@ -88,8 +88,10 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections. Sends that are still open end as `Unknown`."""
-        with self._starting:
-            self._stop()
+        # After a fork they are the parent's, and the lock may be held for good.
+        if os.getpid() == self._process:
+            with self._starting:
+                self._stop()
 
     def __enter__(self) -> Self:
         return self

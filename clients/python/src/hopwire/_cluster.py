@@ -55,13 +55,14 @@ class Cluster:
         self, urls: str | Iterable[str] | None, token: str | None, options: Options
     ) -> None:
         urls = _variable("HOPWIRE_URL") if urls is None else urls
-        urls = urls.split(",") if isinstance(urls, str) else list(urls)
+        listed = urls.split(",") if isinstance(urls, str) else urls
+        urls = [url for url in map(_trimmed, listed) if url]
         if not urls:
             raise ValueError("give the URL of at least one node")
         follows = options.get("follow_nodes", False)
         self._is_alone = len(urls) == 1 and not follows
         self._silence = options.get("silence", _SILENCE_ALONE_SECONDS if self._is_alone else 1.0)
-        self._given = [Node(url.strip(), self._silence) for url in urls]
+        self._given = [Node(url, self._silence) for url in urls]
         #: Those that it has discovered, and then the rest of those that it was given.
         self._nodes = self._given
         #: All that it has ever used, by URL. Requests may still be open on any.
@@ -73,14 +74,16 @@ class Cluster:
         self._patience = options.get("patience", 30.0)
         token = _variable("HOPWIRE_TOKEN") if token is None else token
         self._headers = {
-            "Authorization": f"Bearer {header_text('token', token.strip())}",
+            "Authorization": f"Bearer {header_text('token', _trimmed(token))}",
             "Hopwire-Timeout-Ms": str(math.ceil(self._timeout * 1000)),
         }
-        ca = options.get("ca") or os.environ.get("HOPWIRE_CA")
+        ca = options.get("ca") or _trimmed(os.environ.get("HOPWIRE_CA", ""))
         self._trust = ssl.create_default_context(cafile=ca) if ca else None
         self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
         self._budget = ResendBudget()
         self._session: aiohttp.ClientSession | None = None
+        #: The process that opened the session. Its children share its sockets.
+        self._process: int | None = None
         self._dates = Dates()
         self._is_closed = False
 
@@ -114,6 +117,8 @@ class Cluster:
 
     async def close(self) -> None:
         self._is_closed = True
+        if self._is_inherited():
+            return
         if self._discovery:
             self._discovery.cancel()
             await asyncio.gather(self._discovery, return_exceptions=True)
@@ -126,6 +131,8 @@ class Cluster:
         self, request: Request, tries: Tries, deadline: float
     ) -> tuple[dict[str, Any] | HopwireError, float]:
         """With how long to wait before another try."""
+        if self._is_inherited():
+            raise RuntimeError("this client was used before a fork; make another in this process")
         wait = 0.0
         try:
             async with self._place(deadline):
@@ -147,7 +154,7 @@ class Cluster:
             if response.status < 500 or self._best_node().standing_failure() > -math.inf:
                 wait = response.retry_after
             try:
-                return response.success(request.members), 0
+                return response.success(request), 0
             except Unknown:
                 node.note_failure()
                 raise
@@ -185,6 +192,9 @@ class Cluster:
         near = min(node.round_trip for node in fit) + _NEAR_SECONDS
         return next(node for node in fit if node.round_trip <= near)
 
+    def _is_inherited(self) -> bool:
+        return self._process not in (None, os.getpid())
+
     def _open_session(self) -> aiohttp.ClientSession:
         if self._is_closed:
             raise Aborted("closed", "this client has been closed")
@@ -192,7 +202,13 @@ class Cluster:
             # The pool has no limit of its own, so that a ping never queues behind requests.
             connector = aiohttp.TCPConnector(limit=0, ssl=self._trust or True)
             self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            self._process = os.getpid()
         return self._session
+
+
+def _trimmed(setting: str) -> str:
+    """One that comes from a file may have its byte order mark, or the end of its line."""
+    return setting.removeprefix("\ufeff").strip()
 
 
 def _variable(name: str) -> str:

@@ -23,6 +23,9 @@ class Request:
     body: bytes | None = None
     #: What a node's success has. A proxy may answer 200 too.
     members: tuple[str, ...] = ()
+    #: The object and the key that every answer to it names.
+    object: str | None = None
+    key: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,14 +36,18 @@ class Response:
     #: A time that the cluster's had reached, as the node wrote it.
     time: str | None = None
 
-    def success(self, members: tuple[str, ...]) -> dict[str, Any]:
-        """The body of a node's success. Anything else is raised."""
+    def success(self, request: Request) -> dict[str, Any]:
+        """The body of a node's success with this request. Anything else is raised."""
         try:
             body = json.loads(self.body)
         except ValueError:
             body = None
+        if isinstance(body, dict) and not _answers(body, request):
+            stray = Unknown("no_answer", f"HTTP {self.status}, and not about this object and key")
+            stray.status = self.status
+            raise stray
         if self.status == 200 and isinstance(body, dict):
-            is_whole = all(name in body for name in members)
+            is_whole = all(name in body for name in request.members)
             if is_whole and body.get("outcome", "committed") == "committed":
                 return body
         raise self._failure(body)
@@ -59,6 +66,11 @@ class Response:
             failure = Unknown("no_answer", f"HTTP {self.status}, and not from a Hopwire node")
         failure.status = self.status
         return failure
+
+
+def _answers(body: dict[str, Any], request: Request) -> bool:
+    key = request.key and request.key.strip(" \t")
+    return (body.get("id"), body.get("key")) == (request.object, key)
 
 
 def _is_problem(body: Any) -> bool:

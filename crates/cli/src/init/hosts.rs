@@ -1,10 +1,13 @@
 //! Turns the operator's list of machines into named nodes, each with a region and ports.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::net::Ipv6Addr;
+use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use hopwire_model::{Layout, Placement};
+use hopwire_model::{Layout, Placement, text};
 use hopwire_server::config::NodeAddress;
 
 pub const DEFAULT_PORT: u16 = 7400;
@@ -27,7 +30,8 @@ pub struct PlannedNode {
 impl FromStr for Host {
     type Err = anyhow::Error;
 
-    fn from_str(text: &str) -> Result<Self> {
+    fn from_str(given: &str) -> Result<Self> {
+        let text = text::trimmed(given);
         let (label, socket) = text.split_once('=').map_or((None, text), |(l, s)| (Some(l), s));
         let (name, region) = match label.and_then(|label| label.split_once('@')) {
             Some((name, region)) => (Some(name), Some(region)),
@@ -35,14 +39,28 @@ impl FromStr for Host {
         };
         let (host, port) = split_port(socket)?;
         let [name, region] = [name, region].map(|text| text.map(String::from));
-        Ok(Self { name, region, host: host.into(), port })
+        Ok(Self { name, region, host, port })
     }
+}
+
+/// One machine to a line, or several with commas between. `#` begins a comment.
+pub fn read(path: &Path) -> Result<Vec<Host>> {
+    let list =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut hosts = Vec::new();
+    for (number, line) in (1..).zip(text::lines(&list)) {
+        let listed = line.split_once('#').map_or(line, |(before, _)| before);
+        for host in listed.split(',').filter(|host| !host.trim().is_empty()) {
+            hosts.push(host.parse().with_context(|| format!("{}:{number}", path.display()))?);
+        }
+    }
+    Ok(hosts)
 }
 
 /// `HOST` or `HOST:PORT`.
 pub fn parse_address(text: &str) -> Result<NodeAddress> {
-    let (host, port) = split_port(text)?;
-    address(host, port.unwrap_or(DEFAULT_PORT))
+    let (host, port) = split_port(text::trimmed(text))?;
+    address(&host, port.unwrap_or(DEFAULT_PORT))
 }
 
 /// Deals `count` nodes out to `hosts` in turn. Unless the hosts name their regions, the nodes are
@@ -67,10 +85,20 @@ pub fn plan(hosts: &[Host], count: u16, regions: u8, first_port: u16) -> Result<
     Ok(nodes)
 }
 
-fn split_port(text: &str) -> Result<(&str, Option<u16>)> {
-    Ok(match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
-        Some((host, port)) => (host, Some(port.parse().context("the port is not a number")?)),
-        None => (text, None),
+/// The host is given as it goes before `:PORT`. An IPv6 address needs its brackets only beside a port.
+fn split_port(text: &str) -> Result<(String, Option<u16>)> {
+    let as_ipv6 =
+        |host: &str| Some(format!("[{}]", host.trim_matches(['[', ']']).parse::<Ipv6Addr>().ok()?));
+    if let Some(host) = as_ipv6(text) {
+        return Ok((host, None));
+    }
+    let (host, port) =
+        text.rsplit_once(':').map_or((text, None), |(host, port)| (host, Some(port)));
+    let is_name = host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    let host = as_ipv6(host).or_else(|| (is_name && !host.is_empty()).then(|| host.into()));
+    let port = port.map(str::parse).transpose().ok();
+    host.zip(port).with_context(|| {
+        format!("{text:?} is not a machine; write its name or address and perhaps a port, with no scheme")
     })
 }
 

@@ -41,6 +41,7 @@ async fn malformed_requests_are_rejected_with_the_reason() {
         ("account:a/pay", pay("9223372036854775808"), 400, "amount"),
         ("account:a/pay", pay("\"99999999999999999999\""), 400, "amount"),
         ("account:a/pay", pay("1, \"tip\": 1"), 400, "tip"),
+        ("account:a/pay", pay("1, \"amount\": 90"), 400, "\"amount\" is given twice"),
         ("account:a/pay", r#"{"amount": 1}"#.to_owned(), 400, "to"),
         ("account:a/pay", r#"{"to": "escrow:b", "amount": 1}"#.to_owned(), 400, "to"),
         ("account:a/embezzle", "{}".to_owned(), 404, "no such message"),
@@ -125,10 +126,11 @@ async fn a_payment_that_would_overflow_the_payee_is_refused() {
 async fn an_invalid_module_is_not_deployed() {
     let cluster = TestCluster::start().await;
     let before = cluster.client.programs().await.unwrap();
+    let client = cluster.client.as_of_now().await.unwrap();
     let empty_module = b"\0asm\x01\0\0\0";
     for module in [b"", b"not a module".as_slice(), empty_module, &TALLYHALL[..TALLYHALL.len() / 2]]
     {
-        let response = cluster.client.request(Method::POST, "/v1/programs", None, module).await;
+        let response = client.request(Method::POST, "/v1/programs", None, module).await;
         assert_rejected(&response.unwrap(), 400, "");
     }
     assert_eq!(cluster.client.programs().await.unwrap(), before);

@@ -72,9 +72,15 @@ async fn exit_codes_tell_a_refusal_from_bad_input_and_from_an_outage() {
 async fn failing_node(status: Option<StatusCode>) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let answer = async move || {
+    let answer = async move |uri: axum::http::Uri| {
+        let id = uri.path().contains("account:a").then_some("account:a");
         let Some(status) = status else { std::panic::resume_unwind(Box::new(())) };
-        (status, Json(json!({"outcome": "unknown", "code": "internal", "message": "it failed"})))
+        (
+            status,
+            Json(
+                json!({"id": id, "outcome": "unknown", "code": "internal", "message": "it failed"}),
+            ),
+        )
     };
     tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
     url

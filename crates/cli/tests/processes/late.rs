@@ -55,14 +55,10 @@ async fn nor_does_one_that_names_no_version() {
     let cluster = TestCluster::start_small().await;
     let (client, held) = (&cluster.client, r#"{"connections": 101}"#);
     client.set_quotas(None, Quotas { connections: Some(202), ..Quotas::default() }).await.unwrap();
-    // A node that has just started or stood still turns such a request away.
-    for _ in 0..600 {
-        let late = client.request(hopwire_client::Method::PUT, "/v1/quotas", None, held).await;
-        let status = late.map(|answer| answer.status);
-        assert!(!matches!(status, Ok(200)), "it undid the later one");
-        if matches!(status, Ok(..429)) {
-            return;
-        }
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    }
+    let late = client.request(hopwire_client::Method::PUT, "/v1/quotas", None, held).await;
+    let problem = late.unwrap().success().expect_err("it undid the later one");
+    assert_eq!(problem.problem().unwrap().status, Some(428));
+    let header = format!("`Hopwire-Seen: {}`", client.catalog_version().await.unwrap());
+    assert!(problem.to_string().contains(&header), "{problem}");
+    assert_eq!(client.quotas().await.unwrap().all.connections, Some(202));
 }

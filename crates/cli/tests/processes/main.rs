@@ -10,6 +10,7 @@ mod ledger;
 mod raw;
 
 mod archive;
+mod as_typed;
 mod audits;
 mod authors;
 mod bad_input;

@@ -147,7 +147,7 @@ async fn a_key_is_the_same_in_either_http_and_in_a_path() {
     socket.read_to_string(&mut first).unwrap();
 
     // The client speaks HTTP/2, which carries a header as it is given.
-    for key in ["invoice 1 ", " invoice 1", "invoice 1\t", "invoice 1"] {
+    for key in ["invoice 1 ", " invoice 1", "invoice 1\t", "invoice 1", "\"invoice 1\""] {
         let resent = cluster.client.send_with_key(&payer, "pay", &payment, key).await;
         let stored = cluster.client.receipt(&payer, key).await.unwrap().unwrap();
         for answer in [resent, stored].map(committed) {
@@ -181,4 +181,20 @@ async fn a_key_is_kept_for_the_configured_retention_and_not_for_the_default() {
         async || client.receipt("account:a", "key").await.unwrap().is_none().then_some(());
     eventually("its expiry", is_gone).await;
     assert!(sent.elapsed() >= config.receipt_retention);
+}
+
+#[tokio::test]
+async fn a_key_that_was_first_sent_in_quotes_pays_once() {
+    let cluster = TestCluster::start_small().await;
+    let payer = cluster.open_account(0, "payer", 100).await;
+    let payment = json!({"to": cluster.open_account(0, "payee", 0).await, "amount": 30});
+    let long = "k".repeat(128);
+    for key in ["invoice-17", &long] {
+        let quoted = format!("\"{key}\"");
+        let first = committed(cluster.client.send_with_key(&payer, "pay", &payment, &quoted).await);
+        let stored = cluster.client.receipt(&payer, key).await.unwrap().unwrap();
+        let resent = cluster.client.send_with_key(&payer, "pay", &payment, key).await;
+        assert_eq!([stored.history_id(), resent.history_id()], [Some(&*first.history_id); 2]);
+    }
+    assert_eq!(cluster.field(&payer, "balance").await, 40);
 }

@@ -144,7 +144,9 @@ impl KeyFolder {
 }
 
 pub(super) fn read(path: &Path) -> Result<String, KeyError> {
-    fs::read_to_string(path).map_err(|cause| KeyError::Read { path: path.into(), cause })
+    let text =
+        fs::read_to_string(path).map_err(|cause| KeyError::Read { path: path.into(), cause })?;
+    Ok(hopwire_model::text::unmarked(&text).to_owned())
 }
 
 pub(super) fn read_secret(path: &Path) -> Result<String, KeyError> {

@@ -176,13 +176,14 @@ class Node:
         size = DISK if room is None else shutil.disk_usage(self.disk).used + room
         subprocess.run(["mount", "-o", f"remount,size={size}", self.disk], stderr=subprocess.DEVNULL)
 
-    def fetch(self, method, path, body=None, key="", timeout=2):
+    def fetch(self, method, path, body=None, key="", timeout=2, seen=None):
         link = http.client.HTTPConnection(self.ip, 7400, timeout=timeout)
         try:
             headers = {
                 "Authorization": "Bearer " + self.cluster.token,
                 "Content-Type": "application/json",
                 "Idempotency-Key": key,
+                **({} if seen is None else {"Hopwire-Seen": str(seen)}),
             }
             link.request(method, path, body if body is None or isinstance(body, bytes) else json.dumps(body), headers)
             reply = link.getresponse()
@@ -279,15 +280,19 @@ class Cluster:
         assert leb(0x123456789AB) in self.modules[version % 2]
         return self.modules[version % 2].replace(leb(0x123456789AB), leb(version))
 
-    def ask(self, method, path, body=None, key="", patience=60):
+    def ask(self, method, path, body=None, key="", patience=60, seen=None):
         end = clock() + patience
         while True:
-            status, data = random.choice(self.nodes).fetch(method, path, body, key, timeout=10)
+            status, data = random.choice(self.nodes).fetch(method, path, body, key, timeout=10, seen=seen)
             if status == 200:
                 return data
             if clock() > end:
                 raise TimeoutError(f"{method} {path}: {status} {data}")
             time.sleep(0.2)
+
+    def replace(self, method, path, body):
+        """A command that replaces a setting names the version of the catalog that it was given under."""
+        return self.ask(method, path, body, seen=self.ask("GET", "/v1/catalog")["version"])
 
     def command(self, *words):
         return subprocess.run(

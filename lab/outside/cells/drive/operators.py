@@ -30,10 +30,18 @@ class Operators:
                 )
             )
 
+    async def replace(self, *request, **more):
+        """One try of a command that replaces a setting. Without the catalog's version it is not sent."""
+        node = self.node()
+        read = await self.call("catalog", "GET", "/v1/catalog", node=node)
+        if read["status"] != 200:
+            return read
+        return await self.call(*request, header=f"Hopwire-Seen: {read['answer']['version']}\r\n", node=node, **more)
+
     async def deploy(self):
         version = 1
         while await self.rest(0.2 if self.plan.hasty.value else self.random.uniform(2, 8)):
-            done = await self.call(
+            done = await self.replace(
                 "deploy",
                 "POST",
                 "/v1/programs",
@@ -115,7 +123,7 @@ class Operators:
         number = 10**6
         while await self.rest(0.5):
             number += 1
-            await self.call(
+            await self.replace(
                 "quota_put",
                 "PUT",
                 "/v1/quotas/tally",

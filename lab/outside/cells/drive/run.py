@@ -27,7 +27,7 @@ class Client(Caller, Load, Races, Probes, Operators):
 
 def prepare(cluster, options):
     """Deploys the program, issues tokens, finds a home on each controller, and makes the objects."""
-    first = cluster.ask("POST", "/v1/programs", cluster.module(0))["hash"]
+    first = cluster.replace("POST", "/v1/programs", cluster.module(0))["hash"]
     tokens = dict(operator=cluster.token)
     for role, names in ("member", [*MEMBERS, "prober", "flooder"]), ("auditor", ["auditor"]):
         tokens.update(

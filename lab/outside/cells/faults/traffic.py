@@ -10,20 +10,20 @@ from .deck import fault
 def flood(nemesis):
     nemesis.plan.flooded.value = nemesis.random.randrange(len(nemesis.cluster.controllers))
     quota = nemesis.random.choice(({}, {}, dict(fuel_per_second=2000000)))
-    nemesis.cluster.ask("PUT", "/v1/quotas/flooder", quota)
+    nemesis.cluster.replace("PUT", "/v1/quotas/flooder", quota)
     nemesis.phase("F7" if quota else "F6a", f"a member floods c{nemesis.plan.flooded.value} {quota or ''}", flood=True)
     nemesis.hold(12)
 
 
 @fault
 def letter_quota(nemesis):
-    nemesis.cluster.ask("PUT", "/v1/quotas/m0", dict(fuel_per_second=nemesis.random.choice((20000, 300000))))
+    nemesis.cluster.replace("PUT", "/v1/quotas/m0", dict(fuel_per_second=nemesis.random.choice((20000, 300000))))
     nemesis.begin("m0 has little fuel, for its letters too, while leaders are lost")
     for _ in range(3):
         time.sleep(2.5)
         (x := nemesis.group()[0]).kill()
         x.start()
-    nemesis.cluster.ask("PUT", "/v1/quotas/m0", {})
+    nemesis.cluster.replace("PUT", "/v1/quotas/m0", {})
     time.sleep(3)
 
 

@@ -439,6 +439,11 @@ class Judge:
                     call,
                 )
 
+    def may_have_raced(self, call):
+        """Whether it sets a quota after a try that was left in doubt, and so may have been applied late."""
+        earlier = (put for put in self.facts["quota_put"] if put["t0"] < call["t0"])
+        return call["kind"] == "quota_put" and any(put["status"] in (0, 504) for put in earlier)
+
     def errors(self):
         for call in self.record.calls():
             status, code = call["status"], call["answer"].get("code")
@@ -459,7 +464,7 @@ class Judge:
                     not_found=call["kind"] in ("get", "receipt", "early_receipt"),
                     future_identifier=made_up(call.get("at")),
                 ).get(code, True)
-                overtaken = code == "overtaken" and call["kind"] == "deploy"
+                overtaken = code == "overtaken" and (call["kind"] == "deploy" or self.may_have_raced(call))
                 self.check(
                     "O14",
                     STATUSES.get(code) == status and call["answer"]["outcome"] == outcome and fair or overtaken,

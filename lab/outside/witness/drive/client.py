@@ -45,10 +45,10 @@ def connection_to(url):
     return http.client.HTTPConnection(urlsplit(url).netloc)
 
 
-def ask_once(url, method, path, token, body=None, timeout=2.0):
+def ask_once(url, method, path, token, body=None, timeout=2.0, headers=None):
     connection = connection_to(url)
     try:
-        return exchange(connection, method, path, token, body, timeout=timeout)[:2]
+        return exchange(connection, method, path, token, body, headers, timeout)[:2]
     finally:
         connection.close()
 
@@ -121,6 +121,14 @@ class Client:
         if "op" in event:  # Calls without one carry secrets, or are no evidence of anything.
             self.recorder.write(event)
         return event
+
+    def replace(self, event, method, path, body, headers=None, timeout=20):
+        """One try of a command that replaces a setting. Without the catalog's version it is not sent."""
+        read = self.call({"caller": event["caller"]}, "GET", "/v1/catalog", timeout=timeout)
+        if read["status"] != 200:
+            return read
+        headers = {**(headers or {}), "Hopwire-Seen": str(read["body"]["version"])}
+        return self.call(event, method, path, body, headers, read["node"], timeout)
 
     def send(self, request, deadline_ms=2000, blanks="", **options):
         headers = {"Idempotency-Key": request["key"] + blanks, "Hopwire-Timeout-Ms": str(deadline_ms)}

@@ -110,7 +110,10 @@ class Node:
         """The operator's word that the wall clocks may be followed until so long from now."""
         limit = {"to": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + seconds))}
         for _ in range(50):
-            status, answer = ask_once(self.url, "PUT", "/v1/time/leap", self._token, limit)
+            status, answer = ask_once(self.url, "GET", "/v1/catalog", self._token)
+            if status == 200:
+                seen = {"Hopwire-Seen": str(answer["version"])}
+                status, answer = ask_once(self.url, "PUT", "/v1/time/leap", self._token, limit, headers=seen)
             if status == 200:
                 return
             time.sleep(0.2)

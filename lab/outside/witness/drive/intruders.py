@@ -48,7 +48,7 @@ class Revoker:
         if self.client.call({"op": "revoke", "caller": "operator", "name": name}, "DELETE", path)["status"] == 200:
             self.revoked.append((time.monotonic(), name))
             command = {"op": "late_command", "caller": name, "misuse": "revoked"}
-            self.client.call(command, "PUT", f"/v1/quotas/{name}", {}, timeout=1.0)
+            self.client.call(command, "PUT", f"/v1/quotas/{name}", {}, {"Hopwire-Seen": "0"}, timeout=1.0)
             self._issued = None
         time.sleep(0.1)
 

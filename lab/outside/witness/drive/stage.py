@@ -89,7 +89,8 @@ def issue_tokens(stage, client):
     members = {"role": "member", "names": [*stage.firms, stage.glutton]}
     for issued in operate(client, "POST", "/v1/tokens", members)["tokens"]:
         stage.tokens[issued["name"]] = issued["token"]
-    operate(client, "PUT", f"/v1/quotas/{stage.glutton}", {"fuel_per_second": GLUTTONS_FUEL})
+    quota = {"fuel_per_second": GLUTTONS_FUEL}
+    insist(lambda: client.replace({"caller": "operator"}, "PUT", f"/v1/quotas/{stage.glutton}", quota))
     auditors = operate(client, "POST", "/v1/tokens", {"role": "auditor", "names": ["auditor"]})
     stage.tokens["auditor"] = auditors["tokens"][0]["token"]
     stage.tokens["forger"] = "hopwire_" + secrets.token_hex(24)

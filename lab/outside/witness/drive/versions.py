@@ -51,7 +51,7 @@ class Deployer:
         self._version = self._version or int(time.time()) * len(EDITS) + next(self._edits)
         event = {"op": "deploy", "caller": "operator", "version": self._version}
         wasm = {"Content-Type": "application/wasm"}
-        event = self.client.call(event, "POST", "/v1/programs", module_of(self._version), wasm, timeout=20)
+        event = self.client.replace(event, "POST", "/v1/programs", module_of(self._version), wasm)
         if event["status"] == 200:
             self._version = None
         return event

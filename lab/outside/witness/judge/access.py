@@ -24,16 +24,23 @@ def firms_apart(evidence):
             yield impression(call) == unused[call["op"]], "unlike an id never used", call, unused[call["op"]]
     for send in evidence.all("send"):
         if send["caller"] in evidence.stage["firms"] and send["status"] > 0:
-            body = send["body"]
+            body = without_own_names(send)
             told = body.get("route") or (body.get("code") == "contended" and evidence.stage["run"] in json.dumps(body))
             yield not told, "a firm was told a route, or a contended object", send
             if send["message"] == "move" and send["status"] == 200:
                 yield body["result"] == send["caller"], "the program was told another caller", send
 
 
+def without_own_names(call):
+    """An answer, less the object and the key that its own request gave."""
+    own = {"id": call.get("object"), "key": call.get("key")}
+    return {name: value for name, value in call["body"].items() if name not in own or value != own[name]}
+
+
 def impression(call):
     """An answer, less what the threat model lists as signs of activity."""
-    body = {name: value for name, value in call["body"].items() if name not in ("at", "history_id", "attempts", "hops")}
+    signs = ("at", "history_id", "attempts", "hops")
+    body = {name: value for name, value in without_own_names(call).items() if name not in signs}
     return call["status"], json.dumps(body, sort_keys=True).replace(call["object"], "ID")
 
 

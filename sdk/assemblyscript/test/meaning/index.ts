@@ -116,7 +116,7 @@ class Queue {
     assert((box ? true : false) == isThere && !box != isThere && (box != null) == isThere);
     const either = box || Ref.to(this);
     assert(either == (isThere ? box : Ref.to(this)));
-    assert(!this.friend && !this.friends[0] && !new Array<Ref<Box>>(1)[0]);
+    assert(!this.friend && !this.friends[0] && !new Array<Ref<Box>>(1).fill(new Ref<Box>())[0]);
     return isThere;
   }
 
@@ -247,13 +247,15 @@ class Queue {
     return i64.parse(text);
   }
 
-  @message regrow(numbers: i64[]): i64[] {
-    const others = numbers.slice();
-    numbers.length = 0;
-    numbers.length = 3;
-    others.splice(0);
-    others[2] = 1;
-    return numbers.concat(others);
+  @message regrow(numbers: i64[], length: i32, at: i32): i64[] {
+    numbers.length = 1;
+    numbers.length = length;
+    numbers[at] = 1;
+    return numbers;
+  }
+
+  @message befriend(length: i32): void {
+    this.friends.length = length;
   }
 
   @message allocate(first: i32, second: i32): i32 {
