@@ -116,6 +116,12 @@ impl Client {
         confirmed(self.replace(Method::PUT, "/v1/closed", body.into()).await?, "closed")
     }
 
+    /// After a migration, the cut up to which transactions have the hashes and rules of `FORMAT` 12.
+    pub async fn format12_through(&self) -> Result<Option<String>, Error> {
+        let body: Value = self.fetch("/v1/eras").await?.success()?.json()?;
+        Ok(body["format12_through"].as_str().map(String::from))
+    }
+
     /// The restores that led to this cluster, oldest first.
     pub async fn eras(&self) -> Result<Vec<Era>, Error> {
         #[derive(Deserialize)]

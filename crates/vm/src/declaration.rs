@@ -17,7 +17,8 @@ const RESERVED_MESSAGES: [&str; 3] = ["history", "owner", "requests"];
 
 type Checked = Result<(), String>;
 
-pub(crate) fn parse(section: &[u8]) -> Result<Schema, InvalidModule> {
+/// From the custom section that holds it.
+pub fn parse(section: &[u8]) -> Result<Schema, InvalidModule> {
     let schema =
         serde_json::from_slice(section).map_err(|e| InvalidModule::Schema(e.to_string()))?;
     check_schema(&schema).map_err(InvalidModule::Schema)?;

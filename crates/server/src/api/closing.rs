@@ -21,6 +21,10 @@ struct Closed {
 struct ErasView {
     /// Oldest first. Empty for a cluster that was not made by a restore.
     eras: Vec<EraView>,
+    /// After a migration: the transactions up to this cut have the hashes and rules of `FORMAT` 12.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    format12_through: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -50,5 +54,8 @@ pub async fn set(State(api): Shared, head: Parts, body: Body) -> Reply {
 pub async fn eras(reading: Reading) -> Reply {
     reading.confirm().await?;
     let eras = reading.eras().await?.spelled().map(|(after, tag)| EraView { after, tag }).collect();
-    ok_in(reading.reservation(), &ErasView { eras })
+    let catalog = reading.api.node.catalog();
+    let migrated = Some(catalog.format12_through()).filter(|&cut| cut != Default::default());
+    let format12_through = migrated.map(|cut| catalog.eras().publish(cut).to_string());
+    ok_in(reading.reservation(), &ErasView { eras, format12_through })
 }

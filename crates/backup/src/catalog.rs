@@ -1,0 +1,112 @@
+//! What a cluster knows besides its histories. A backup keeps only the newest, and a restore never
+//! cuts it back, or a revoked token would return.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, Id};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Rises with each change. Of two catalogs of one cluster, the higher has all of the lower.
+    pub version: u64,
+    pub settings: Settings,
+    /// Every version that was ever deployed. Each has its module in the backup.
+    pub programs: Vec<Program>,
+    /// Every token that was ever issued.
+    pub tokens: Vec<Token>,
+    pub quotas: Vec<Quota>,
+    /// One for each restore in the cluster's past, oldest first.
+    pub eras: Vec<Era>,
+    /// In a cluster that was migrated, the transactions up to here ran under the rules of `FORMAT` 12.
+    /// A backup whose items are in that format's encoding leaves it out, since all of them did.
+    #[serde(default)]
+    pub format12_through: Id,
+}
+
+/// From the cluster's configuration, as defaults for the cluster that is restored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub controllers: u16,
+    /// `spread` or `homed`.
+    pub placement: String,
+    pub receipt_retention: Duration,
+    /// Of the operator's token that the configuration names. It may be missing from the tokens,
+    /// or be revoked there. Any other operator's token that was issued at time zero has no power.
+    pub founding_token: Hash,
+    /// `None` from a release that had no dated ids.
+    #[serde(default)]
+    pub dated_id_window: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    pub name: String,
+    /// Of its module, which holds its schema.
+    pub hash: Hash,
+    /// Whether it is the current version of the program with this name.
+    pub in_force: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// The token itself is kept nowhere.
+    pub hash: Hash,
+    pub role: Role,
+    pub name: String,
+    /// Cluster time, in nanoseconds.
+    pub issued: u64,
+    /// The same, or `u64::MAX` for never.
+    pub expires: u64,
+    pub revoked: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Operator,
+    Auditor,
+    Member,
+}
+
+/// What an operator has set. `None` leaves a quota to the default.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// `None` for every member.
+    pub member: Option<String>,
+    pub fuel_per_second: Option<u64>,
+    pub memory_bytes: Option<u64>,
+    pub connections: Option<u64>,
+    #[serde(default)]
+    pub storage_bytes: Option<u64>,
+}
+
+/// The part of a cluster's history that follows one restore.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    /// Where the restore cut the era before.
+    pub after: Id,
+    /// Drawn by the restore. Clients see it at the end of this era's identifiers.
+    pub tag: u64,
+}
+
+impl Catalog {
+    /// Something of `earlier` that this lacks, and that no later catalog of one cluster could.
+    pub(crate) fn first_lost_of(&self, earlier: &Self) -> Option<String> {
+        let has_program = |hash| self.programs.iter().any(|it| it.hash == hash);
+        if let Some(lost) = earlier.programs.iter().find(|it| !has_program(it.hash)) {
+            return Some(format!("version {} of the program {}", lost.hash, lost.name));
+        }
+        let tokens = BTreeMap::from_iter(self.tokens.iter().map(|it| (it.hash, it)));
+        let is_kept = |old: &Token| {
+            let new = tokens.get(&old.hash);
+            new.is_some_and(|new| new.expires <= old.expires && new.revoked >= old.revoked)
+        };
+        if let Some(lost) = earlier.tokens.iter().find(|it| !is_kept(it)) {
+            return Some(format!("the latest change to a token of {}", lost.name));
+        }
+        (self.version < earlier.version).then(|| format!("catalog version {}", earlier.version))
+    }
+}

@@ -1,0 +1,37 @@
+//! The manifest and the catalog are JSON, below one line: `hopwire-backup VERSION CHECKSUM`.
+
+use std::fs;
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::At;
+use crate::{Error, Hash, Result, VERSION, files};
+
+const MAGIC: &str = "hopwire-backup";
+
+pub fn write(path: &Path, value: &impl Serialize) -> Result<()> {
+    let json = serde_json::to_string(value).expect("it has only strings for keys") + "\n";
+    let checksum = Hash::of(json.as_bytes());
+    files::replace(path, format!("{MAGIC} {VERSION} {checksum}\n{json}").as_bytes())
+}
+
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).promised_at(path)?;
+    let (version, checksum, json) =
+        split(&bytes).ok_or_else(|| Error::damaged(path, "its first line is not a backup's"))?;
+    if version > VERSION {
+        return Err(Error::LaterVersion { path: path.into(), found: version });
+    }
+    if version == 0 || checksum != Hash::of(json.as_bytes()) {
+        return Err(Error::damaged(path, "it does not match its checksum"));
+    }
+    serde_json::from_str(json).map_err(|error| Error::damaged(path, error))
+}
+
+fn split(bytes: &[u8]) -> Option<(u32, Hash, &str)> {
+    let (head, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
+    let (version, checksum) = head.strip_prefix(MAGIC)?.strip_prefix(' ')?.split_once(' ')?;
+    Some((version.parse().ok()?, checksum.parse().ok()?, json))
+}

@@ -1,0 +1,64 @@
+//! Where things are in the folder, and how they get there: privately, and durably.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::error::At;
+use crate::{Hash, KeyRange, Result};
+
+pub const MANIFEST: &str = "manifest";
+pub const CATALOG: &str = "catalog";
+pub const LOCK: &str = "lock";
+pub const MODULES: &str = "modules";
+pub const HISTORY: &str = "history";
+/// The extension of a file that is not yet in its place.
+pub const DRAFT: &str = "new";
+
+pub fn module(folder: &Path, hash: Hash) -> PathBuf {
+    folder.join(MODULES).join(format!("{hash}.wasm"))
+}
+
+pub fn range(folder: &Path, keys: KeyRange) -> PathBuf {
+    folder.join(HISTORY).join(keys.to_string())
+}
+
+pub fn history(folder: &Path, keys: KeyRange, number: u32) -> PathBuf {
+    range(folder, keys).join(format!("{number:08}"))
+}
+
+pub fn open_to_write(path: &Path) -> Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path).at(path)
+}
+
+/// With the folders above it that are missing.
+pub fn create_folder(path: &Path) -> Result<()> {
+    if !path.is_dir() {
+        create_folder(parent(path))?;
+        DirBuilder::new().mode(0o700).recursive(true).create(path).at(path)?;
+        sync_name(path)?;
+    }
+    Ok(())
+}
+
+/// Makes the name of `path` durable.
+pub fn sync_name(path: &Path) -> Result<()> {
+    let folder = parent(path);
+    File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
+}
+
+/// After a crash at any moment, the file has its old contents or the new.
+pub fn replace(path: &Path, contents: &[u8]) -> Result<()> {
+    let draft = path.with_extension(DRAFT);
+    let mut file = open_to_write(&draft)?;
+    (file.set_len(0).and_then(|()| file.write_all(contents)))
+        .and_then(|()| file.sync_all())
+        .at(&draft)?;
+    fs::rename(&draft, path).at(path)?;
+    sync_name(path)
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,131 @@
+//! Reading a backup. It changes nothing, and may go on beside a writer.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use crate::error::At;
+use crate::manifest::Manifest;
+use crate::{Catalog, Error, Hash, Id, Identity, Pages, Range, Result, Row, document, files};
+
+/// A backup as it was when it was opened.
+pub struct Backup {
+    folder: PathBuf,
+    manifest: Manifest,
+    catalog: Catalog,
+}
+
+impl Backup {
+    /// Checks the manifest and the catalog. The rest is checked as it is read.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let manifest = Manifest::read(folder)?.filter(|it| it.catalog_version.is_some());
+        let manifest = manifest.ok_or_else(|| Error::NoBackup(folder.into()))?;
+        // In this order, a writer can only make the catalog newer than the manifest demands.
+        let catalog = read_catalog(folder, &manifest)?;
+        Ok(Self { folder: folder.into(), manifest, catalog })
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.manifest.identity
+    }
+
+    /// It has every program that any row ran.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn module(&self, hash: Hash) -> Result<Bytes> {
+        read_module(&self.folder, hash)
+    }
+
+    /// The latest cut that is complete for every key, as every earlier one is too. `None` if some
+    /// keys have not been copied at all.
+    pub fn cut(&self) -> Option<Id> {
+        self.manifest.cut()
+    }
+
+    /// Some may be complete beyond the cut.
+    pub fn ranges(&self) -> &[Range] {
+        &self.manifest.ranges
+    }
+
+    /// The pages of one of [`Self::ranges`], with only the rows above `after`.
+    pub fn pages(&self, range: &Range, after: Id) -> Pages {
+        Pages::new(&self.folder, self.manifest.identity.cluster, range, after)
+    }
+
+    /// The rows of all ranges above `after`, in identifier order, so that a transaction's are
+    /// together. Those above the cut come too, and may be only part of their transaction.
+    pub fn rows(&self, after: Id) -> Rows {
+        let feed = |range| Feed { pages: self.pages(range, after), rows: Vec::new().into_iter() };
+        let feeds = Vec::from_iter(self.ranges().iter().map(feed));
+        Rows { drained: (0..feeds.len()).collect(), feeds, fronts: BinaryHeap::new() }
+    }
+}
+
+/// The file says whose catalog it is, so that another backup's cannot pass for it.
+pub(crate) fn read_catalog(folder: &Path, manifest: &Manifest) -> Result<Catalog> {
+    let path = folder.join(files::CATALOG);
+    let (identity, catalog): (Identity, Catalog) = document::read(&path)?;
+    if identity != manifest.identity {
+        return Err(Error::damaged(&path, format!("it is of cluster {}", identity.cluster)));
+    }
+    if Some(catalog.version) < manifest.catalog_version {
+        return Err(Error::damaged(&path, "it is older than the manifest"));
+    }
+    Ok(catalog)
+}
+
+pub(crate) fn read_module(folder: &Path, hash: Hash) -> Result<Bytes> {
+    let path = files::module(folder, hash);
+    let module = fs::read(&path).promised_at(&path)?;
+    match Hash::of(&module) == hash {
+        true => Ok(module.into()),
+        false => Err(Error::damaged(&path, "it does not match its hash")),
+    }
+}
+
+/// See [`Backup::rows`]. It holds a page of each range in memory, and ends after an error.
+pub struct Rows {
+    feeds: Vec<Feed>,
+    /// The next row of each feed that is not in `drained`.
+    fronts: BinaryHeap<Reverse<(Id, usize, Bytes)>>,
+    drained: Vec<usize>,
+}
+
+struct Feed {
+    pages: Pages,
+    rows: std::vec::IntoIter<Row>,
+}
+
+impl Feed {
+    fn next(&mut self) -> Result<Option<Row>> {
+        while self.rows.len() == 0 {
+            let Some(page) = self.pages.next() else { break };
+            self.rows = Vec::from_iter(page?.rows()).into_iter();
+        }
+        Ok(self.rows.next())
+    }
+}
+
+impl Iterator for Rows {
+    type Item = Result<Row>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        while let Some(feed) = self.drained.pop() {
+            match self.feeds[feed].next() {
+                Ok(row) => self.fronts.extend(row.map(|row| Reverse((row.id, feed, row.item)))),
+                Err(error) => {
+                    (self.drained, self.fronts) = Default::default();
+                    return Some(Err(error));
+                }
+            }
+        }
+        let Reverse((id, feed, item)) = self.fronts.pop()?;
+        self.drained.push(feed);
+        Some(Ok(Row { id, item }))
+    }
+}
