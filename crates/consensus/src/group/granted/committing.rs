@@ -18,10 +18,10 @@ use crate::group::scheme::Rules;
 use crate::message::Rpc;
 use crate::{GroupRequest, Landmark};
 
-/// The last that a leader has asked for.
+/// The last that this replica has asked for.
 #[derive(Default)]
 pub(super) struct Landmarks {
-    asked: u64,
+    asked: LogPosition,
     ask_again_at: Moment,
 }
 
@@ -80,22 +80,27 @@ impl Group {
 
     /// A landmark that commits something is asked for at once. The others only bound what is lost
     /// if three disks fail together, and go at a steady pace.
+    ///
+    /// A follower of a short group knows half a round trip before its leader that two have synced an
+    /// entry. So it asks too, but only once.
     pub(in crate::group) fn advance_landmark(&mut self) {
         let Some((index, listing)) = self.next_landmark() else { return };
+        let position = LogPosition { term: self.raft.term, index };
         let (landmarks, is_awaited) =
             (&self.granted().landmarks, index > self.raft.raft_log.committed);
-        if self.now >= landmarks.ask_again_at || (is_awaited && index > landmarks.asked) {
-            let position = LogPosition { term: self.raft.term, index };
+        let is_due = self.leadership.is_some() && self.now >= landmarks.ask_again_at;
+        if is_due || (is_awaited && position > landmarks.asked) {
             let landmark = Landmark { position, members: listing.members.clone() };
             let ask_again_at = self.now + self.settings.tuning.landmark_every;
             let granted = self.granted_mut();
             granted.request = Some(GroupRequest::Landmark { landmark, is_awaited });
-            granted.landmarks = Landmarks { asked: index, ask_again_at };
+            granted.landmarks = Landmarks { asked: position, ask_again_at };
         }
     }
 
     pub(in crate::group) fn landmark_wakeup(&self) -> Moment {
-        self.next_landmark().map_or(Moment::MAX, |_| self.granted().landmarks.ask_again_at)
+        let awaited = self.leadership.as_ref().and_then(|_| self.next_landmark());
+ awaited.map_or(Moment::MAX, |_| self.granted().landmarks.ask_again_at)
     }
 
     /// On a leader: how far two of the latest members have synced.
@@ -105,10 +110,11 @@ impl Group {
 
     /// The last entry that enough members have synced, if that is beyond the logged landmark.
     fn next_landmark(&self) -> Option<(u64, &Listing)> {
-        self.leadership.as_ref()?;
         let (term, granted) = (self.raft.term, self.granted());
         let own = granted.listings.spans().take_while(|(it, _)| it.position.term == term);
-        own.map(|(listing, end)| (self.synced_under(listing).min(end), listing))
+        // What the others have synced may go beyond this log, and any members entry that is there.
+        let own_end = self.raft.raft_log.persisted;
+        own.map(|(listing, end)| (self.synced_under(listing).min(end).min(own_end), listing))
             .find(|(index, listing)| *index >= listing.position.index)
             .filter(|(index, _)| *index > granted.landmark_in(term))
     }

@@ -51,8 +51,8 @@ pub(super) struct Granted {
     /// and how far they have been told that this replica has.
     told_accepted: LogPosition,
 
-    /// These two mean something only while it leads.
     landmarks: Landmarks,
+    /// It means something only while this replica leads.
     watch: Watch,
 }
 
