@@ -41,6 +41,9 @@ pub struct Letter {
 }
 
 /// What a letter's id says: `letter:~DATE-TARGET_KIND.KEY.LINE.REQUEST.NUMBER`.
+///
+/// One from `FORMAT` 12 has no date, and a slot in place of the key. Nothing in it gives its sender's
+/// key, so it lives at that of its line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address<'a> {
     /// Finds the program that delivers it.
@@ -58,14 +61,14 @@ impl ObjectId {
     }
 
     pub fn letter_address(&self) -> Option<Address<'_>> {
-        let (_, name) = split_date(self.as_str().strip_prefix(PREFIX)?)?;
-        let mut parts = name.split('.');
-        Some(Address {
-            target_kind: parts.next()?,
-            key: Key(u64::from_str_radix(parts.next()?, 16).ok()?),
-            line: Line::from_str_radix(parts.next()?, 16).ok()?,
-            number: parts.nth(1)?.parse().ok()?,
-        })
+        let name = self.as_str().strip_prefix(PREFIX)?;
+        let dated = split_date(name).map(|(_, name)| name);
+        let mut parts = dated.unwrap_or(name).split('.');
+        let target_kind = parts.next()?;
+        let key = u64::from_str_radix(parts.next()?, 16).ok()?;
+        let line = Line::from_str_radix(parts.next()?, 16).ok()?;
+        let key = Key(if dated.is_some() { key } else { line });
+        Some(Address { target_kind, key, line, number: parts.nth(1)?.parse().ok()? })
     }
 
     /// The kind that says which program this object belongs to.
@@ -200,6 +203,14 @@ mod tests {
         assert_eq!(id.key(), letter.sender.key());
         assert_eq!((id.kind(), id.program_kind()), (KIND, letter.target.kind()));
         assert_eq!(id.letter_address().unwrap().number, 1023);
+    }
+
+    #[test]
+    fn a_letter_of_format_12_keeps_its_id_and_lives_at_the_key_of_its_line() {
+        let id = format!("letter:account.16383.00000000000000ff.{}.7", "a".repeat(32));
+        let id: ObjectId = id.parse().unwrap();
+        let address = Address { target_kind: "account", key: Key(255), line: 255, number: 7 };
+        assert_eq!((id.letter_address(), id.key(), id.date()), (Some(address), Key(255), None));
     }
 
     #[test]
