@@ -33,13 +33,13 @@ What was added to the prototype's rules, and why:
 | A half is carried over and listed if it is within the backup, below an earlier restore's cut, or within a minute of an accepted loss | The old cluster had it too, and cutting below it could drop months |
 | Two disks of one group that contradict each other are an error | Raft would take the later term, which is the history that forgot |
 
-**With nothing lost, the cut is the directory's ceiling of time,** up to 6 s after the last transaction. The first plan was the newest
-closed timestamp. But `/v1/now` hands out identifiers above that, so a mere migration would have answered kept cursors with
-`abandoned_history`. The price: if the folders were copied from a paused cluster that then ran on, its identifiers of those seconds pass
-for shared. Sources are meant to be stopped.
+**The cut is never above the newest time that was logged.** It was at first the directory's ceiling of time, up to 6 s later, so that an
+identifier of `/v1/now` stayed good. But with a snapshot of a cluster that ran on, 1,578 later payments then lay below the cut, and reads
+at them showed another past. An identifier that was read at is logged, and one that never was gets `abandoned_history`, which is safe.
 
 **What cannot be seen.** Without the directory, a controller whose old disks lack only transactions that touched no other controller
-looks whole, so that result is never called proven. With the directory, the same holds of copies that are younger than its last
+looks whole, so that result is never called proven, and the report says from where on something may be missing. The cut is not lowered
+to there, since one idle controller would then cost the others hours. With the directory, the same holds of copies younger than its last
 landmark, which it logs four times a second.
 
 ## Reading without the server

@@ -85,6 +85,13 @@ impl<'a> Cut<'a> {
         (0..self.sources.controllers()).map(reach).collect()
     }
 
+    /// Nothing at or below this is missing. Without the directory, old disks can pass for whole, and
+    /// what they lack may lie below the cut.
+    pub(crate) fn sure_through(&self) -> Id {
+        let unproven = self.passing_for_whole().filter(|_| !self.sources.has_current_directory());
+        unproven.map(|(_, sure)| sure).fold(self.at, Id::min)
+    }
+
     /// As the old cluster showed it.
     pub(crate) fn publish(&self, id: Id) -> PublicId {
         self.eras().publish(history_id(id))
@@ -158,9 +165,7 @@ impl<'a> Cut<'a> {
                 _ => return Err(Error::NoCut { controller, sources: sources.names() }),
             }
         }
-        // With nothing lost, every identifier that was handed out stays good, even one of /v1/now.
-        let ceiling = if cut.has_whole_sources { cut.time_ceiling() } else { 0 };
-        cut.at = cut.at.min(Id::new(cut.newest_time().max(ceiling), u64::MAX));
+        cut.at = cut.at.min(Id::new(cut.newest_time(), u64::MAX));
         Ok(cut)
     }
 
@@ -174,12 +179,7 @@ impl<'a> Cut<'a> {
     /// The controllers that pass for whole, and may be why a transaction below the cut is not.
     fn lacking_parts(&self) -> Result<BTreeSet<u16>> {
         let count = self.sources.controllers();
-        let sure_through = |number| {
-            let on_disks = controller(self.sources, number)?.surely_complete_through();
-            Some((number, on_disks.max(self.sources.copied_through(number))))
-        };
-        let whole = (0..count).filter(|number| !self.short.contains(number));
-        let whole = Vec::from_iter(whole.filter_map(sure_through));
+        let whole = Vec::from_iter(self.passing_for_whole());
         let (mut lacking, mut suspects) = (BTreeSet::new(), BTreeSet::new());
         let Some(after) = whole.iter().map(|(_, sure)| *sure).min() else { return Ok(lacking) };
         let inherited_through = self.sources.inherits_halves_through();
@@ -201,6 +201,15 @@ impl<'a> Cut<'a> {
             }
         }
         Ok(if lacking.is_empty() { suspects } else { lacking })
+    }
+
+    /// The controllers that are not short, each with the point through which it is complete even if old.
+    fn passing_for_whole(&self) -> impl Iterator<Item = (u16, Id)> {
+        let whole = (0..self.sources.controllers()).filter(|number| !self.short.contains(number));
+        whole.filter_map(|number| {
+            let on_disks = controller(self.sources, number)?.surely_complete_through();
+            Some((number, on_disks.max(self.sources.copied_through(number))))
+        })
     }
 
     fn lower_to_id(&mut self, at: Id) -> Result<()> {

@@ -34,6 +34,8 @@ pub struct Restored {
     pub cut: PublicId,
     /// Proven to have lost nothing that was acknowledged.
     pub is_whole: bool,
+    /// Nothing at or below this is missing. It is the cut, unless the directory is lost or old.
+    pub sure_through: PublicId,
     pub transactions: u64,
     pub letters_waiting: u64,
     /// Those that had anything above the cut.
@@ -98,6 +100,7 @@ pub fn restore(
     Ok(Restored {
         cut: cut.publish(cut.at),
         is_whole: cut.has_whole_sources && callers.is_empty(),
+        sure_through: cut.publish(cut.sure_through()),
         transactions: kept,
         letters_waiting,
         callers,

@@ -74,6 +74,7 @@ Old tokens work. A new operator's is in {}.",
             "cut": cut.to_string(),
             "cut_time": time_of(*cut),
             "whole": is_whole,
+            "sure_through": self.restored.sure_through.to_string(),
             "dropped": self.dropped(),
             "in_doubt": self.in_doubt(),
             "transactions": transactions,
@@ -94,7 +95,7 @@ Old tokens work. A new operator's is in {}.",
 
     fn verdict(&self) -> String {
         if self.restored.is_whole {
-            return "It is proven whole: nothing that was acknowledged is lost.".into();
+            return "It is proven whole: nothing that was acknowledged is lost, provided that no node ran after these disks were taken.".into();
         }
         format!(
             "It is not proven whole. Above the cut, {} transactions were found, and {} more in doubt.
@@ -105,8 +106,14 @@ Others may have left no trace, so members must send again from their own records
     }
 
     fn warnings(&self) -> Vec<String> {
-        let Restored { halves, unexplained_half, .. } = &self.restored;
+        let Restored { cut, sure_through, halves, unexplained_half, .. } = &self.restored;
         let mut warnings = Vec::new();
+        if sure_through != cut {
+            warnings.push(format!(
+                "without the directory's latest disks, a controller's may be old unnoticed, so transactions above {sure_through} ({}) may be missing even below the cut; tell members to send again from there, or restore with --at {sure_through}, which drops and lists all above it",
+                time_of(*sure_through)
+            ));
+        }
         warnings.extend(halves.as_ref().map(|Halves { count, file }| {
             format!(
                 "{count} transactions were half done in the old cluster, by an earlier loss, and still are; {} lists them",

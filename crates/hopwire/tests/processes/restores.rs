@@ -57,6 +57,7 @@ async fn all_the_disks_lose_nothing_and_every_new_replica_has_the_old_digest() {
     ledger.wait_for_commits(100).await;
     let kept = digest(&cluster, &[]);
     let now = cluster.client.now().await.unwrap();
+    ledger.balances_at(&cluster.client, &now).await;
     ledger.wait_for_commits(10).await;
     cluster.kill_all();
     traffic.stop().await;
@@ -160,6 +161,43 @@ async fn a_controller_that_was_rolled_back_is_noticed_with_or_without_the_direct
         let traced = BTreeSet::from_iter(traced.map(|payment| payment.key.clone()));
         assert!(traced.len() >= 50 && traced.is_subset(&listed), "{traced:?} {listed:?}");
     }
+}
+
+#[tokio::test]
+async fn old_disks_that_nothing_betrays_are_not_vouched_for_beyond_their_end() {
+    let (cluster, old) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    digest(&cluster, &[]);
+    cluster.kill_all();
+    copy_dir(cluster.folder().path(), old.path());
+    start_again(&cluster).await;
+    let mut opened = Vec::new();
+    for owner in [0, 1] {
+        let object = cluster.id_on(owner, "account:alone").await;
+        opened.push(cluster.commit(&object, "open", json!({"balance": 0})).await.history_id);
+    }
+    cluster.kill_all();
+    let mut disks = disks_in(old.path(), |name| name.starts_with("c0"));
+    disks.extend(disks_in(cluster.folder().path(), |it| it.starts_with('c') && it > "c1"));
+
+    let report = restore(&disks, &[]).report;
+    let sure_through = report["sure_through"].as_str().unwrap();
+    assert!(sure_through < opened[0].as_str(), "{report}");
+    assert!(report["warnings"].to_string().contains(&format!("--at {sure_through}")), "{report}");
+    let report = restore(&disks, &["--at", sure_through]).report;
+    assert_eq!((&report["cut"], &report["dropped"]), (&report["sure_through"], &json!(1)));
+}
+
+#[tokio::test]
+async fn what_a_cluster_did_after_a_snapshot_of_it_is_above_the_snapshots_cut() {
+    let (cluster, snapshot) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let ledger = Ledger::open(&cluster, 2).await;
+    let [payer, payee] = &ledger.accounts[..] else { unreachable!() };
+    cluster.names().iter().for_each(|name| cluster.pause(name).unwrap());
+    copy_dir(cluster.folder().path(), snapshot.path());
+    cluster.names().iter().for_each(|name| cluster.resume(name).unwrap());
+    let later = committed(ledger.pay(&cluster.client, payer, payee, 1).await).history_id;
+    let restored = restore(&[snapshot.path().into()], &["--salvage"]);
+    assert!(restored.cut() < later.as_str(), "{later} {}", restored.report);
 }
 
 /// Once the others have forgotten the outcomes, only the halves themselves can tell.
