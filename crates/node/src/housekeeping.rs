@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use hopwire_directory::{
-    Catalog, CatalogVersion, Command, MachineChange, SettledMark, Subscriber, SubscriberEvent,
+    Catalog, CatalogVersion, Command, Landmark, MachineChange, SettledMark, Subscriber,
+    SubscriberEvent,
 };
 use hopwire_model::{Digest, GroupId, Moment, NodeId, Placement, Store, Time};
 use hopwire_protocol::{Answer, Message, Ticket, ToNode, ToReplica};
@@ -24,12 +25,19 @@ use crate::tasks::{COMPILER, Input};
 use crate::usage::Usage;
 use crate::{Io, Node, Output, Priority, Request, Settings};
 
+/// How often the directory's landmark is saved while this node's controllers or its catalog change,
+const REMEMBER_EVERY: Duration = Duration::from_millis(250);
+/// and otherwise.
+const IDLE_REMEMBER_EVERY: Duration = Duration::from_secs(5);
+
 pub struct Housekeeping {
     subscriber: Subscriber,
     /// Who is waiting for the directory, by the subscriber's ticket.
     petitioners: BTreeMap<u64, Petitioner>,
     started: Option<Time>,
     lately: Lately,
+    /// The directory's landmark that was last given to be saved, and when.
+    remembered: (Landmark, Moment),
     settled: Arc<[SettledMark]>,
     /// Whether the subscriber may know more than has been published.
     has_news: bool,
@@ -71,10 +79,11 @@ impl Housekeeping {
         Self {
             placement: catalog.placement().clone(),
             liveness: Liveness::new(me, catalog.placement(), random.random(), now),
-            subscriber: Subscriber::new(me, catalog, random.random(), now),
+            subscriber: Subscriber::new(me, catalog, settings.remembered, random.random(), now),
             petitioners: BTreeMap::new(),
             started: None,
             lately: Lately::default(),
+            remembered: (settings.remembered, now),
             settled: Arc::default(),
             has_news: false,
             balancing: Balancing::new(settings.balancing, now),
@@ -108,6 +117,7 @@ impl Housekeeping {
             freshness: subscriber.freshness(),
             newest_catalog: subscriber.newest_version(),
             settled: self.settled.clone(),
+            vouched: subscriber.vouched(),
             newest_referred: subscriber.newest_referred(),
             stored: self.usage.totals(),
         }
@@ -134,6 +144,7 @@ impl Housekeeping {
         }
         self.write_off_the_gone(node, view);
         self.advance_subscriber(node, view, out, io);
+        self.remember_landmark(node, view.now, io);
         // The map may have grown.
         let view = &node.knowledge.view(|| io.now());
         self.advance_liveness(node, view, out, io);
@@ -363,6 +374,7 @@ impl Housekeeping {
                 SubscriberEvent::Send { to, message } => out
                     .send(to, Message::Replica(GroupId::Directory, ToReplica::Directory(message))),
                 SubscriberEvent::CatalogChanged => {
+                    node.has_changed.store(true, Relaxed);
                     self.follow_placement(node, view.now);
                     node.compile_current_programs(view.now);
                     io.obey(Output::CatalogChanged(node.catalog()));
@@ -391,6 +403,17 @@ impl Housekeeping {
                     }
                 }
             }
+        }
+    }
+
+    fn remember_landmark<S>(&mut self, node: &Node<S>, now: Moment, io: &mut impl Io) {
+        let (landmark, (saved, at)) = (self.subscriber.landmark(), self.remembered);
+        if landmark > saved
+            && now >= at + REMEMBER_EVERY
+            && (node.has_changed.swap(false, Relaxed) || now >= at + IDLE_REMEMBER_EVERY)
+        {
+            self.remembered = (landmark, now);
+            io.obey(Output::Remember(landmark));
         }
     }
 

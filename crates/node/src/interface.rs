@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopwire_balancer::Rules;
 use hopwire_consensus::{Tenure, Tuning};
-use hopwire_directory::{Catalog, CatalogVersion, Command};
+use hopwire_directory::{Catalog, CatalogVersion, Command, Landmark};
 use hopwire_gateway::NamedCall;
 use hopwire_model::{
     Checkpoint, Digest, GroupId, HistoryId, LogWrite, Moment, NodeId, Placement, SavedLog,
@@ -23,6 +23,8 @@ pub struct Settings {
     pub me: NodeId,
     /// The directory replays its log from this.
     pub founded_with: Arc<Placement>,
+    /// The last [`Output::Remember`] that was saved.
+    pub remembered: Landmark,
     /// Must differ at every start.
     pub seed: u64,
     /// Each coordinates its share of the node's requests, on one thread at a time.
@@ -116,6 +118,8 @@ pub enum Output {
     /// It should be saved for the next start. It must be, and synced, before a replica of the
     /// directory is opened or deleted: nobody else could then tell this node which it has.
     CatalogChanged(Arc<Catalog>),
+    /// It should be saved for the next start, so that a directory whose disks have gone back is noticed.
+    Remember(Landmark),
     /// Requests that do not pass this would be refused, and so had better wait outside.
     Threshold(Option<Priority>),
     /// Call [`crate::Node::start_replica`] with whatever the disk has of it, once all its earlier
@@ -145,6 +149,7 @@ impl Settings {
         Self {
             me,
             founded_with,
+            remembered: Landmark::default(),
             seed,
             gateways: threads.div_ceil(4).clamp(1, 8) as u8,
             program_threads: threads.saturating_sub(1).max(1),

@@ -53,6 +53,8 @@ pub struct Node<S> {
     pub(crate) is_map_vouched: AtomicBool,
     /// It was asked to, and did not answer in time.
     pub(crate) is_directory_silent: AtomicBool,
+    /// The catalog or a controller's log has, since the directory's landmark was last saved.
+    pub(crate) has_changed: AtomicBool,
     pub(crate) has_been_ready: AtomicBool,
     pub(crate) drifts: Mutex<Vec<(NodeId, i32)>>,
     pub(crate) log_health: Mutex<Health>,
@@ -98,6 +100,7 @@ impl<S: Store> Node<S> {
             threads_for_jobs: 0.into(),
             is_map_vouched: false.into(),
             is_directory_silent: false.into(),
+            has_changed: false.into(),
             has_been_ready: false.into(),
             drifts: Mutex::default(),
             log_health: Mutex::default(),

@@ -270,10 +270,14 @@ impl<S: Store> Hosted<S> {
             Duty::Controller(replica) => replica.store().health(),
             Duty::Directory(_, store) => store.health(),
         };
+        let mut consensus = group.status(view.now);
+        let lost_commit = self.directory().and_then(|it| it.lost_commit(view.now));
+        consensus.lost_commit = consensus.lost_commit.or(lost_commit);
         ReplicaStatus {
             group: self.id,
             leader: group.leader(view.now).map(|leader| leader.node),
-            consensus: group.status(view.now),
+            consensus,
+            awaits_a_controller: self.directory().is_some_and(Directory::awaits_a_controller),
             disk,
             archive: controller.map(|it| it.archive_status(view.now)).unwrap_or_default(),
             pending: controller.map_or(0, Replica::pending),

@@ -54,6 +54,9 @@ pub struct ReplicaStatus {
     pub group: GroupId,
     pub leader: Option<NodeId>,
     pub consensus: hopwire_consensus::Status,
+    /// The directory's replica elects nobody until a node that holds a controller has said how far
+    /// the directory had come.
+    pub awaits_a_controller: bool,
     pub disk: Health,
     pub archive: ArchiveStatus,
     /// Yes votes whose outcome is not yet known here.

@@ -46,6 +46,8 @@ pub fn keep_disk(
         if is_worth_it && cached.replace(catalog.version()) != Some(catalog.version()) {
             directory.cache_catalog(&catalog);
         }
+        let unsaved = host.unsaved_landmark.lock().take();
+        unsaved.into_iter().for_each(|landmark| directory.cache_landmark(landmark));
         if stamps_checked.elapsed() >= CHECK_STAMPS_EVERY {
             stamps_checked = Instant::now();
             match directory.mend_stamps() {

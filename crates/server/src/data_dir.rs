@@ -3,6 +3,7 @@
 //! ```text
 //! stamp, stamp-HEX   the cluster and node that it belongs to, and its format
 //! catalog            a cache of the directory's catalog
+//! landmark           how far the directory had come
 //! certificate        the latest that it was given; losing it is harmless
 //! retired            an empty file: it must never run again
 //! data/
@@ -27,7 +28,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hopwire_directory::{Catalog, CatalogVersion};
+use hopwire_directory::{Catalog, CatalogVersion, Landmark};
 use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, NodeId, SavedLog};
 use hopwire_node::Found;
 use hopwire_storage::fs::OsFileSystem;
@@ -43,6 +44,7 @@ use crate::tls::Chain;
 use crate::{NodeError, frame};
 
 const CATALOG: &str = "catalog";
+const LANDMARK: &str = "landmark";
 const CERTIFICATE: &str = "certificate";
 const RETIRED: &str = "retired";
 const DATA: &str = "data";
@@ -147,6 +149,14 @@ impl DataDir {
             *cached = version;
         }
         *cached >= version
+    }
+
+    pub fn cached_landmark(&self) -> Option<Landmark> {
+        frame::decode(&fs::read(self.path.join(LANDMARK)).ok()?).ok()
+    }
+
+    pub fn cache_landmark(&self, landmark: Landmark) {
+        self.cache(LANDMARK, &landmark);
     }
 
     pub fn cached_certificate(&self) -> Option<Chain> {

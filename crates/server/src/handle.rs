@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_directory::Catalog;
+use hopwire_directory::{Catalog, Vouched};
 use hopwire_model::{Moment, StoredBytes, Time};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Status};
@@ -111,6 +111,10 @@ impl NodeHandle {
 
     pub fn said_time(&self) -> Time {
         self.host.node.said_time(clock::now)
+    }
+
+    pub fn vouched(&self) -> Option<Vouched> {
+        self.host.node.view(clock::now).directory().vouched.clone()
     }
 
     pub fn touch(&self) -> Option<Touch> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hopwire_directory::Landmark;
 use hopwire_model::{Moment, NodeId, Time};
 use hopwire_node::{Io, Node, Output, Priority};
 use hopwire_storage::FileStore;
@@ -32,6 +33,7 @@ pub struct Host {
     pub orders: Orders,
     pub threshold: Mutex<Option<Priority>>,
     pub last_touch: Mutex<Option<Touch>>,
+    pub unsaved_landmark: Mutex<Option<Landmark>>,
     pub readiness: Readiness,
     pub observer: Observer,
     /// `None` without TLS.
@@ -144,6 +146,7 @@ impl Io for &Host {
             Output::Answer { ticket, answer, trace } => {
                 self.answers.push(ticket, (answer, trace), self.cadence.interval());
             }
+            Output::Remember(landmark) => *self.unsaved_landmark.lock() = Some(landmark),
             Output::CatalogChanged(catalog) => self.peers.follow(&catalog),
             Output::Threshold(threshold) => *self.threshold.lock() = threshold,
             Output::Stopped { group, error, has_forgotten_nothing } => {

@@ -191,6 +191,15 @@ fn register_node(registry: &mut Registry, status: &Status, placement: &Placement
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    let clocks = Family::<[(&str, String); 1], Gauge>::default();
+    if let Some(node) = status.wrong_clock {
+        clocks.get_or_create(&[("of", placement.name(node).into())]).set(1);
+    }
+    registry.register(
+        "wrong_clock",
+        "The node whose monotonic clock seems wrong from here",
+        clocks,
+    );
     let events = Family::<[(&str, String); 1], Counter>::default();
     for (counter, count) in &status.counters {
         events.get_or_create(&[("event", snake_case(&format!("{counter:?}")))]).inc_by(*count);

@@ -180,7 +180,9 @@ impl Running {
             node.ok_or_else(|| NodeError::NotAnotherNode(name.clone()))
         };
         let gone = options.gone.iter().map(other).collect::<Result<_, _>>()?;
-        let settings = Settings { log_memory_bytes, timing, limits, balancing, gone, ..usual };
+        let remembered = directory.cached_landmark().unwrap_or_default();
+        let settings =
+            Settings { remembered, log_memory_bytes, timing, limits, balancing, gone, ..usual };
         let storage =
             open_storage(options, memory_bytes - log_memory_bytes, directory.owner(), room)?;
 
@@ -213,6 +215,7 @@ impl Running {
             orders,
             threshold: Default::default(),
             last_touch: Default::default(),
+            unsaved_landmark: Default::default(),
             readiness: Default::default(),
             observer: Observer::start(me, config.clone(), &options.traces, metrics.clone()),
             renewal,

@@ -19,6 +19,7 @@ const WARN_EVERY: Duration = Duration::from_secs(60);
 pub struct Progress {
     ready: bool,
     restored: u64,
+    wrong_clock: Option<NodeId>,
     next_reminder: Option<Moment>,
     next_clock_warning: Moment,
     next_drift_warning: Moment,
@@ -62,6 +63,11 @@ impl Progress {
         self.remind_of_trouble(status, now);
         self.warn_of_wall_clocks(status, now);
         self.warn_of_drift(status, map, now);
+        if status.wrong_clock != replace(&mut self.wrong_clock, status.wrong_clock)
+            && let Some(node) = status.wrong_clock.map(|node| map.name(node))
+        {
+            warn!(%node, "a monotonic clock has stood still, jumped or run at a wrong rate");
+        }
         self.warn_of_archive(status, now);
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::{ArcSwap, Guard};
 use hopwire_clock::Clock;
-use hopwire_directory::{Catalog, CatalogVersion, Freshness, SettledMark};
+use hopwire_directory::{Catalog, CatalogVersion, Freshness, SettledMark, Vouched};
 use hopwire_model::{
     ControllerId, GroupId, Moment, NodeId, Placement, Revision, StoredBytes, Time,
 };
@@ -52,6 +52,8 @@ pub struct Snapshot {
     pub freshness: Freshness,
     /// The latest version of the catalog that this process has heard of.
     pub newest_catalog: CatalogVersion,
+    /// Which operators' tokens in this catalog may be believed without the time.
+    pub vouched: Option<Vouched>,
     /// By controller.
     pub settled: Arc<[SettledMark]>,
     /// The directory keeps a decision of this time until every participant has closed that time.

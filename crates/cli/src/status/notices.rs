@@ -22,7 +22,9 @@ pub fn show(cluster: &Cluster) {
     explain_certificates(cluster);
     explain_detours(cluster);
     explain_rejoins(cluster);
+    explain_awaited_controllers(cluster);
     explain_drift(cluster);
+    name_wrong_clocks(cluster);
     explain_wall_offset(cluster);
     list_archive_failures(cluster);
     list_damage(cluster);
@@ -167,6 +169,25 @@ fn explain_drift(cluster: &Cluster) {
     let heading = "These machines' clocks drift further than the 200 ppm that is assumed. Time may stop, or a request miss
 what came just before it. Stop those nodes, and mend their clock source or drain them:";
     list(heading, lines);
+}
+
+fn name_wrong_clocks(cluster: &Cluster) {
+    let named = cluster.nodes.iter().filter_map(|node| node.rest.get("wrong_clock")?.as_str());
+    for name in std::collections::BTreeSet::from_iter(named) {
+        say!("\nThe monotonic clock of {name} seems wrong. If that lasts, replace its machine.");
+    }
+}
+
+fn explain_awaited_controllers(cluster: &Cluster) {
+    if replicas(cluster)
+        .any(|(_, it)| it.rest.get("awaits_a_controller").is_some_and(|it| it == true))
+    {
+        say!(
+            "
+The directory has restarted, and waits to hear how far it had come, in case its disks are old.
+Start a node that holds a controller."
+        );
+    }
 }
 
 fn explain_wall_offset(cluster: &Cluster) {

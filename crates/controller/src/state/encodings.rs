@@ -147,12 +147,18 @@ fn checkpoint() -> Vec<u8> {
     let decided = (2_u8, committed, aborted);
     let state = State { plain: "plain".into(), tallies: [26].into_iter().collect() };
     let latest = Version { revision: Revision::UNBORN, state: Some(state) };
-    let lease = (Seq(44), Time(45), latest.clone(), Standing::Recalled(Time(46)));
+    let lease =
+        (Seq(44), Time(45), latest.clone(), Standing::Recalled(Time(46)), CatalogVersion(49));
     let leases = (47_u64, Time(48), vec![("account:b", lease)]);
     let backlogs = vec![("account:a", vec![(ID, claim(None), "key")], latest)];
     let (program, poster) = (Digest::of(b"program"), Poster::default());
     let waiting = Waiting { sent: ID, due: Some(Time(27)), target: Key(28), program, poster };
-    let retention = (Duration::from_secs(34), vec![(Duration::from_secs(37), Time(38))], Time(39));
+    let retention = (
+        Duration::from_secs(34),
+        vec![(Duration::from_secs(37), Time(38))],
+        Time(39),
+        Duration::from_secs(40),
+    );
     let split = Split { parent: ControllerId(53), child: ControllerId(54), at: Key(55) };
     let lineage = (Some(KeyRange::ALL), Some(split.child), Some(split), true);
     encode(&(
@@ -178,7 +184,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (18, "e70bbdfe135aabf2a9609328e1a3ade9c0351db17e5c38c746aab882cc763ffa"),
+        (18, "9e049d033da79a3143171376a60db437db45606498c8291c93f932aee0ebc176"),
         "{advice}"
     );
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use hopwire_directory::Catalog;
+use hopwire_directory::{Catalog, Vouched};
 use hopwire_model::{StoredBytes, Time};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Status};
@@ -38,6 +38,9 @@ pub trait Backend: Send + Sync + 'static {
     fn threshold(&self) -> Option<Priority>;
 
     fn touch(&self) -> Option<Touch>;
+
+    /// Which operators' tokens may be believed on a node that has never been in touch.
+    fn vouched(&self) -> Option<Vouched>;
 
     /// Cluster time has reached this, whatever any clock has done. Zero until the node has heard.
     fn said_time(&self) -> Time;
@@ -86,6 +89,10 @@ impl Backend for NodeHandle {
 
     fn touch(&self) -> Option<Touch> {
         self.touch()
+    }
+
+    fn vouched(&self) -> Option<Vouched> {
+        self.vouched()
     }
 
     fn await_first_touch(&self, age: Duration) -> BoxFuture<'_, ()> {

@@ -119,6 +119,10 @@ impl Backend for TestNode {
         None
     }
 
+    fn vouched(&self) -> Option<hopwire_directory::Vouched> {
+        None
+    }
+
     fn touch(&self) -> Option<Touch> {
         self.touched.map(|at| Touch { at, time: Time(9) })
     }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_directory::Catalog;
+use hopwire_directory::{Catalog, Landmark};
 use hopwire_model::{GroupId, NodeId, Placement, SavedLog};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -34,6 +34,7 @@ pub struct Disk {
     /// The last term and vote that the running process has read at its start, or written.
     votes: BTreeMap<GroupId, Option<Bytes>>,
     pub catalog: Option<Arc<Catalog>>,
+    pub landmark: Landmark,
     /// How often a group has written its whole log afresh.
     pub logs_replaced: usize,
 }
@@ -46,6 +47,7 @@ impl Clone for Disk {
             logs: self.logs.clone(),
             votes: self.votes.clone(),
             catalog: self.catalog.clone(),
+            landmark: self.landmark,
             logs_replaced: self.logs_replaced,
         }
     }

@@ -26,6 +26,7 @@ impl World {
         }
         let settings = Settings {
             me: self.network.identity(node),
+            remembered: machine.disk.landmark,
             seed: self.random.random(),
             gateways: self.plan.gateways,
             program_threads: self.plan.threads,

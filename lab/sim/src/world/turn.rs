@@ -172,6 +172,7 @@ impl World {
                 self.revocations.note_answer(ticket, &answer, self.now);
                 self.notices.push_back(Notice::Answered(ticket, answer));
             }
+            Output::Remember(landmark) => self.machine_mut(node).disk.landmark = landmark,
             Output::CatalogChanged(catalog) => {
                 if catalog.placement().version() > self.placement.version() {
                     let serving = |map: &Placement| map.replicas(GroupId::Directory).serving;

@@ -100,7 +100,7 @@ impl Group {
 
     pub(in crate::group) fn landmark_wakeup(&self) -> Moment {
         let awaited = self.leadership.as_ref().and_then(|_| self.next_landmark());
- awaited.map_or(Moment::MAX, |_| self.granted().landmarks.ask_again_at)
+        awaited.map_or(Moment::MAX, |_| self.granted().landmarks.ask_again_at)
     }
 
     /// On a leader: how far two of the latest members have synced.

@@ -97,7 +97,7 @@ impl Group {
     }
 
     fn may_elect(&self, last: LogPosition) -> bool {
-        !self.quorum().is_abstaining && self.quorum().rejoin.may_elect(last)
+        last >= self.quorum().elects_from && self.quorum().rejoin.may_elect(last)
     }
 
     fn may_stand(&self) -> bool {

@@ -32,7 +32,7 @@ pub(super) struct Quorum {
     pub candidacy: Option<Candidacy>,
     /// The last term for which it gave up a trial in favour of a rival.
     yielded_for: u64,
-    is_abstaining: bool,
+    elects_from: LogPosition,
 }
 
 impl Quorum {
@@ -46,7 +46,7 @@ impl Quorum {
             rejoin: Rejoin::new(me),
             candidacy: None,
             yielded_for: 0,
-            is_abstaining: false,
+            elects_from: LogPosition::default(),
         }
     }
 
@@ -94,11 +94,12 @@ impl Group {
         }
     }
 
-    /// While it abstains, a replica of the directory neither stands nor votes.
-    pub fn set_abstaining(&mut self, is_abstaining: bool) {
+    /// A replica of the directory helps to elect no log that ends below `least`, its own included.
+    pub fn elect_only_from(&mut self, least: LogPosition) {
+        let is_below = self.last() < least;
         if let Rules::Quorum(quorum) = &mut self.rules {
-            quorum.is_abstaining = is_abstaining;
-            quorum.candidacy.take_if(|_| is_abstaining);
+            quorum.elects_from = least;
+            quorum.candidacy.take_if(|_| is_below);
         }
     }
 

@@ -63,6 +63,9 @@ pub struct NodeView<'a> {
     /// time, and whether following them `needs_operator`. Null if they do not agree.
     #[schema(value_type = Option<Object>)]
     wall_offset: Option<WallOffset>,
+    /// The node whose monotonic clock has stood still, jumped or run at a wrong rate in the last
+    /// minute, as seen from this one.
+    wrong_clock: Option<&'a str>,
     /// The peers whose clocks part from its own faster than Hopwire assumes, each with how many
     /// parts per million it gains.
     drifting_peers: BTreeMap<&'a str, i32>,
@@ -112,6 +115,9 @@ struct ReplicaView<'a> {
     led_by: Option<&'a str>,
     /// The nodes that must answer before it may rejoin its group.
     waiting_for: Vec<&'a str>,
+    /// The directory's has restarted, and elects nobody until a node that holds a controller has
+    /// said how far the directory had come.
+    awaits_a_controller: bool,
     /// Yes votes whose outcome it does not know yet.
     pending: u32,
     /// Outcomes that it keeps in case another participant asks.
@@ -219,6 +225,9 @@ impl<'a> NodeView<'a> {
             }),
             disk_nearly_full: status.is_some_and(|status| status.is_disk_nearly_full),
             wall_offset: status.and_then(|status| status.wall_offset),
+            wrong_clock: (status.and_then(|status| status.wrong_clock))
+                .filter(|&it| placement.has_node(it))
+                .map(|it| placement.name(it)),
             drifting_peers: (status.iter().flat_map(|up| &up.drifts))
                 .map(|&(peer, ppm)| (placement.name(peer), ppm))
                 .collect(),
@@ -254,6 +263,7 @@ impl<'a> ReplicaView<'a> {
                 .filter(|replica| placement.has_node(replica.node))
                 .map(|replica| placement.name(replica.node))
                 .collect(),
+            awaits_a_controller: status.is_some_and(|status| status.awaits_a_controller),
             pending: status.map_or(0, |status| status.pending),
             remembered: status.map_or(0, |status| status.remembered),
             leases: status.map_or(0, |status| status.leases),

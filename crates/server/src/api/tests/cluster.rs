@@ -8,6 +8,7 @@ use super::*;
 
 fn replica(group: impl Into<GroupId>, leader: Option<u16>, term: u64) -> ReplicaStatus {
     ReplicaStatus {
+        awaits_a_controller: false,
         group: group.into(),
         leader: leader.map(NodeId),
         consensus: hopwire_consensus::Status { term, ready: true, ..Default::default() },

@@ -64,6 +64,10 @@ impl Backend for ScriptedNode {
         None
     }
 
+    fn vouched(&self) -> Option<hopwire_directory::Vouched> {
+        None
+    }
+
     fn touch(&self) -> Option<Touch> {
         Some(Touch { at: Moment::MAX, time: Time(9) })
     }
