@@ -2,6 +2,8 @@
 
 **Status.** Partly fixed. An empty disk is filled, and one that lags catches up, even with a gap in its log. One that has missed over 1,024 elections may still wait.
 
+**In the joined node.** Open. A block that every replica has lost [stops each transfer](join-files.md#what-is-left).
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** One old entry of which no replica has a sound copy means that no replica of that controller can ever be

@@ -113,13 +113,10 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
 }
 
 async fn start_when_there_is_room(options: &NodeOptions) -> Result<Running, NodeError> {
-    let mut has_warned = false;
     loop {
         match Running::start(options) {
             Err(error) if error.is_lack_of_room() => {
-                if !std::mem::replace(&mut has_warned, true) {
-                    warn!(%error, "the disk is full; waiting for room to start");
-                }
+                warn!(%error, "cannot start without room; trying again");
                 tokio::time::sleep(START_AGAIN_AFTER).await;
             }
             started => return started,

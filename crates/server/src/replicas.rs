@@ -67,6 +67,10 @@ impl Replicas {
         while !self.host.pool.is_stopping() {
             let (mut due, has_waited) = (Vec::new(), !self.deferred.is_empty());
             match orders.recv_timeout(LOOK_EVERY) {
+                // The map was saved before this disk had that log.
+                Ok(order @ Order::Open(group)) if logs.contains_key(&group) && !has_waited => {
+                    due.push(order)
+                }
                 Ok(
                     order @ (Order::Open(GroupId::Directory) | Order::Delete(GroupId::Directory)),
                 ) => {

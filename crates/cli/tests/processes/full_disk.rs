@@ -167,7 +167,7 @@ async fn a_disk_that_is_empty_and_full_is_waited_for_and_then_catches_up() {
     cluster.restart(NODE).unwrap();
     eventually("a third start", async || {
         cluster.assert_no_node_stopped();
-        (cluster.log_of(NODE).matches("cannot go on without room").count() > 2).then_some(())
+        (cluster.log_of(NODE).matches("cannot start without room").count() > 2).then_some(())
     })
     .await;
 

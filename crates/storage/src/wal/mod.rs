@@ -114,6 +114,9 @@ impl Wal {
         let mut findings = Findings::default();
         let Replayed { index, next_batch, logs } =
             replay::replay(&mut segments, noted, &mut findings)?;
+        if findings.last_segment().is_none() {
+            segments.give_back_room()?;
+        }
         let note = EndNote::start(fs, room, dir, segments.end(next_batch))?;
         let wal = Self {
             segments,

@@ -112,6 +112,16 @@ impl Segments {
         Ok(Self { fs, dir, options, needed, spares, active: None, owner, next_number })
     }
 
+    /// For a start on a full disk: frees what the last process had in hand, for this one's files.
+    pub fn give_back_room(&self) -> StoreResult<()> {
+        let is_full = self.fs.free_bytes(&self.dir).is_ok_and(|free| free < AHEAD_BYTES);
+        let Some(last) = self.needed.values().next_back().filter(|_| is_full) else {
+            return Ok(());
+        };
+        let Reader { file, path, .. } = self.reader(last.number)?;
+        file.size().and_then(|size| file.truncate(size.min(last.end))).at(&path)
+    }
+
     pub fn end(&self, batches: u64) -> End {
         End { batches, segments: self.next_number, owner: self.owner }
     }

@@ -160,8 +160,15 @@ fn an_idle_log_has_room_in_hand_for_when_the_disk_fills() {
     let mut wal = Wal::open(disk.file_system(), Path::new(DIR), WalOptions::new(0)).unwrap().0;
     wal.write(&[(group(0), appending(entry(1, "x")))]).unwrap();
     while wal.maintain().unwrap() {}
-    disk.set_capacity(Some(0));
-    (2..1000).for_each(|index| wal.write(&[(group(0), appending(entry(index, "x")))]).unwrap());
+    disk.set_capacity(Some(disk.used_bytes()));
+    for index in 2..900 {
+        wal.write(&[(group(0), appending(entry(index, "x")))]).unwrap();
+        // It outlasts restarts too.
+        if index % 100 == 0 {
+            drop(wal);
+            wal = Wal::open(disk.file_system(), Path::new(DIR), WalOptions::new(index)).unwrap().0;
+        }
+    }
 }
 
 #[test]
