@@ -76,7 +76,10 @@ impl Audit {
         let resumed_at = saved.as_ref().map(|saved| saved.digest.at);
         let mut progress = match saved {
             Some(saved) => self.resume(saved, source, watcher)?,
-            None => Progress { from: self.from, totals: self.zeros(), ..Progress::default() },
+            None => {
+                let digest = ClusterDigest::empty(source.programs().migration);
+                Progress { from: self.from, digest, totals: self.zeros(), ..Progress::default() }
+            }
         };
         progress.receipt_retention = self.receipt_retention;
         let mut pass = Pass::new(end, watcher);
@@ -143,7 +146,7 @@ impl Audit {
 
     fn resume(
         &self,
-        saved: Progress,
+        mut saved: Progress,
         source: &mut dyn Source,
         watcher: Watcher,
     ) -> Result<Progress> {
@@ -159,6 +162,8 @@ impl Audit {
         } else if !is_same_record(&saved, source, watcher)? {
             "it was made from another record, or this record has changed since"
         } else {
+            // An export that ends before the migration does not say how much later that was.
+            saved.digest.migration = source.programs().migration;
             return Ok(saved);
         };
         Err(Error::CannotResume(reason))
@@ -253,7 +258,7 @@ impl Audit {
             findings.extend(found.map(|finding| finding.on(&record.call.object, *id)));
         }
         for ((object, entry), before) in entries.iter().zip(before) {
-            findings.extend(chain::check(object, before.get(), entry));
+            findings.extend(chain::check(object, before.get(), entry, programs.migration));
             findings.extend(chain::check_birth(object, entry, self.dated_id_window));
         }
         let case =
@@ -268,7 +273,11 @@ impl Audit {
             .filter(|(_, amount)| *amount != 0)
             .map(|(place, amount)| (place, message_of(transaction), amount))
             .collect();
-        Ok(Examined { fingerprint: Fingerprint::of(transaction), findings, changes })
+        Ok(Examined {
+            fingerprint: Fingerprint::of(transaction, programs.migration),
+            findings,
+            changes,
+        })
     }
 }
 
@@ -296,11 +305,13 @@ fn unvouched_cut(cut: PublicId) -> Finding {
 /// A cluster is known again by its last transaction. An export has to be read again.
 fn is_same_record(saved: &Progress, source: &mut dyn Source, watcher: Watcher) -> Result<bool> {
     if source.is_export() {
-        return Ok(ClusterDigest::of(source, saved.digest.at, watcher)? == saved.digest);
+        let again = ClusterDigest::of(source, saved.digest.at, watcher)?;
+        return Ok(again.is_of_the_same_record_as(&saved.digest));
     }
     let Some((id, hash)) = saved.last else { return Ok(true) };
     let window = source.read(id.previous(), id)?;
-    Ok(window.transactions.first().is_some_and(|last| Fingerprint::of(last).hash == hash))
+    let migration = source.programs().migration;
+    Ok(window.transactions.first().is_some_and(|last| migration.transaction_hash(last) == hash))
 }
 
 /// A request's time names its letters and limits what it may read at a cut, so a replay takes it

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use hopwire_model::{Change, Entry, ObjectId};
 
-use crate::{Check, Finding};
+use crate::{Check, Finding, Migration};
 
 pub(crate) fn check(
     object: &ObjectId,
     before: Option<&Entry>,
     entry: &Entry,
+    migration: Migration,
 ) -> impl Iterator<Item = Finding> {
     let due = before.map_or(0, |before| before.seq.0) + 1;
     let out_of_turn = match (before.map(|before| before.change), entry.change) {
@@ -21,7 +22,7 @@ pub(crate) fn check(
         (None, Change::Created) | (Some(_), _) => None,
         (None, _) => Some("the object had not been created".into()),
     };
-    let is_chained = entry.hash == entry.chained_hash(object, before.map(|before| before.hash));
+    let is_chained = entry.hash == migration.entry_hash(before.map(|it| it.hash), object, entry);
     let unchained = "its hash does not follow from its contents and the entry before it";
     let findings = [
         out_of_turn.map(|detail| Check::Sequence.failed(detail)),

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use hopwire_client::{Client, Controllers};
-use hopwire_model::{Era, HistoryId, Key, KeyRange, PublicId, Transaction};
+use hopwire_model::{Era, Eras, HistoryId, Key, KeyRange, PublicId, Transaction};
 use rayon::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::error::malformed;
 use crate::source::{Reading, decode_item};
 use crate::stream::{Origin, Stream};
-use crate::{Check, Error, Finding, Programs, Result, Source, Window};
+use crate::{Check, Error, Finding, Migration, Programs, Result, Source, Window};
 
 /// Of encoded items. Enough that the cores seldom wait for each other at a window's end.
 const WINDOW_BYTES: usize = 12 << 20;
@@ -85,7 +85,12 @@ fn cover_every_key_once(mut ranges: Vec<KeyRange>) -> bool {
 async fn fetch_programs(client: &Client) -> Result<Programs> {
     let eras = client.eras().await?;
     let eras = eras.iter().map(|era| Era::parse(&era.after, &era.tag).map_err(malformed));
-    let mut programs = Programs::new(eras.collect::<Result<Vec<_>>>()?.into());
+    let eras = Eras::from(eras.collect::<Result<Vec<_>>>()?);
+    let cut = match client.format12_through().await? {
+        Some(cut) => eras.resolve(cut.parse().map_err(malformed)?)?,
+        None => HistoryId::default(),
+    };
+    let mut programs = Programs::new(eras, Migration { cut });
     for hash in client.modules().await? {
         programs.add(hash.parse().map_err(malformed)?, client.module(&hash).await?)?;
     }

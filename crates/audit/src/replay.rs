@@ -8,7 +8,8 @@ use hopwire_model::{
     Change, Claim, HistoryId, LeasedRead, ObjectId, Record, Revision, Transaction, Verdict,
     Version, value,
 };
-use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
+use hopwire_rules12::Finished;
+use hopwire_vm::{Invocation, Machine, Need, Step, World};
 use smallvec::SmallVec;
 
 use crate::past::{Before, Past};
@@ -66,7 +67,10 @@ impl Case<'_> {
         let Transaction { id, records, .. } = self.transaction;
         for LeasedRead { object, seq } in records.iter().flat_map(|record| &record.leased) {
             let latest = self.past.entry_at(object, *id)?.map_or(0, |entry| entry.seq.0);
-            if latest != seq.0 {
+            if self.programs.migration.covers(*id) {
+                let detail = "it is said to have been read under a lease, before there were any";
+                findings.push(Check::Lease.failed(detail).on(object, *id));
+            } else if latest != seq.0 {
                 let detail =
                     format!("it was read under a lease, but the latest was entry {latest}");
                 let finding = Check::Lease.failed(detail).on(object, *id);
@@ -117,6 +121,10 @@ impl Case<'_> {
             eras: self.programs.eras.as_of(*time),
         };
         let mut world = JustBefore { case: self, failure: None };
+        if self.programs.migration.covers(self.transaction.id) {
+            let finished = self.programs.interpreted(*program)?.run(&invocation, &mut world);
+            return finished.map(Some).ok_or_else(|| world.into_failure());
+        }
         let failed =
             |reason: &dyn Display| Error::Engine { hash: *program, reason: reason.to_string() };
         let step = MACHINE.with_borrow_mut(|machine| {
@@ -124,8 +132,8 @@ impl Case<'_> {
             loaded.map(|()| machine.start(&invocation, Revision::UNBORN, &mut world))
         });
         match step.map_err(|error| failed(&error))? {
-            Step::Finished(finished) => Ok(Some(finished)),
-            Step::Suspended { .. } => Err(world.failure.expect("only a failure withholds a read")),
+            Step::Finished(it) => Ok(Some(Finished { verdict: it.verdict, claims: it.claims })),
+            Step::Suspended { .. } => Err(world.into_failure()),
             Step::Failed(failure) => Err(failed(&failure)),
         }
     }
@@ -196,6 +204,12 @@ impl Case<'_> {
 struct JustBefore<'a> {
     case: &'a Case<'a>,
     failure: Option<Error>,
+}
+
+impl JustBefore<'_> {
+    fn into_failure(self) -> Error {
+        self.failure.expect("only a failure withholds a read")
+    }
 }
 
 impl World for JustBefore<'_> {

@@ -91,7 +91,14 @@ impl Window {
 
 /// `None` for bytes that no replica can have written.
 pub(crate) fn decode_item(bytes: &[u8]) -> Option<Item> {
-    let item: Item = encoding::decode(bytes).ok().filter(|_| bytes.len() <= ITEM_BYTES_MAX)?;
+    decode_item_by(bytes, |bytes| encoding::decode(bytes).ok())
+}
+
+pub(crate) fn decode_item_by(
+    bytes: &[u8],
+    decode: impl FnOnce(&[u8]) -> Option<Item>,
+) -> Option<Item> {
+    let item = decode(bytes).filter(|_| bytes.len() <= ITEM_BYTES_MAX)?;
     item.object().as_str().parse::<ObjectId>().is_ok().then_some(item)
 }
 
