@@ -244,7 +244,7 @@ impl Load<'_> {
         };
         // As promised, a leap of time may overtake a send.
         self.note_leap();
-        let is_overtaken = matches!(failure, Some(Failure::Unknown))
+        let is_overtaken = matches!(failure, Some(Failure::TooOld | Failure::Unknown))
             && self.leapt_at.is_some_and(|at| task.began < at + LEAP_MIN);
         task.failures.push(failure);
         task.met_a_limit |= is_full;

@@ -10,14 +10,14 @@ use hopwire_sim::{Plan, fresh_seeds, simulate};
 
 use crate::stage::*;
 
-/// Asks for ids whose windows close up to `soon_ms` later, and so often while they are voted on.
+/// Asks for ids whose windows close up to `soon_ms` after they are dated, and so often while they are voted on.
 fn race_the_window(soon_ms: u64, steps_beside: impl Fn(&[String; 3]) -> Vec<String>) -> World {
     let mut plan = Plan::ordinary(1, 3);
     plan.timing.dated_id_window = ms(2_000);
     let mut world = stage_planned(plan);
     let (cells, mut asked, mut notices) = (open_cells(&mut world), BTreeMap::new(), Vec::new());
     for number in 0..200 {
-        let closes_ms = world.cluster_time().millisecond() + number * 37 % soon_ms;
+        let closes_ms = (world.cluster_time() + DATING).millisecond() + number * 37 % soon_ms;
         let create = format!("create cell:~{}-{number}", closes_ms - 2_000);
         let steps = [vec![create], steps_beside(&cells)].concat();
         let request = send(&cells[0], probe::RUN, &steps, &number.to_string());
@@ -36,7 +36,7 @@ fn race_the_window(soon_ms: u64, steps_beside: impl Fn(&[String; 3]) -> Vec<Stri
         }
         if number == 150 {
             // So that some prepare is sure to come after a reader.
-            let cut = Cut { until: world.now() + ms(60), holds_messages: true };
+            let cut = Cut { until: world.now() + ms(60) + 2 * DATING, holds_messages: true };
             world.sever(&[GATEWAY, near(&world, 0)], &[leader(&world, 0)], cut);
         }
         notices.extend(world.run_for(ms(10)));

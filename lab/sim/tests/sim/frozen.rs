@@ -135,7 +135,10 @@ fn a_request_outlives_a_catalog_that_is_out_of_date_unless_a_token_has_changed()
         world.ask(GATEWAY, Request::Command(change, FOUNDER));
         assert!(world.catalog(GATEWAY).unwrap().version() > slept_with);
         world.run_for(ms(3_000));
-        match world.ask(gateway, append(&[&cell], "append")) {
+        let mut request = append(&[&cell], "append");
+        let Request::Send { call, .. } = &mut request else { unreachable!() };
+        call.token = Some(hash);
+        match world.ask(gateway, request) {
             Answer::Failed(Failure::OutOfDate) if is_refused => {}
             Answer::Settled { .. } if !is_refused => {}
             other => panic!("{other:?}"),

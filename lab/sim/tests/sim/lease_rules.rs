@@ -216,8 +216,7 @@ fn a_reader_comes_after_the_version_that_it_saw() {
     play.end();
 }
 
-/// The gateway wakes with a lease that seems to have time left. Alone in its region, it runs the
-/// program at once, and only the voter that is its second clock knows better.
+/// The gateway wakes with a lease that seems to have time left. Only the witnesses know better.
 #[test]
 fn a_reader_whose_clock_stood_still_sees_a_write_that_was_answered_meanwhile() {
     let mut plan = sharp(packed_plan(3), 200);
@@ -226,15 +225,15 @@ fn a_reader_whose_clock_stood_still_sees_a_write_that_was_answered_meanwhile() {
     let home = (1..3).find(|&it| leader(&play.world, it) != GATEWAY).unwrap().into();
     assert_ne!(leader(&play.world, 0), GATEWAY);
     play.wait(ms(500));
-    let wakes = play.world.now() + ms(400);
-    play.world.freeze(GATEWAY, ms(400));
+    let wakes = play.world.now() + ms(900);
+    play.world.freeze(GATEWAY, ms(900));
     play.world.isolate(&[GATEWAY], Cut { until: wakes, holds_messages: false });
     let writer = play.begin(leader(&play.world, 0), 0, REWRITE);
     let written = play.receipt(writer).0.history_id;
     assert!(play.world.now() < wakes);
+    assert!(play.world.time_bounds(GATEWAY).is_some_and(|(_, fresh)| fresh < written.time));
     let readers = [(); 3].map(|()| play.begin(GATEWAY, home, &["read $0"]));
     readers.iter().for_each(|&it| assert!(play.receipt(it).0.history_id > written));
-    assert!(play.times(Counter::LeaseMissed) > 0);
     play.end();
 }
 

@@ -269,7 +269,8 @@ fn an_operator_can_switch_leases_off_and_on() {
     let during = play.read_for(ms(2_000));
     let writer = play.begin(GATEWAY, 2, &["force $2 $0 1"]);
     let after = play.read_for(ms(1_000));
-    assert!(play.slowest(&during) < ms(150) && play.slowest(&[writer]) < ms(150));
+    let slowest = [play.slowest(&during), play.slowest(&[writer])];
+    assert!(slowest.iter().all(|&it| it < ms(150) + DATING + 2 * BACKING), "{slowest:?}");
     assert_eq!(play.share_leased(&after), 0.0);
     play.switch(true);
     play.read_for(ms(2_000));
@@ -290,7 +291,8 @@ fn a_region_keeps_its_leases_when_it_loses_the_owners_follower() {
     let is_at_home = |record: &&Record| !record.leased.is_empty() && record.hops == 0;
     assert!(play.records(&readers).iter().filter(is_at_home).count() > 475);
     let slowest = play.slowest(&readers);
-    assert!(slowest < ms(200) + SEALING, "{slowest:?}");
+    // Those in the sample go to the owner, whose vote and seal each wait for the directory's log.
+    assert!(slowest < DATING + ms(200) + SEALING + 2 * ms(90), "{slowest:?}");
     play.end();
 }
 

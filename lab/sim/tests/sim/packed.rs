@@ -29,8 +29,9 @@ fn a_program_never_leaves_a_node_that_has_all_it_reads() {
     let cells = open_cells(&mut world);
     let asked_at = world.now();
     let answer = world.ask(GATEWAY, append(&cells.each_ref(), "append"));
-    // Half a round trip to the voter that is its second clock, and one for that voter's time to pass.
-    assert!(world.now() - asked_at < ms(100) + SEALING, "it took {:?}", world.now() - asked_at);
+    // One round trip for the votes, and none for the program.
+    let took = world.now() - asked_at;
+    assert!(took < DATING + ms(70) + SEALING + 2 * BACKING, "it took {took:?}");
     let Answer::Settled { route, .. } = answer else { panic!("{answer:?}") };
     assert_eq!(route, [0, 1, 2].map(|controller| (GATEWAY, ControllerId(controller))));
     assert_eq!(world.coverage().times(Counter::Hopped), 0);
