@@ -17,6 +17,8 @@ pub struct Dating {
     since: Moment,
     /// When the run that is being voted on called `now()`, by its host's clock.
     called_at: Option<Time>,
+    /// From then until that run came home.
+    way_home: Duration,
     /// What its own last miss taught. A slow program needs more than its message is ever given.
     lead: Option<Duration>,
     misses: u16,
@@ -48,15 +50,23 @@ impl Timeliness {
 
 impl Dating {
     pub fn new(now: Moment) -> Self {
-        Self { since: now, called_at: None, lead: None, misses: 0 }
+        Self { since: now, called_at: None, way_home: Duration::ZERO, lead: None, misses: 0 }
     }
 
     pub fn lead(&self, call: &Call, leads: &Leads, view: &View) -> Duration {
         self.lead.unwrap_or_else(|| leads.of(call)).max(view.least_lead())
     }
 
-    pub fn note_run(&mut self, invocation: &Invocation, journey: &Journey, is_dated: bool) {
+    pub fn note_run(
+        &mut self,
+        invocation: &Invocation,
+        journey: &Journey,
+        is_dated: bool,
+        view: &View,
+    ) {
         self.called_at = is_dated.then(|| invocation.now - journey.lead);
+        let times = view.fresh_time().zip(self.called_at);
+        self.way_home = times.map_or(Duration::ZERO, |(fresh, called)| fresh.since(called));
     }
 
     /// Returns whether the miss is excused.
@@ -72,6 +82,11 @@ impl Dating {
         let needed = self.called_at.map(|called| reached.since(called)).filter(|&it| it <= most);
         self.lead =
             needed.map(|needed| leads.note_miss(call, needed) + view.spare_lead()).or(self.lead);
+        // A miss shows only how far one voter had got, so each could ask for a little more. From the
+        // second on, the date lies beyond the moment when the prepares leave.
+        if self.misses > 0 && needed.is_some() && self.way_home <= most {
+            self.lead = self.lead.max(Some(self.way_home));
+        }
         self.misses += 1;
         self.misses <= MISSES_EXCUSED
     }

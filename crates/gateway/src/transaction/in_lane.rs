@@ -129,7 +129,7 @@ impl InLane {
 impl Request {
     /// It has met a conflict over `object`. The program is run again, at a cut or in the lane.
     pub(super) fn contend(&mut self, plan: Plan, object: ObjectId, turn: &mut Turn) -> Phase {
-        self.dating.note_run(&plan.invocation, &plan.journey, false);
+        self.dating.note_run(&plan.invocation, &plan.journey, false, turn.view);
         self.contention.object = Some(object.clone());
         // A snapshot transaction is kept for only so long. In a lane a program does not travel, however
         // slow it is.

@@ -149,7 +149,7 @@ impl Request {
     ) -> Phase {
         let (view, me) = (turn.view, turn.memory.address(turn.view));
         let Plan { invocation, finished, journey } = &plan;
-        self.dating.note_run(invocation, journey, finished.called_now);
+        self.dating.note_run(invocation, journey, finished.called_now, view);
         if let Some(ahead) = ahead {
             let record = self.record(&plan, ahead.attempt, turn);
             return Voting::begin(Commit::take_up(plan, record, &ahead.owners, me, view, turn.out));
