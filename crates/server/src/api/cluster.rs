@@ -114,7 +114,7 @@ pub async fn readiness(State(api): Shared) -> Result<&'static str, Problem> {
     api.node.is_ready().then_some("ready\n").ok_or_else(not_ready)
 }
 
-/// Lets the cluster's time follow the wall clocks up to a date, even if that is over 30 days ahead.
+/// Lets the cluster's time follow the wall clocks up to a date, however far ahead that is.
 #[utoipa::path(
     put, path = "/v1/time/leap", tag = "cluster", params(input::Seen), request_body = LeapLimit,
     responses((status = 200, body = LeapLimit, description = "The directory has saved it")),
