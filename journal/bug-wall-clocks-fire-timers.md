@@ -2,6 +2,8 @@
 
 **Status.** Partly fixed. It is fixed while the cluster runs. At a cold start, 3 days are still believed.
 
+**In the joined node.** As before: see [its dates](join-dates.md).
+
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the code for time who had written none of it showed it on real processes.
 
