@@ -95,7 +95,7 @@ impl<S: Store> Replica<S> {
         for command in locks.take_commands() {
             if let Command::Commit { attempt, id, closing: None } = command {
                 let request = LeaderRequest::Outcome(attempt, Outcome::Committed(id));
-                self.stranded.push_back((view.now, view.me, self.address(view), request));
+                self.strand(view.me, self.address(view), request, view);
             }
         }
     }

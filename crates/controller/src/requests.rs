@@ -3,17 +3,47 @@
 
 use std::sync::Arc;
 
-use hopwire_model::{NodeId, Store, StoreResult};
+use hopwire_model::{Moment, NodeId, Store, StoreResult};
 use hopwire_protocol::{
-    Address, AttemptStatus, Counter, LeaderRequest, Message, ReplyTo, Report, ToNode, ToReplica,
+    Address, AttemptStatus, Counter, LeaderRequest, Message, Portion, ReplyTo, Report, ToNode,
+    ToReplica,
 };
 use hopwire_task::{Outputs, View};
 
 use crate::Replica;
+use crate::backlog::{Chore, LARGE_PREPARE_BYTES};
 use crate::state::Committed;
+
+/// A request that came while there was no leader to take it.
+pub struct Stranded {
+    pub since: Moment,
+    pub request: LeaderRequest,
+    via: NodeId,
+    sender: Address,
+    _portion: Option<Portion>,
+}
 
 impl<S: Store> Replica<S> {
     pub fn handle_request(
+        &mut self,
+        from: NodeId,
+        sender: Address,
+        request: LeaderRequest,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        // A lane's have no payer. They keep their order, and the lane bounds them.
+        if let LeaderRequest::Prepare(_) = request
+            && self.leading.is_some()
+            && let Some((Some(payer), bytes @ LARGE_PREPARE_BYTES..)) = request.weight()
+        {
+            self.backlog.push(payer.clone(), Chore::Prepare(from, sender, request), bytes, view);
+            return Ok(());
+        }
+        self.route_request(from, sender, request, view, out)
+    }
+
+    pub(crate) fn route_request(
         &mut self,
         from: NodeId,
         sender: Address,
@@ -29,12 +59,27 @@ impl<S: Store> Replica<S> {
                     out.send(leader, self.for_leader(sender, request));
                 }
                 _ if self.stranded.len() < self.room_to_wait(&request, view) => {
-                    self.stranded.push_back((view.now, from, sender, request));
+                    self.strand(from, sender, request, view)
                 }
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// One that is large is dropped if its payer has no room.
+    pub(crate) fn strand(
+        &mut self,
+        via: NodeId,
+        sender: Address,
+        request: LeaderRequest,
+        view: &View,
+    ) {
+        let portion = request.weight().map(|(payer, bytes)| view.pool().take(payer, bytes));
+        if !matches!(portion, Some(None)) {
+            let (since, _portion) = (view.now, portion.flatten());
+            self.stranded.push_back(Stranded { since, request, via, sender, _portion });
+        }
     }
 
     /// Deals with a request that the committed log has already dealt with, as any replica can.
@@ -129,12 +174,12 @@ impl<S: Store> Replica<S> {
         if leader == view.me && self.leading.is_none() {
             return;
         }
-        for (since, from, sender, request) in std::mem::take(&mut self.stranded) {
+        for stranded in std::mem::take(&mut self.stranded) {
             // It has just passed this on, and would again if it took this node for the sender.
-            if leader == from && leader != view.me && sender.node == view.me {
-                self.stranded.push_back((since, from, sender, request));
+            if leader == stranded.via && leader != view.me && stranded.sender.node == view.me {
+                self.stranded.push_back(stranded);
             } else {
-                out.send(leader, self.for_leader(sender, request));
+                out.send(leader, self.for_leader(stranded.sender, stranded.request));
             }
         }
         let is_reminder = view.now >= self.ask_leader_at;

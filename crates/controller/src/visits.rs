@@ -144,9 +144,18 @@ impl<S: Store> Replica<S> {
     }
 
     /// Keeps a job until it is worth another try, which may be at once.
-    pub fn handle_wait(&mut self, obstacle: Obstacle, job: Job, view: &View, out: &mut Outputs) {
+    pub fn handle_wait(
+        &mut self,
+        obstacle: Obstacle,
+        mut job: Job,
+        view: &View,
+        out: &mut Outputs,
+    ) {
         if !self.is_in_the_way(&obstacle) {
             return out.send(view.me, Message::Job(job));
+        } else if !job.take_portion(view.pool()) {
+            let news = job.turn_away(Some(self.controller));
+            return news.into_iter().for_each(|(to, message)| out.send(to, message));
         }
         if let (Obstacle::Writer(object), Some(leading)) = (&obstacle, &mut self.leading) {
             leading.locks.await_writer(object);
@@ -169,7 +178,7 @@ impl<S: Store> Replica<S> {
             (Obstacle::Pending(subject, time), _) => self.state.may_change(subject, *time),
             (Obstacle::Writer(object), _) => self.has_writer(object),
             (Obstacle::Deployment(deployment), _) => !self.requires(*deployment),
-            (Obstacle::NotReady, _) => true,
+            (Obstacle::NotReady | Obstacle::Damage, _) => true,
         }
     }
 
@@ -198,6 +207,7 @@ impl<S: Store> Replica<S> {
                 Err(StoreError::Damaged(damage)) => {
                     out.count(Counter::ReadMetDamage);
                     self.failure = self.store.repair(damage).err();
+                    return Err(Halt::Wait(Obstacle::Damage));
                 }
                 Err(error) => self.failure = Some(error),
             }

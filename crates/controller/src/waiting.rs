@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{Moment, ObjectId, RequestKey, Subject, Time};
-use hopwire_protocol::{Job, LeaderRequest, Read};
+use hopwire_protocol::{Job, LeaderRequest, Portion, Read};
 use hopwire_task::timing::CLOSE_TIMESTAMP_EVERY;
 use hopwire_task::{Footprint, Obstacle, View};
 
@@ -16,7 +16,7 @@ const REST_FOR_EACH_RETRY: Duration = Duration::from_micros(50);
 pub enum Waiter {
     Job(Job),
     /// With when it came.
-    Read(Box<Read>, Moment),
+    Read(Box<Read>, Moment, #[expect(dead_code, reason = "it is held")] Portion),
 }
 
 /// What must happen before an [`Obstacle`] can have gone.
@@ -47,7 +47,7 @@ impl From<Obstacle> for Cause {
             Obstacle::Open(time) => Self::Open(time),
             Obstacle::Pending(subject, _) => Self::Subject(subject),
             Obstacle::Writer(object) => Self::Subject(Subject::Object(object)),
-            Obstacle::NotReady => Self::NotReady,
+            Obstacle::NotReady | Obstacle::Damage => Self::NotReady,
             Obstacle::Deployment(deployment) => Self::Deployment(deployment),
         }
     }
@@ -99,7 +99,7 @@ impl WaitQueue {
         let is_impatient = |waiter: &mut Waiter| {
             let began = match waiter {
                 Waiter::Job(job) => job.stay().began.unwrap_or_default(),
-                Waiter::Read(_, began) => *began,
+                Waiter::Read(_, began, _) => *began,
             };
             view.now >= began + view.timing.run_patience
         };

@@ -3,7 +3,7 @@
 use hopwire_controller::{Halt, Replica};
 use hopwire_model::{Store, Subject};
 use hopwire_protocol::{Failure, Fetch, Fetched, Job, Message, ObjectCopy, Stay, Stop};
-use hopwire_task::{Local, Outputs, View, fuel};
+use hopwire_task::{Local, Obstacle, Outputs, View, fuel};
 use hopwire_vm::Need;
 
 use crate::{Replicas, hop};
@@ -31,8 +31,7 @@ pub fn serve(
         Ok(_) if fetch.unvoted_under.is_some_and(|it| is_shut_out(it) != Some(false)) => {
             Err(Failure::OutOfDate)
         }
-        Ok(Some(stop)) => Ok(stop),
-        Ok(None) => Err(Failure::DiskFull(Some(controller))),
+        Ok(answer) => answer,
         Err(Halt::Wait(obstacle)) if view.now < began + view.timing.run_patience => {
             let cost = fuel::for_copies(copies.len(), &copies);
             fetch.may_wait = false;
@@ -58,40 +57,49 @@ pub fn serve(
     cost
 }
 
-/// `None` if a disk is full: the program may write to what it is given, without ever coming here.
+/// It is turned away if the program would be, which may write to what it is given without ever coming here.
 fn copy_all(
     fetch: &Fetch,
-    copies: &mut Vec<ObjectCopy>,
+    copies: &mut Vec<Option<ObjectCopy>>,
     replicas: &impl Replicas,
     view: &View,
     out: &mut Outputs,
-) -> Result<Option<Stop>, Halt> {
+) -> Result<Result<Stop, Failure>, Halt> {
     let stop = replicas.visit(fetch.controller, |it| it.stop(view)).ok_or(Halt::Detour)??;
-    if fetch.is_new_work && view.has_full_disk(fetch.controller) {
-        return Ok(None);
+    if let Err(failure) = view.check_pass(fetch.controller, &fetch.pass) {
+        return Ok(Err(failure));
     }
     let mut room = Some(fetch.room as usize);
     for needs in fetch.needs.chunks(OBJECTS_PER_VISIT) {
         let Some(left) = room else { break };
-        let visit = |replica: &mut _| copy(replica, needs, (left, fetch.may_wait), copies, out);
+        let visit = |replica: &mut _| copy(replica, needs, (left, fetch), copies, out);
         room = replicas.visit(fetch.controller, visit).ok_or(Halt::Detour)??;
     }
-    Ok(Some(stop))
+    Ok(Ok(stop))
 }
 
 /// Returns the room that is left, if any.
 fn copy(
     replica: &mut Replica<impl Store>,
     needs: &[Need],
-    (mut room, may_wait): (usize, bool),
-    copies: &mut Vec<ObjectCopy>,
+    (mut room, fetch): (usize, &Fetch),
+    copies: &mut Vec<Option<ObjectCopy>>,
     out: &mut Outputs,
 ) -> Result<Option<usize>, Halt> {
     replica.store().anticipate(&Vec::from_iter(needs.iter().map(|need| &need.object)));
     for need in needs {
-        let copy = replica.copy(&need.object, need.at, may_wait, out)?;
+        let is_hint = !(fetch.is_awaited && copies.is_empty());
+        let copy = match replica.copy(&need.object, need.at, fetch.may_wait, out) {
+            Err(Halt::Wait(Obstacle::Pending(..) | Obstacle::Damage) | Halt::ArchiveFailed)
+                if is_hint =>
+            {
+                copies.push(None);
+                continue;
+            }
+            copy => copy?,
+        };
         room = room.saturating_sub(copy.version.state.as_ref().map_or(0, |it| it.plain.len()));
-        copies.push(copy);
+        copies.push(Some(copy));
         if room == 0 {
             return Ok(None);
         }

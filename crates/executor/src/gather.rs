@@ -33,20 +33,16 @@ const AWAITED: u16 = 0;
 const JOURNEY_FUEL_MAX: u64 = 64_000_000;
 /// A hop leaves the copies behind. With so many unread, even a single object is fetched instead.
 const COPIES_WORTH_STAYING_FOR: usize = 32;
-/// For all the programs that wait here, and their copies, reckoned as [`fuel`] does: under 256 MiB.
-const HELD_FUEL_MAX: u64 = 500_000_000;
 
 #[derive(Default)]
 pub struct Gatherer {
     open: BTreeMap<u64, Gathering>,
-    held: u64,
 }
 
 struct Gathering {
     run: Box<Run>,
     /// Those that are not yet answered.
     pieces: BTreeMap<u16, Piece>,
-    held: u64,
     resend_at: Moment,
     was_resent: bool,
     give_up_at: Moment,
@@ -69,22 +65,21 @@ pub fn is_worthwhile(run: &Run) -> bool {
 }
 
 impl Gatherer {
-    /// For a suspended program, whose continuation takes about `size` fuel's worth of memory.
-    pub fn begin(&mut self, run: Box<Run>, size: u64, view: &View, out: &mut Outputs) {
-        if self.open.len() >= view.limits.waiters || self.held >= HELD_FUEL_MAX {
-            let failure = overloaded(&run, view);
-            return go_home(*run, Ending::Stopped(failure), out);
+    /// For a suspended program.
+    pub fn begin(&mut self, mut run: Box<Run>, view: &View, out: &mut Outputs) {
+        let owner = Some(view.placement().owner(run.next_object()));
+        if self.open.len() >= view.limits.waiters {
+            return go_home(*run, Ending::Stopped(Failure::Overloaded(owner)), out);
+        } else if !run.take_portion(view.pool()) {
+            return go_home(*run, Ending::TurnedAway(Failure::OverMemoryShare(owner)), out);
         }
         let pieces = divide(&run, view);
         out.count(Counter::Gathered);
-        let held = size + run.journey.gathered;
         let (serial, resend_at) = (view.serial(), view.now + view.timing.resend_after);
         // A replica that keeps a request waiting gives up sooner, and says why.
         let give_up_at = resend_at + view.timing.run_patience;
-        let mut gathering =
-            Gathering { run, pieces, held, resend_at, was_resent: false, give_up_at };
+        let mut gathering = Gathering { run, pieces, resend_at, was_resent: false, give_up_at };
         gathering.ask(serial, view, out);
-        self.held += held;
         self.open.insert(serial, gathering);
     }
 
@@ -126,25 +121,24 @@ impl Gatherer {
         view: &View,
         out: &mut Outputs,
     ) {
-        let Gatherer { open, held } = self;
-        let Some(gathering) = open.get_mut(&id.gathering) else { return };
+        let Some(gathering) = self.open.get_mut(&id.gathering) else { return };
         let run = &mut gathering.run;
         let is_ours = run.journey.transaction == id.transaction;
         let Some(piece) = is_ours.then(|| gathering.pieces.remove(&id.piece)).flatten() else {
             return;
         };
         match answer {
-            Ok(_) if *held >= HELD_FUEL_MAX => {
-                let failure = overloaded(run, view);
-                return self.end_gathering(id.gathering, Some(failure), view, out);
-            }
             Ok((stop, copies)) => {
                 let cost = fuel::for_copies(piece.needs.len(), &copies);
-                (*held, gathering.held) = (*held + cost, gathering.held + cost);
                 run.journey.note_fetch(stop, cost);
-                run.stay.copies.extend(piece.needs.into_iter().zip(copies));
+                let copies = piece.needs.into_iter().zip(copies);
+                run.stay.copies.extend(copies.filter_map(|(need, copy)| Some((need, copy?))));
                 if run.payer().role == Role::Member {
                     out.tell(Local::Charge(run.payer().clone(), cost));
+                }
+                if !run.take_portion(view.pool()) {
+                    let failure = Failure::OverMemoryShare(Some(piece.controller));
+                    return self.end_gathering(id.gathering, Some(failure), view, out);
                 }
             }
             Err(failure) if id.piece == AWAITED => {
@@ -165,10 +159,14 @@ impl Gatherer {
         view: &View,
         out: &mut Outputs,
     ) {
-        let Gathering { mut run, held, .. } = self.open.remove(&serial).expect("it is open");
-        self.held -= held;
+        let Gathering { mut run, .. } = self.open.remove(&serial).expect("it is open");
         match failure {
-            Some(full @ Failure::DiskFull(_)) => go_home(*run, Ending::TurnedAway(full), out),
+            Some(
+                no_room @ (Failure::Overloaded(_)
+                | Failure::OverMemoryShare(_)
+                | Failure::DiskFull(_)
+                | Failure::OverDiskShare(_)),
+            ) => go_home(*run, Ending::TurnedAway(no_room), out),
             Some(failure) => go_home(*run, Ending::Stopped(failure), out),
             None => {
                 run.stay.began = None;
@@ -189,15 +187,17 @@ impl Gathering {
             let to = next.or_else(nearest).unwrap_or(view.nearest(piece.controller));
             piece.asked = Some(to);
             let has_begun = |stop: &Stop| stop.controller == piece.controller;
+            let mut pass = self.run.pass();
+            pass.is_new_work &= !journey.sources().any(has_begun);
             let fetch = Fetch {
                 id: FetchId { transaction: journey.transaction, gathering: serial, piece: place },
                 asker: view.me,
-                payer: self.run.payer().clone(),
+                pass,
                 needs: piece.needs.iter().map(pinned).collect(),
                 unvoted_under: journey.cut.map(|_| journey.deployment),
                 room: piece.room,
                 may_wait: !journey.is_for_a_lane(),
-                is_new_work: self.run.is_new_work && !journey.sources().any(has_begun),
+                is_awaited: place == AWAITED,
                 detours: 0,
                 controller: piece.controller,
                 stay: Stay::default(),
@@ -234,8 +234,4 @@ fn divide(run: &Run, view: &View) -> BTreeMap<u16, Piece> {
         (place, Piece { controller, needs, room, asked: None })
     };
     (AWAITED..).zip(pieces).map(piece).collect()
-}
-
-fn overloaded(run: &Run, view: &View) -> Failure {
-    Failure::Overloaded(Some(view.placement().owner(run.next_object())))
 }

@@ -92,9 +92,9 @@ pub fn serve_in_turn(
     };
     let addressed = || Need { object: run.invocation.call.object.clone(), at: None };
     let need = run.suspended.as_ref().map_or_else(addressed, |(need, _)| need.clone());
-    let (Run { journey, stay, is_new_work, .. }, owner) =
-        (&mut *run, view.placement().owner(&need.object));
-    match Visits::new(journey, stay, *is_new_work, view, out).read(replica, owner, &need) {
+    let (pass, owner) = (run.pass(), view.placement().owner(&need.object));
+    match Visits::new(&mut run.journey, &mut run.stay, pass, view, out).read(replica, owner, &need)
+    {
         Ok(copy) => {
             run.stay.copies.insert(need, copy);
             out.send(view.me, Message::Job(Job::Run(run)));
@@ -132,7 +132,8 @@ fn proceed(
         (Ok(Start::End(ending)), _) => go_home(*run, *ending, out),
         (Ok(Start::Settled(receipt)), _) => {
             let cost = fuel::for_receipt(&receipt.record);
-            go_home(*run, Ending::Receipt(*receipt), out);
+            let receipt = Receipt::abridged(receipt.history_id, receipt.record);
+            go_home(*run, Ending::Receipt(receipt), out);
             return Err(cost);
         }
         (Err(refusal), _) => obey(run, refusal, view, out),
@@ -249,8 +250,9 @@ fn execute(
     set_now(&mut run, view);
     let suspended = run.suspended.take();
     out.count(if suspended.is_some() { Counter::ProgramResumed } else { Counter::ProgramStarted });
-    let Run { invocation, journey, stay, is_new_work, .. } = &mut *run;
-    let visits = Visits::new(journey, stay, *is_new_work, view, out);
+    let pass = run.pass();
+    let Run { invocation, journey, stay, .. } = &mut *run;
+    let visits = Visits::new(journey, stay, pass, view, out);
     let leased = &view.leases.load();
     let mut reader = Reader { replicas, invocation, leased, visits, refusal: Refusal::Elsewhere };
     let revision = view.draw_revision(invocation.time);
@@ -277,10 +279,10 @@ fn execute(
                 Refusal::Elsewhere | Refusal::Busy | Refusal::Halt(_)
                     if gather::is_worthwhile(&run) =>
                 {
-                    out.tell(Local::Gather { run, size: for_data })
+                    out.tell(Local::Gather(run))
                 }
                 Refusal::Elsewhere if has_scouted_enough(&run, view) => bring_reads_home(*run, out),
-                Refusal::BetweenLeases => out.tell(Local::AwaitLease { run, size: for_data }),
+                Refusal::BetweenLeases => out.tell(Local::AwaitLease(run)),
                 refusal => obey(run, refusal, view, out),
             }
         }
@@ -321,7 +323,7 @@ fn obey(mut run: Box<Run>, refusal: Refusal, view: &View, out: &mut Outputs) {
         }
         Refusal::BetweenLeases => unreachable!("only a running program reads under a lease"),
         Refusal::OutOfDate => go_home(*run, Ending::Stopped(Failure::OutOfDate), out),
-        Refusal::DiskFull => go_home(*run, Ending::TurnedAway(Failure::DiskFull(Some(owner))), out),
+        Refusal::TurnedAway(failure) => go_home(*run, Ending::TurnedAway(*failure), out),
         Refusal::Halt(halt @ (Halt::Detour | Halt::ArchiveFailed)) => {
             run.detours = run.detours.saturating_add(1);
             let to = detour(owner, run.detours, view);
@@ -333,7 +335,7 @@ fn obey(mut run: Box<Run>, refusal: Refusal, view: &View, out: &mut Outputs) {
             out.tell(Local::Wait(owner, obstacle, Job::Run(run)));
         }
         // This replica's disk may be the only one that is slow, and a new launch would come back here.
-        Refusal::Halt(Halt::Wait(Obstacle::NotReady)) if run.detours == 0 => {
+        Refusal::Halt(Halt::Wait(Obstacle::NotReady | Obstacle::Damage)) if run.detours == 0 => {
             obey(run, Halt::Detour.into(), view, out)
         }
         Refusal::Halt(Halt::Wait(obstacle)) => {

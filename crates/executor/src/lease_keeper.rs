@@ -9,9 +9,6 @@ use hopwire_task::{Footprint, HeldLease, Leased, Outputs, RenewedTo, View};
 
 use crate::leased::{Source, source};
 
-/// The fuel's worth of memory that waiting programs may take: about 128 MiB.
-const HELD_FUEL_MAX: u64 = 250_000_000;
-
 #[derive(Default)]
 pub struct LeaseKeeper {
     tables: BTreeMap<ControllerId, Table>,
@@ -20,7 +17,6 @@ pub struct LeaseKeeper {
     has_news: bool,
     /// By gateway's node and transaction, so that one which is launched again waits only once.
     waiting: BTreeMap<(NodeId, Time, u64), Waiter>,
-    held: u64,
     look_at: Moment,
 }
 
@@ -34,7 +30,6 @@ struct Table {
 
 struct Waiter {
     run: Box<Run>,
-    size: u64,
     until: Moment,
     /// Of the lease, when it began to wait.
     end: Option<Time>,
@@ -67,9 +62,9 @@ impl LeaseKeeper {
         }
     }
 
-    /// For a suspended program, whose continuation takes about `size` fuel's worth of memory.
-    pub fn keep(&mut self, run: Box<Run>, size: u64, view: &View, out: &mut Outputs) {
-        if self.waiting.len() >= view.limits.waiters || self.held >= HELD_FUEL_MAX {
+    /// For a suspended program. One that has no room to wait goes to the object's owner instead.
+    pub fn keep(&mut self, mut run: Box<Run>, view: &View, out: &mut Outputs) {
+        if self.waiting.len() >= view.limits.waiters || !run.take_portion(view.pool()) {
             return resume(run, view, out);
         }
         out.count(Counter::ReaderAwaitedLease);
@@ -77,10 +72,8 @@ impl LeaseKeeper {
         let key = (run.home.node, transaction.began, transaction.serial);
         let end = view.leases.load().get(run.next_object()).map(HeldLease::end);
         let until = view.now + timing.margin + timing.reader_patience;
-        let waiter = Waiter { run, size, until, end };
-        self.held += size;
+        let waiter = Waiter { run, until, end };
         if let Some(earlier) = self.waiting.insert(key, waiter) {
-            self.held -= earlier.size;
             // The gateway takes either, unless it has given up on the older launch.
             let later = self.waiting.get_mut(&key).expect("it was just put there");
             if earlier.run.journey.launch > later.run.journey.launch {
@@ -121,8 +114,7 @@ impl LeaseKeeper {
                 || leased.get(&need.object).is_some_and(is_renewed)
                 || !matches!(source, Source::NextLease)
         };
-        for (_, Waiter { run, size, .. }) in self.waiting.extract_if(.., can_go_on) {
-            self.held -= size;
+        for (_, Waiter { run, .. }) in self.waiting.extract_if(.., can_go_on) {
             resume(run, view, out);
         }
     }

@@ -57,7 +57,8 @@ pub fn execute(
     view: &View,
     out: &mut Outputs,
 ) -> u64 {
-    let Turn { job, queued_at, seconds_over_quota } = turn;
+    let Turn { mut job, queued_at, seconds_over_quota } = turn;
+    job.stay().portion = None;
     // Its gateway has launched another by now. Its age is no guide: in a slow cluster all are old.
     let is_stale = view.now >= queued_at + view.timing.relaunch_after;
     match job {

@@ -171,6 +171,10 @@ impl<T> Queue<T> {
         }
     }
 
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
     pub fn is_idle(&self) -> bool {
         self.waiting + self.running == 0
     }

@@ -2,7 +2,7 @@
 
 use hopwire_controller::{Halt, Replica};
 use hopwire_model::{ControllerId, Store, Version};
-use hopwire_protocol::{Counter, Journey, ObjectCopy, Stay, Stop};
+use hopwire_protocol::{Counter, Failure, Journey, ObjectCopy, Pass, Stay, Stop};
 use hopwire_task::{HeldLease, Leased, Obstacle, Outputs, View, fuel};
 use hopwire_vm::{Invocation, Need, World};
 use smallvec::SmallVec;
@@ -26,7 +26,7 @@ pub struct Reader<'a, R> {
 pub struct Visits<'a> {
     journey: &'a mut Journey,
     stay: &'a mut Stay,
-    is_new_work: bool,
+    pass: Pass,
     /// The replicas that it has read from.
     visited: SmallVec<[ControllerId; 8]>,
     reads: usize,
@@ -39,7 +39,8 @@ pub enum Refusal {
     Elsewhere,
     /// The replica is in its turn.
     Busy,
-    DiskFull,
+    /// The owner has no room for it.
+    TurnedAway(Box<Failure>),
     /// It runs at a cut, below which a later version of a program may have written.
     OutOfDate,
     /// The object's lease is at its end, and another is expected.
@@ -118,11 +119,11 @@ impl<'a> Visits<'a> {
     pub fn new(
         journey: &'a mut Journey,
         stay: &'a mut Stay,
-        is_new_work: bool,
+        pass: Pass,
         view: &'a View<'a>,
         out: &'a mut Outputs,
     ) -> Self {
-        Self { journey, stay, is_new_work, visited: SmallVec::new(), reads: 0, view, out }
+        Self { journey, stay, pass, visited: SmallVec::new(), reads: 0, view, out }
     }
 
     /// It waits for an object only once: a stream of writers is a conflict.
@@ -135,8 +136,8 @@ impl<'a> Visits<'a> {
         let stop =
             if self.visited.contains(&owner) { None } else { Some(replica.stop(self.view)?) };
         let is_arriving = stop.is_some() && self.journey.sources().all(|it| it.controller != owner);
-        if is_arriving && self.is_new_work && self.view.has_full_disk(owner) {
-            return Err(Refusal::DiskFull);
+        if is_arriving && let Err(failure) = self.view.check_pass(owner, &self.pass) {
+            return Err(Refusal::TurnedAway(failure.into()));
         }
         let may_wait =
             !self.journey.is_for_a_lane() && self.stay.waited_for.as_ref() != Some(object);

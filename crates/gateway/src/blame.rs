@@ -3,6 +3,7 @@
 //!
 //! Only a controller with a majority can vote, whereas any replica answers a ping. So votes that keep
 //! coming, too late, show overload. They are late after an election too, hence all its nodes must be up.
+//! A node that says that it lags shows overload too.
 
 use std::time::Duration;
 
@@ -38,9 +39,10 @@ impl Blame {
 
     pub fn of(&self, controller: ControllerId, view: &View) -> Failure {
         let late_at = self.0.get(&controller).and_then(|voter| voter.late_at);
-        let mut nodes = view.placement().replicas(controller).nodes();
-        if late_at.is_some_and(|at| view.now < at + SILENCE)
-            && !nodes.any(|it| view.peers.is_suspect(it))
+        let nodes = || view.placement().replicas(controller).nodes();
+        let lags = nodes().any(|it| view.peers.lags(it, view.now));
+        if (lags || late_at.is_some_and(|at| view.now < at + SILENCE))
+            && !nodes().any(|it| view.peers.is_suspect(it))
         {
             Failure::Overloaded(Some(controller))
         } else {

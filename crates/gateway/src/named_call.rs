@@ -9,7 +9,9 @@ use std::ops::Deref;
 use bytes::Bytes;
 use hopwire_directory::{Catalog, Program};
 use hopwire_model::schema::{ArgumentError, Field, Message, Senders};
-use hopwire_model::{Call, Caller, Digest, ObjectId, Record, RequestKey, Role, Sent, Time, letter};
+use hopwire_model::{
+    Call, Caller, ControllerId, Digest, ObjectId, Record, RequestKey, Role, Sent, Time, letter,
+};
 use hopwire_protocol::Misfit;
 use hopwire_task::Delivery;
 use serde_json::Value as Json;
@@ -29,6 +31,8 @@ pub struct NamedCall {
     pub not_before: Time,
     /// For a delivery: another poster's letters wait behind its own.
     pub holds_up_others: bool,
+    /// It was admitted only for work at other controllers than these.
+    pub barred: Vec<ControllerId>,
     /// `None` for a delivery, whose arguments are in its letter.
     json: Option<Bytes>,
     /// The version that `call` was last encoded for, and how that went.
@@ -62,6 +66,7 @@ impl NamedCall {
             sent: None,
             not_before: Time(0),
             holds_up_others: false,
+            barred: Vec::new(),
             json: Some(json.into()),
             encoded: None,
             as_resend: Vec::new(),
@@ -73,6 +78,7 @@ impl NamedCall {
             call: letter::delivery(&delivery.letter),
             not_before: delivery.not_before,
             holds_up_others: delivery.holds_up_others,
+            barred: Vec::new(),
             token: None,
             sent: None,
             json: None,

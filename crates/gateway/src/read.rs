@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS};
+use hopwire_model::{Caller, ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS};
 use hopwire_protocol::{
-    Answer, Failure, Found, Message, Query, Read, Reader, SCAN_PAGE_BYTES, ToReplica,
+    Answer, Failure, Found, Message, Query, Read, Reader, SCAN_PAGE_BYTES, Shares, ToReplica,
 };
 use hopwire_task::timing::{FUTURE_SLACK, TICK};
 use hopwire_task::{Outputs, View};
@@ -23,6 +23,8 @@ use crate::witnesses::Witnesses;
 #[derive(Default)]
 pub struct Reads {
     open: BTreeMap<u64, OpenRead>,
+    /// Those that only want a fresh cut count together.
+    places: Shares<Option<Caller>>,
     finals: Vec<Final>,
 }
 
@@ -56,7 +58,8 @@ impl Reads {
         view: &View,
         out: &mut Outputs,
     ) {
-        if self.open.len() >= view.limits.reads {
+        let caller = caller_of(&query);
+        if !self.places.has_place_for(&caller, view.limits.reads) {
             let owner = query.map(|(query, _)| query.owner(view.placement()));
             return requester.fail(Failure::Overloaded(owner), view.now, out);
         }
@@ -74,6 +77,7 @@ impl Reads {
             ask_at: view.now,
             deadline: view.now + timeout,
         };
+        self.places.add(&caller, 1);
         self.open.insert(serial, read);
         self.wake(serial..serial + 1, memory, view, out);
     }
@@ -140,8 +144,9 @@ impl Reads {
     }
 
     fn finish(&mut self, serial: u64, answer: Answer) {
-        let OpenRead { requester, at, deadline, .. } =
+        let OpenRead { requester, query, at, deadline, .. } =
             self.open.remove(&serial).expect("it is open");
+        self.places.remove(&caller_of(&query), 1);
         let after = at.filter(|_| !matches!(answer, Answer::Failed(_)));
         self.finals.push(Final { requester, answer, after, deadline });
     }
@@ -237,6 +242,10 @@ impl OpenRead {
         }
         Ok(self.at.expect("it has been dated"))
     }
+}
+
+fn caller_of(query: &Option<(Query, Reader)>) -> Option<Caller> {
+    query.as_ref().map(|(_, reader)| reader.caller.clone())
 }
 
 /// One page for two ranges that lie side by side. `None` if no replica can have sent them.

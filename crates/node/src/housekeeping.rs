@@ -10,7 +10,7 @@ use hopwire_directory::{
     SubscriberEvent,
 };
 use hopwire_model::{Digest, GroupId, Moment, NodeId, Placement, Store, Time};
-use hopwire_protocol::{Answer, Message, Ticket, ToNode, ToReplica};
+use hopwire_protocol::{Answer, Message, Overdraft, Ticket, ToNode, ToReplica};
 use hopwire_task::timing::MEASURE_LAG_EVERY;
 use hopwire_task::{Footprint, Local, Outputs, Snapshot, View};
 use rand::Rng;
@@ -54,6 +54,8 @@ pub struct Housekeeping {
     next_round: Moment,
     next_measurement: Moment,
     next_forgetting: Moment,
+    /// When to say again that the disk has room for everybody.
+    tell_of_room_at: Moment,
 }
 
 #[derive(PartialEq, Eq)]
@@ -95,6 +97,7 @@ impl Housekeeping {
             next_round: now,
             next_measurement: now,
             next_forgetting: now,
+            tell_of_room_at: now,
         }
     }
 
@@ -230,6 +233,7 @@ impl Housekeeping {
                     .filter(|&it| is_for_all || it == view.me || self.liveness.shares_a_group(it));
                 told.for_each(|to| out.send(to, Message::Node(ToNode::DiskNearlyFull)));
             }
+            Input::DiskHasRoom(overdrafts) => self.tell_of_room(overdrafts, view, out),
             _ => unreachable!("housekeeping is sent nothing else"),
         }
     }
@@ -246,7 +250,12 @@ impl Housekeeping {
             ToNode::Ping(ping) => self.liveness.handle_ping(from, ping, &node.traffic, view),
             ToNode::Pong(pong) => self.liveness.handle_pong(from, pong, &node.traffic, view, out),
             ToNode::Load(report) => self.balancing.hear(from, *report),
-            ToNode::Lag(lag) => self.lag.hear(from, lag, view, out),
+            ToNode::Lag(at, lag) if view.placement().has_node(at) => {
+                self.lag.hear(from, (at, lag), view, out)
+            }
+            ToNode::DiskHasRoom(overdrafts) => {
+                view.peers.overdrafts.note(from, overdrafts, view.now + view.timing.full_disk_lasts)
+            }
             ToNode::DiskNearlyFull => {
                 view.peers.note_full_disk(from, view.now + view.timing.full_disk_lasts)
             }
@@ -287,7 +296,21 @@ impl Housekeeping {
                 self.has_news = true;
                 self.usage.hear_totals(&page);
             }
-            ToNode::Status { .. } | ToNode::Stored(..) => {}
+            ToNode::Lag(..) | ToNode::Status { .. } | ToNode::Stored(..) => {}
+        }
+    }
+
+    fn tell_of_room(&mut self, overdrafts: Vec<Overdraft>, view: &View, out: &mut Outputs) {
+        if !overdrafts.is_empty() {
+            self.tell_of_room_at = view.now;
+        } else if view.now >= self.tell_of_room_at {
+            self.tell_of_room_at = view.now + view.timing.full_disk_lasts / 3;
+        } else {
+            return;
+        }
+        let sharers = self.liveness.peers().filter(|&it| self.liveness.shares_a_group(it));
+        for to in sharers.chain([view.me]) {
+            out.send(to, Message::Node(ToNode::DiskHasRoom(overdrafts.clone())));
         }
     }
 
@@ -365,6 +388,11 @@ impl Housekeeping {
         // First, so that whoever hears of a change finds it there.
         if std::mem::take(&mut self.has_news) {
             node.knowledge.publish(self.snapshot(view.now));
+            // An idle leader asks for no turn, but must now move its cutoff.
+            if self.subscriber.newest_referred() > view.directory().newest_referred {
+                let leaders = node.slots.iter().filter(|slot| slot.leads.load(Relaxed));
+                leaders.for_each(|slot| node.review_slot(slot.group, view.now));
+            }
         }
         while let Some(event) = self.subscriber.poll_event() {
             match event {
@@ -468,7 +496,8 @@ impl Housekeeping {
         let sample = waits.chain(others).max().unwrap_or_default();
         let notable = node.settings.tolerance.lag / 4;
         self.lag.note_own(sample, notable, self.liveness.peers(), view, out);
-        let (threshold, is_busy) = node.admission.steer(self.lag.worst(), view.now);
+        self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
+        let (threshold, is_busy) = node.admission.steer(&self.lag, view);
         if std::mem::replace(&mut self.threshold, threshold) != threshold {
             io.obey(Output::Threshold(threshold));
         }

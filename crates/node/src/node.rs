@@ -167,9 +167,9 @@ impl<S: Store> Node<S> {
     }
 
     /// Every request is answered exactly once, in bounded time.
-    pub fn handle_request(&self, ticket: Ticket, request: Request, io: &mut impl Io) {
+    pub fn handle_request(&self, ticket: Ticket, mut request: Request, io: &mut impl Io) {
         let now = io.now();
-        if let Some(failure) = self.refusal(&request, now) {
+        if let Some(failure) = self.refusal(&mut request, now) {
             return io.obey(Output::Answer {
                 ticket,
                 answer: Answer::Failed(failure),
@@ -186,10 +186,15 @@ impl<S: Store> Node<S> {
         self.scheduler.post(task, Some(Input::Request(ticket, Box::new(request), now)), now);
     }
 
-    fn refusal(&self, request: &Request, now: Moment) -> Option<Failure> {
+    fn refusal(&self, request: &mut Request, now: Moment) -> Option<Failure> {
         match request {
-            Request::Send { call, priority, .. } if !self.admission.admits(*priority) => {
-                Some(Failure::Overloaded(Some(self.catalog().placement().owner(&call.object))))
+            Request::Send { call, priority, .. } => {
+                let owner = || self.catalog().placement().owner(&call.object);
+                let Some(barred) = self.admission.admit(*priority, owner) else {
+                    return Some(Failure::Overloaded(Some(owner())));
+                };
+                call.barred.extend(barred);
+                None
             }
             // It was let in a moment ago, and answering costs little more than refusing would.
             Request::Read { priority, .. } => {
@@ -270,6 +275,11 @@ impl<S: Store> Node<S> {
     /// When to call [`Self::work`], even if nothing arrives. It takes no lock.
     pub fn next_wakeup(&self) -> Moment {
         self.scheduler.next_timer()
+    }
+
+    /// Whether admission holds any work back, if only that for some controllers.
+    pub fn has_threshold(&self) -> bool {
+        self.admission.has_threshold()
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

@@ -28,6 +28,7 @@ pub enum Input {
 
     LinkDown(NodeId),
     DiskNearlyFull,
+    DiskHasRoom(Vec<hopwire_protocol::Overdraft>),
     ReplicaStarted,
     /// A deployment is to be acknowledged, once all that came before this is compiled.
     Deployed(Ticket),

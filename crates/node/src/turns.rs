@@ -131,9 +131,7 @@ impl<S: Store> Node<S> {
             Kind::Gatherer => {
                 let mut gatherer = self.gatherer.lock();
                 inputs.for_each(|input| match input {
-                    Input::Local(Local::Gather { run, size }) => {
-                        gatherer.begin(run, size, view, out)
-                    }
+                    Input::Local(Local::Gather(run)) => gatherer.begin(run, view, out),
                     Input::Message(_, Message::Fetched(it)) => {
                         gatherer.handle_fetched(*it, view, out)
                     }
@@ -144,9 +142,7 @@ impl<S: Store> Node<S> {
             Kind::LeaseKeeper => {
                 let mut keeper = self.lease_keeper.lock();
                 inputs.for_each(|input| match input {
-                    Input::Local(Local::AwaitLease { run, size }) => {
-                        keeper.keep(run, size, view, out)
-                    }
+                    Input::Local(Local::AwaitLease(run)) => keeper.keep(run, view, out),
                     Input::Message(from, Message::Leases(it)) => {
                         keeper.handle_news(from, it, view, out)
                     }
@@ -240,7 +236,13 @@ impl<S: Store> Node<S> {
         let deployed = view.catalog().program(hash).filter(|_| !view.programs.has(hash));
         let compiled = deployed.map(|it| self.settings.compiler.compile(hash, &it.module));
         let failed_at = matches!(compiled, Some(Err(_))).then(|| io.now());
-        compiled.into_iter().flatten().for_each(|program| view.programs.add(hash, program));
+        if let Some(Ok(program)) = compiled {
+            view.programs.add(hash, program);
+            let is_in_force = |hash| view.catalog().programs().any(|it| it.hash == hash);
+            for dropped in view.programs.drop_replaced(is_in_force) {
+                self.settings.compiler.forget(dropped);
+            }
+        }
         self.compilations.lock().finish(hash, failed_at);
     }
 

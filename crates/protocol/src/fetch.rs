@@ -1,11 +1,11 @@
 //! Bringing many objects to a program, instead of sending the program to each.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Caller, ControllerId, NodeId, Version};
+use hopwire_model::{ControllerId, NodeId, Version};
 use hopwire_vm::Need;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, Stay, Stop, TransactionId};
+use crate::{Failure, Pass, Stay, Stop, TransactionId};
 
 /// Asks any replica of one controller for copies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,8 +13,8 @@ pub struct Fetch {
     pub id: FetchId,
     /// Where the program waits.
     pub asker: NodeId,
-    /// Whose turn it takes, and whose fuel it burns.
-    pub payer: Caller,
+    /// The program's. It takes its payer's turn, and burns its fuel.
+    pub pass: Pass,
     pub controller: ControllerId,
     pub needs: Vec<Need>,
     /// For a run at a cut, whose reads no vote covers: its deployment.
@@ -23,8 +23,8 @@ pub struct Fetch {
     pub room: u32,
     /// Whether to wait for a write that is pending on one of the objects. It waits only once.
     pub may_wait: bool,
-    /// Whether a full disk turns it away, as it would the program.
-    pub is_new_work: bool,
+    /// The program is waiting for the first need. All others are only hints, which must not stop it.
+    pub is_awaited: bool,
     /// How often it was passed between replicas in search of one that could answer.
     pub detours: u8,
     #[serde(skip)]
@@ -43,8 +43,9 @@ pub struct FetchId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetched {
     pub id: FetchId,
-    /// Who answered, and copies of the first few needs, in order. There is at least one.
-    pub answer: Result<(Stop, Vec<ObjectCopy>), Failure>,
+    /// Who answered, and copies of the first few needs, in order. There is at least one. A hint that
+    /// is in doubt or cannot be read has `None`.
+    pub answer: Result<(Stop, Vec<Option<ObjectCopy>>), Failure>,
 }
 
 /// An object, as a program that hopped to it would have found it.

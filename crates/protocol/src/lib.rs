@@ -16,6 +16,7 @@ mod shares;
 mod status;
 pub mod trace;
 mod vote;
+mod weight;
 
 pub use api::{Answer, Failure, Misfit, Receipt, Ticket};
 pub use counter::{Counter, Counters};
@@ -27,7 +28,7 @@ pub use message::{
 pub use peer::{Forwarded, Ping, ToNode};
 pub use read::{Found, Query, Read, Reader, SCAN_PAGE_BYTES, Scan, entry_bytes};
 pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId};
-pub use shares::{Payer, Pool, Portion, Shares};
+pub use shares::{Overdraft, Pass, Payer, Pool, Portion, Shares};
 pub use status::{
     ArchiveStatus, BlockedLetter, CertificateStatus, Holdup, InDoubt, Letters, ReplicaStatus,
     Requests, Status,
@@ -36,7 +37,8 @@ pub use vote::{
     AttemptStatus, LeaderRequest, NewReceipt, Objection, Origin, Outcome, Part, Participants,
     Prepare, Reason, ReplyTo, Report,
 };
+pub use weight::BYTES_PER_WAITER;
 
 /// Nodes talk only if they agree on this. Raise it whenever a message is encoded differently: the
 /// encoding does not describe itself, so old bytes may well decode, and mean something else.
-pub const VERSION: u32 = 19;
+pub const VERSION: u32 = 20;

@@ -164,7 +164,7 @@ impl Job {
     pub fn payer(&self) -> &Caller {
         match self {
             Self::Run(run) => run.payer(),
-            Self::Fetch(fetch) => &fetch.payer,
+            Self::Fetch(fetch) => &fetch.pass.payer.caller,
         }
     }
 

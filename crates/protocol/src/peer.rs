@@ -9,17 +9,19 @@ use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{ControllerId, NodeId, Split, StoredBytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, Status};
+use crate::{Message, Overdraft, Status};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToNode {
     Ping(Ping),
     /// `via` and `sent` are those of the ping which it answers.
     Pong(Ping),
-    /// Work waits this long, at the sender or at a node of another region that has told the sender.
-    Lag(Duration),
+    /// Work waits this long at this node: the sender, or one of another region that has told the sender.
+    Lag(NodeId, Duration),
     /// The sender's is.
     DiskNearlyFull,
+    /// The sender's disk has room, but not for these.
+    DiskHasRoom(Vec<Overdraft>),
     /// Corrects a node that took a follower for the leader.
     LeaderIs(ControllerId, NodeId),
     /// For a node whose map may not show it yet.

@@ -1,6 +1,7 @@
 //! A program on its travels, and what it brings home.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::trace::Mark;
-use crate::{Address, Failure, Leasing, Misfit, ObjectCopy, Payer, Receipt};
+use crate::{Address, Failure, Leasing, Misfit, ObjectCopy, Pass, Payer, Portion, Receipt};
 
 /// A program in flight.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Run {
     pub journey: Journey,
     /// Whether a full disk or its caller's quota may turn it away. Not once it has cost a vote.
     pub is_new_work: bool,
+    /// As [`Pass::barred`].
+    pub barred: Vec<ControllerId>,
     /// When its gateway launched it, having just been told by the witnesses which version is in force.
     pub launched: Option<Time>,
     /// If the call no longer fits its program, it only looks for a receipt, and this is its answer
@@ -49,6 +52,8 @@ pub struct Stay {
     pub waited_for: Option<ObjectId>,
     /// What has been gathered for it, and it has not yet read.
     pub copies: HashMap<Need, ObjectCopy>,
+    /// Of its node's memory, while it waits.
+    pub portion: Option<Arc<Portion>>,
 }
 
 impl Run {
@@ -58,6 +63,7 @@ impl Run {
             invocation,
             journey,
             is_new_work: false,
+            barred: Vec::new(),
             launched: None,
             misfit: None,
             suspended: None,
@@ -69,6 +75,11 @@ impl Run {
     /// Whose turn it takes, and whose fuel it burns.
     pub fn payer(&self) -> &Caller {
         self.journey.poster.as_deref().unwrap_or(&self.invocation.call.caller)
+    }
+
+    pub fn pass(&self) -> Pass {
+        let payer = self.journey.payer(&self.invocation.call);
+        Pass { payer, is_new_work: self.is_new_work, barred: self.barred.clone() }
     }
 
     /// Whether all the nodes and controllers that it names exist.

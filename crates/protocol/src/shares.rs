@@ -8,11 +8,14 @@ use std::fmt;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use compact_str::CompactString;
 use foldhash::HashMap;
-use hopwire_model::Caller;
+use hopwire_model::{Caller, ControllerId};
 use serde::{Deserialize, Serialize};
 
-/// A payer may hold this much memory however little is free: a few dozen payments.
+use crate::BYTES_PER_WAITER;
+
+/// A payer may hold this much memory however little is free: a few small programs.
 const BYTES_ALWAYS_GRANTED: usize = 64 << 10;
 
 /// Whose shares a transaction uses: its caller's, or for a delivery those of its letter's poster.
@@ -21,6 +24,24 @@ pub struct Payer {
     pub caller: Caller,
     /// It delivers a letter behind which another poster's wait.
     pub holds_up_others: bool,
+}
+
+/// What decides whether a program is let in at a controller that it has not yet read from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pass {
+    pub payer: Payer,
+    /// Whether a full disk or a bar may turn it away. Not once it has cost a vote.
+    pub is_new_work: bool,
+    /// Controllers that lag, and that its gateway's admission has no room at for it.
+    pub barred: Vec<ControllerId>,
+}
+
+/// A member has more on one node's disk than is left free there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overdraft {
+    pub member: CompactString,
+    /// It has more than this many times what is free.
+    pub times: u8,
 }
 
 /// How much of something each holder has.
@@ -70,6 +91,11 @@ impl<H: Clone + Eq + Hash> Shares<H> {
         self.total
     }
 
+    /// Whether `holder` may take one more of `room` places.
+    pub fn has_place_for(&self, holder: &H, room: usize) -> bool {
+        self.of(holder) < room.saturating_sub(self.total)
+    }
+
     /// In no particular order.
     pub fn holders(&self) -> impl Iterator<Item = &H> {
         self.by_holder.keys()
@@ -101,7 +127,8 @@ impl Pool {
     /// The lanes' requests have no `payer`, and count together, since each is for many. An empty pool
     /// takes anything, so that nothing is too large ever to wait.
     pub fn take(&self, payer: Option<&Caller>, bytes: usize) -> Option<Portion> {
-        let (payer, mut shares) = (payer.cloned(), self.shares());
+        let (payer, bytes) = (payer.cloned(), bytes.max(BYTES_PER_WAITER));
+        let mut shares = self.shares();
         let (own, all) = (shares.of(&payer) + bytes, shares.total() + bytes);
         if all > bytes && own > self.bytes.saturating_sub(all).max(BYTES_ALWAYS_GRANTED) {
             return None;

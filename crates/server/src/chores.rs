@@ -36,10 +36,11 @@ pub fn keep_disk(
     let mut cached = directory.cached_catalog().map(|catalog| catalog.version());
     let mut stamps_checked = Instant::now();
     while !host.pool.is_stopping() {
-        if space.is_nearly_full(&host.metrics) {
-            host.node.handle_disk_nearly_full(clock::now());
-            host.pool.announce(clock::now());
+        match space.room(&host.metrics) {
+            Some(room) => host.node.handle_disk_room(room, clock::now()),
+            None => host.node.handle_disk_nearly_full(clock::now()),
         }
+        host.pool.announce(clock::now());
         let catalog = host.node.catalog();
         // To have a cache at all is to remember every revocation up to some time.
         let is_worth_it = cached.is_some() || host.last_touch.lock().is_some();

@@ -5,6 +5,7 @@
 
 use std::path::PathBuf;
 
+use hopwire_node::DiskRoom;
 use hopwire_storage::Room;
 use rustix::fs::statvfs;
 use tracing::{info, warn};
@@ -26,9 +27,12 @@ impl DiskSpace {
         Self { path, reserve, room, was_nearly_full: false }
     }
 
-    pub fn is_nearly_full(&mut self, metrics: &Metrics) -> bool {
+    /// `None` if it is nearly full.
+    pub fn room(&mut self, metrics: &Metrics) -> Option<DiskRoom> {
         // A disk that cannot say will fail its next write too, and that stops the node.
-        let Ok(disk) = statvfs(&self.path) else { return false };
+        let Ok(disk) = statvfs(&self.path) else {
+            return Some(DiskRoom { free_bytes: u64::MAX, used_bytes: 0 });
+        };
         let [size, free_bytes] = [disk.f_blocks, disk.f_bavail].map(|n| n * disk.f_frsize);
         let reserve_bytes = self.reserve.unwrap_or(RESERVE_BYTES_DEFAULT.min(size / 4));
         self.room.set_reserve(reserve_bytes);
@@ -42,6 +46,9 @@ impl DiskSpace {
             self.was_nearly_full = true;
         }
         // A quota can refuse a write while the disk has room.
-        self.was_nearly_full || self.room.is_awaited()
+        (!self.was_nearly_full && !self.room.is_awaited()).then(|| DiskRoom {
+            free_bytes: free_bytes.saturating_sub(reserve_bytes),
+            used_bytes: size.saturating_sub(free_bytes),
+        })
     }
 }

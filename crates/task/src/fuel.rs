@@ -59,8 +59,8 @@ pub fn for_data(call: &Call, step: &Step) -> u64 {
 }
 
 /// What it costs to give or to take `copies`, when so many were `asked` for.
-pub fn for_copies(asked: usize, copies: &[ObjectCopy]) -> u64 {
-    let states = copies.iter().filter_map(|copy| copy.version.state.as_ref());
+pub fn for_copies(asked: usize, copies: &[Option<ObjectCopy>]) -> u64 {
+    let states = copies.iter().flatten().filter_map(|copy| copy.version.state.as_ref());
     let bytes: usize = states.map(|state| state.plain.len()).sum();
     FUEL_PER_COPY * asked as u64 + FUEL_PER_BYTE_SENT * bytes as u64
 }

@@ -7,9 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use arc_swap::{ArcSwap, Guard};
 use hopwire_clock::Clock;
 use hopwire_directory::{Catalog, CatalogVersion, Freshness, SettledMark, Vouched};
-use hopwire_model::{
-    ControllerId, GroupId, Moment, NodeId, Placement, Revision, StoredBytes, Time,
-};
+use hopwire_model::{ControllerId, Moment, NodeId, Placement, Revision, StoredBytes, Time};
+use hopwire_protocol::Pool;
 
 use crate::timing::FUTURE_SLACK;
 use crate::{Dates, Leases, Limits, Peers, Programs, Timing};
@@ -26,6 +25,7 @@ pub struct Knowledge {
     pub programs: Programs,
     pub leases: Leases,
     pub dates: Dates,
+    pub pool: Pool,
     snapshot: ArcSwap<Snapshot>,
     last_serial: Apart<AtomicU64>,
 }
@@ -90,6 +90,7 @@ impl Knowledge {
             programs: Programs::default(),
             leases: Leases::default(),
             dates: Dates::default(),
+            pool: Pool::new(limits.waiting_bytes),
             snapshot: ArcSwap::from_pointee(snapshot),
             last_serial: Apart(serial.into()),
         }
@@ -139,6 +140,10 @@ impl View<'_> {
     /// until they have been heard.
     pub fn said_time(&self) -> Time {
         self.knowledge.dates.said().max(self.snapshot.said)
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.knowledge.pool
     }
 
     pub fn dates(&self) -> &Dates {
@@ -252,12 +257,5 @@ impl View<'_> {
     /// Its leader, or if that seems dead a node that can name the next.
     pub fn leader_or_alive(&self, controller: ControllerId) -> Option<NodeId> {
         self.alive_from(controller, self.leader(controller))
-    }
-
-    /// A replica must write whatever its group commits, so one that is short of space has the whole
-    /// group take no new work.
-    pub fn has_full_disk(&self, group: impl Into<GroupId>) -> bool {
-        let mut nodes = self.placement().replicas(group).nodes();
-        nodes.any(|node| self.peers.has_full_disk(node, self.now))
     }
 }

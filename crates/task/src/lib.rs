@@ -17,6 +17,7 @@ mod outputs;
 mod patience;
 mod peers;
 mod programs;
+mod room;
 pub mod timing;
 
 pub use dates::{Dates, Wants};

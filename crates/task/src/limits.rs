@@ -9,7 +9,7 @@ pub struct Limits {
     /// Open at one gateway. No caller has more than it leaves free, so that a few cannot take
     /// every place while they wait on a contended object.
     pub transactions: usize,
-    /// Open at one gateway.
+    /// Open at one gateway, and shared out in the same way.
     pub reads: usize,
     /// Votes that overtook their program. One that is pushed out costs the wait until its prepare
     /// is sent again.
@@ -19,6 +19,8 @@ pub struct Limits {
     pub waiters: usize,
     /// Requests that wait for a leader. The same goes for these.
     pub stranded_requests: usize,
+    /// For all that waits on one node. No payer has more of it than it leaves free.
+    pub waiting_bytes: usize,
     /// Of the adds that may pile up behind those in doubt, on all of a controller's objects. Each
     /// counts with its whole object, since all their entries are written at once when the doubt ends.
     pub backlog_bytes: usize,
@@ -86,8 +88,9 @@ impl Default for Limits {
             transactions: 8_192,
             reads: 16_384,
             early_reports: 256,
-            waiters: 16_384,
-            stranded_requests: 16_384,
+            waiters: 32_768,
+            stranded_requests: 32_768,
+            waiting_bytes: 256 << 20,
             backlog_bytes: 64 << 20,
             deliveries: 64,
             spare_deliveries: 448,

@@ -15,17 +15,10 @@ pub enum Local {
     Wait(ControllerId, Obstacle, Job),
     /// To a replica that was busy: make this program's next read for it.
     Serve(ControllerId, Box<Run>),
-    /// Keep this program here, and bring it what it has prefetched. It takes `size` fuel's worth of
-    /// memory.
-    Gather {
-        run: Box<Run>,
-        size: u64,
-    },
-    /// Keep this program until the object that it needs is leased again. Its `size` is as above.
-    AwaitLease {
-        run: Box<Run>,
-        size: u64,
-    },
+    /// Keep this program here, and bring it what it has prefetched.
+    Gather(Box<Run>),
+    /// Keep this program until the object that it needs is leased again.
+    AwaitLease(Box<Run>),
     /// This program is in the catalog, and will be wanted.
     Compile(Digest),
     /// Counts fuel that was burnt outside the executor against its payer's quota.
@@ -106,6 +99,8 @@ pub enum Obstacle {
     Writer(ObjectId),
     /// The replica has no leader, or the node lacks something. Looked at again on every tick.
     NotReady,
+    /// What was asked for is damaged, and being repaired. It too is looked at on every tick.
+    Damage,
     /// The log does not yet shut out requests from before this deployment.
     Deployment(CatalogVersion),
 }
@@ -116,7 +111,7 @@ impl Obstacle {
         match self {
             Self::Pending(subject, _) => Some(subject.clone()),
             Self::Writer(object) => Some(Subject::Object(object.clone())),
-            Self::Open(_) | Self::NotReady | Self::Deployment(_) => None,
+            Self::Open(_) | Self::NotReady | Self::Damage | Self::Deployment(_) => None,
         }
     }
 }

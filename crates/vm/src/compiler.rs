@@ -31,6 +31,11 @@ impl Compiler {
         compiled.clone()
     }
 
+    /// Its code goes once no machine has it either.
+    pub fn forget(&self, program: Digest) {
+        self.programs().remove(&program);
+    }
+
     fn programs(&self) -> MutexGuard<'_, Programs> {
         self.programs.lock().unwrap_or_else(PoisonError::into_inner)
     }

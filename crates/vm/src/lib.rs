@@ -85,7 +85,7 @@ pub trait World {
 /// of memory.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the WebAssembly engine failed ({0}); run the transaction again")]
-pub struct EngineFailure(pub(crate) String);
+pub struct EngineFailure(pub String);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {

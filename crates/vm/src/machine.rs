@@ -52,6 +52,10 @@ impl Machine {
         self.programs.entry(program.digest).or_insert_with(|| (program.clone(), Guest::default()));
     }
 
+    pub fn retain(&mut self, keeps: impl Fn(Digest) -> bool) {
+        self.programs.retain(|&program, _| keeps(program));
+    }
+
     pub fn has(&self, program: Digest) -> bool {
         self.programs.contains_key(&program)
     }

@@ -68,7 +68,7 @@ impl Leases {
         let addressed = part.receipt.as_ref().map(|receipt| &receipt.record.call.object);
         let reads = part.claims.iter().filter(|claim| !claim.appends()).map(|claim| &claim.object);
         for object in reads.filter(|&object| Some(object) != addressed).take(READS_COUNTED_MAX) {
-            let rate = self.demand.note_reads(object, prepare.sample, view);
+            let rate = self.demand.note_reads(object, &part.payer.caller, prepare.sample, view);
             match self.rows.get_mut(object) {
                 Some(row) if row.standing == Standing::Renewed => {
                     row.kept_until = view.now + view.timing.lease.unread_for;

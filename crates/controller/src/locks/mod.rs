@@ -266,6 +266,10 @@ impl LockManager {
         if part.stores() && view.has_full_disk(self.controller) {
             return Ok(Some(Reason::DiskFull(self.controller)));
         }
+        // Its next run is turned away, and told why.
+        if view.is_over_disk_share(self.controller, &part.payer) && part.stores() {
+            return Ok(Some(Reason::Refused));
+        }
         if !self.room.admits(
             &part.claims,
             committed.state.outbox(),

@@ -13,6 +13,7 @@ use hopwire_task::{Obstacle, Outputs, View};
 
 pub use self::scan::ScanPages;
 use crate::Replica;
+use crate::backlog::Chore;
 use crate::state::StateMachine;
 use crate::waiting::Waiter;
 
@@ -22,6 +23,8 @@ const PAGE_BYTES_MAX: usize = 1 << 20;
 const ENTRIES_PER_FETCH: usize = 64;
 /// Until it is known how large a history's entries are.
 const ENTRIES_IN_FIRST_FETCH: usize = 4;
+/// Finding an entry costs a turn about as much as copying so many bytes.
+const BYTES_PER_LOOKUP: usize = 1 << 10;
 
 /// What keeps `subject` at `cut` from being final, if anything.
 pub fn obstacle(state: &StateMachine, subject: Subject, cut: HistoryId) -> Option<Obstacle> {
@@ -33,6 +36,20 @@ pub fn obstacle(state: &StateMachine, subject: Subject, cut: HistoryId) -> Optio
 }
 
 impl<S: Store> Replica<S> {
+    pub(crate) fn take_read(
+        &mut self,
+        read: Box<Read>,
+        began: Moment,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        if self.backlog.is_clear() {
+            return self.serve_read(read, began, view, out);
+        }
+        self.backlog.push(read.reader.caller.clone(), Chore::Read(read, began), 0, view);
+        Ok(())
+    }
+
     pub(crate) fn serve_read(
         &mut self,
         read: Box<Read>,
@@ -81,9 +98,11 @@ impl<S: Store> Replica<S> {
             Ok(answered) => return answered,
         };
         // Later than this, its gateway has gone on to another replica.
-        if view.now < began + view.timing.run_patience {
+        if view.now < began + view.timing.run_patience
+            && let Some(portion) = view.pool().take(Some(&read.reader.caller), 0)
+        {
             out.count(Counter::ReadWaited);
-            self.wait(obstacle, Waiter::Read(read, began), view);
+            self.wait(obstacle, Waiter::Read(read, began, portion), view);
         }
         Ok(())
     }
@@ -111,6 +130,12 @@ impl<S: Store> Replica<S> {
                 return Ok(());
             }
         };
+        let lookups = match (&found, &read.query) {
+            (Found::History(entries), _) => 1 + entries.len(),
+            (_, Query::Scan(_, Scan::Kind { limit, .. })) => 1 + *limit as usize,
+            _ => 1,
+        };
+        self.backlog.spend(BYTES_PER_LOOKUP * lookups + found.bytes());
         let needed = if is_cut_short { found.bytes().max(PAGE_BYTES_MAX) } else { found.bytes() };
         let found = if needed > room && !matches!(read.query, Query::Scan(..)) {
             Found::TooLarge {

@@ -84,18 +84,19 @@ impl Appends {
     }
 
     /// Follow with [`Self::sequence`], but only after the rest of its batch, which may have more
-    /// to come before an add that is waiting here.
+    /// to come before an add that is waiting here. Returns about how many bytes its entry takes.
     pub fn commit(
         &mut self,
         claim: &Claim,
         id: HistoryId,
         request: &RequestKey,
         archive: &mut impl Archive,
-    ) -> StoreResult<()> {
+    ) -> StoreResult<u64> {
         let object = &claim.object;
         if !self.may_change(object, id.time) && !self.backlogs.contains_key(object) {
-            self.bytes_stored += archive.append_claim(claim, id, request.clone())?;
-            return Ok(());
+            let bytes = archive.append_claim(claim, id, request.clone())?;
+            self.bytes_stored += bytes;
+            return Ok(bytes);
         }
         let backlog = match self.backlogs.get_mut(object) {
             Some(backlog) => backlog,
@@ -108,7 +109,7 @@ impl Appends {
         backlog.latest = claim.applied_to(&backlog.latest);
         backlog.adds.insert(id, (claim.clone(), request.clone()));
         self.backlog_bytes += backlog.bytes();
-        Ok(())
+        Ok(bytes_of_add(&backlog.latest) as u64)
     }
 
     /// Appends the backlog's adds that nothing can come before any more. A vote yet to be cast

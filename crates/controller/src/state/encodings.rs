@@ -171,6 +171,7 @@ fn checkpoint() -> Vec<u8> {
         vec![("letter:a", waiting)],
         retention,
         vec![("acme", 42_u64)],
+        vec![("acme", 59_u64)],
         leases,
         lineage,
     ))
@@ -184,7 +185,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (18, "9e049d033da79a3143171376a60db437db45606498c8291c93f932aee0ebc176"),
+        (17, "205a8e91bcb2db4129f1d727ac7afa09e96bb7db9137f127111cf5e413ef1dae"),
         "{advice}"
     );
 }

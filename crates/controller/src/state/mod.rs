@@ -64,6 +64,8 @@ pub struct StateMachine {
     /// By the transactions whose receipts were made here. The cluster's total is the sum over all
     /// controllers, so a split leaves all of this with the parent.
     stored: StoredBytes,
+    /// By the entries and records that are here, wherever their receipts are. A split halves it.
+    written: StoredBytes,
     leases: LeaseTable,
     lineage: Lineage,
     /// What a split has just made, until the replica takes it.
@@ -167,17 +169,22 @@ impl StateMachine {
         self.closed_timestamp = self.closed_timestamp.max(first.time);
         self.decided.insert(vote.attempt, Decided::Committed(first, vote.participants.clone()));
         for part in &vote.parts {
-            let id = first.of_place(part.place);
+            let (id, mut bytes) = (first.of_place(part.place), 0);
             for claim in &part.appends {
                 self.outbox.commit(claim, id);
-                self.appends.commit(claim, id, &part.request, archive)?;
+                bytes += self.appends.commit(claim, id, &part.request, archive)?;
             }
             if let Some((key, record, charge)) = part.receipt.as_deref() {
                 let record = closing.unwrap_or(record);
                 archive.record(*key, id, record)?;
                 if let Some(charge) = charge {
-                    self.stored.add(&charge.member, charge.with_record(record));
+                    let all = charge.with_record(record);
+                    self.stored.add(&charge.member, all);
+                    bytes += all - charge.entry_bytes;
                 }
+            }
+            if let Some(member) = part.member.as_ref().filter(|_| bytes > 0) {
+                self.written.add(member, bytes);
             }
         }
         vote.appends().try_for_each(|claim| self.appends.sequence(&claim.object, archive))
@@ -204,6 +211,7 @@ impl StateMachine {
             outbox: self.outbox.split_off(keys),
             retention: self.retention.clone(),
             stored: StoredBytes::default(),
+            written: self.written.split_off_half(),
             leases: self.split_leases(keys),
             lineage: Lineage::of(Some(keys)),
             child: None,
@@ -308,6 +316,10 @@ impl StateMachine {
 
     pub fn stored(&self) -> &StoredBytes {
         &self.stored
+    }
+
+    pub fn written(&self) -> &StoredBytes {
+        &self.written
     }
 
     pub fn outbox(&self) -> &Outbox {

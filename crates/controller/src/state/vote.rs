@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use compact_str::CompactString;
 use hopwire_directory::CatalogVersion;
 use hopwire_lane::LaneId;
 use hopwire_model::encoding::{decode_prefix, encode_into};
 use hopwire_model::{
-    AttemptId, Charge, Claim, Moment, ObjectId, ReceiptKey, Record, RequestKey, StoreError,
+    AttemptId, Charge, Claim, Moment, ObjectId, ReceiptKey, Record, RequestKey, Role, StoreError,
     StoreResult, Subject, Time,
 };
 use hopwire_protocol::{AttemptStatus, Origin, Part, Participants, Prepare, ReplyTo};
@@ -42,6 +43,8 @@ pub struct Effects {
     /// Of the transaction in its attempt.
     pub place: u16,
     pub request: RequestKey,
+    /// The member that pays for the room that it takes here.
+    pub member: Option<CompactString>,
     pub appends: Vec<Claim>,
     /// Only at the owner of the addressed object.
     pub receipt: Option<Box<(ReceiptKey, Record, Option<Charge>)>>,
@@ -99,12 +102,13 @@ impl Vote {
         let Prepare { attempt, coordinator, participants, origin, now_ms, parts, .. } = prepare;
         let claims = parts.iter().flat_map(|part| &part.claims);
         let mut reads = Vec::with_capacity(READ_BYTES * claims.filter(|it| !it.appends()).count());
-        let effects = |Part { place, request, mut claims, receipt, .. }| {
+        let effects = |Part { place, request, payer, mut claims, receipt, .. }| {
             for read in claims.extract_if(.., |claim| !claim.appends()) {
                 encode_into(&(place, read), &mut reads);
             }
             let receipt = receipt.map(|it| Box::new((it.key, it.record, it.charge)));
-            Effects { place, request, appends: claims, receipt }
+            let member = (payer.caller.role == Role::Member).then_some(payer.caller.name);
+            Effects { place, request, member, appends: claims, receipt }
         };
         let (parts, is_dated) = (parts.into_iter().map(effects).collect(), now_ms.is_some());
         Self {

@@ -233,8 +233,11 @@ impl Runner for Ration<'_> {
         HandOver { invocation, payer, .. }: &HandOver,
         world: &mut impl World,
     ) -> Step {
-        let is_installed = self.view.programs.install(invocation.program, self.machine);
-        assert!(is_installed, "a lane takes only what is compiled");
+        if !self.view.programs.install(invocation.program, self.machine) {
+            return Step::Failed(hopwire_vm::EngineFailure(
+                "its version has been replaced, and dropped".into(),
+            ));
+        }
         let step = self.machine.start(invocation, self.view.draw_revision(invocation.time), world);
         let burnt = self.machine.take_fuel_burnt();
         let cost = burnt + fuel::for_data(&invocation.call, &step);

@@ -120,6 +120,7 @@ impl Request {
             launched: view.fresh_time(),
             misfit,
             is_new_work: self.attempts == 0,
+            barred: self.call.barred.clone(),
             ..Run::new(turn.memory.address(view), invocation, journey)
         };
         let (first_launch, since) =

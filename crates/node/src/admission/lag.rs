@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_model::{Moment, NodeId};
+use hopwire_model::{ControllerId, GroupId, Moment, NodeId};
 use hopwire_protocol::{Message, ToNode};
 use hopwire_task::timing::MEASURE_LAG_EVERY;
 use hopwire_task::{Outputs, View};
@@ -15,6 +15,19 @@ use hopwire_task::{Outputs, View};
 const SAMPLES: usize = 4;
 /// Nobody is told that a lag has gone.
 const BELIEVED_FOR: Duration = MEASURE_LAG_EVERY.saturating_mul(4);
+/// A threshold brings a lag down, and should go on being for the nodes that had it.
+const BLAMED_FOR: Duration = Duration::from_secs(1);
+/// If more than one in so many controllers lag, most transactions would meet one, after work that is
+/// then lost.
+const FEW_CONTROLLERS: usize = 5;
+
+/// The work that a threshold holds back.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub enum Scope {
+    #[default]
+    All,
+    Only(Vec<ControllerId>),
+}
 
 #[derive(Default)]
 pub struct Lag {
@@ -39,18 +52,45 @@ impl Lag {
         self.own[0] = sample;
         self.heard.retain(|_, (_, at)| view.now < *at + BELIEVED_FOR);
         if self.own() >= notable {
-            peers.for_each(|peer| out.send(peer, Message::Node(ToNode::Lag(self.own()))));
+            peers.for_each(|peer| out.send(peer, Message::Node(ToNode::Lag(view.me, self.own()))));
         }
     }
 
-    pub fn hear(&mut self, from: NodeId, lag: Duration, view: &View, out: &mut Outputs) {
-        self.heard.insert(from, (lag, view.now));
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        (at, lag): (NodeId, Duration),
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        self.heard.insert(at, (lag, view.now));
         if !view.is_near(from) {
             let neighbours = view.placement().nodes_in(view.placement().region(view.me));
             for neighbour in neighbours.filter(|&node| node != view.me) {
-                out.send(neighbour, Message::Node(ToNode::Lag(lag)));
+                out.send(neighbour, Message::Node(ToNode::Lag(at, lag)));
             }
         }
+    }
+
+    pub fn note_laggards(&self, from: Duration, view: &View) {
+        let heard = self.heard.iter().map(|(&node, &(lag, _))| (node, lag));
+        for (node, _) in heard.chain([(view.me, self.own())]).filter(|&(_, lag)| lag >= from) {
+            view.peers.note_lag(node, view.now + BLAMED_FOR);
+        }
+    }
+
+    /// The controllers that a threshold should be for, if any node lags.
+    pub fn scope(view: &View) -> Option<Scope> {
+        let (map, lags) = (view.placement(), |node| view.peers.lags(node, view.now));
+        let laggards = |group: GroupId| map.replicas(group).nodes().filter(|&it| lags(it)).count();
+        // Every request is dated by the quicker two of the directory's nodes.
+        if lags(view.me) || laggards(GroupId::Directory) > 1 {
+            return Some(Scope::All);
+        }
+        let hit = Vec::from_iter(map.controller_ids().filter(|&it| laggards(it.into()) > 0));
+        let all = map.controller_ids().count();
+        let are_few = hit.len() < all && hit.len() <= (all / FEW_CONTROLLERS).max(1);
+        (!hit.is_empty()).then_some(if are_few { Scope::Only(hit) } else { Scope::All })
     }
 
     pub fn worst(&self) -> Duration {

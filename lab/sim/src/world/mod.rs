@@ -325,7 +325,7 @@ impl World {
     }
 
     pub fn has_threshold(&self, node: NodeId) -> bool {
-        self.process(node).is_some_and(|process| process.threshold.is_some())
+        self.process(node).is_some_and(|process| process.node.has_threshold())
     }
 
     pub fn unanswered(&self, node: NodeId) -> usize {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopwire_model::encoding::decode;
 use hopwire_model::{Damage, GroupId, LogWrite, NodeId, WriteNumber};
-use hopwire_node::{Io, Node, Priority, Request, Worker};
+use hopwire_node::{Io, Node, Request, Worker};
 use hopwire_protocol::Ticket;
 use hopwire_storage::{Job, Pool, Storage, Wal};
 use rand::seq::IteratorRandom;
@@ -33,7 +33,6 @@ pub struct Process {
     /// What an ambush has kept the node from doing so far.
     pub outbox: VecDeque<Deed>,
     pub unanswered: BTreeSet<Ticket>,
-    pub threshold: Option<Priority>,
     pub wal: Wal,
     /// Of all its replicas. They reach the log when their sync ends.
     pub unsynced: Vec<(GroupId, LogWrite)>,
@@ -70,6 +69,7 @@ pub enum Input {
     StoreNews(GroupId),
     LogDamaged(GroupId),
     DiskNearlyFull,
+    DiskHasRoom(hopwire_node::DiskRoom),
 }
 
 impl Process {
@@ -86,7 +86,6 @@ impl Process {
             inbox: VecDeque::new(),
             outbox: VecDeque::new(),
             unanswered: BTreeSet::new(),
-            threshold: None,
             wal,
             unsynced: Vec::new(),
             syncing: None,
@@ -133,6 +132,7 @@ impl Process {
                 Input::StoreNews(group) => self.node.handle_store_news(group, now),
                 Input::LogDamaged(group) => self.node.handle_log_damaged(group, now),
                 Input::DiskNearlyFull => self.node.handle_disk_nearly_full(now),
+                Input::DiskHasRoom(room) => self.node.handle_disk_room(room, now),
             }
         }
     }

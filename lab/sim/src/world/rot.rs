@@ -77,4 +77,10 @@ impl World {
         self.trace(format_args!("FAULT {node:?}'s disk is nearly full"));
         self.deliver(node, Input::DiskNearlyFull);
     }
+
+    /// The same for a disk that has so much left, and still holds all that was written to it.
+    pub fn tell_disk_room(&mut self, node: NodeId, free_bytes: u64) {
+        let room = hopwire_node::DiskRoom { free_bytes, used_bytes: u64::MAX };
+        self.deliver(node, Input::DiskHasRoom(room));
+    }
 }

@@ -193,7 +193,7 @@ impl World {
                 process.orders.push((group, if is_open { Order::Open } else { Order::Delete }));
                 self.restart_replicas(node);
             }
-            Output::Threshold(threshold) => process.threshold = threshold,
+            Output::Threshold(_) => {}
             Output::Stopped { group, error, has_forgotten_nothing } => {
                 self.note_stop(node, group, error, has_forgotten_nothing);
                 self.restart_replicas(node);

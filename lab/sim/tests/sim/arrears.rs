@@ -4,7 +4,7 @@ use hopwire_check::probe;
 use hopwire_consensus::Tuning;
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_node::{Priority, Request};
-use hopwire_protocol::Counter;
+use hopwire_protocol::{Answer, Counter, Failure};
 use hopwire_sim::Plan;
 use hopwire_sim::world::{Death, Notice, World};
 use rand::SeedableRng;
@@ -43,6 +43,37 @@ fn work_is_held_back_in_every_region_while_commits_are_overdue_and_no_longer() {
         is_barred(&mut world, gateway, 2);
         assert!(!is_barred(&mut world, gateway, 3), "{gateway:?} is still held back");
     }
+}
+
+/// How many sends to controller 0, and to the last, are refused while the first `slow` ones lag.
+fn refused(slow: u16) -> [usize; 2] {
+    let (mut world, random) = (stage(), &mut ChaCha8Rng::seed_from_u64(0));
+    for replica in (0..slow).flat_map(|it| world.replicas(ControllerId(it))).collect::<Vec<_>>() {
+        world.slow_disk(replica, ms(200), ms(3_000));
+    }
+    let [first, second, last] = [0, 1, 2].map(|it| Vec::from_iter(cells(&world, it).take(1_000)));
+    let mut refused = [0; 2];
+    for ((first, second), last) in first.iter().zip(&second).zip(&last) {
+        for cell in [first, second, last] {
+            let mut request = send(cell, probe::OPEN, &[], "open");
+            let Request::Send { priority, .. } = &mut request else { unreachable!() };
+            *priority = Priority::behind(world.unanswered(GATEWAY), random);
+            world.request(GATEWAY, request);
+        }
+        for notice in world.run_for(ms(2)) {
+            if let Notice::Answered(_, Answer::Failed(Failure::Overloaded(Some(at)))) = notice {
+                refused[0] += usize::from(at == ControllerId(0));
+                refused[1] += usize::from(at == ControllerId(2));
+            }
+        }
+    }
+    refused
+}
+
+#[test]
+fn one_full_controller_does_not_bar_work_for_the_others_but_many_do() {
+    let (one, two) = (refused(1), refused(2));
+    assert!(one[0] > 0 && one[1] == 0 && two[1] > 0, "{one:?} {two:?}");
 }
 
 #[test]

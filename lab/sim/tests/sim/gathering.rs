@@ -189,26 +189,17 @@ fn damage_to_an_object_that_is_only_prefetched_stops_nobody_and_shifts_no_copy()
     assert_eq!(world.coverage().times(Counter::ReadMetDamage), 1);
 }
 
-#[cfg(awaits = "shares")]
 #[test]
 fn a_bar_stops_only_a_program_that_reads_from_its_controller_and_not_one_that_prefetches() {
     let mut world = stage_with(INTERPRETER, 3);
     let [home, open, barred] = [0, 1, 2].map(|c| pages(&world, c).next().unwrap());
     settled(world.ask(GATEWAY, send(&home, probe::OPEN, &[], "open")));
-    let (priority, full) = (Priority::threshold_at(1), leader(&world, 2));
     let mut read = |page: &str| {
         let script = [format!("do fetch {open}; fetch {barred}; has {page} x")];
         let mut request = send(&home, probe::RUN, &script, page);
-        let Request::Send { priority: own, .. } = &mut request else { unreachable!() };
-        *own = priority;
-        let (ticket, mut notices) = (world.request(GATEWAY, request), Vec::new());
-        for _ in 0..100 {
-            for host in world.replicas(ControllerId(0)) {
-                world.forge(full, host, &encode(&Message::Bar(priority)));
-            }
-            notices.extend(world.run_for(ms(10)));
-        }
-        answer_to(ticket, &notices)
+        let Request::Send { call, .. } = &mut request else { unreachable!() };
+        call.barred.push(ControllerId(2));
+        world.ask(GATEWAY, request)
     };
     assert_eq!(result(read(&open)), json!(["1", "0,"]));
     let answer = read(&barred);

@@ -17,7 +17,6 @@ mod dated_ids;
 mod deployments;
 mod detours;
 mod directory;
-#[cfg(awaits = "shares")]
 mod disk_shares;
 mod doubt;
 mod escrow_room;
@@ -40,7 +39,6 @@ mod letters;
 mod long_links;
 mod longer_links;
 mod lost_coordinator;
-#[cfg(awaits = "shares")]
 mod memory_shares;
 mod named_by_time;
 mod no_directory;
@@ -51,7 +49,6 @@ mod own_link;
 mod packed;
 mod provisional;
 mod quotas;
-#[cfg(awaits = "shares")]
 mod reads;
 mod replaced_versions;
 mod restarts;

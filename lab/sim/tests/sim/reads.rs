@@ -3,7 +3,7 @@
 use hopwire_check::probe;
 use hopwire_model::{Caller, ReceiptKey, Role, Seq};
 use hopwire_node::{Limits, Priority, Request};
-use hopwire_protocol::{Answer, Found, Query};
+use hopwire_protocol::{Answer, Found, Query, Reader};
 use hopwire_sim::world::{Notice, World};
 use hopwire_sim::{Plan, interface};
 
