@@ -24,7 +24,9 @@ None of these was measured against another. A cluster that was never restored pa
 - **Exports and digests** show the same identifiers as the API, or nobody could join the two. So a digest's root covers the eras below its cut.
   With none, the root and every byte of an export are those of `383fbcbf`.
 
-A restore that loses nothing takes a cut above all that the old cluster handed out. Otherwise a mere migration would abandon every reader's cursor.
+A restore that loses nothing at first took a cut above the directory's ceiling, so that a mere migration would abandon no reader's cursor. That was wrong
+for a snapshot of a cluster that ran on, whose next 6 s then passed for shared. It was also needless, since every identifier that was read at is
+logged as a floor. [The cut](restoring-to-one-cut.md) now stops at what was logged.
 
 ## Closing
 A send is checked where its token is: after a majority of the directory has dated it, with a catalog that is at least as new as the date.
