@@ -67,10 +67,12 @@ async fn a_send_is_dated_before_the_pause_unless_its_client_gives_a_date() {
 #[tokio::test]
 async fn a_command_goes_by_the_catalog_that_its_client_names() {
     for is_connected_before in [false, true] {
-        let head = format!("{SET_QUOTAS}hopwire-seen: 0\r\n");
-        let asked = asked_after_a_pause(&head, is_connected_before).await;
-        let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
-        assert_eq!(seen, CatalogVersion(0));
+        for version in [0, 7] {
+            let head = format!("{SET_QUOTAS}hopwire-seen: {version}\r\n");
+            let asked = asked_after_a_pause(&head, is_connected_before).await;
+            let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
+            assert_eq!(seen, CatalogVersion(version));
+        }
     }
 }
 
