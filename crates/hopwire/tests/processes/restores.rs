@@ -1,7 +1,7 @@
 //! A restore from surviving disks, after `kill -9` under load.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hopwire_client::{Outcome, Quotas};
@@ -163,25 +163,39 @@ async fn a_controller_that_was_rolled_back_is_noticed_with_or_without_the_direct
     }
 }
 
-#[tokio::test]
-async fn old_disks_that_nothing_betrays_are_not_vouched_for_beyond_their_end() {
-    let (cluster, old) = (TestCluster::start().await, tempfile::tempdir().unwrap());
-    digest(&cluster, &[]);
+/// The controllers' disks, of which the first's are old, and the one transaction that those lack.
+async fn disks_of_two_ages(cluster: &TestCluster, old: &Path) -> (Vec<PathBuf>, String) {
+    digest(cluster, &[]);
     cluster.kill_all();
-    copy_dir(cluster.folder().path(), old.path());
-    start_again(&cluster).await;
+    copy_dir(cluster.folder().path(), old);
+    start_again(cluster).await;
     let mut opened = Vec::new();
     for owner in [0, 1] {
         let object = cluster.id_on(owner, "account:alone").await;
         opened.push(cluster.commit(&object, "open", json!({"balance": 0})).await.history_id);
     }
     cluster.kill_all();
-    let mut disks = disks_in(old.path(), |name| name.starts_with("c0"));
+    let mut disks = disks_in(old, |name| name.starts_with("c0"));
     disks.extend(disks_in(cluster.folder().path(), |it| it.starts_with('c') && it > "c1"));
+    (disks, opened.remove(0))
+}
 
+/// See journal/bug-restore-from-disks-of-different-ages.md.
+#[tokio::test]
+#[should_panic(expected = "is lost below the cut")]
+async fn what_old_disks_lack_is_above_the_cut() {
+    let (cluster, old) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let (disks, lost) = disks_of_two_ages(&cluster, old.path()).await;
+    assert!(restore(&disks, &[]).cut() < lost.as_str(), "{lost} is lost below the cut");
+}
+
+#[tokio::test]
+async fn old_disks_that_nothing_betrays_are_not_vouched_for_beyond_their_end() {
+    let (cluster, old) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let (disks, lost) = disks_of_two_ages(&cluster, old.path()).await;
     let report = restore(&disks, &[]).report;
     let sure_through = report["sure_through"].as_str().unwrap();
-    assert!(sure_through < opened[0].as_str(), "{report}");
+    assert!(sure_through < lost.as_str(), "{report}");
     assert!(report["warnings"].to_string().contains(&format!("--at {sure_through}")), "{report}");
     let report = restore(&disks, &["--at", sure_through]).report;
     assert_eq!((&report["cut"], &report["dropped"]), (&report["sure_through"], &json!(1)));
