@@ -1,7 +1,7 @@
 //! Which rules a transaction is held to: today's, or those that it ran under before a migration.
 
 use hopwire_model::{
-    Digest, Entry, Eras, HistoryId, Item, ObjectId, Record, Transaction, encoding, hashed,
+    Digest, Entry, Eras, HistoryId, Item, ObjectId, Record, SendId, Transaction, encoding, hashed,
 };
 use hopwire_rules12::{hashes, item};
 use serde::{Deserialize, Serialize};
@@ -63,9 +63,14 @@ impl Migration {
 
     /// An export has each item in the encoding of its own day.
     pub(crate) fn encode_exported(self, exported: &Item) -> Vec<u8> {
-        match self.covers(exported.history_id()) {
-            true => item::encode(exported),
-            false => encoding::encode(exported),
+        match exported {
+            _ if self.covers(exported.history_id()) => item::encode(exported),
+            // No hash covers which send it was, so no digest could vouch for that.
+            Item::Record(id, record) => encoding::encode(&Item::Record(
+                *id,
+                Record { send: SendId::default(), ..record.clone() },
+            )),
+            Item::Entry(..) => encoding::encode(exported),
         }
     }
 
