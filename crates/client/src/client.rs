@@ -276,7 +276,7 @@ fn silence_for(endpoints: &Endpoints) -> Duration {
 }
 
 /// A setting that comes from a file may have its byte order mark, or the end of its line.
-fn trimmed(setting: &str) -> &str {
+pub(crate) fn trimmed(setting: &str) -> &str {
     setting.trim_start_matches('\u{feff}').trim()
 }
 

@@ -9,6 +9,7 @@ use http::Method;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::client::trimmed;
 use crate::endpoint::{Endpoint, lock};
 use crate::{Client, Error, Trust};
 
@@ -55,7 +56,8 @@ pub struct ListedNode {
 
 impl Endpoints {
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<Self>, Error> {
-        let given = urls.into_iter().map(|url| Endpoint::new(url.as_ref()).map(Arc::new));
+        let urls = urls.into_iter().filter(|url| !trimmed(url.as_ref()).is_empty());
+        let given = urls.map(|url| Endpoint::new(trimmed(url.as_ref())).map(Arc::new));
         let given: Arc<[_]> = given.collect::<Result<_, _>>()?;
         if given.is_empty() { Err(Error::NoUrls) } else { Ok(Self::of(given)) }
     }

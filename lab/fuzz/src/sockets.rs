@@ -99,7 +99,7 @@ fn find(bytes: &[u8], word: &str) -> Option<usize> {
 fn request(line: &str, body: &[u8]) -> Vec<u8> {
     let head = format!(
         "{line} HTTP/1.1\r\nauthorization: Bearer {TOKEN}\r\nidempotency-key: UNIQUE\r\n\
-         hopwire-timeout-ms: 5000\r\ncontent-length: LENGTH\r\n\r\n"
+         hopwire-timeout-ms: 5000\r\nhopwire-seen: 0\r\ncontent-length: LENGTH\r\n\r\n"
     );
     [head.as_bytes(), body].concat()
 }

@@ -12,7 +12,7 @@ use hopwire_model::{
     ObjectId, Placement, Seq, Time, Transaction,
 };
 use hopwire_storage::fs::OsFileSystem;
-use hopwire_storage::{FileStore, Options, Storage};
+use hopwire_storage::{FileStore, Options, Owner, Storage};
 
 /// A cluster's whole record, in memory.
 #[derive(Clone)]
@@ -62,10 +62,10 @@ impl Books {
     }
 
     /// Replaces a stopped replica's histories, records and indexes, and keeps its log.
-    pub fn store(&self, placement: &Placement, controller: u16, dir: &Path) {
-        let checkpoint = open(dir).2.unwrap();
+    pub fn store(&self, placement: &Placement, controller: u16, dir: &Path, owner: Owner) {
+        let checkpoint = open(dir, None).2.unwrap();
         fs::remove_dir_all(dir).unwrap();
-        let (storage, mut store, _) = open(dir);
+        let (storage, mut store, _) = open(dir, Some(owner));
         for item in self.share_of(placement, controller) {
             match item {
                 Item::Entry(object, entry) => store.append(&object, entry),
@@ -84,7 +84,7 @@ impl Books {
         let copy = scratch.path().join("copy");
         std::process::Command::new("cp").arg("-R").arg(dir).arg(&copy).output().unwrap();
         let all = Gathering::new(HistoryId::default(), HistoryId::cut_at(Time::MAX), usize::MAX);
-        let Ok(all) = open(&copy).1.stretch(all) else { return false };
+        let Ok(all) = open(&copy, None).1.stretch(all) else { return false };
         let saved: Vec<Item> =
             all.rows().unwrap().iter().map(|row| decode(row.1).unwrap()).collect();
         self.share_of(placement, controller).all(|item| saved.contains(&item))
@@ -100,8 +100,8 @@ impl Books {
     }
 }
 
-fn open(dir: &Path) -> (Storage, FileStore, Option<Checkpoint>) {
-    let storage = Storage::new(Arc::new(OsFileSystem), Options::default());
+fn open(dir: &Path, owner: Option<Owner>) -> (Storage, FileStore, Option<Checkpoint>) {
+    let storage = Storage::new(Arc::new(OsFileSystem), Options { owner, ..Options::default() });
     let (store, checkpoint) = storage.open(dir, || {}).unwrap();
     (storage, store, checkpoint)
 }

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use hopwire_model::encoding::encode;
 use hopwire_model::{HistoryId, LeasedRead, Placement, Seq};
+use hopwire_storage::Owner;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -201,7 +203,15 @@ impl Scene {
         for controller in 0..3 {
             let name = &self.cluster.replicas(controller)[1];
             self.cluster.kill(name).unwrap();
-            books.store(&self.placement(), controller, &self.cluster.replica_dir(name, controller));
+            let config = self.cluster.folder().config().unwrap().unwrap();
+            let owner =
+                Owner::named(&encode(&(config.cluster_id, config.placement_digest(), name)));
+            books.store(
+                &self.placement(),
+                controller,
+                &self.cluster.replica_dir(name, controller),
+                owner,
+            );
             self.cluster.restart(name).unwrap();
         }
         self.cluster.wait_ready().await.unwrap();
