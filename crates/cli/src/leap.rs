@@ -10,7 +10,7 @@ use crate::connection::Connection;
 
 /// The wall clocks move on while the cluster makes up its mind, which takes up to 21 s. Wrong
 /// ones can use all of this, so it is no more than they may move time by unasked.
-const MARGIN: Duration = Duration::from_secs(60);
+pub const MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {

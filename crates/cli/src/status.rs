@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use hopwire_client::{Cluster, Node, ReplicaStatus};
 
+pub use self::notices::wall_offset;
 use crate::connection::Reporting;
 use crate::output::{Table, say_json};
 

@@ -27,6 +27,7 @@ pub struct Keeper {
     me: ReplicaId,
     witnesses: BTreeMap<u8, Witness>,
     walls: Walls,
+    trusts_walls: bool,
     /// How many moves it has followed, and the seats that it may answer for since.
     moves: u64,
     keeps: [bool; SEATS],
@@ -40,8 +41,9 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    /// `seed` must differ each time a process starts.
-    pub fn new(me: ReplicaId, seed: u64) -> Self {
+    /// `seed` must differ each time a process starts. `trusts_walls` is the operator's word that a cold
+    /// start may follow the wall clocks over a long outage.
+    pub fn new(me: ReplicaId, seed: u64, trusts_walls: bool) -> Self {
         let (witnesses, walls, next_claim, events) = Default::default();
         let (moves, keeps, shown, next_acknowledgement) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
@@ -49,6 +51,7 @@ impl Keeper {
             me,
             witnesses,
             walls,
+            trusts_walls,
             moves,
             keeps,
             shown,
@@ -112,8 +115,9 @@ impl Keeper {
             self.acknowledge_moves(roster, now);
             self.claim_a_seat(roster, census, now);
         }
-        let (me, walls) = (self.me.node, &self.walls);
-        let around = roster.map(|(roster, census)| Surroundings { me, roster, census, walls });
+        let (me, walls, trusts_walls) = (self.me.node, &self.walls, self.trusts_walls);
+        let around =
+            roster.map(|(roster, census)| Surroundings { me, roster, census, walls, trusts_walls });
         let first_new = self.events.len();
         for witness in self.witnesses.values_mut() {
             witness.advance(now, around, &mut self.events);

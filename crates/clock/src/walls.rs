@@ -66,6 +66,7 @@ impl Walls {
 
     /// Where to start when no witness has a time, and the highest ceiling is `last`, which is zero
     /// in a new cluster. `None` if it had better wait. Starting behind is put right later.
+    /// It also gives the middle of the directory's wall clocks.
     pub fn cold_start(
         &self,
         census: &Census,
@@ -73,7 +74,7 @@ impl Walls {
         furthest: Time,
         waited: Duration,
         now: Moment,
-    ) -> Option<Time> {
+    ) -> Option<(Time, Time)> {
         let mut walls = Vec::from_iter(census.members.nodes().map(|node| self.of(node, now)));
         walls.sort_unstable();
         let (earliest, middle, latest) =
@@ -86,7 +87,7 @@ impl Walls {
         let is_near = (last - LEASE..last + RESTART_TAKES).contains(&middle);
         let is_believed =
             last == Time(0) || is_near || (all_agree && (last..=furthest).contains(&middle));
-        Some(if is_believed { middle } else { last })
+        Some((if is_believed { middle } else { last }, middle))
     }
 
     /// The time that more than half of all nodes agree on. One that is unheard agrees with nobody.

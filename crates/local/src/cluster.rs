@@ -274,6 +274,7 @@ fn found(
     let (config, token) = ClusterConfig::generate(&placement, shape.layout, address_of)?;
     let mut config =
         ClusterConfig { link_delay: shape.link_delay, rehearsal: true, archive, ..config };
+    config.trust_wall_clocks = Some(true);
     config.dated_id_window = shape.dated_id_window;
     config.lease_reads_per_second =
         shape.lease_reads_per_second.unwrap_or(config.lease_reads_per_second);
@@ -314,6 +315,7 @@ fn resume(
         ports.push(pair);
     }
     config.link_delay = shape.link_delay;
+    config.trust_wall_clocks.get_or_insert(true);
     config.set_tls(shape.tls.then_some(true));
     folder.certify_nodes(&mut config)?;
     config.save(&folder.config_path())?;

@@ -62,6 +62,7 @@ impl<S: Store> Hosted<S> {
                     node.me,
                     node.founded_with.clone(),
                     settings,
+                    node.timing.trusts_wall_clocks,
                     log,
                     checkpoint,
                     now,

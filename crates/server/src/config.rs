@@ -61,6 +61,12 @@ pub struct ClusterConfig {
     /// Lets the operator cut links between nodes over HTTP, to rehearse partitions.
     #[serde(default)]
     pub rehearsal: bool,
+    // Gains a start with no operator after an outage of up to three days; there is no figure to
+    // measure. Off because wall clocks that are all wrong would then fire timers and end tokens for
+    // good. Turn it on where nobody can be called and the clocks have sources of their own, or for
+    // development. See journal/bug-wall-clocks-fire-timers.md.
+    /// After an outage of over a minute, follow the wall clocks instead of starting closed.
+    pub trust_wall_clocks: Option<bool>,
     /// How long an idempotency key is remembered.
     #[serde(with = "as_span")]
     pub receipt_retention: Duration,
@@ -164,6 +170,7 @@ impl ClusterConfig {
             small_directory: placement.is_directory_small(),
             link_delay: Duration::ZERO,
             rehearsal: false,
+            trust_wall_clocks: None,
             receipt_retention: RECEIPT_RETENTION_DEFAULT,
             replace_after: replace_after_default(),
             lease_reads_per_second: lease_reads_per_second_default(),

@@ -165,6 +165,7 @@ impl Running {
         let log_memory_bytes = memory_bytes / LOG_MEMORY_DIVISOR;
         let timing = Timing {
             receipt_retention: config.receipt_retention,
+            trusts_wall_clocks: config.trust_wall_clocks == Some(true),
             dated_id_window: config.dated_id_window,
             ..Timing::default()
         };

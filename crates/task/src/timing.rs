@@ -100,6 +100,9 @@ pub struct Timing {
     /// How far from its date a dated id can be created. Unlike the rest, it must be the same on
     /// every node, and for ever.
     pub dated_id_window: Duration,
+    /// Whether a cold start follows the wall clocks over an outage of more than a minute. If not,
+    /// the cluster starts closed.
+    pub trusts_wall_clocks: bool,
 
     /// How long a leader first bars half of its keys, for what is pending there to end before it
     /// splits. Four round trips are added, and its next tries are up to four times as long.
@@ -187,6 +190,7 @@ impl Default for Timing {
             delivery_timeout: ms(5_000),
             vote_cutoff: ms(5_000),
             forget_every: ms(500),
+            trusts_wall_clocks: false,
             receipt_retention: Duration::from_secs(24 * 60 * 60),
             dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
             split_bar: ms(300),

@@ -45,6 +45,8 @@ pub struct Plan {
     pub tuning: Tuning,
     pub timing: Timing,
     pub has_drawn_timing: bool,
+    /// Set unless a test clears it, since most runs have no operator to open a cluster.
+    pub trusts_wall_clocks: bool,
     /// Every other node has the usual timing, as in the middle of a change to it.
     pub has_mixed_timing: bool,
     pub limits: Limits,
@@ -214,6 +216,7 @@ impl Plan {
             tuning: draw_tuning(&mut random),
             timing: Timing::default(),
             has_drawn_timing: false,
+            trusts_wall_clocks: true,
             has_mixed_timing: false,
             limits: Limits::default(),
             link_delay: ms(random.pick(&[0, 1, 5, 15, 30, 30])),
@@ -289,10 +292,11 @@ impl Plan {
 
     pub(crate) fn timing_of(&self, node: NodeId) -> Timing {
         let Timing { vote_cutoff, receipt_retention, dated_id_window, .. } = self.timing;
-        match self.has_mixed_timing && node.0 % 2 == 1 {
+        let timing = match self.has_mixed_timing && node.0 % 2 == 1 {
             true => Timing { vote_cutoff, receipt_retention, dated_id_window, ..Timing::default() },
             false => self.timing,
-        }
+        };
+        Timing { trusts_wall_clocks: self.trusts_wall_clocks, ..timing }
     }
 
     /// Each user of chance has its own stream, so that a change to one disturbs the others less.

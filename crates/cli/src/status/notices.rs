@@ -190,10 +190,15 @@ Start a node that holds a controller."
     }
 }
 
-fn explain_wall_offset(cluster: &Cluster) {
+/// The largest that any witness sees.
+pub fn wall_offset(cluster: &Cluster) -> Option<WallOffset> {
     let offsets = cluster.nodes.iter().filter_map(|node| node.rest.get("wall_offset").cloned());
-    let mut offsets = offsets.filter_map(|offset| serde_json::from_value(offset).ok());
-    if let Some(offset) = offsets.find(WallOffset::is_large) {
+    let offsets = offsets.filter_map(|offset| serde_json::from_value(offset).ok());
+    offsets.max_by_key(|offset: &WallOffset| offset.ahead_ms.unsigned_abs())
+}
+
+fn explain_wall_offset(cluster: &Cluster) {
+    if let Some(offset) = wall_offset(cluster).filter(WallOffset::is_large) {
         say!("\n{offset}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use hopwire_client::Client;
+use hopwire_client::{Client, Outcome};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -92,6 +92,48 @@ async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_not_for_two_cent
     assert_eq!(hours_ahead(&cluster.client).await, 0);
     cold_start(&cluster, |_| 25).await;
     assert_eq!(hours_ahead(&cluster.client).await, 25);
+}
+
+#[tokio::test]
+async fn after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it() {
+    let cluster = TestCluster::start_small().await;
+    let (account, escrow) = (cluster.open_account(0, "payer", 10).await, "escrow:due");
+    cluster.commit(escrow, "open", json!({"cap": 50})).await;
+    cluster.commit(&account, "deposit", json!({"escrow": escrow, "amount": 10})).await;
+    let due = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + HOUR).as_millis() as u64;
+    cluster.commit(escrow, "expireAt", json!({"time": due, "refundTo": account})).await;
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.trust_wall_clocks = None;
+    config.save(&cluster.folder().config_path()).unwrap();
+
+    cold_start(&cluster, |_| 2).await;
+    let refusal = cluster.client.send_once("account:new", "open", &json!({}), "k").await;
+    assert!(matches!(&refusal, Outcome::Aborted(it) if it.code == "closed"), "{refusal}");
+    assert_eq!(hours_ahead(&cluster.client).await, 0);
+    run(&mut cluster.hopwire(["status"])).expect_text("CLOSED");
+    let open = |hours: i64| {
+        let (folder, mut open) =
+            (cluster.folder().path(), cluster.hopwire(["open", "--patience=90s"]));
+        let shifts = [(hours * 3_600_000_000_000).to_ne_bytes(), [0; 8]].concat();
+        std::fs::write(folder.join("own.shifts"), shifts).unwrap();
+        open.env("LD_PRELOAD", folder.join("clock_shim.so"));
+        run(open.env("CLOCK_SHIFTS", folder.join("own.shifts")))
+    };
+    open(1).expect_code(1).expect_text("the clocks disagree");
+    assert!(cluster.client.cluster().await.unwrap().closed);
+    assert_eq!(cluster.field(&account, "balance").await, 0);
+    open(2).expect_code(0).expect_text("Waiting for its time to leap");
+    assert_eq!(hours_ahead(&cluster.client).await, 2);
+    eventually("the timer", async || {
+        (cluster.field(&account, "balance").await == 10).then_some(())
+    })
+    .await;
+
+    // This time the nodes' clocks are wrong, and the operator's is right.
+    cold_start(&cluster, |_| 50).await;
+    open(2).expect_code(0).expect_text("its wall clocks seem wrong");
+    cluster.open_account(0, "later", 0).await;
+    assert_eq!(hours_ahead(&cluster.client).await, 2);
 }
 
 #[tokio::test]

@@ -42,6 +42,11 @@ impl Cluster {
 
     /// Just founded. Its clocks drift as far as they may, either way.
     fn with_replicas(count: usize, seed: u64, delay: Duration) -> Self {
+        Self::planned(count, delay, Plan::ordinary(seed, 2))
+    }
+
+    fn planned(count: usize, delay: Duration, plan: Plan) -> Self {
+        let seed = plan.seed;
         // A short log, so that a replica that was away is caught up from a checkpoint.
         let tuning =
             Tuning { checkpoint_every_bytes: 2_000, retain_bytes: 500, ..Tuning::default() };
@@ -53,7 +58,7 @@ impl Cluster {
             wake_delay: Duration::ZERO,
             sync_delay: Duration::from_micros(1),
             is_traced: std::env::var_os("SIM_TRACE").is_some(),
-            ..Plan::ordinary(seed, 2)
+            ..plan
         };
         let (world, random) = (World::new(plan), ChaCha8Rng::seed_from_u64(seed));
         let mut cluster = Self { world, seed, random, delay };

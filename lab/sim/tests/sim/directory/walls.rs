@@ -56,15 +56,64 @@ fn a_cold_start_leaps_only_if_all_three_witnesses_agree() {
     }
 }
 
-/// See journal/bug-wall-clocks-fire-timers.md.
+/// As `hopwire init` configures it.
+fn wary_cluster(replicas: usize, seed: u64) -> Cluster {
+    let plan = Plan { trusts_wall_clocks: false, ..Plan::ordinary(seed, 2) };
+    let mut cluster = Cluster::planned(replicas, ms(30), plan);
+    cluster.run_for(seconds(5));
+    cluster
+}
+
+/// On every node, or on none.
+fn is_closed(cluster: &Cluster) -> bool {
+    let mut closed = everyone().map(|node| cluster.catalog(node).unwrap().is_closed());
+    let first = closed.next().unwrap();
+    assert!(closed.all(|other| other == first));
+    first
+}
+
 #[test]
-#[should_panic(expected = "it followed wrong clocks")]
 fn a_cold_start_does_not_follow_wall_clocks_that_are_all_an_hour_ahead() {
-    let mut cluster = settled_cluster(0);
+    let mut cluster = wary_cluster(3, 0);
     cluster.step_walls(everyone(), HOUR_NANOS);
     restart_all(&mut cluster);
     assert!(cluster.tells_time());
     assert!(cluster.error() < seconds(60), "it followed wrong clocks");
+}
+
+#[test]
+fn a_cold_start_after_over_a_minute_is_closed_until_an_operator_opens_it() {
+    for seed in 0..8 {
+        let mut cluster = wary_cluster([3, 5][seed as usize % 2], seed);
+        cluster.step_walls(everyone(), HOUR_NANOS / 90);
+        restart_all(&mut cluster);
+        assert_ahead_by(&cluster, HOUR_NANOS / 90);
+        assert!(!is_closed(&cluster), "seed {seed}: 40 s closed it");
+
+        cluster.step_walls(everyone(), HOUR_NANOS);
+        if seed >= 4 {
+            cluster.step_walls([cluster.victim()], -DAY_NANOS);
+        }
+        restart_all(&mut cluster);
+        cluster.run_for(seconds(60));
+        assert!(is_closed(&cluster) && cluster.error() < seconds(60), "seed {seed}");
+        allow_leap(&mut cluster, 2 * HOUR_NANOS);
+        cluster.run_for(seconds(10));
+        assert_ahead_by(&cluster, HOUR_NANOS);
+        assert!(is_closed(&cluster));
+        assert_eq!(ask(&mut cluster, NodeId(4), Some(Command::SetClosed(false))), Ok(()));
+        cluster.step_walls(everyone(), HOUR_NANOS);
+        restart_all(&mut cluster);
+        assert!(!is_closed(&cluster), "seed {seed}: a quick restart closed it again");
+    }
+}
+
+#[test]
+fn a_few_wrong_wall_clocks_do_not_close_a_cold_start() {
+    let mut cluster = wary_cluster(3, 0);
+    cluster.step_walls([cluster.victim()], DAY_NANOS);
+    restart_all(&mut cluster);
+    assert!(cluster.tells_time() && !is_closed(&cluster));
 }
 
 #[test]
