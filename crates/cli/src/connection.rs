@@ -45,6 +45,10 @@ impl Reporting {
 }
 
 impl Connection {
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
     pub fn client(&self) -> Result<Client> {
         let client = match &self.cluster {
             Some(dir) => client_of_folder(dir)?,

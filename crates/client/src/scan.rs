@@ -175,6 +175,11 @@ impl Client {
         Ok(self.fetch(&path).await?.success()?.body)
     }
 
+    /// The answer of `/v1/backup`, or of the route `below` it, in the terms of the backup's format.
+    pub async fn backup_part(&self, below: &str) -> Result<crate::Response, Error> {
+        self.fetch(&format!("/v1/backup{below}")).await?.success()
+    }
+
     /// The hash of every program version that was ever deployed.
     pub async fn modules(&self) -> Result<Vec<String>, Error> {
         #[derive(Deserialize)]

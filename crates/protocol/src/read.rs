@@ -50,7 +50,7 @@ pub enum Query {
     Scan(KeyRange, Scan),
 }
 
-/// The most that a page of a scan holds, unless a single transaction or object is larger.
+/// What a page of a scan usually holds, unless a single transaction or object is larger.
 pub const SCAN_PAGE_BYTES: u32 = 512 << 10;
 
 /// A page of all that is in a range of keys. It may be shorter than was asked for.
@@ -60,6 +60,11 @@ pub enum Scan {
     Stretch { after: HistoryId, bytes: u32 },
     /// Looks at `limit` objects of a kind, in order of id.
     Kind { kind: String, after: Option<ObjectId>, limit: u32 },
+}
+
+impl Scan {
+    /// What a stretch may be asked to hold. Only a backup asks for more than [`SCAN_PAGE_BYTES`].
+    pub const BYTES_MAX: u32 = 4 << 20;
 }
 
 impl Query {

@@ -3,6 +3,7 @@
 mod access;
 mod activity;
 mod backend;
+mod backup;
 mod catalog;
 mod closing;
 mod cluster;

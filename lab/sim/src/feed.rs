@@ -7,7 +7,7 @@ use hopwire_check::Reply;
 use hopwire_model::encoding::decode;
 use hopwire_model::{HistoryId, Item, KeyRange, Stretch, Transaction, Verdict, value};
 use hopwire_node::{Priority, Request};
-use hopwire_protocol::{Query, Scan};
+use hopwire_protocol::{Query, SCAN_PAGE_BYTES, Scan};
 use serde_json::{Value, json};
 
 use crate::interface::{entry_view, kind_of};
@@ -15,7 +15,7 @@ use crate::keys::is_use_of_lapsed_key;
 
 pub fn request(keys: KeyRange, after: Option<&str>, at: &str, timeout: Duration) -> Request {
     let cut = |text: &str| text.parse::<HistoryId>().expect("one that we gave");
-    let scan = Scan::Stretch { after: after.map(cut).unwrap_or_default(), bytes: u32::MAX };
+    let scan = Scan::Stretch { after: after.map(cut).unwrap_or_default(), bytes: SCAN_PAGE_BYTES };
     Request::Read {
         query: Query::Scan(keys, scan),
         at: Some(cut(at)),

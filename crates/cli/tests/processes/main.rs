@@ -13,6 +13,7 @@ mod archive;
 mod as_typed;
 mod audits;
 mod authors;
+mod backups;
 mod bad_input;
 mod bad_setup;
 #[cfg(feature = "lab")]

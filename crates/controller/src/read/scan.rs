@@ -6,7 +6,7 @@ use hopwire_model::{
     Archive, Entry, Gathering, HistoryId, KeyRange, NodeId, ObjectId, Store, StoreError,
     StoreResult,
 };
-use hopwire_protocol::{Counter, Found, Message, Read, SCAN_PAGE_BYTES, ToGateway};
+use hopwire_protocol::{Counter, Found, Message, Read, SCAN_PAGE_BYTES, Scan, ToGateway};
 use hopwire_task::{Footprint, Obstacle, Outputs, View};
 
 use crate::archiving::Archiver;
@@ -15,7 +15,7 @@ use crate::state::StateMachine;
 /// Each may cost a read from disk.
 const OBJECTS_MAX: u32 = 256;
 const COLD_READS_AT_ONCE: usize = 32;
-/// Each may hold a block or two in memory.
+/// Each may hold a block or two in memory, or a few more for a backup.
 const STRETCHES_MAX: usize = 32;
 
 /// The reads whose stretches the store is gathering: each one's ticket and keys, and its node, gateway and serial.
@@ -28,7 +28,7 @@ impl ScanPages {
         let asker = (read.node, read.gateway, read.serial);
         let keys = read.query.keys();
         if self.0.len() < STRETCHES_MAX && self.0.iter().all(|it| (it.1, it.2) != (keys, asker)) {
-            let gathering = Gathering::new(after, read.at, SCAN_PAGE_BYTES.min(bytes) as usize);
+            let gathering = Gathering::new(after, read.at, Scan::BYTES_MAX.min(bytes) as usize);
             self.0.push((archive.begin_stretch(gathering.within(keys)), keys, asker));
         }
     }

@@ -18,7 +18,7 @@ use hopwire_model::value::{Encoded, Reader};
 use hopwire_model::{
     Caller, Change, Entry, Eras, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict,
 };
-use hopwire_protocol::{Found, Scan, entry_bytes};
+use hopwire_protocol::{Found, SCAN_PAGE_BYTES, Scan, entry_bytes};
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -134,7 +134,8 @@ pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Rep
     let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
     let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
     let share = limit * TRANSACTION_BYTES / scan::controller_count(&reading.api);
-    let wanted_of_each = Scan::Stretch { after, bytes: share.max(SHARE_BYTES_MIN) };
+    let wanted_of_each =
+        Scan::Stretch { after, bytes: share.clamp(SHARE_BYTES_MIN, SCAN_PAGE_BYTES) };
     let at = scan::begin(&mut reading, after, wanted.at.as_deref()).await?;
     let pages = scan::everywhere(&reading, wanted_of_each, at).await?;
     let merged = move || merge(pages, limit as usize);

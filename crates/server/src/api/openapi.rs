@@ -13,8 +13,8 @@ use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
 use super::{
-    activity, catalog, closing, cluster, draining, feed, machines, nodes, placement, quotas, read,
-    scan, send, splitting, switches, tokens,
+    activity, backup, catalog, closing, cluster, draining, feed, machines, nodes, placement,
+    quotas, read, scan, send, splitting, switches, tokens,
 };
 
 #[derive(OpenApi)]
@@ -29,6 +29,7 @@ use super::{
         switches::list, switches::set,
         feed::feed, scan::kind, scan::page, placement::controllers,
         catalog::modules, catalog::module,
+        backup::offer, backup::whole_catalog, backup::history,
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
         nodes::nodes, draining::drain, draining::keep, draining::look, splitting::split,
         cluster::allow_leap, cluster::cut, placement::placement, activity::activity,

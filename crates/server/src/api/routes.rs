@@ -17,8 +17,8 @@ use super::input::InPath;
 use super::naming::Addressed;
 use super::problem::{Code, Limit, Problem};
 use super::{
-    Api, Reply, Shared, activity, catalog, closing, cluster, draining, feed, machines, nodes,
-    openapi, placement, quotas, read, scan, security_log, send, splitting, switches, tokens,
+    Api, Reply, Shared, activity, backup, catalog, closing, cluster, draining, feed, machines,
+    nodes, openapi, placement, quotas, read, scan, security_log, send, splitting, switches, tokens,
 };
 use crate::console;
 
@@ -50,6 +50,9 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/modules", Auditors, catalog::modules),
         route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
         route(Method::GET, "/v1/eras", Auditors, closing::eras),
+        route(Method::GET, "/v1/backup/history", Auditors, backup::history),
+        route(Method::GET, "/v1/backup", Operators, backup::offer),
+        route(Method::GET, "/v1/backup/catalog", Operators, backup::whole_catalog),
         route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
         route(Method::PUT, "/v1/members/{name}", Operators, machines::relocate),

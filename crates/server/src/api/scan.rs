@@ -5,7 +5,7 @@ use futures_util::future::try_join_all;
 use hopwire_model::encoding::encode;
 use hopwire_model::schema::Named;
 use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Stretch};
-use hopwire_protocol::{Failure, Found, Query, Scan};
+use hopwire_protocol::{Failure, Found, Query, SCAN_PAGE_BYTES, Scan};
 use hopwire_task::timing::FUTURE_SLACK;
 use http::header;
 use serde::{Deserialize, Serialize};
@@ -151,7 +151,7 @@ pub async fn page(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>) ->
     let keys = range(wanted.first.as_deref(), wanted.last.as_deref())?;
     let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
     let at = begin(&mut reading, after, wanted.at.as_deref()).await?;
-    let found = ask(&reading, keys, Scan::Stretch { after, bytes: u32::MAX }, at).await?;
+    let found = ask(&reading, keys, Scan::Stretch { after, bytes: SCAN_PAGE_BYTES }, at).await?;
     let (from, stretch) = page_in(found);
     if wanted.here && from != Some(reading.api.me) {
         return Err(Code::NotReady.because("this node does not have that page yet; ask again"));

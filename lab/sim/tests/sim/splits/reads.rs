@@ -3,7 +3,7 @@
 use hopwire_model::encoding::decode;
 use hopwire_model::{HistoryId, Item, KeyRange};
 use hopwire_node::Priority;
-use hopwire_protocol::{Found, Query, Scan};
+use hopwire_protocol::{Found, Query, SCAN_PAGE_BYTES, Scan};
 
 use super::*;
 
@@ -19,7 +19,7 @@ fn read(query: Query, at: Option<HistoryId>) -> Request {
 
 /// The objects and keys of all the entries in `keys`, in order.
 fn scan(world: &mut World, node: NodeId, keys: KeyRange) -> Vec<(String, String)> {
-    let scan = Scan::Stretch { after: HistoryId::default(), bytes: u32::MAX };
+    let scan = Scan::Stretch { after: HistoryId::default(), bytes: SCAN_PAGE_BYTES };
     let answer = world.ask(node, read(Query::Scan(keys, scan), None));
     let Answer::Found { found: Found::Stretch { stretch, .. }, .. } = answer else {
         panic!("{answer:?}")

@@ -1,0 +1,148 @@
+//! What a backup says of itself: how far it has come, and each trouble once.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use hopwire_backup::{Id, KeyRange, Writer};
+use hopwire_model::{Era, Eras, HistoryId, Time};
+use serde::Serialize;
+
+use crate::output::say_json;
+
+const BEHIND_MAX: Duration = Duration::from_secs(5);
+const SAY_EVERY_WHILE_BEHIND: Duration = Duration::from_secs(5);
+const SAY_EVERY: Duration = Duration::from_secs(60);
+
+pub struct Progress {
+    folder: PathBuf,
+    json: bool,
+    troubled: BTreeSet<Subject>,
+    /// The latest cut that the cluster has told.
+    newest: Id,
+    said_at: Instant,
+    said_cut: Option<Id>,
+    was_behind: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    All,
+    Keys(KeyRange),
+}
+
+#[derive(Serialize)]
+struct Standing {
+    /// The latest that a restore can take.
+    cut: String,
+    /// The same, in RFC 3339.
+    time: String,
+    /// The size of all its history.
+    bytes: u64,
+    /// From the cut to the latest that the cluster has told.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    behind_ms: Option<u128>,
+}
+
+impl Progress {
+    pub fn new(folder: &Path, json: bool) -> Self {
+        let (folder, troubled, said_at) = (folder.into(), BTreeSet::new(), Instant::now());
+        Self {
+            folder,
+            json,
+            troubled,
+            newest: Id::default(),
+            said_at,
+            said_cut: None,
+            was_behind: true,
+        }
+    }
+
+    pub fn failed(&mut self, subject: Subject, error: &dyn Display) {
+        if self.troubled.insert(subject) {
+            note(format_args!("warning: {subject} is held up, and will be tried again: {error}"));
+        }
+    }
+
+    pub fn recovered(&mut self, subject: Subject) {
+        if self.troubled.remove(&subject) {
+            note(format_args!("{subject} goes on"));
+        }
+    }
+
+    pub fn fetched(&mut self, keys: KeyRange, cut: Id) {
+        self.newest = self.newest.max(cut);
+        self.recovered(Subject::Keys(keys));
+    }
+
+    /// After each commit.
+    pub fn advanced(&mut self, writer: &Writer, follows: bool) -> Result<()> {
+        let behind = writer.cut().map(|cut| Time(self.newest.time()).since(Time(cut.time())));
+        let is_behind = behind.is_none_or(|behind| behind > BEHIND_MAX);
+        let standing = Standing::of(writer, behind);
+        if follows && self.json {
+            let has_moved = std::mem::replace(&mut self.said_cut, writer.cut()) != writer.cut();
+            return standing.filter(|_| has_moved).map_or(Ok(()), |standing| say_json(&standing));
+        }
+        let every = if is_behind { SAY_EVERY_WHILE_BEHIND } else { SAY_EVERY };
+        let has_caught_up = std::mem::replace(&mut self.was_behind, is_behind) && !is_behind;
+        if let Some(Standing { time, bytes, .. }) = standing
+            && (self.said_at.elapsed() >= every || (follows && has_caught_up))
+        {
+            let (behind, size) = (behind.unwrap_or_default().as_secs_f64(), ByteSize(bytes));
+            note(format_args!("complete through {time}, {behind:.1} s behind, {size}"));
+            self.said_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    pub fn finished(&self, writer: &Writer) -> Result<()> {
+        let standing = Standing::of(writer, None).context("the cluster left out some keys")?;
+        if self.json {
+            return say_json(&standing);
+        }
+        let (Standing { cut, time, bytes, .. }, folder) = (standing, self.folder.display());
+        say!("{folder} holds {} of history, complete through {time} ({cut}).", ByteSize(bytes));
+        say!("  Restore it:  hopwire restore --from {folder} --dir NEW_FOLDER");
+        Ok(())
+    }
+}
+
+impl Standing {
+    fn of(writer: &Writer, behind: Option<Duration>) -> Option<Self> {
+        let cut = writer.cut()?;
+        let time = UNIX_EPOCH + Duration::from_nanos(cut.time());
+        Some(Self {
+            cut: eras_of(&writer.catalog()?.eras).publish(history_id(cut)).to_string(),
+            time: humantime::format_rfc3339_millis(time).to_string(),
+            bytes: writer.ranges().iter().map(|range| range.bytes).sum(),
+            behind_ms: behind.map(|behind| behind.as_millis()),
+        })
+    }
+}
+
+impl Display for Subject {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::All => f.write_str("the backup"),
+            Self::Keys(keys) => write!(f, "the copying of keys {keys}"),
+        }
+    }
+}
+
+/// Its log may be on the disk that has just filled up, and that must not end the backup.
+fn note(line: std::fmt::Arguments) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
+fn eras_of(eras: &[hopwire_backup::Era]) -> Eras {
+    Vec::from_iter(eras.iter().map(|era| Era { after: history_id(era.after), tag: era.tag })).into()
+}
+
+fn history_id(id: Id) -> HistoryId {
+    HistoryId { time: Time(id.time()), serial: id.serial() }
+}
