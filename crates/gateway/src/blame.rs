@@ -3,7 +3,7 @@
 //!
 //! Only a controller with a majority can vote, whereas any replica answers a ping. So votes that keep
 //! coming, too late, show overload. They are late after an election too, hence all its nodes must be up.
-//! A node that says that it lags shows overload too.
+//! A node that says that it lags shows overload too, as long as the controller has a majority.
 
 use std::time::Duration;
 
@@ -41,9 +41,9 @@ impl Blame {
         let late_at = self.0.get(&controller).and_then(|voter| voter.late_at);
         let nodes = || view.placement().replicas(controller).nodes();
         let lags = nodes().any(|it| view.peers.lags(it, view.now));
-        if (lags || late_at.is_some_and(|at| view.now < at + SILENCE))
-            && !nodes().any(|it| view.peers.is_suspect(it))
-        {
+        let is_late = late_at.is_some_and(|at| view.now < at + SILENCE);
+        let suspects = nodes().filter(|&it| view.peers.is_suspect(it)).count();
+        if is_late && suspects == 0 || lags && suspects <= 1 {
             Failure::Overloaded(Some(controller))
         } else {
             Failure::Unreachable(controller)

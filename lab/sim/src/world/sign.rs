@@ -28,6 +28,8 @@ pub enum Sign {
     LeaseTable,
     LeaseRenewal,
     Recall,
+    /// A node says that its disk is nearly full.
+    FullDisk,
     /// Log entries handed to the disk, and not yet synced.
     Write,
     /// A client is told that its transaction is settled.
@@ -71,6 +73,7 @@ impl Sign {
                 let sorts = [(Self::Poll, it.is_poll()), (Self::Referral, it.is_referral())];
                 sorts.into_iter().find(|(_, is)| *is)?.0
             }
+            Message::Node(ToNode::DiskNearlyFull) => Self::FullDisk,
             _ if report_in(message).is_some() => Self::Report,
             _ => match request_in(message)?.1 {
                 LeaderRequest::Prepare(prepare) if prepare.lane().is_some() => Self::Batch,

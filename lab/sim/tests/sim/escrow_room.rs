@@ -81,7 +81,7 @@ fn a_deposit_in_a_private_escrow_is_refused_alike_whatever_its_amount_and_holds_
         assert!(!is_committed(&answer), "a deposit of {amount} was taken");
         let Answer::Settled { receipt, .. } = answer else { panic!("{answer:?}") };
         let took = market.world.now() - began;
-        assert_eq!(pending(&market.world, RIVALS), 0);
+        assert!(receipt.record.appended.is_empty());
         await_drained(&mut market.world);
         (receipt.record.verdict, receipt.record.attempts, took)
     });
@@ -368,7 +368,7 @@ fn a_refusal_applies_none_of_what_it_holds_whenever_a_leader_dies() {
     }
 }
 
-/// The refusals give way, and so go through the lane. That must not draw the deposits in after them.
+/// A refusal claims only that there is too little room, which a deposit cannot make untrue.
 #[test]
 fn deposits_with_room_meet_nobody_beside_a_stream_of_refusals() {
     let mut offers = Offers::new();
@@ -388,5 +388,5 @@ fn deposits_with_room_meet_nobody_beside_a_stream_of_refusals() {
         requests.push((50 * number + 25, offers.offer(2, 60, &[&large, &tiny])));
     }
     let lost = offers.lose_votes(requests);
-    assert!(!lost[..200].contains(&true) && lost[200..].contains(&true), "{lost:?}");
+    assert!(!lost.contains(&true), "{lost:?}");
 }

@@ -6,7 +6,7 @@ use hopwire_directory::{Command, QuotaSettings};
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Counter, Failure};
-use hopwire_sim::world::{Death, FOUNDER, Notice, World};
+use hopwire_sim::world::{Death, FOUNDER, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -82,12 +82,13 @@ fn a_full_follower_that_is_needed_catches_up_and_its_group_serves_reads_and_rese
     settled(ask_full(&mut world, &[full], GATEWAY, append(&[&cell], "second")));
 }
 
-/// These have the first rank, as retries do, so nothing but the vote can turn them away.
+/// Neither follower hears of the other's disk, so nothing but the vote turns away what runs there.
 #[test]
 fn neither_a_lane_nor_a_retry_stores_anything_on_a_controller_that_has_no_room() {
     let mut world = stage();
     let [cell, hot, other] = open_cells(&mut world);
     let (full, mut answers) = (followers(&world), Vec::new());
+    world.network.deaf_to.extend(full.map(|follower| (follower, Sign::FullDisk)));
     run_full(&mut world, &full, 500);
     for round in 0..20 {
         for gateway in DIRECTORY {

@@ -75,7 +75,9 @@ fn two_that_each_need_what_the_other_changes_settle_at_once() {
             world.request(gateway, send(changed, probe::RUN, &steps, "crossed"));
             world.run_for(ms(lead_ms));
         }
-        assert_eq!(attempts(&world.run_for(DATING + 2 * BACKING + ms(400))).len(), 2);
+        // A vote that is lost, and a batch for each. A reservation's life alone is 500 ms.
+        let batch = ms(60) + SEALING + 2 * BACKING;
+        assert_eq!(attempts(&world.run_for(DATING + ms(180) + 2 * batch)).len(), 2);
     }
 }
 

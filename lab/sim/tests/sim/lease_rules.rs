@@ -92,8 +92,9 @@ fn a_writer_waits_outside_and_delays_nobody_else() {
     };
     let alone = other(&mut play);
     let writer = play.begin(gateway, 0, &["append $0", "append $2"]);
-    play.read_for(ms(100));
-    for _ in 0..3 {
+    // Until its one vote has been refused, and has let go of what it held.
+    play.read_for(ms(100) + DATING + 2 * BACKING);
+    for _ in 0..2 {
         let took = other(&mut play);
         assert!(took < alone + ms(30), "{took:?}, and {alone:?} with no writer");
     }

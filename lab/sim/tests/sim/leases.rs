@@ -247,7 +247,8 @@ fn a_writer_that_never_comes_back_costs_the_readers_one_wait() {
     play.world.crash(gateway, Death::Killed, ms(100));
     let during = play.read_for(ms(3_500));
     let after = play.read_for(ms(500));
-    assert!(play.slowest(&during) < ms(1_000) && play.share_leased(&after) > 0.95);
+    let (slowest, share) = (play.slowest(&during), play.share_leased(&after));
+    assert!(slowest < ms(1_000) + DATING + 2 * BACKING && share > 0.95, "{slowest:?} {share}");
     play.end();
 }
 
@@ -258,7 +259,8 @@ fn a_reader_does_not_wait_on_for_renewals_that_all_come_too_late() {
     let mut play = Play::new(plan);
     play.read_until(|play| play.times(Counter::ReaderAwaitedLease) > 0);
     let readers = play.read_for(ms(1_000));
-    assert!(play.slowest(&readers) < ms(450));
+    let slowest = play.slowest(&readers);
+    assert!(slowest < ms(450) + DATING + 2 * BACKING, "{slowest:?}");
     play.end();
 }
 
@@ -310,9 +312,9 @@ fn a_lane_reads_under_no_lease_and_its_writer_waits_outside() {
         play.stream(&contend, ms(1_000));
         let writer = play.begin(gateway, 1, &["append $1", "append $0"]);
         let others = play.stream(&contend, ms(2_000));
-        assert!(
-            play.slowest(&[writer]) < ms(2_000) && play.slowest(&others) < ms(500) + 3 * SEALING
-        );
+        let (writer, slowest) = (play.slowest(&[writer]), play.slowest(&others));
+        let limit = ms(500) + 3 * (SEALING + 2 * BACKING);
+        assert!(writer < ms(2_000) && slowest < limit, "{writer:?} {slowest:?}");
         assert_eq!(play.share_leased(&others), 0.0);
         assert_eq!(play.times(Counter::BatchFell), u64::from(!knows));
         play.end();

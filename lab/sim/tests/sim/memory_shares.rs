@@ -66,19 +66,21 @@ fn so_do_those_that_wait_for_their_turn() {
 fn errands_that_find_no_leader_take_half_of_the_room_at_most() {
     let (mut world, [cell, ..]) = stage_post(small_room());
     let large = json!({"ballast": "x".repeat(LARGE_BYTES)});
-    world.request(GATEWAY, by("flood", &cell, "look", large, "k"));
+    // From another region it would go by way of a follower, wrapped.
+    let gateway = DIRECTORY[usize::from(region_of(&world, leader(&world, 0)))];
+    world.request(gateway, by("flood", &cell, "look", large, "k"));
     let is_prepare = |bytes: &[u8]| {
         bytes.len() > LARGE_BYTES && decode(bytes).is_ok_and(|it| request_in(&it).is_some())
     };
-    let prepare = (0..1_000).find_map(|_| {
-        world.run_for(ms(1));
+    let prepare = (0..20_000).find_map(|_| {
+        world.run_for(ms(1) / 20);
         world.in_flight().find(|(.., bytes)| is_prepare(bytes)).map(|(.., bytes)| bytes.to_vec())
     });
     let [survivor, others @ ..] = world.replicas(ControllerId(0));
     others.into_iter().for_each(|node| world.crash(node, Death::Killed, FOR_GOOD));
     world.crash(survivor, Death::Killed, ms(1_000));
     world.run_for(ms(10_000));
-    (0..30).for_each(|_| world.forge(GATEWAY, survivor, prepare.as_ref().unwrap()));
+    (0..30).for_each(|_| world.forge(gateway, survivor, prepare.as_ref().unwrap()));
     world.run_for(ms(50));
     assert_eq!(world.footprint(survivor).unwrap()["stranded requests"], 4);
 }
