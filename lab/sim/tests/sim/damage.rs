@@ -121,12 +121,13 @@ fn a_group_that_has_lost_a_commit_stops_and_says_so() {
 #[test]
 fn a_replica_that_must_start_again_for_damage_does_not_wait_for_a_peer_that_is_down() {
     let (mut world, cell) = checkpointing_stage();
-    let [a, _, c] = world.replicas(GROUP);
+    let [a, b, c] = world.replicas(GROUP);
     world.run_for(ms(1_000));
     world.crash(c, Death::Killed, FOR_GOOD);
     (0..world.sealed(a, GROUP)).for_each(|segment| world.rot_history(a, GROUP, segment));
     pay(&mut world, &cell, 0..3);
-    assert_eq!(replica_on(&world, a).consensus.counters.disks_trusted, 1);
+    assert_eq!(replica_on(&world, b).consensus.counters.incarnations_fenced, 1);
+    assert!(replica_on(&world, a).consensus.ready);
 }
 
 #[test]
@@ -134,7 +135,7 @@ fn a_replica_that_cannot_repair_what_it_needs_applies_nothing_but_still_makes_a_
     let (mut world, cell) = checkpointing_stage();
     let [a, b, c] = world.replicas(GROUP);
     world.run_for(ms(1_000));
-    world.pause(b, ms(1_000));
+    world.pause(b, ms(2_000));
     let sealed = world.sealed(b, GROUP);
     pay(&mut world, &cell, 0..1);
     world.run_for(ms(200));

@@ -88,7 +88,7 @@ fn a_loss_of_a_second_only_delays() {
     }
 }
 
-/// They commit, but may apply nothing.
+/// They sync entries, but can commit none.
 #[test]
 fn two_replicas_that_reach_only_each_other_pile_up_no_entries_and_serve_again_afterwards() {
     let mut world = stage();
@@ -103,7 +103,7 @@ fn two_replicas_that_reach_only_each_other_pile_up_no_entries_and_serve_again_af
     world.isolate(&pair, Cut { until: world.now() + FOR_GOOD, holds_messages: false });
     world.run_for(ms(10_000));
     let log = replica_on(&world, first).consensus;
-    assert!(log.applied < log.committed);
+    assert!(log.committed < log.last.index);
     assert_eq!(world.footprint(first).unwrap().get("proposed entries"), None);
     world.heal();
     await_service(&mut world, |_, _| {});

@@ -1,5 +1,5 @@
-//! Controller 2 has two replicas running and no leader, since one of them has restarted and must
-//! hear from the third before it votes.
+//! Controller 2 has two replicas running and no leader, since both have restarted, and neither
+//! can claim a term without the vote of the third.
 
 use std::time::Duration;
 
@@ -19,9 +19,9 @@ const LEADERLESS: ControllerId = ControllerId(2);
 fn stage_without_majority(link_delay: Duration) -> (World, String) {
     let mut world = stage_planned(Plan { link_delay, ..Plan::ordinary(1, 3) });
     let [.., cell] = open_cells(&mut world);
-    let [restarted, _, dead] = world.replicas(LEADERLESS);
+    let [first, second, dead] = world.replicas(LEADERLESS);
     world.crash(dead, Death::Killed, FOR_GOOD);
-    world.crash(restarted, Death::Killed, ms(1));
+    [first, second].into_iter().for_each(|node| world.crash(node, Death::Killed, ms(1)));
     world.run_for(ms(3_000));
     (world, cell)
 }

@@ -18,11 +18,22 @@ use crate::group::scheme::Rules;
 use crate::message::Rpc;
 use crate::{GroupRequest, Landmark};
 
+/// Longer than the directory takes to replace its own leader.
+const TIMEOUTS_WITHOUT_LANDMARK: u32 = 6;
+
 /// The last that this replica has asked for.
 #[derive(Default)]
 pub(super) struct Landmarks {
     asked: LogPosition,
     ask_again_at: Moment,
+    /// Since when commits have waited for the directory, with no new landmark logged.
+    awaited_since: Option<Moment>,
+}
+
+impl Landmarks {
+    pub fn note_progress(&mut self) {
+        self.awaited_since = None;
+    }
 }
 
 impl Granted {
@@ -92,10 +103,19 @@ impl Group {
         if is_due || (is_awaited && position > landmarks.asked) {
             let landmark = Landmark { position, members: listing.members.clone() };
             let ask_again_at = self.now + self.settings.tuning.landmark_every;
+            let awaited_since = landmarks.awaited_since.or(is_awaited.then_some(self.now));
             let granted = self.granted_mut();
             granted.request = Some(GroupRequest::Landmark { landmark, is_awaited });
-            granted.landmarks = Landmarks { asked: position, ask_again_at };
+            granted.landmarks = Landmarks { asked: position, ask_again_at, awaited_since };
         }
+    }
+
+    /// Whether a leader has waited so long for a landmark that it should resign. Its owner would
+    /// pile up entries meanwhile, and a peer may have a way to the directory.
+    pub(in crate::group) fn has_lost_the_directory(&self) -> bool {
+        let Rules::Granted(granted) = &self.rules else { return false };
+        let patience = self.settings.tuning.election_timeout * TIMEOUTS_WITHOUT_LANDMARK;
+        granted.landmarks.awaited_since.is_some_and(|since| self.now.since(since) >= patience)
     }
 
     pub(in crate::group) fn landmark_wakeup(&self) -> Moment {

@@ -139,6 +139,9 @@ impl Group {
         let (term, landmark) = place(&reply);
         let has_moved =
             known.is_none_or(|it| it.record.landmark.members != reply.record.landmark.members);
+        if known.is_none_or(|known| known.record.landmark.position < landmark) {
+            granted.landmarks.note_progress();
+        }
         if known.is_none_or(|known| known.record.term < term) {
             granted.term_seen_at = now;
         }

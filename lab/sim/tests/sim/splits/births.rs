@@ -142,18 +142,18 @@ fn a_child_recovers_from_one_sound_log_beside_a_gap_and_a_node_that_slept_throug
 }
 
 #[test]
-fn a_child_of_two_voters_promotes_the_third_when_it_returns() {
+fn a_child_that_is_born_short_goes_full_when_the_third_returns() {
     let (mut world, Cells { upper, .. }) = stage_with_halves();
-    let [leader, _, demoted] = leader_first(&world, 0);
-    world.crash(demoted, Death::PowerCut, FOR_GOOD);
-    let voters = |world: &World, group: ControllerId| {
-        world.replica(leader, group).unwrap().consensus.configuration.voters.len()
-    };
-    run_until(&mut world, |world| voters(world, PARENT) == 2);
+    let [leader, _, absent] = leader_first(&world, 0);
+    world.crash(absent, Death::PowerCut, FOR_GOOD);
+    let is_full =
+        |world: &World, group: ControllerId| world.replica(leader, group).unwrap().consensus.full;
+    run_until(&mut world, |world| !is_full(world, PARENT));
     split(&mut world);
-    assert_eq!(voters(&world, CHILD), 2);
+    assert!(!is_full(&world, CHILD));
     world.heal();
     await_drained(&mut world);
+    run_until(&mut world, |world| is_full(world, CHILD));
     world.crash(leader, Death::PowerCut, FOR_GOOD);
     settled(world.ask(GATEWAY, append(&[&upper], "child")));
 }
