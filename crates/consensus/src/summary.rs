@@ -52,3 +52,27 @@ pub(crate) fn contradicts(ends: &[LogPosition], entry: LogPosition) -> bool {
     let is_covered = ends.first().is_some_and(|first| first.term <= entry.term);
     is_covered && !ends.iter().any(|end| end.term == entry.term && end.index >= entry.index)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(term: u64, index: u64) -> LogPosition {
+        LogPosition { term, index }
+    }
+
+    #[test]
+    fn a_log_lacks_an_entry_if_its_term_ends_before_it() {
+        let ends = [at(1, 1), at(2, 5), at(4, 9)];
+        let entries = [at(2, 5), at(2, 6), at(3, 6), at(4, 6)];
+        assert_eq!(entries.map(|it| contradicts(&ends, it)), [false, true, true, false]);
+    }
+
+    #[test]
+    fn terms_that_are_no_longer_listed_are_not_taken_for_lost() {
+        let mut ends = Vec::new();
+        (1..=100).for_each(|term| extend_ends(&mut ends, at(term, term)));
+        assert_eq!(ends.len(), TERMS_MAX);
+        assert!(!contradicts(&ends, at(3, 3)) && contradicts(&ends, at(90, 91)));
+    }
+}

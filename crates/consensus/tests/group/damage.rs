@@ -40,6 +40,58 @@ fn a_gap_that_ends_where_a_term_begins_is_closed_by_a_peer_that_never_saw_that_t
     }
 }
 
+#[test]
+fn a_log_whose_end_cannot_be_read_is_replaced_only_once_a_leader_has_what_it_lacks() {
+    for mut world in [World::settled(1, Tuning::default()), World::controller(1)] {
+        world.commit(1);
+        let last = world.status(1).last.index;
+        FOUNDERS.into_iter().for_each(|node| world.crash(node));
+        world.restart_with(1, world.disk(1).with_hole(last..last + 1));
+        world.machine(1).process.as_mut().unwrap().group.rewrite_log();
+        world.run(5000);
+        assert!(!world.disk(1).log.before_damage.is_empty(), "it was replaced");
+        [0, 2].into_iter().for_each(|node| world.start(node));
+        world.run(5000);
+        assert!(world.disk(1).log.before_damage.is_empty());
+        assert_eq!(FOUNDERS.map(|node| world.applied(node)), [1; 3]);
+    }
+}
+
+#[test]
+fn a_log_whose_end_cannot_be_read_is_not_replaced_because_a_gap_in_it_has_been_filled() {
+    for mut world in [World::settled(1, Tuning::default()), World::controller(1)] {
+        world.commit(4);
+        let last = world.status(1).last.index;
+        FOUNDERS.into_iter().for_each(|node| world.crash(node));
+        world
+            .restart_with(1, world.disk(1).with_hole(last - 2..last - 1).with_hole(last..last + 1));
+        assert!(world.status(1).gap.is_some());
+        world.start(0);
+        world.run(5000);
+        assert!(world.status(1).gap.is_none());
+        assert!(!world.disk(1).log.before_damage.is_empty(), "it was replaced");
+        world.start(2);
+        world.run(5000);
+        assert!(world.disk(1).log.before_damage.is_empty());
+        assert_eq!(FOUNDERS.map(|node| world.applied(node)), [4; 3]);
+    }
+}
+
+/// Offers, unlike appends, go one at a time.
+#[test]
+fn a_long_gap_is_filled_by_more_than_one_entry_at_a_time_however_small_appends_are() {
+    let mut world = World::settled(1, Tuning { append_bytes: 1, ..Tuning::default() });
+    let first = world.status(1).last.index + 1;
+    world.commit(101);
+    world.crash(1);
+    world.propose(0);
+    world.restart_with(1, world.disk(1).with_hole(first..first + 100));
+    assert!(world.status(1).gap.is_some());
+    world.run_until(20_000, |world| world.applied(1) == 102).unwrap();
+    let offers = world.status(1).counters.gaps_narrowed;
+    assert!((1..=25).contains(&offers), "it took {offers} offers");
+}
+
 /// A checkpoint might not do: the history in it may be damaged where only the laggard can mend it.
 #[test]
 fn the_log_that_is_kept_for_a_laggard_still_serves_it_after_a_restart() {

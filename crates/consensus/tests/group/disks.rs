@@ -202,6 +202,28 @@ fn a_hole_below_the_checkpoint_does_not_cost_later_entries_at_the_next_start() {
 }
 
 #[test]
+fn a_rejection_that_comes_after_a_snapshot_does_not_have_it_sent_for_ever() {
+    let mut world = settled();
+    for _ in 0..2 {
+        world.propose(0);
+        world.run(30_000);
+    }
+    world.set_link(2, 0, Link::Holding);
+    world.restart_with(2, Disk::default());
+    // Each time that the follower speaks, all that it has said before arrives again behind it.
+    let mut said = Vec::new();
+    for _ in 0..3000 {
+        world.run(1);
+        if !world.held.is_empty() {
+            said.append(&mut world.held);
+            said.iter().rev().for_each(|packet| world.deliver(packet.clone()));
+        }
+    }
+    assert_eq!(world.status(2).counters.snapshots_installed, 1);
+    assert_heals(&mut world);
+}
+
+#[test]
 fn empty_disks_never_found_a_group() {
     let mut world = World::new(1);
     for node in FOUNDERS {

@@ -7,9 +7,13 @@ use hopwire_consensus::Carried;
 use rand::Rng;
 
 use crate::faults::{Storm, run_seeds, seeds, short_or_usual};
-use crate::world::{CALM, FOUNDERS, NODES, Weather, World};
+use crate::world::{CALM, Disk, FOUNDERS, NODES, Weather, World};
 
 const ROUNDS: usize = 80;
+
+fn is_serving(world: &World) -> bool {
+    world.leader().is_some()
+}
 
 impl Storm {
     fn forgetful(mut world: World, seed: u64) -> Self {
@@ -59,7 +63,9 @@ impl Storm {
         if self.pick(&[true, false, false]) {
             self.world.open_links();
             self.start_all();
-            let is_full = |world: &World| world.leader().is_some_and(|it| world.status(it).full);
+            let is_full = |world: &World| {
+                world.leader().is_some_and(|it| world.grantor.is_none() || world.status(it).full)
+            };
             self.world.run_until(6000, is_full);
         }
         let span_ms = self.pick(&[3, 30, 150, 600, 1500]);
@@ -83,15 +89,17 @@ impl Storm {
     fn cut_a_log_short(&mut self) {
         let node = self.pick(&self.world.hosts());
         let node = self.crash_liar(node);
-        let (mut disk, lost) = (self.world.machine(node).disk.clone(), self.pick(&[1, 3, 1000]));
-        let place = self.world.random.random_range(0..=disk.log.entries.len());
-        let later = disk.log.entries.split_off(place);
-        disk.log.note_lost_writes();
-        disk.log.entries.extend(later.into_iter().skip(lost));
+        let disk = self.world.disk(node);
+        let logged = Vec::from_iter(
+            disk.log.entries.iter().map(|it| it.position.index).chain([u32::MAX.into()]),
+        );
+        let (first, count) = (self.pick(&logged), self.pick(&[1, 3, 1000]));
+        let disk = disk.with_hole(first..first + count);
         self.world.restart_with(node, disk);
     }
 
-    fn bring_back_true_disks_if_stopped(&mut self) {
+    /// Ends every fault but those of the disks, and says whether a leader then serves.
+    fn heals(&mut self) -> bool {
         self.refresh_maps();
         self.start_all();
         let world = &mut self.world;
@@ -99,9 +107,12 @@ impl Storm {
         world.release_held();
         world.weather = Weather { load: 0.01, ..CALM };
         world.grantor.iter_mut().for_each(|it| (it.cut_off, it.commit_ms) = (Vec::new(), 0));
-        let is_serving = |world: &World| world.leader().is_some();
         world.run(4000);
-        if world.run_until(30_000, is_serving).is_some() {
+        world.run_until(30_000, is_serving).is_some()
+    }
+
+    fn bring_back_true_disks_if_stopped(&mut self) {
+        if self.heals() {
             return;
         }
         self.count_path("stopped");
@@ -136,6 +147,37 @@ fn a_controller_loses_nothing_to_two_forgetful_disks() {
         storm
     });
     assert_ran(&paths, &["moves_begun", "promotions_begun", "gaps_given_up", "stopped"]);
+}
+
+/// Every disk may be emptied or damaged at once, as long as each can tell.
+#[test]
+fn known_losses_on_any_number_of_a_controllers_disks_are_made_good_or_said() {
+    let paths = run_seeds(seeds(), |seed| {
+        let mut storm = Storm::forgetful(World::new(seed).granted(), seed);
+        storm.liars_max = FOUNDERS.len();
+        for _ in 0..ROUNDS / 4 {
+            storm.disturb_directory();
+            storm.await_something();
+            let node = storm.pick(&FOUNDERS);
+            match storm.world.random.random_range(0..8) {
+                0 => storm.world.restart_with(node, Disk::default()),
+                1..=2 => storm.cut_a_log_short(),
+                3 => FOUNDERS.into_iter().for_each(|node| storm.restart(node)),
+                4 => storm.world.isolate(node),
+                _ => {}
+            }
+        }
+        if storm.heals() {
+            storm.heal_after_moves();
+        } else {
+            storm.count_path("stopped");
+            let statuses = FOUNDERS.map(|node| storm.world.status(node));
+            assert!(statuses.iter().any(|it| it.lacks_commits()), "it is silent: {statuses:?}");
+        }
+        FOUNDERS.into_iter().for_each(|node| storm.count_paths(node));
+        storm
+    });
+    assert_ran(&paths, &["stopped", "gaps_narrowed"]);
 }
 
 #[test]

@@ -56,6 +56,29 @@ fn a_killed_leader_is_replaced_within_a_second_and_sooner_if_its_links_close() {
 }
 
 #[test]
+fn two_survivors_do_not_split_the_vote_again_and_again() {
+    for (delay_ms, restarted) in [30, 60, 100, 200].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let terms_and_ms = |seed| {
+            let mut world = World::settled(seed, Tuning::default());
+            world.weather.delay_ms = delay_ms;
+            world.run(1000 + seed);
+            let term = world.status(0).term;
+            // Nodes 0 and 1 are left, or 1 and 2.
+            world.crash(if restarted == 0 { 2 } else { 0 });
+            world.crash(restarted);
+            world.run(1000);
+            world.machine(restarted).trust_disk = true;
+            world.start(restarted);
+            let took = world.await_leader(120_000);
+            (world.status(1).term - term, took)
+        };
+        let worst = (0..100).map(terms_and_ms).max().unwrap();
+        println!("{delay_ms} ms links, node {restarted}: at worst {worst:?} terms and ms");
+        assert!(worst.0 <= if delay_ms > 100 { 10 } else { 5 });
+    }
+}
+
+#[test]
 fn a_leader_with_a_stalled_disk_is_replaced_and_later_gets_the_lead_back() {
     let mut world = busy(1, Tuning::default());
     world.machine(0).disk_stalled_until = world.now_ms + 5000;

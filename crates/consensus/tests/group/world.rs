@@ -179,11 +179,43 @@ impl World {
 
     /// A quiet group that node 0 leads.
     pub fn settled(seed: u64, tuning: Tuning) -> Self {
-        let mut world = Self { tuning, ..Self::new(seed) };
-        FOUNDERS.into_iter().for_each(|node| world.start(node));
-        world.run(1000);
-        assert_eq!(world.leader(), Some(0));
+        Self { tuning, ..Self::new(seed) }.settle()
+    }
+
+    /// The same of a controller, which is then full.
+    pub fn controller(seed: u64) -> Self {
+        let world = Self::new(seed).granted().settle();
+        assert!(world.status(0).full);
         world
+    }
+
+    pub fn settle(mut self) -> Self {
+        NODES.into_iter().for_each(|node| self.start(node));
+        self.run(1000);
+        assert_eq!(self.leader(), Some(0));
+        self
+    }
+
+    pub fn restart(&mut self, node: u8) {
+        self.crash(node);
+        self.start(node);
+    }
+
+    /// The leader proposes so many entries, each in a write of its own, and they are applied.
+    #[track_caller]
+    pub fn commit(&mut self, count: u64) {
+        for _ in 0..count {
+            let (leader, before) = (self.leader().expect("nobody leads"), self.history.count());
+            self.propose(leader);
+            self.run_until(2000, |world| world.history.count() > before)
+                .expect("it does not commit");
+        }
+        self.run(200);
+    }
+
+    #[track_caller]
+    pub fn await_leader(&mut self, limit_ms: u64) -> u64 {
+        self.run_until(limit_ms, |world| world.leader().is_some()).expect("nobody leads")
     }
 
     pub fn now(&self) -> Moment {
@@ -209,6 +241,10 @@ impl World {
             None => it.has_forgotten_nothing(),
         };
         self.process(node).is_some() && is_sound(self.status(node))
+    }
+
+    pub fn disk(&self, node: u8) -> Disk {
+        self.machines[usize::from(node)].disk.clone()
     }
 
     pub fn applied(&self, node: u8) -> u64 {
@@ -509,6 +545,17 @@ impl World {
     fn launch(&mut self, packet: Packet) {
         let at = self.arrival();
         self.in_flight.entry(at).or_default().push(packet);
+    }
+}
+
+impl Disk {
+    /// As if the writes of the entries with these indexes could not be read.
+    pub fn with_hole(mut self, lost: Range<u64>) -> Self {
+        let place = self.log.entries.partition_point(|it| it.position.index < lost.start);
+        let later = self.log.entries.split_off(place);
+        self.log.note_lost_writes();
+        self.log.entries.extend(later.into_iter().filter(|it| it.position.index >= lost.end));
+        self
     }
 }
 

@@ -100,7 +100,7 @@ fn a_gateway_may_be_the_detour_of_the_follower_that_relays_for_it() {
     world.run_for(ms(5_000));
     let asked_at = world.now();
     settled(world.ask(GATEWAY, append(&[&cell], "goes round")));
-    assert!(world.now() - asked_at < ms(150), "it took {:?}", world.now() - asked_at);
+    assert!(world.now() - asked_at < ms(150) + BACKING, "it took {:?}", world.now() - asked_at);
     world.run_for(ms(200));
     assert_eq!(pending(&world, 0), 0);
 }

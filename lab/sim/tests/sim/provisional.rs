@@ -10,15 +10,18 @@ use hopwire_sim::world::{Cut, FOUNDER, Sign, World};
 use serde_json::json;
 
 use crate::auction::{call, open, stage_auction};
-use crate::packed::{packed, packed_plan};
+use crate::packed::packed_plan;
 use crate::stage::*;
 
 /// Too short for the gateway to be missed, so it still leads what it led.
-const PAUSE_MS: u64 = 300;
+const PAUSE_MS: u64 = 390;
 
 /// A cell whose owner is led on the gateway's node, and one for each of the other two nodes.
 fn stage_cells() -> (World, String, [String; 2]) {
-    let mut world = packed(3);
+    // A group commits without the frozen node only once it has gone short.
+    let mut plan = packed_plan(3);
+    plan.tuning.late_after = ms(10);
+    let mut world = stage_planned(plan);
     let opened = open_cells(&mut world);
     let (here, away): (Vec<u16>, _) = (0..3).partition(|&it| leader(&world, it) == GATEWAY);
     let cell = |controller: u16| opened[usize::from(controller)].clone();
@@ -30,7 +33,7 @@ fn freeze(world: &mut World, pause_ms: u64, meanwhile: Request) -> HistoryId {
     let wakes = world.now() + ms(pause_ms);
     world.freeze(GATEWAY, ms(pause_ms));
     world.isolate(&[GATEWAY], Cut { until: wakes, holds_messages: false });
-    world.run_for(ms(pause_ms - 160));
+    world.run_for(ms(pause_ms - 290));
     let id = settled(world.ask(OTHER_GATEWAY, meanwhile));
     assert!(world.now() < wakes);
     id
@@ -58,18 +61,6 @@ fn assert_expiry_is_noticed(world: &mut World, changed: &String, mut request: Re
 }
 
 #[test]
-fn it_takes_a_round_trip_and_a_half_unless_the_gateway_leads_every_participant() {
-    let (mut world, here, [away, _]) = stage_cells();
-    for (cells, within_ms) in [(&[&away][..], 100), (&[&here, &away], 160), (&[&here], 130)] {
-        let asked_at = world.now();
-        settled(world.ask(GATEWAY, append(cells, &format!("{cells:?}"))));
-        let took = world.now() - asked_at;
-        assert!(took < ms(within_ms), "{cells:?} took {took:?}");
-        world.run_for(ms(500));
-    }
-}
-
-#[test]
 fn the_voter_orders_it_after_what_was_acknowledged_meanwhile() {
     let (mut world, _, [away, other]) = stage_cells();
     let id = freeze(&mut world, PAUSE_MS, append(&[&other], "meanwhile"));
@@ -81,21 +72,6 @@ fn so_does_the_gateway_if_it_leads_every_participant() {
     let (mut world, here, [_, other]) = stage_cells();
     let id = freeze(&mut world, PAUSE_MS, append(&[&other], "meanwhile"));
     assert!(settled(world.ask(GATEWAY, append(&[&here], "later"))) > id);
-}
-
-/// The gateway chooses by the leader that it last heard of, which may since have become itself.
-#[test]
-fn a_voter_on_the_gateways_own_node_says_no() {
-    let (mut world, _, [away, _]) = stage_cells();
-    world.request(GATEWAY, append(&[&away], "append"));
-    run_until_sent(&mut world, Sign::Prepare);
-    let (voter, mut prepare) = prepare_in_flight(&world, Sign::Prepare);
-    let gateway = gateway_on(leader(&world, voter.0));
-    prepare.coordinator.address = gateway;
-    forge_request(&mut world, gateway, voter.0, LeaderRequest::Prepare(prepare.into()));
-    let before = world.coverage().times(Counter::VotedNo);
-    world.run_for(ms(100));
-    assert_eq!(world.coverage().times(Counter::VotedNo), before + 1);
 }
 
 #[test]

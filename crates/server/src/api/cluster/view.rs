@@ -284,7 +284,11 @@ impl<'a> DiskView<'a> {
         let gap = consensus.gap.map(|gap| {
             (format!("the log lacks entries before {}", gap.before.index).into(), gap.is_stuck)
         });
-        Self::new(disk, gap)
+        let lost = consensus.lost_commit.map(|commit| {
+            let index = commit.index;
+            (format!("its group has lost commits up to {index}; keep this disk").into(), true)
+        });
+        Self::new(disk, gap.or(lost))
     }
 
     fn new(disk: &'a Health, gap: Option<(Cow<'a, str>, bool)>) -> Self {

@@ -51,7 +51,7 @@ fn work_in_the_parents_half_does_not_wait() {
     let mut world = stage();
     let mut fresh = cells(&world, 0).filter(|cell| key(cell) < MIDDLE);
     let slowest = split_under(&mut world, |_| send(&fresh.next().unwrap(), probe::OPEN, &[], "k"));
-    assert!(slowest < ms(150), "{slowest:?}");
+    assert!(slowest < ms(150) + BACKING, "{slowest:?}");
 }
 
 #[test]

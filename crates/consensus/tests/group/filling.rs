@@ -1,0 +1,29 @@
+//! An empty follower is filled while the load goes on.
+
+use hopwire_consensus::Tuning;
+
+use crate::world::{Disk, FOUNDERS, World};
+
+/// Every commit needs the slow one, so that sets the pace. Beyond 1.5 s it counts as stalled, and
+/// drops what it is sent meanwhile.
+#[test]
+fn commits_go_on_at_the_pace_of_a_slow_follower_while_the_other_is_filled() {
+    for (sync_ms, syncs) in [(100, 1), (400, 1), (700, 1), (1400, 2), (1600, 3), (2500, 3)] {
+        let mut world = World::new(1).granted();
+        world.tuning = Tuning { checkpoint_every_bytes: 1000, retain_bytes: 4000, ..world.tuning };
+        (world.snapshot_chunks, world.weather.load) = (2000, 0.2);
+        FOUNDERS.into_iter().for_each(|node| world.start(node));
+        world.run(3000);
+        world.restart_with(2, Disk::default());
+        world.run(300);
+        world.machine(1).group_sync_ms = sync_ms;
+        let (term, began) = (world.status(0).term, world.now_ms);
+        while world.status(2).counters.snapshots_installed == 0 {
+            let before = world.applied(0);
+            let pause = world.run_until(syncs * sync_ms + 200, |world| world.applied(0) > before);
+            assert!(pause.is_some(), "it stalls beside syncs of {sync_ms} ms");
+            assert!(world.now_ms < began + 16_000, "the filling takes 15 s beside a quick one");
+        }
+        assert_eq!((world.status(0).term, world.status(0).counters.snapshots_begun), (term, 1));
+    }
+}
