@@ -1,12 +1,11 @@
 //! As in [`crate::frozen`], but the gateway is alone in its region and has a replica of everything.
-//! So it runs a program before any other machine has told it the time.
 
 use hopwire_check::probe;
 use hopwire_directory::{Command, Credential};
 use hopwire_model::{Caller, Digest, HistoryId, Role, Time, Verdict, value};
 use hopwire_node::Request;
-use hopwire_protocol::{Answer, Counter, Failure, LeaderRequest};
-use hopwire_sim::world::{Cut, FOUNDER, Sign, World};
+use hopwire_protocol::{Answer, Failure};
+use hopwire_sim::world::{Cut, FOUNDER, World};
 use serde_json::json;
 
 use crate::auction::{call, open, stage_auction};
@@ -100,7 +99,7 @@ fn now_is_still_the_time_of_its_identifier() {
 }
 
 #[test]
-fn the_voter_refuses_a_catalog_that_is_out_of_date() {
+fn the_version_that_was_deployed_meanwhile_is_the_one_that_runs() {
     let (mut world, _, [away, _]) = stage_cells();
     let cut = Cut { until: world.now() + ms(6_000), holds_messages: false };
     world.freeze(GATEWAY, ms(6_000));
@@ -109,7 +108,8 @@ fn the_voter_refuses_a_catalog_that_is_out_of_date() {
     let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
     world.ask(OTHER_GATEWAY, Request::Command(deploy, FOUNDER));
     let answer = world.ask(GATEWAY, append(&[&away], "append"));
-    assert!(matches!(answer, Answer::Failed(Failure::OutOfDate)), "{answer:?}");
+    let Answer::Settled { receipt, .. } = &answer else { panic!("{answer:?}") };
+    assert_eq!(receipt.record.program, Digest::of(probe::NEXT_MODULE));
 }
 
 #[test]

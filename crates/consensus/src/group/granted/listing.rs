@@ -19,7 +19,7 @@ use crate::group::Group;
 /// Going short for a late member this soon after going full is a relapse.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 /// Each relapse doubles the wait before the group goes full again, up to this many times.
-const RELAPSES_MAX: u32 = 3;
+const RELAPSES_MAX: u32 = 2;
 
 /// How a leader's members keep up.
 #[derive(Default)]
