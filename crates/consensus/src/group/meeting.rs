@@ -24,6 +24,7 @@ impl Group {
         }
         self.counters.incarnations_fenced += u64::from(before.is_some());
         self.forget_follower(peer);
+        self.forget_download(peer);
         self.note_admission(peer);
         self.lose_leader(peer);
         self.note_news();

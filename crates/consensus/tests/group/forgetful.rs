@@ -11,6 +11,11 @@ use crate::world::{CALM, Disk, FOUNDERS, NODES, Weather, World};
 
 const ROUNDS: usize = 80;
 
+/// These storms are long, so by default they take a third of the usual seeds.
+fn some_seeds() -> impl Iterator<Item = u64> {
+    seeds().take(if std::env::var_os("SEEDS").is_some() { usize::MAX } else { 100 })
+}
+
 fn is_serving(world: &World) -> bool {
     world.leader().is_some()
 }
@@ -140,7 +145,7 @@ fn assert_ran(paths: &std::collections::BTreeMap<&str, u64>, wanted: &[&str]) {
 
 #[test]
 fn a_controller_loses_nothing_to_two_forgetful_disks() {
-    let paths = run_seeds(seeds(), |seed| {
+    let paths = run_seeds(some_seeds(), |seed| {
         let mut storm = Storm::forgetful(World::founded_on(&FOUNDERS, seed).granted(), seed);
         storm.run_forgetting(seed % 2 == 1);
         assert_eq!(storm.world.record().carried(storm.world.map), Carried::Fully);
@@ -152,7 +157,7 @@ fn a_controller_loses_nothing_to_two_forgetful_disks() {
 /// Every disk may be emptied or damaged at once, as long as each can tell.
 #[test]
 fn known_losses_on_any_number_of_a_controllers_disks_are_made_good_or_said() {
-    let paths = run_seeds(seeds(), |seed| {
+    let paths = run_seeds(some_seeds(), |seed| {
         let mut storm = Storm::forgetful(World::new(seed).granted(), seed);
         storm.liars_max = FOUNDERS.len();
         for _ in 0..ROUNDS / 4 {
@@ -182,7 +187,7 @@ fn known_losses_on_any_number_of_a_controllers_disks_are_made_good_or_said() {
 
 #[test]
 fn a_directory_of_four_or_five_loses_nothing_to_two_forgetful_disks() {
-    let paths = run_seeds(seeds(), |seed| {
+    let paths = run_seeds(some_seeds(), |seed| {
         let founders = &NODES[..if seed % 4 < 2 { 4 } else { 5 }];
         let mut storm = Storm::forgetful(World::founded_on(founders, seed), seed);
         storm.run_forgetting(seed % 2 == 1);

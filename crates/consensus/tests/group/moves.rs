@@ -123,7 +123,11 @@ impl Storm {
         for node in world.hosts() {
             assert_eq!(world.status(node).configuration.voters, world.map.wanted);
             assert_eq!(world.applied(node), world.history.count(), "something applied was lost");
-            assert!(!world.process(node).unwrap().store.is_exporting());
+            assert!(
+                !world.process(node).unwrap().store.is_exporting(),
+                "{node} {:?}",
+                statuses(world)
+            );
         }
     }
 }
