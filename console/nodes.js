@@ -45,7 +45,7 @@ function tile(node, rate, balancer) {
     harm && toggle(`demo/killed/${node.name}`, isKilled, isKilled ? "Start" : "Kill", node.name),
     element("small", { class: "clip" }, state),
     element("div", {}, replicas(node)),
-    node.detours.map(detour),
+    node.broken_links.map(detour),
     balancing(node, balancer).map((text) => element("small", { class: "warn clip", title: text }, text)),
   );
 }

@@ -20,18 +20,23 @@ pub struct Args {
     /// Show every group, however many there are
     #[arg(long)]
     all: bool,
+    /// Show only the nodes, with their addresses, and no group
+    #[arg(long, conflicts_with = "all")]
+    nodes: bool,
     #[command(flatten)]
     reporting: Reporting,
 }
 
-pub async fn run(Args { all, reporting }: Args) -> Result<ExitCode> {
+pub async fn run(Args { all, nodes, reporting }: Args) -> Result<ExitCode> {
     let cluster = reporting.client()?.cluster().await?;
     if reporting.json {
         say_json(&cluster)?;
         return Ok(ExitCode::SUCCESS);
     }
     say!("{}\n\n{}", headline(&cluster), node_table(&cluster));
-    show_groups(&cluster, all);
+    if !nodes {
+        show_groups(&cluster, all);
+    }
     if cluster.closed {
         say!(
             "\nThe cluster is CLOSED, so no send runs and no letter is delivered. `hopwire open` opens it."

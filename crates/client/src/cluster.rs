@@ -61,7 +61,7 @@ pub struct Node {
     /// Its groups take no new work until it has more free space.
     pub disk_nearly_full: bool,
     /// The peers that it reaches only through a third node.
-    pub detours: Vec<Detour>,
+    pub broken_links: Vec<Detour>,
     /// One for each group that is placed on it, running or not.
     pub replicas: Vec<ReplicaStatus>,
     /// Everything else.

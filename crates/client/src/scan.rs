@@ -121,7 +121,7 @@ impl Cursor<'_> {
 }
 
 /// Where the record can be read, and how long a key is remembered.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Controllers {
     /// Their ranges cover every key once.
     pub controllers: Vec<Controller>,
@@ -129,6 +129,21 @@ pub struct Controllers {
     pub receipt_retention_ms: u64,
     /// How far from its date a dated id can be created.
     pub dated_id_window_ms: u64,
+}
+
+/// [`Controllers`], as a node gives them.
+#[derive(Deserialize)]
+struct Listing {
+    controllers: Vec<Vec<Replica>>,
+    ranges: Vec<OwnedRange>,
+    receipt_retention_ms: u64,
+    dated_id_window_ms: u64,
+}
+
+#[derive(Deserialize)]
+struct OwnedRange {
+    controller: u16,
+    range: KeyRange,
 }
 
 impl Client {
@@ -146,7 +161,12 @@ impl Client {
 
     /// What an audit needs to know before it reads the record.
     pub async fn controllers(&self) -> Result<Controllers, Error> {
-        self.fetch("/v1/controllers").await?.success()?.json()
+        let Listing { controllers, ranges, receipt_retention_ms, dated_id_window_ms } =
+            self.fetch("/v1/controllers").await?.success()?.json()?;
+        let controller =
+            |(OwnedRange { controller: id, range }, replicas)| Controller { id, range, replicas };
+        let controllers = ranges.into_iter().zip(controllers).map(controller).collect();
+        Ok(Controllers { controllers, receipt_retention_ms, dated_id_window_ms })
     }
 
     /// A page of the record in a range of keys, still encoded. With `here`, only from the disk of

@@ -51,6 +51,7 @@ pub struct ClusterConfig {
     pub shared_hosts: Vec<String>,
     /// How many the cluster was founded with.
     pub controllers: u16,
+    #[serde(rename = "placement")]
     pub layout: Layout,
     /// Keeps the directory to three replicas, so that a rehearsal can strike each group apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -78,11 +79,11 @@ pub struct ClusterConfig {
     pub lease_reads_per_second: u32,
     /// How far from its date a dated id can be created. It cannot be edited once the cluster is
     /// founded: a longer one would let an id that has been forgotten be created again.
-    #[serde(with = "as_span")]
+    #[serde(default = "dated_id_window_default", with = "as_span")]
     pub dated_id_window: Duration,
     /// Without one, all history stays on the nodes. It can be added later, but not taken away.
     pub archive: Option<ArchiveConfig>,
-    /// In order of id. With `controllers` and `layout`, their names and regions decide where every
+    /// In order of id. With `controllers` and `placement`, their names and regions decide where every
     /// replica starts, so none of these may be edited once the cluster is founded.
     pub nodes: Vec<NodeConfig>,
     /// Of the nodes that came later, those that run with this copy of the file.
@@ -132,6 +133,10 @@ pub enum ConfigError {
     Unprotected(String),
     #[error("{0} is used twice; give each node ports of its own")]
     SharedAddress(String),
+}
+
+fn dated_id_window_default() -> Duration {
+    hopwire_model::DATED_ID_WINDOW_DEFAULT
 }
 
 fn lease_reads_per_second_default() -> u32 {

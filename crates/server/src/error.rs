@@ -26,7 +26,7 @@ pub enum NodeError {
     #[error("{path} belongs to another cluster ({owner}); choose another directory")]
     OtherCluster { path: PathBuf, owner: ClusterId },
     #[error(
-        "{0} was written with other nodes, regions, `controllers`, `layout` or `dated_id_window`; \
+        "{0} was written with other nodes, regions, `controllers`, `placement` or `dated_id_window`; \
          they are fixed when a cluster is founded, so change the configuration back"
     )]
     OtherPlacement(PathBuf),

@@ -186,7 +186,11 @@ fn register_node(registry: &mut Registry, status: &Status, placement: &Placement
             "Whether it refuses new work for want of space",
             status.is_disk_nearly_full.into(),
         ),
-        ("peers_detoured", "Peers reached only through a third node", status.detours.len() as i64),
+        (
+            "links_gone_round",
+            "Peers reached only through a third node",
+            status.detours.len() as i64,
+        ),
         ("placement_version", "The placement map that it has", placement.version().0 as i64),
     ] {
         registry.register(name, help, ConstGauge::new(value));

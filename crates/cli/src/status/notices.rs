@@ -123,7 +123,7 @@ fn explain_detours(cluster: &Cluster) {
     let lines = cluster.nodes.iter().flat_map(|node| {
         let line =
             |Detour { to, through }: &_| format!("{} reaches {to} through {through}", node.name);
-        node.detours.iter().map(line)
+        node.broken_links.iter().map(line)
     });
     list("Some links are down, so their traffic goes by way of a third node:", lines.collect());
 }

@@ -52,7 +52,7 @@ async fn a_cluster_in_four_regions_uses_them_all_and_survives_the_loss_of_any() 
 
 async fn detours(cluster: &TestCluster, name: &str) -> Vec<Detour> {
     let mut status = cluster.client_of(name).node_status().await.unwrap();
-    serde_json::from_value(status["detours"].take()).unwrap()
+    serde_json::from_value(status["broken_links"].take()).unwrap()
 }
 
 /// Controller 0 is led from the east and controller 1 from the west. Without a detour, each would

@@ -1,7 +1,7 @@
 //! Where each group's replicas are, and which of them lead.
 
 use axum::extract::State;
-use hopwire_model::{GroupId, KeyRange, NodeId, Placement};
+use hopwire_model::{ControllerId, GroupId, KeyRange, NodeId, Placement};
 use hopwire_protocol::Status;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -53,8 +53,10 @@ struct RangeView {
 
 #[derive(Serialize, ToSchema)]
 struct Controllers {
-    /// Their ranges cover every key once.
-    controllers: Vec<ControllerView>,
+    /// Each controller's replicas, in order of its id.
+    controllers: Vec<Vec<SourceView>>,
+    /// Each controller's keys, in the same order. They cover every key once.
+    ranges: Vec<OwnedRange>,
     /// How long a key is remembered, at least.
     receipt_retention_ms: u64,
     /// How far from its date a dated id can be created.
@@ -62,10 +64,9 @@ struct Controllers {
 }
 
 #[derive(Serialize, ToSchema)]
-struct ControllerView {
-    id: u16,
+struct OwnedRange {
+    controller: u16,
     range: RangeView,
-    replicas: Vec<SourceView>,
 }
 
 /// As much of a replica as an auditor needs, to choose one to read from.
@@ -145,14 +146,17 @@ pub async fn controllers(mut reading: Reading) -> Reply {
                 leader: replica.is_some_and(|replica| replica.leader == Some(node)),
             }
         };
-        let replicas = catalog.placement().replicas(controller).nodes().map(view).collect();
-        let range = RangeView::of(catalog.placement().range(controller));
-        ControllerView { id: controller.0, range, replicas }
+        catalog.placement().replicas(controller).nodes().map(view).collect()
+    };
+    let owned = |id: ControllerId| OwnedRange {
+        controller: id.0,
+        range: RangeView::of(catalog.placement().range(id)),
     };
     ok_in(
         reading.reservation(),
         &Controllers {
             controllers: catalog.placement().controllers().map(sources).collect(),
+            ranges: catalog.placement().controllers().map(owned).collect(),
             receipt_retention_ms: api.config.receipt_retention.as_millis() as u64,
             dated_id_window_ms: api.config.dated_id_window.as_millis() as u64,
         },

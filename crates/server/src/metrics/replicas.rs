@@ -18,8 +18,7 @@ const SUMS: &[(&str, &str, Reading)] = &[
     ("replicas_running", "Replicas that have started, and have not stopped", |_| 1),
     ("replicas_ready", "Replicas that have caught up", |it| it.consensus.ready.into()),
     ("replicas_asleep", "Replicas whose group is idle", |it| it.consensus.asleep.into()),
-    ("replicas_leaderless", "Replicas that know of no leader", |it| it.leader.is_none().into()),
-    ("terms", "The sum of its groups' terms, which rises with each election", |it| {
+    ("term", "The sum of its groups' terms, which rises with each election", |it| {
         it.consensus.term
     }),
     ("pending_votes", "Yes votes whose outcome is not known here", |it| it.pending.into()),
@@ -42,8 +41,12 @@ const SUMS: &[(&str, &str, Reading)] = &[
     ("archive_failing", "Replicas that the archive has lately failed", |it| {
         it.archive.failure.is_some().into()
     }),
-    ("log_unapplied_entries", "Entries that are committed, and not yet applied here", |it| {
-        it.consensus.committed.saturating_sub(it.consensus.applied)
+    ("log_committed_index", "The sum of the last entries known to be committed", |it| {
+        it.consensus.committed
+    }),
+    ("log_applied_index", "The sum of the last entries applied here", |it| it.consensus.applied),
+    ("log_checkpoint_index", "The sum of the last entries in a checkpoint", |it| {
+        it.consensus.checkpoint
     }),
     ("log_memory_bytes", "The part of the logs that is held in memory", |it| {
         it.consensus.log_bytes
@@ -55,10 +58,12 @@ pub fn register(registry: &mut Registry, status: &Status, placed: &[GroupId]) {
     let replicas = || status.replicas.iter();
     let sums = SUMS.iter().map(|&(name, help, read)| (name, help, replicas().map(read).sum()));
     let leaders = replicas().filter(|it| it.leader == Some(status.node)).count();
+    let are_led = replicas().all(|it| it.leader.is_some());
     let is_stalled = replicas().any(|it| it.consensus.disk_stalled);
     for (name, help, value) in sums.chain([
         ("replicas", "Replicas that are placed on this node", placed.len() as u64),
-        ("replicas_leading", "Replicas that lead their group", leaders as u64),
+        ("leader", "How many groups it leads", leaders as u64),
+        ("has_leader", "Whether each of its replicas knows of a leader", are_led.into()),
         ("disk_stalled", "Whether a write to the log is overdue", is_stalled.into()),
     ]) {
         registry.register(name, help, ConstGauge::new(value as i64));

@@ -51,7 +51,7 @@ pub enum Refusal {
     #[error("it belongs to another cluster; check the address")]
     Cluster,
     #[error(
-        "its nodes, regions, `controllers`, `layout` or `dated_id_window` differ; give both \
+        "its nodes, regions, `controllers`, `placement` or `dated_id_window` differ; give both \
          the same configuration"
     )]
     Placement,

@@ -70,7 +70,7 @@ pub struct NodeView<'a> {
     /// parts per million it gains.
     drifting_peers: BTreeMap<&'a str, i32>,
     /// The peers that it reaches only through a third node.
-    detours: Vec<DetourView<'a>>,
+    broken_links: Vec<DetourView<'a>>,
     /// The write-ahead log that its replicas share.
     log: Option<DiskView<'a>>,
     /// One for each group that is placed on it, running or not.
@@ -231,7 +231,7 @@ impl<'a> NodeView<'a> {
             drifting_peers: (status.iter().flat_map(|up| &up.drifts))
                 .map(|&(peer, ppm)| (placement.name(peer), ppm))
                 .collect(),
-            detours: status.iter().flat_map(|up| &up.detours).map(detour).collect(),
+            broken_links: status.iter().flat_map(|up| &up.detours).map(detour).collect(),
             log: status.map(|status| DiskView::new(&status.log, None)),
             replicas: placement.groups_on(node).map(replica).collect(),
             counters: status.map(|status| &status.counters),

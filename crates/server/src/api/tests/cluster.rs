@@ -59,7 +59,7 @@ async fn the_cluster_lists_replicas_that_do_not_run_and_names_detours_and_awaite
     let detoured = Status { detours: vec![(NodeId(4), NodeId(0))], ..holding(3, [rejoining]) };
     let cluster = get("/v1/cluster", vec![detoured, holding(4, [])]).await;
     let [east, west, north] = [3, 4, 5].map(|node| &cluster["nodes"][node]);
-    assert_eq!(east["detours"], json!([{"to": "west-2", "through": "east-1"}]));
+    assert_eq!(east["broken_links"], json!([{"to": "west-2", "through": "east-1"}]));
     // The directory's comes first, where there is one.
     let last = |node: &Value| node["replicas"].as_array().unwrap().last().unwrap().clone();
     assert_eq!(last(east)["waiting_for"], json!(["north-2"]));
