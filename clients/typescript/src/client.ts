@@ -86,7 +86,8 @@ export class Client {
    * destroyed. Keep it with the key: a resend must name the same id.
    */
   async datedId(kind: string, name: string): Promise<string> {
-    const { milliseconds } = await this.#fetch<{ milliseconds: number | bigint }>(path(["now"]));
+    type Now = { milliseconds: number | bigint };
+    const { milliseconds } = await this.#fetch<Now>(path(["now"]), ["milliseconds"]);
     return `${kind}:~${milliseconds}-${name}`;
   }
 

@@ -104,7 +104,8 @@ export class Cluster {
       if (performance.now() >= this.#discoverAt) this.#discover().catch(() => {});
       const dates = request.method === "POST" && this.#dates.headers(tries);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
-      const response = await this.#bestNode().exchange(signed, this.#timeoutMs + GRACE_MS);
+      const node = this.#bestNode();
+      const response = await node.exchange(signed, this.#timeoutMs + GRACE_MS);
       this.#dates.hear(response.time);
       if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
@@ -126,7 +127,8 @@ export class Cluster {
   async #discover(): Promise<void> {
     this.#discoverAt = performance.now() + DISCOVER_EVERY_MS;
     const request = { method: "GET", path: "/v1/nodes", headers: this.#headers } as const;
-    const list = success(await this.#bestNode().exchange(request, DISCOVER_EVERY_MS)) as NodeList;
+    const response = await this.#bestNode().exchange(request, DISCOVER_EVERY_MS);
+    const list = success(response, { ...request, members: ["nodes"] }) as NodeList;
     if (this.#isClosed) return;
     const before = this.#nodes;
     const chosen = chooseUrls(list, new URL(this.#given[0]!.url).protocol, this.#seed).map(

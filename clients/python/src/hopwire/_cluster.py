@@ -164,8 +164,9 @@ class Cluster:
     async def _discover(self, session: aiohttp.ClientSession) -> None:
         """If it fails, the nodes that it has will do until the next time."""
         with suppress(HopwireError):
-            request, wait = Request("GET", "/v1/nodes"), _DISCOVER_EVERY_SECONDS
-            listed = (await self._best_node().exchange(session, request, wait)).success()["nodes"]
+            request = Request("GET", "/v1/nodes", members=("nodes",))
+            response = await self._best_node().exchange(session, request, _DISCOVER_EVERY_SECONDS)
+            listed = response.success(request)["nodes"]
             urls = choose_urls(listed, URL(self._given[0].url).scheme, self._seed)
             chosen = [self._known.setdefault(url, Node(url, self._silence)) for url in urls]
             self._nodes = chosen + [node for node in self._given if node not in chosen]

@@ -58,7 +58,7 @@ impl<'a> ProgramView<'a> {
 
 /// The programs in force.
 #[utoipa::path(
-    get, path = "/v1/programs", tag = "programs",
+    get, path = "/v1/programs", tag = "programs", params(input::Timeout),
     responses((status = 200, body = Programs, description = "Each with its kinds and messages")),
 )]
 pub async fn programs(reading: Reading) -> Reply {
@@ -95,7 +95,7 @@ pub async fn deploy(State(api): Shared, headers: HeaderMap, body: Body) -> Reply
 
 /// Every version of every program that was ever deployed.
 #[utoipa::path(
-    get, path = "/v1/modules", tag = "audit",
+    get, path = "/v1/modules", tag = "audit", params(input::Timeout),
     responses((status = 200, body = Modules, description = "Those no longer in force too")),
 )]
 pub async fn modules(reading: Reading) -> Reply {
@@ -108,7 +108,8 @@ pub async fn modules(reading: Reading) -> Reply {
 
 /// One version's WebAssembly.
 #[utoipa::path(
-    get, path = "/v1/modules/{hash}", tag = "audit", params(("hash" = String, Path)),
+    get, path = "/v1/modules/{hash}", tag = "audit",
+    params(("hash" = String, Path), input::Timeout),
     responses((status = 200, content_type = "application/wasm", description = "As deployed")),
 )]
 pub async fn module(reading: Reading, InPath(hash): InPath<String>) -> Reply {

@@ -30,7 +30,7 @@ struct ListedNode<'a> {
 
 /// Where the nodes are, so that a client can follow a cluster as it grows and shrinks.
 #[utoipa::path(
-    get, path = "/v1/nodes", tag = "cluster",
+    get, path = "/v1/nodes", tag = "cluster", params(super::input::Timeout),
     responses((status = 200, body = NodeList, description = "Usually under a second old")),
 )]
 pub async fn nodes(reading: Reading) -> Reply {
