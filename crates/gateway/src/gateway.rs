@@ -78,6 +78,11 @@ impl Gateway {
             ToGateway::Found { read, found } => reads.handle_found(read, *found, view.now),
             ToGateway::Misrouted { read } => reads.handle_misrouted(read, view.now),
             ToGateway::HeldUp { read, by } => reads.handle_held_up(read, by),
+            ToGateway::WaitsFor { read, others } => {
+                reads.handle_waits_for(read, &others, memory.index, view, out)
+            }
+            ToGateway::Hailed { read, node } => reads.handle_hailed(read, node),
+            ToGateway::MetDamage { read, node } => reads.handle_damage(read, node),
             ToGateway::ArchiveFailed { read } => reads.handle_archive_failed(read, view.now),
         }
     }

@@ -3,22 +3,27 @@
 //! A scan names a range of keys, and not a controller. If splits have divided that range, its owners
 //! are asked one after the other, so that whoever scans need know nothing of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use hopwire_model::{Caller, ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS};
 use hopwire_protocol::{
-    Answer, Failure, Found, Message, Query, Read, Reader, SCAN_PAGE_BYTES, Shares, ToReplica,
+    Answer, Failure, Found, Message, Query, Read, Reader, SCAN_PAGE_BYTES, Shares, ToNode,
+    ToReplica,
 };
 use hopwire_task::timing::{FUTURE_SLACK, TICK};
 use hopwire_task::{Outputs, View};
 
 use crate::Requester;
 use crate::arrival::Arrival;
+use crate::blame::Blame;
 use crate::commit_wait::Final;
 use crate::memory::Memory;
 use crate::witnesses::Witnesses;
+
+/// A leader names a silent participant only once it has asked it twice, which takes about this long.
+const LITTLE_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Reads {
@@ -40,12 +45,34 @@ struct OpenRead {
     asked: Option<NodeId>,
     /// The next to be asked is another controller, so its nearest replica goes first.
     starts_afresh: bool,
-    /// Whom to name if time runs out, when the owner itself is not at fault.
-    held_up_by: Option<ControllerId>,
+    suspects: Suspects,
     /// How often a replica could not read the archive for it.
     archive_failures: u8,
     ask_at: Moment,
     deadline: Moment,
+}
+
+/// Whom to name if time runs out.
+#[derive(Default)]
+struct Suspects {
+    held_up_by: Option<ControllerId>,
+    /// Participants of attempts that the read has waited for, whose nodes have been hailed.
+    hailed: BTreeSet<ControllerId>,
+    answered: BTreeSet<NodeId>,
+    damaged: BTreeSet<NodeId>,
+}
+
+impl Suspects {
+    fn failure(&self, owner: ControllerId, blame: &Blame, view: &View) -> Failure {
+        let nodes = |controller: ControllerId| view.placement().replicas(controller).nodes();
+        if nodes(owner).all(|node| self.damaged.contains(&node)) {
+            return Failure::Damaged(owner);
+        }
+        let silent =
+            |&it: &ControllerId| nodes(it).filter(|it| !self.answered.contains(it)).count();
+        let lost = self.hailed.iter().copied().filter(|it| 2 * silent(it) >= nodes(*it).count());
+        blame.of(self.held_up_by.or_else(|| lost.max_by_key(silent)).unwrap_or(owner), view)
+    }
 }
 
 impl Reads {
@@ -72,7 +99,7 @@ impl Reads {
             arrival: Some(Arrival::new(serial, view)),
             asked: None,
             starts_afresh: false,
-            held_up_by: None,
+            suspects: Suspects::default(),
             archive_failures: 0,
             ask_at: view.now,
             deadline: view.now + timeout,
@@ -101,7 +128,37 @@ impl Reads {
 
     pub fn handle_held_up(&mut self, serial: u64, by: ControllerId) {
         if let Some(read) = self.open.get_mut(&serial) {
-            read.held_up_by = Some(by);
+            read.suspects.held_up_by = Some(by);
+        }
+    }
+
+    pub fn handle_waits_for(
+        &mut self,
+        serial: u64,
+        others: &[ControllerId],
+        gateway: u8,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        let Some(read) = self.open.get_mut(&serial) else { return };
+        for &other in others {
+            if view.placement().has_controller(other) && read.suspects.hailed.insert(other) {
+                for node in view.placement().replicas(other).nodes() {
+                    out.send(node, Message::Node(ToNode::Hail { gateway, read: serial }));
+                }
+            }
+        }
+    }
+
+    pub fn handle_hailed(&mut self, serial: u64, node: NodeId) {
+        if let Some(read) = self.open.get_mut(&serial) {
+            read.suspects.answered.insert(node);
+        }
+    }
+
+    pub fn handle_damage(&mut self, serial: u64, node: NodeId) {
+        if let Some(read) = self.open.get_mut(&serial) {
+            read.suspects.damaged.insert(node);
         }
     }
 
@@ -181,7 +238,7 @@ impl OpenRead {
             return Some(Answer::Failed(Failure::ArchiveUnavailable(owner)));
         }
         if is_overdue {
-            return Some(Answer::Failed(memory.blame.of(self.held_up_by.unwrap_or(owner), view)));
+            return Some(Answer::Failed(self.suspects.failure(owner, &memory.blame, view)));
         }
         let next = match self.asked.filter(|_| !std::mem::take(&mut self.starts_afresh)) {
             None => view.nearest_alive(owner),
@@ -198,6 +255,7 @@ impl OpenRead {
             query,
             at,
             reader: reader.clone(),
+            has_little_time: self.deadline < view.now + LITTLE_TIME,
         };
         out.send(next, Message::Replica(owner.into(), ToReplica::Read(Box::new(read))));
         (self.asked, self.ask_at) = (Some(next), view.now + 2 * view.timing.resend_after);

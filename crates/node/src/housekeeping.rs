@@ -10,7 +10,7 @@ use hopwire_directory::{
     SubscriberEvent,
 };
 use hopwire_model::{Digest, GroupId, Moment, NodeId, Placement, Store, Time};
-use hopwire_protocol::{Answer, Message, Overdraft, Ticket, ToNode, ToReplica};
+use hopwire_protocol::{Answer, Message, Overdraft, Ticket, ToGateway, ToNode, ToReplica};
 use hopwire_task::timing::MEASURE_LAG_EVERY;
 use hopwire_task::{Footprint, Local, Outputs, Snapshot, View};
 use rand::Rng;
@@ -249,6 +249,9 @@ impl Housekeeping {
         match message {
             ToNode::Ping(ping) => self.liveness.handle_ping(from, ping, &node.traffic, view),
             ToNode::Pong(pong) => self.liveness.handle_pong(from, pong, &node.traffic, view, out),
+            ToNode::Hail { gateway, read } => {
+                out.send(from, Message::Gateway(gateway, ToGateway::Hailed { read, node: view.me }))
+            }
             ToNode::Load(report) => self.balancing.hear(from, *report),
             ToNode::Lag(at, lag) if view.placement().has_node(at) => {
                 self.lag.hear(from, (at, lag), view, out)

@@ -94,6 +94,10 @@ pub enum Failure {
         "this needs old history of controller {0}, whose archive cannot be read; ask again later"
     )]
     ArchiveUnavailable(ControllerId),
+    #[error(
+        "every replica of controller {0} has damage in what this reads; `hopwire status` says whether that can be repaired"
+    )]
+    Damaged(ControllerId),
     #[error("the cluster is closed until its operator runs `hopwire open`; send again later")]
     Closed,
 }

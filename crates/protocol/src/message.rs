@@ -6,8 +6,8 @@ use hopwire_model::{Archived, Caller, ControllerId, FileId, GroupId, NodeId, Pie
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Read, Report, Run, RunResult, Stay,
-    ToNode,
+    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Participants, Read, Report, Run,
+    RunResult, Stay, ToNode,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +47,21 @@ pub enum ToGateway {
     HeldUp {
         read: u64,
         by: ControllerId,
+    },
+    /// A read that has little time waits on an attempt with these other participants.
+    WaitsFor {
+        read: u64,
+        others: Participants,
+    },
+    /// The answer to [`ToNode::Hail`].
+    Hailed {
+        read: u64,
+        node: NodeId,
+    },
+    /// This node's replica cannot read its copy of what a read needs.
+    MetDamage {
+        read: u64,
+        node: NodeId,
     },
     /// A read needs the archive, which has failed this replica.
     ArchiveFailed {

@@ -16,6 +16,11 @@ pub enum ToNode {
     Ping(Ping),
     /// `via` and `sent` are those of the ping which it answers.
     Pong(Ping),
+    /// Whether the node is there, for a read that cannot wait for the rounds of pings.
+    Hail {
+        gateway: u8,
+        read: u64,
+    },
     /// Work waits this long at this node: the sender, or one of another region that has told the sender.
     Lag(NodeId, Duration),
     /// The sender's is.

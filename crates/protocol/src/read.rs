@@ -17,6 +17,8 @@ pub struct Read {
     pub query: Query,
     pub at: HistoryId,
     pub reader: Reader,
+    /// Its gateway will give up before any inquiry could say what holds it up.
+    pub has_little_time: bool,
 }
 
 /// Whom a read counts against.

@@ -141,7 +141,7 @@ fn failed(failure: &Failure) -> (u16, Value) {
         | Failure::OverMemoryShare(_)
         | Failure::OverDiskShare(_)
         | Failure::DiskFull(_) => problem(429, "aborted", "overloaded"),
-        Failure::Unreachable(_) | Failure::NoClock | Failure::OutOfDate => {
+        Failure::Unreachable(_) | Failure::Damaged(_) | Failure::NoClock | Failure::OutOfDate => {
             problem(503, "aborted", "unreachable")
         }
         Failure::ArchiveUnavailable(_) => problem(503, "aborted", "archive_unavailable"),

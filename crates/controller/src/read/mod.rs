@@ -73,13 +73,10 @@ impl<S: Store> Replica<S> {
             Query::Receipt { key, .. } => obstacle(&self.state, Subject::Receipt(*key), read.at),
             Query::Scan(..) => scan::obstacle(&self.state, read.at),
         };
-        if let (Some(Obstacle::Pending(subject, _)), Some(leading)) = (&obstacle, &self.leading)
-            && let Some(by) = leading.recovery.silent_about(subject, &self.state)
+        if let Some(Obstacle::Pending(subject, _)) = &obstacle
+            && let Some(word) = self.explain_wait(&read, subject, view)
         {
-            out.send(
-                read.node,
-                Message::Gateway(read.gateway, ToGateway::HeldUp { read: read.serial, by }),
-            );
+            out.send(read.node, Message::Gateway(read.gateway, word));
         }
         let obstacle = match obstacle.map_or_else(|| Ok(self.answer(&read, out)), Err) {
             Err(obstacle) => obstacle,
@@ -93,6 +90,8 @@ impl<S: Store> Replica<S> {
             // Its gateway will ask another replica, and then this one again.
             Ok(Err(StoreError::Damaged(damage))) => {
                 out.count(Counter::ReadMetDamage);
+                let met = ToGateway::MetDamage { read: read.serial, node: view.me };
+                out.send(read.node, Message::Gateway(read.gateway, met));
                 return self.store.repair(damage);
             }
             Ok(answered) => return answered,
@@ -105,6 +104,21 @@ impl<S: Store> Replica<S> {
             self.wait(obstacle, Waiter::Read(read, began, portion), view);
         }
         Ok(())
+    }
+
+    /// So that a read which gives up does not name this controller, when another is at fault.
+    fn explain_wait(&self, read: &Read, subject: &Subject, view: &View) -> Option<ToGateway> {
+        if let Some(leading) = &self.leading
+            && let Some(by) = leading.recovery.silent_about(subject, &self.state)
+        {
+            return Some(ToGateway::HeldUp { read: read.serial, by });
+        }
+        self.group.leader(view.now).filter(|_| read.has_little_time)?;
+        let mut votes = self.state.pending().values().map(|pending| &pending.vote);
+        let vote = votes.find(|vote| vote.changes().any(|it| it == *subject))?;
+        let others =
+            vote.participants.iter().copied().filter(|&it| it != self.controller).collect();
+        Some(ToGateway::WaitsFor { read: read.serial, others })
     }
 
     fn answer(&mut self, read: &Read, out: &mut Outputs) -> StoreResult<()> {

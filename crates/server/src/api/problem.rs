@@ -229,7 +229,7 @@ impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         match &failure {
             Failure::Contended(object) => Code::Contended.because(&failure).about(object),
-            Failure::Unreachable(controller) => {
+            Failure::Unreachable(controller) | Failure::Damaged(controller) => {
                 Code::Unreachable.because(&failure).at(Some(*controller))
             }
             Failure::ArchiveUnavailable(controller) => {

@@ -80,6 +80,7 @@ impl Ending {
             Answer::Failed(
                 Failure::Unreachable(_)
                 | Failure::ArchiveUnavailable(_)
+                | Failure::Damaged(_)
                 | Failure::NoClock
                 | Failure::OutOfDate,
             ) => Self::Unreachable,
