@@ -55,6 +55,8 @@ impl ScanPages {
                 // Its gateway will ask another replica.
                 Err(StoreError::Damaged(damage)) => {
                     out.count(Counter::ReadMetDamage);
+                    let met = ToGateway::MetDamage { read, node: view.me };
+                    out.send(node, Message::Gateway(gateway, met));
                     store.repair(damage)?;
                 }
                 Err(error) => return Err(error),
