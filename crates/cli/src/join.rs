@@ -30,7 +30,7 @@ pub struct Arrival {
     address: NodeAddress,
     /// Only write the configuration and the key, and leave it to `hopwire node` to run
     #[arg(long)]
-    pub no_run: bool,
+    no_run: bool,
     #[command(flatten)]
     pub node: NodeArgs,
 }

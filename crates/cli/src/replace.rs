@@ -1,20 +1,14 @@
-//! `hopwire replace`: this machine takes over a dead node.
+//! `hopwire replace`: this machine becomes a new node in place of a dead one.
 //!
-//! A node outlives its machines, so this is only a change of address and key. The directory tells
-//! every node, and each of the newcomer's replicas catches up like any that returns with an empty disk.
+//! It takes the dead node's name and region, but not its id. That node is revoked, and its replicas move
+//! here as in any other move. So the old machine counts for nothing if it comes back.
 
 use std::process::ExitCode;
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use hopwire_client::Client;
-use hopwire_local::Takeover;
-use hopwire_server::config::NodeAddress;
+use hopwire_server::config::ClusterConfig;
 
 use crate::join::Arrival;
-
-const TELL_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,29 +23,20 @@ pub struct Args {
 }
 
 pub fn run(Args { token, url, arrival }: Args) -> Result<ExitCode> {
-    match crate::block_on(async { Ok(arrival.machine()?.replace(&url, &token).await?) })? {
-        Takeover::Saved(config) => arrival.finish(config),
-        Takeover::Provisional(config, client) => {
-            ensure!(
-                !arrival.no_run,
-                "the directory is stopped until this node runs; omit --no-run"
-            );
-            let name = arrival.node.name.clone();
-            let address = config.address(config.node_named(&name)?).clone();
-            say!(
-                "The directory is stopped, so {name} starts first. Let it run until its address is saved."
-            );
-            thread::spawn(move || crate::block_on(tell_directory(&client, &name, &address)));
-            arrival.finish(config)
-        }
+    let (machine, node) = (arrival.machine()?, &arrival.node);
+    // Found out before anything is revoked: a new node does not start on another's data.
+    if hopwire_server::holds_data(&node.data_dir) {
+        let config = ClusterConfig::load(&node.config)?;
+        let id = config.node_named(&node.name)?;
+        let has_replaced_it = config.joined.iter().any(|it| it.id == id)
+            && config.address(id).peer == machine.address.peer;
+        ensure!(
+            has_replaced_it,
+            "{} holds a node's data; start that with `hopwire node`, or give an empty --data-dir",
+            node.data_dir.display()
+        );
+        return arrival.finish(config);
     }
-}
-
-async fn tell_directory(client: &Client, name: &str, address: &NodeAddress) -> Result<()> {
-    let client = client.clone().with_patience(Duration::ZERO);
-    while client.relocate(name, &address.peer, &address.url).await.is_err() {
-        tokio::time::sleep(TELL_EVERY).await;
-    }
-    say!("The directory has saved {name}'s address. The old machine's key is still the node's.");
-    Ok(())
+    let config = crate::block_on(async { Ok(machine.replace(&url, &token).await?) })?;
+    arrival.finish(config)
 }

@@ -17,7 +17,7 @@ pub struct Args {
 pub async fn run(Args { node, connection }: Args) -> Result<ExitCode> {
     connection.client()?.revoke_machine(&node).await?;
     say!(
-        "Revoked the machine of {node}. Give that node another with `hopwire replace`, or drain it.
+        "Revoked the machine of {node}. Its replicas move to other nodes. `hopwire replace` adds a machine in its place.
 Clients will believe the old one until its certificate expires, so take its URL from their lists."
     );
     Ok(ExitCode::SUCCESS)

@@ -107,7 +107,7 @@ pub enum Rejection {
     #[error("this machine has been revoked or retired; to join again, start from an empty folder")]
     RevokedKey,
     #[error(
-        "the directory would lose its majority for good; use `hopwire replace`, which also revokes"
+        "the directory would lose its majority for good; first let its replicas leave the nodes that are revoked"
     )]
     StrandsDirectory,
     #[error(transparent)]

@@ -34,10 +34,10 @@ pub enum LocalError {
     #[error("{name} is running at {url}; stop it before replacing it")]
     StillRunning { name: String, url: String },
     #[error(
-        "the directory is stopped, so it cannot admit a new key; copy the node's old key to {0}, \
-         or first mend the directory as `hopwire status` says"
+        "the directory is stopped, so it cannot admit a machine; mend it as `hopwire status` says, \
+         which may be to start one of its nodes with `--gone {0}`, and then run this again"
     )]
-    NeedsOldKey(PathBuf),
+    DirectoryStopped(String),
     #[error(transparent)]
     Token(#[from] hopwire_server::joining::NotAToken),
     #[error("this cluster was founded with {0}; ask for the same, or choose another folder")]

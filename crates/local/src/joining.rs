@@ -21,14 +21,6 @@ pub struct Machine {
     pub keys: KeyFolder,
 }
 
-/// How a machine has taken a node over.
-pub enum Takeover {
-    Saved(ClusterConfig),
-    /// The directory is stopped, and may need this very node. So the machine runs first, with the
-    /// node's old key, and must then tell the directory where it is.
-    Provisional(ClusterConfig, Client),
-}
-
 impl Machine {
     /// It may be repeated at any point, with the same token or another, and adds only one node.
     pub async fn join(&self, region: &str, token: &JoinToken) -> Result<ClusterConfig, LocalError> {
@@ -58,10 +50,10 @@ impl Machine {
         self.settle(config, &welcome, &key)
     }
 
-    /// Takes over the node of its name, whose last machine is then shut out. It asks the nodes at
+    /// Becomes a new node in place of the one that has its name, which is revoked. It asks the nodes at
     /// `urls`, and then those of its configuration.
-    pub async fn replace(&self, urls: &[String], token: &str) -> Result<Takeover, LocalError> {
-        let (name, mut config) = (&self.name, ClusterConfig::load(&self.config_path)?);
+    pub async fn replace(&self, urls: &[String], token: &str) -> Result<ClusterConfig, LocalError> {
+        let (name, config) = (&self.name, ClusterConfig::load(&self.config_path)?);
         let others = config.listed().filter(|node| node.name != *name);
         let client = Client::new(urls.iter().chain(others.map(|node| &node.address.url)), token)?;
         let client = client.with_trust(&self.trust(config.uses_tls())?);
@@ -70,32 +62,17 @@ impl Machine {
             if node.up && node.name == *name {
                 return Err(LocalError::StillRunning { name: node.name, url: node.url });
             }
-            // Others may have moved since this copy of the configuration was made.
-            if let Ok(id) = config.node_named(&node.name) {
-                *config.address_mut(id) = NodeAddress { peer: node.peer, url: node.url };
-            }
         }
         if cluster.outages.iter().any(|outage| outage.controller.is_none()) {
-            return Ok(Takeover::Provisional(self.stand_in(config)?, client));
+            return Err(LocalError::DirectoryStopped(name.clone()));
         }
+        // If this command is held up, it must not replace a machine that has come meanwhile.
+        let client = client.as_of(cluster.catalog_version);
         let (key, path) = (PrivateKey::generate()?, format!("/v1/members/{name}/machine"));
         let newcomer = self.newcomer(&key, config.uses_tls());
         let welcome = client.command(Method::PUT, &path, &newcomer).await?;
         self.keys.save_key(name, &key)?;
-        self.settle(config, &welcome, &key).map(Takeover::Saved)
-    }
-
-    fn stand_in(&self, mut config: ClusterConfig) -> Result<ClusterConfig, LocalError> {
-        let (me, uses_tls) = (config.node_named(&self.name)?, config.uses_tls());
-        let key_path = self.keys.node_key(&self.name);
-        if uses_tls && !key_path.exists() {
-            return Err(LocalError::NeedsOldKey(key_path));
-        }
-        *config.address_mut(me) = self.address.clone();
-        config.address_mut(me).set_tls(uses_tls);
-        config.validate()?;
-        config.save(&self.config_path)?;
-        Ok(config)
+        self.settle(config, &welcome, &key)
     }
 
     /// The configuration is written last, since it is what lets the node start.
@@ -115,10 +92,7 @@ impl Machine {
             key: Some(key.public()),
         };
         config.joined.retain(|node| node.id != id);
-        match config.nodes.get_mut(usize::from(id.0)) {
-            Some(founder) => *founder = listed,
-            None => config.joined.push(listed),
-        }
+        config.joined.push(listed);
         save_first_catalog(self.folder(), config.cluster_id, catalog)
             .map_err(LocalError::file(self.folder()))?;
         config.save(&self.config_path)?;

@@ -17,7 +17,7 @@ pub use error::LocalError;
 pub use folder::ClusterFolder;
 pub use hopwire_model::Layout;
 pub use hopwire_server::config::{ArchiveConfig, ArchiveUrl};
-pub use joining::{Machine, Takeover};
+pub use joining::Machine;
 pub use manifest::{DevManifest, DevNode};
 pub use ports::PortPair;
 pub use shape::Shape;

@@ -76,6 +76,11 @@ pub fn found(data_dir: &Path, config: &ClusterConfig, node: NodeId) -> Result<()
     Ok(())
 }
 
+/// Whether some node has run in `data_dir`, or been founded there.
+pub fn holds_data(data_dir: &Path) -> bool {
+    [DATA, RETIRED].iter().any(|name| data_dir.join(name).exists())
+}
+
 impl DataDir {
     pub fn is_retired(path: &Path) -> bool {
         path.join(RETIRED).exists()

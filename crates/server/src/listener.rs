@@ -45,6 +45,11 @@ impl Listener {
         }
     }
 
+    /// Whether [`Self::accept`] would wait for a connection to end.
+    pub fn is_full(&self) -> bool {
+        self.places.available_permits() == 0
+    }
+
     pub fn move_to(self, runtime: &Handle) -> io::Result<Self> {
         let (socket, _entered) = (self.socket.into_std()?, runtime.enter());
         Ok(Self { socket: TcpListener::from_std(socket)?, places: self.places })

@@ -5,8 +5,8 @@
 //! loss, so a full queue or a broken connection drops messages and never blocks.
 //!
 //! A connection is dialled when it is first needed, and carries both directions. That halves the
-//! sockets, lets acknowledgements ride on replies, and lets a replacement machine be answered before
-//! anybody knows its address. Tasks on an async runtime open connections, and then hand them to the
+//! sockets, lets acknowledgements ride on replies, and lets a machine that has moved be answered by a node
+//! that has yet to hear of that. Only one process at a time speaks for a node. Tasks on an async runtime open connections, and then hand them to the
 //! pool's workers.
 
 mod clog;
@@ -19,8 +19,10 @@ mod opening;
 mod probe;
 mod queue;
 mod rehearsal;
+mod resolver;
 #[cfg(test)]
 mod tests;
+mod unproven;
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -39,10 +41,12 @@ use tracing::{error, info, warn};
 
 use self::connection::Connection;
 pub use self::handshake::PROTOCOL;
+use self::handshake::ProcessId;
 use self::link::{Flushed, Link};
 use self::membership::{Peer, Table};
 use self::queue::Dropped;
 pub use self::rehearsal::Rehearsal;
+use self::resolver::Resolver;
 use crate::batching::{Cadence, Deadline};
 use crate::clock;
 use crate::config::ClusterConfig;
@@ -74,6 +78,8 @@ pub type Downs = mpsc::UnboundedReceiver<NodeId>;
 
 pub struct Peers {
     me: NodeId,
+    process: ProcessId,
+    resolver: Resolver,
     config: Arc<ClusterConfig>,
     tls: Option<Tls>,
     table: Table,
@@ -103,6 +109,8 @@ impl Peers {
         let (downs, reported) = mpsc::unbounded_channel();
         let peers = Arc::new(Self {
             me,
+            process: ProcessId(rand::random()),
+            resolver: Resolver::default(),
             tls,
             table: Table::new(),
             cuts_every_way: AtomicBool::new(false),
@@ -165,7 +173,7 @@ impl Peers {
     fn flush_link(self: &Arc<Self>, route: Route, now: Moment) -> Moment {
         let link = self.link(route);
         let mut outlet = link.outlet.lock();
-        match outlet.flush(&link.queue, || self.address(route.node), now, &self.metrics) {
+        match outlet.flush(&link.queue, now, &self.metrics) {
             Flushed::Whole => return link.queue.lock().next_due(),
             Flushed::SocketFull => {}
             Flushed::Clogged => {
@@ -206,13 +214,26 @@ impl Peers {
         }
     }
 
-    /// Hands a stream whose other end has proved itself to the workers.
-    fn adopt(&self, stream: Stream, route: Route, address: Arc<str>) -> io::Result<()> {
+    /// Hands a stream whose other end has proved itself to the workers, in place of any that lead to
+    /// another process of that node.
+    fn adopt(
+        &self,
+        stream: Stream,
+        route: Route,
+        address: Arc<str>,
+        process: ProcessId,
+    ) -> io::Result<()> {
         let key = tls::key_in(stream.certificates());
-        let connection = Arc::new(Connection::new(route, address, key, stream.detach()?));
+        let connection = Arc::new(Connection::new(route, address, key, process, stream.detach()?));
+        let peer = self.peer(route.node);
+        if peer.process.lock().replace(process) != Some(process) {
+            peer.links
+                .iter()
+                .for_each(|link| link.outlet.lock().keep_only(|it| it.process == process));
+        }
         let (socket, mut outlet) = (self.poller.new_socket_id(), self.link(route).outlet.lock());
         // It may have been revoked since its handshake. From here on, that would close it.
-        self.peer(route.node).machine.lock().check(connection.key.as_ref())?;
+        peer.machine.lock().check(connection.key.as_ref())?;
         outlet.add(connection.clone());
         drop(outlet);
         self.connections.lock().insert(socket, connection.clone());

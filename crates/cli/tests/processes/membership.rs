@@ -19,12 +19,16 @@ async fn order(cluster: &TestCluster, controller: u16, nodes: [&str; 3]) {
     .await;
 }
 
-/// Until every group on `name` has finished a change that leaves it two voters.
+/// Until the directory has finished a change that leaves it two voters, and no controller on `name` counts
+/// on its third replica.
 async fn await_demotions(cluster: &TestCluster, name: &str) {
     let client = cluster.client_of(name);
     eventually("the demotions", async || {
         let status = client.node_status().await.ok()?;
         let has_two = |replica: &serde_json::Value| {
+            if !replica["controller"].is_null() {
+                return replica["consensus"]["full"] == false;
+            }
             let configuration = &replica["consensus"]["configuration"];
             configuration["voters"].as_array().is_some_and(|voters| voters.len() == 2)
                 && configuration["stage"] == "settled"
@@ -76,9 +80,9 @@ async fn status_names_the_voter_that_is_needed_although_two_of_three_nodes_are_u
         (status.stdout.contains(line) && status.stdout.contains("east-1 waits")).then_some(status)
     })
     .await;
-    // No flag would help, and nothing is at risk: all that was committed is on both voters.
-    let status = status.expect_text("hopwire replace --name west-1");
-    assert!(!status.stdout.contains("--trust-disk") && !status.stdout.contains("may be lost"));
+    // Nothing is at risk: all that was committed is on both voters.
+    let status = status.expect_text("Start those nodes again").expect_text("--gone west-1");
+    assert!(!status.stdout.contains("only copy") && !status.stdout.contains("hopwire restore"));
 }
 
 #[tokio::test]
@@ -92,9 +96,11 @@ async fn one_of_two_voters_is_replaced_although_the_directory_is_stopped_without
     cluster.kill("west-1").unwrap();
 
     let machine = NewMachine::new(&cluster, "west-1");
-    run(&mut machine.replace(&cluster)).expect_code(1).expect_text("copy the node's old key");
-    let key = "tls/west-1.key";
-    fs::copy(cluster.folder().path().join(key), machine.folder.join(key)).unwrap();
+    run(&mut machine.replace(&cluster)).expect_code(1).expect_text("`--gone west-1`");
+    let gone = |command: &mut Vec<String>| command.extend(["--gone", "west-1"].map(Into::into));
+    cluster.restart_with("north-1", gone).unwrap();
+    let survivor = cluster.client_of("north-1");
+    eventually("the directory to go on", async || survivor.catalog_version().await.ok()).await;
     let _newcomer = Background::start(&mut machine.replace(&cluster));
     let client = machine.ready(&cluster).await;
     committed(ledger.pay(&client, payer, payee, 10).await);
@@ -112,7 +118,7 @@ async fn a_move_keeps_the_old_replica_until_the_new_one_is_ready() {
     let cluster = TestCluster::start_shaped(apart(3)).await;
     let ledger = Ledger::open(&cluster, 12).await;
     let (payer, payee) = (&ledger.accounts[0], &ledger.accounts[1]);
-    let is_deleted = || cluster.log_of("north-2").contains("deleting the copy here");
+    let is_deleted = || cluster.log_of("north-2").contains("its replica has moved to another node");
     cluster.kill("north-1").unwrap();
     order(&cluster, 0, ["east-2", "west-2", "north-1"]).await;
 

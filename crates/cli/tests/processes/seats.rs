@@ -3,10 +3,14 @@
 use std::fs;
 use std::process::Command;
 
-use hopwire_client::Client;
+use hopwire_client::{Client, Method};
 use hopwire_local::PortPair;
+use hopwire_server::joining::Newcomer;
+use serde_json::Value;
 
-use crate::harness::{Background, PATIENCE, TestCluster, apart, committed, eventually, run};
+use crate::harness::{
+    Background, PATIENCE, TestCluster, apart, committed, eventually, packed, run,
+};
 use crate::ledger::Ledger;
 
 /// `replace` as typed on a new machine, which has only a copy of the configuration.
@@ -19,6 +23,20 @@ pub fn replace(cluster: &TestCluster, name: &str, ports: &PortPair) -> Command {
         cluster.hopwire(["replace", "--name", name, "--address", &address, "--data-dir", "disk"]);
     command.current_dir(machine).env_remove("HOPWIRE_URL");
     command
+}
+
+/// Runs it again whenever it is refused, as it is for as long as the directory is stopped.
+async fn replace_until_ready(cluster: &TestCluster, name: &str, ports: &PortPair) -> Background {
+    let client = Client::new([ports.address().url], cluster.manifest().token).unwrap();
+    let mut process = Background::start(&mut replace(cluster, name, ports));
+    eventually("the newcomer to catch up", async || {
+        if process.0.try_wait().unwrap().is_some() {
+            process = Background::start(&mut replace(cluster, name, ports));
+        }
+        client.is_ready().await.then_some(())
+    })
+    .await;
+    process
 }
 
 #[tokio::test]
@@ -48,7 +66,7 @@ async fn one_command_puts_a_new_machine_at_another_address_in_a_dead_nodes_seat(
     ledger.audit(&newcomers[2].2).await;
 }
 
-/// The directory cannot log the move until it has heard from that seat. The second time, the seat has moved before.
+/// The second time, the node that is replaced is itself a replacement.
 #[tokio::test]
 async fn a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it() {
     let cluster = TestCluster::start_shaped(apart(3)).await;
@@ -58,18 +76,14 @@ async fn a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it
     for (restarted, ports) in ["west-1", "east-1"].map(|it| (it, PortPair::reserve_any().unwrap()))
     {
         cluster.restart(restarted).unwrap();
-        let mut command = replace(&cluster, "north-1", &ports);
         let _ = fs::remove_dir_all(cluster.folder().path().join("new-north-1/disk"));
-        let _process = Background::start(&mut command);
-        let client = Client::new([ports.address().url], cluster.manifest().token).unwrap();
-        eventually("the newcomer to catch up", async || client.is_ready().await.then_some(()))
-            .await;
+        let _process = replace_until_ready(&cluster, "north-1", &ports).await;
         committed(ledger.pay(&cluster.client, payer, payee, 10).await);
         ledger.audit(&cluster.client).await;
     }
 }
 
-/// Its connection to `east-1` stays open, and must not swallow what is meant for its successor.
+/// Its connection to `east-1` stays open, and it wakes beside its successor.
 #[tokio::test]
 async fn a_paused_directory_replica_is_replaced_while_a_restarted_one_waits_for_it() {
     let cluster = TestCluster::start_shaped(apart(3)).await;
@@ -78,15 +92,40 @@ async fn a_paused_directory_replica_is_replaced_while_a_restarted_one_waits_for_
     cluster.pause("north-1").unwrap();
     cluster.restart("west-1").unwrap();
     let ports = PortPair::reserve_any().unwrap();
-    let _process = Background::start(&mut replace(&cluster, "north-1", &ports));
-    let client = Client::new([ports.address().url], cluster.manifest().token).unwrap();
-    eventually("the newcomer to catch up", async || client.is_ready().await.then_some(())).await;
+    let _process = replace_until_ready(&cluster, "north-1", &ports).await;
     cluster.resume("north-1").unwrap();
     committed(ledger.pay(&cluster.client, payer, payee, 10).await);
     ledger.audit(&cluster.client).await;
 }
 
-/// Each begins a new life without stopping, whether or not it leads.
+#[tokio::test]
+async fn a_replace_that_wakes_late_does_not_take_the_seat_from_a_later_one() {
+    let cluster = TestCluster::start().await;
+    cluster.kill("west-2").unwrap();
+    let (late, ports) =
+        (cluster.client.as_of_now().await.unwrap(), PortPair::reserve_any().unwrap());
+    let _process = replace_until_ready(&cluster, "west-2", &ports).await;
+    let key = hopwire_server::tls::PrivateKey::generate().unwrap().public();
+    let address = PortPair::reserve_any().unwrap().address();
+    let machine = Newcomer { protocol: hopwire_server::PROTOCOL, address, key };
+    let held_up = late.command::<Value>(Method::PUT, "/v1/members/west-2/machine", &machine).await;
+    assert!(held_up.unwrap_err().to_string().contains("overtaken"));
+    let listed = cluster.survey().await.into_iter().find(|node| node.name == "west-2").unwrap();
+    assert!(listed.up && listed.url == ports.address().url);
+}
+
+#[tokio::test]
+async fn replace_revokes_nothing_if_it_is_given_the_old_disk() {
+    let cluster = TestCluster::start().await;
+    cluster.kill("west-2").unwrap();
+    let mut command = replace(&cluster, "west-2", &PortPair::reserve_any().unwrap());
+    let disk = cluster.folder().path().join("new-west-2/disk");
+    std::os::unix::fs::symlink(cluster.folder().data_dir("west-2"), disk).unwrap();
+    run(&mut command).expect_code(1).expect_text("holds a node's data");
+    cluster.restart("west-2").unwrap();
+    cluster.wait_ready().await.unwrap();
+}
+
 #[tokio::test]
 async fn running_nodes_whose_seats_are_moved_to_where_they_are_rejoin() {
     let cluster = TestCluster::start().await;
@@ -110,8 +149,8 @@ async fn a_node_that_is_running_cannot_be_replaced() {
 }
 
 #[tokio::test]
-async fn with_a_peer_dead_a_restarted_node_waits_until_the_operator_trusts_its_disk() {
-    let cluster = TestCluster::start().await;
+async fn with_a_peer_dead_a_restarted_node_waits_until_the_operator_writes_that_peer_off() {
+    let cluster = TestCluster::start_shaped(packed(3)).await;
     let ledger = Ledger::open(&cluster, 3).await;
     let (payer, payee) = (&ledger.accounts[0], &ledger.accounts[1]);
     committed(ledger.pay(&cluster.client, payer, payee, 10).await);
@@ -123,12 +162,11 @@ async fn with_a_peer_dead_a_restarted_node_waits_until_the_operator_trusts_its_d
         status.stdout.contains("west-1 waits to hear from east-1").then_some(status)
     })
     .await;
-    status.expect_text("--trust-disk-and-risk-losing-commits");
+    status.expect_text("--gone east-1");
     assert!(!cluster.client_of("west-1").is_ready().await);
 
-    let trust =
-        |command: &mut Vec<String>| command.push("--trust-disk-and-risk-losing-commits".into());
-    cluster.restart_with("west-1", trust).unwrap();
+    let gone = |command: &mut Vec<String>| command.extend(["--gone", "east-1"].map(Into::into));
+    cluster.restart_with("west-1", gone).unwrap();
     cluster.wait_ready().await.unwrap();
     committed(ledger.pay(&cluster.client, payer, payee, 10).await);
     ledger.audit(&cluster.client).await;

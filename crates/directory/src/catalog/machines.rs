@@ -32,9 +32,10 @@ pub enum MachineChange {
         address: Address,
         key: PublicKey,
     },
-    /// Gives a node to another machine.
+    /// Revokes `node`, and adds another with its name, to which its replicas move. No machine ever
+    /// speaks under another's id: the old one may still be running, and would count as the same voter.
     Replace { node: NodeId, address: Address, key: PublicKey },
-    /// Shuts out the machine that runs a node.
+    /// Shuts out the machine that runs a node, for good.
     Revoke { node: NodeId },
 }
 
@@ -77,7 +78,13 @@ impl Catalog {
         map.has_node(node) && map.standing(node) != Standing::Retired && !self.is_revoked(node)
     }
 
-    /// The node that was enrolled with `claim`, unless another machine has taken it over.
+    /// The node that came with `key`, if any did since the founding.
+    pub fn holder_of(&self, key: &PublicKey) -> Option<NodeId> {
+        let mut machines = self.listing.machines.by_node.iter();
+        machines.find(|(_, it)| it.value.key.as_ref() == Some(key)).map(|(&node, _)| node)
+    }
+
+    /// The node that was enrolled with `claim`.
     pub fn enrolled_by(&self, claim: &Digest) -> Option<NodeId> {
         let mut machines = self.listing.machines.by_node.iter();
         machines.find(|(_, it)| it.value.claim == Some(*claim)).map(|(&node, _)| node)
@@ -111,20 +118,28 @@ impl Catalog {
                 self.install(node, machine, Some(address));
                 Ok(())
             }
-            MachineChange::Replace { node, key, .. } if self.key(node) == Some(&key) => {
-                if self.is_revoked(node) { Err(Rejection::RevokedKey) } else { Ok(()) }
-            }
+            MachineChange::Replace { key, .. } if self.holder_of(&key).is_some() => Ok(()),
             MachineChange::Replace { node, address, key } => {
                 self.check_unchanged(node, seen)?;
-                self.install(node, Machine { key: Some(key), ..Machine::default() }, Some(address));
+                let map = self.placement();
+                if map.last_named(map.name(node)) != Some(node) {
+                    return Err(Rejection::Overtaken("that node's machine".into()));
+                }
+                self.check_directory_survives(node)?;
+                let successor = self.change_placement(|map| map.add_successor(node))?;
+                self.revoke(node);
+                self.install(
+                    successor,
+                    Machine { key: Some(key), ..Machine::default() },
+                    Some(address),
+                );
                 Ok(())
             }
             MachineChange::Revoke { node } if self.is_revoked(node) => Ok(()),
             MachineChange::Revoke { node } => {
                 self.check_unchanged(node, seen)?;
                 self.check_directory_survives(node)?;
-                let machine = self.machine(node).cloned().unwrap_or_default();
-                self.install(node, Machine { is_revoked: true, ..machine }, None);
+                self.revoke(node);
                 Ok(())
             }
         }
@@ -162,6 +177,11 @@ impl Catalog {
             2 * left.count() > replicas.len()
         });
         survives.then_some(()).ok_or(Rejection::StrandsDirectory)
+    }
+
+    fn revoke(&mut self, node: NodeId) {
+        let machine = self.machine(node).cloned().unwrap_or_default();
+        self.install(node, Machine { is_revoked: true, ..machine }, None);
     }
 
     fn install(&mut self, node: NodeId, machine: Machine, address: Option<Address>) {
@@ -260,19 +280,41 @@ mod tests {
 
     #[test]
     fn no_late_copy_readmits_a_revoked_machine_or_revokes_its_successor() {
-        let (mut catalog, node) = (Catalog::example(), NodeId(4));
-        let revoke = || MachineChange::Revoke { node };
-        let late = |catalog: &mut Catalog, change| {
-            catalog.change_machines(change, CatalogVersion(1), Time(0)).unwrap_err()
-        };
-        apply(&mut catalog, replace(node, "stolen"), 0).unwrap();
-        apply(&mut catalog, revoke(), 0).unwrap();
-        assert_eq!(late(&mut catalog, replace(node, "stolen")), Rejection::RevokedKey);
-        assert!(!catalog.is_admitted(node));
-        apply(&mut catalog, replace(node, "successor"), 0).unwrap();
-        assert!(matches!(late(&mut catalog, revoke()), Rejection::Overtaken(_)));
-        assert!(matches!(late(&mut catalog, replace(node, "stolen")), Rejection::Overtaken(_)));
-        assert!(catalog.is_admitted(node));
+        let (mut catalog, founder) = (Catalog::example(), NodeId(4));
+        let name = catalog.placement().name(founder).to_owned();
+        let current = |catalog: &Catalog| catalog.placement().last_named(&name).unwrap();
+        apply(&mut catalog, replace(founder, "stolen"), 0).unwrap();
+        let stolen = current(&catalog);
+        apply(&mut catalog, MachineChange::Revoke { node: stolen }, 0).unwrap();
+        apply(&mut catalog, replace(stolen, "successor"), 0).unwrap();
+
+        let (before, successor) = (catalog.clone(), current(&catalog));
+        for node in [founder, stolen, successor] {
+            let revoke = MachineChange::Revoke { node };
+            for change in [replace(node, "stolen"), replace(node, "held up"), revoke] {
+                let _ = catalog.change_machines(change, CatalogVersion(1), Time(0));
+                assert_eq!(catalog, before);
+            }
+        }
+        assert_eq!(
+            [founder, stolen, successor].map(|it| catalog.is_admitted(it)),
+            [false, false, true]
+        );
+    }
+
+    #[test]
+    fn a_successor_has_the_name_and_the_groups_but_no_id_of_the_node_that_it_replaces() {
+        let mut catalog = Catalog::example();
+        let before = catalog.placement().clone();
+        let old = before.replicas(GroupId::Directory).nodes().next().unwrap();
+        apply(&mut catalog, replace(old, "new"), 0).unwrap();
+        let map = catalog.placement();
+        let new = map.node_named(before.name(old)).unwrap();
+        assert!(!before.has_node(new) && map.share_a_region(old, new) && catalog.is_revoked(old));
+        assert!(map.groups_on(new).eq(before.groups_on(old)));
+        for replicas in map.groups_on(new).map(|group| map.replicas(group)) {
+            assert!(replicas.wanted.on(old).is_none() && replicas.serves(old));
+        }
     }
 
     #[test]

@@ -126,6 +126,43 @@ impl Placement {
         Ok(NodeId(self.nodes.len() as u16 - 1))
     }
 
+    /// Adds a node with the name and region of `old`, and orders the replicas of `old` to move there. They
+    /// are made anew under other ids, as in any move. Until it is retired, `old` is called `NAME-was-ID`.
+    pub fn add_successor(&mut self, old: NodeId) -> Result<NodeId, PlacementError> {
+        let (name, region) =
+            (self.name(old).to_owned(), self.region_name(self.region(old)).to_owned());
+        if self.standing(old) != Standing::Retired {
+            let former = format!("{name:.kept$}-was-{}", old.0, kept = NAME_BYTES_MAX - 10);
+            if self.node_named(&former).is_some() {
+                return Err(PlacementError::SharedName(former));
+            }
+            self.nodes[usize::from(old.0)].name = former;
+        }
+        let new = self.add_node(&name, &region)?;
+        let succeeded = |node| if node == old { new } else { node };
+        for group in Vec::from_iter(self.groups_on(old)) {
+            let Replicas { epoch, wanted, preferred_leader, .. } = *self.replicas(group);
+            let (nodes, leader) =
+                (wanted.nodes().map(succeeded).collect(), succeeded(preferred_leader));
+            if wanted.on(old).is_some() {
+                // One that is splitting, or has too many replicas in motion, is left to the balancer.
+                let _ = self.take(Step::Order {
+                    group,
+                    after: epoch,
+                    nodes,
+                    leader,
+                    reason: Reason::Dead,
+                });
+            }
+        }
+        Ok(new)
+    }
+
+    /// The last node of that name, even if it is retired.
+    pub fn last_named(&self, name: &str) -> Option<NodeId> {
+        self.node_ids().filter(|&node| self.name(node) == name).last()
+    }
+
     /// A node is retired only once it holds nothing, and for good.
     pub fn set_standing(&mut self, node: NodeId, standing: Standing) -> Result<(), PlacementError> {
         let name = self.name(node).to_owned();

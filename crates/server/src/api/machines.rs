@@ -115,7 +115,7 @@ async fn enrol(api: &Api, head: &Parts, body: Body) -> Reply {
     welcome(api, &catalog, node.ok_or(Rejection::RevokedKey)?)
 }
 
-/// Tells every node that a node's machine has other addresses.
+/// Tells every node that a node's machine, with its disk, has other addresses.
 #[utoipa::path(
     put, path = "/v1/members/{name}", tag = "cluster",
     params(("name" = String, Path, example = "east-1"), input::Seen), request_body = NodeAddress,
@@ -135,10 +135,10 @@ pub async fn relocate(
     ok(&moved)
 }
 
-/// Gives a node to another machine. The one that had it is shut out.
+/// Revokes a node, and adds a new one with its name, to which its replicas move.
 #[utoipa::path(
     put, path = "/v1/members/{name}/machine", tag = "cluster",
-    params(("name" = String, Path, example = "east-1")), request_body = Newcomer,
+    params(("name" = String, Path, example = "east-1"), input::Seen), request_body = Newcomer,
     responses((status = 200, body = Welcome, description = "The directory has saved it")),
 )]
 pub async fn replace(
@@ -147,15 +147,22 @@ pub async fn replace(
     headers: HeaderMap,
     body: Body,
 ) -> Reply {
-    let (machine, catalog): (Newcomer, _) = (json(body).await?, api.node.catalog());
-    let node = node_named(&catalog, &name)?;
-    check_newcomer(&api, &catalog, Some(node), &machine)?;
-    let (address, key) = (machine.address.into(), machine.key);
-    change(&api, &headers, MachineChange::Replace { node, address, key }).await?;
-    welcome(&api, &api.node.catalog(), node)
+    let (machine, catalog): (Newcomer, _) = (json(body).await?, catalog::refreshed(&api).await?);
+    let key = machine.key.clone();
+    // A repeat finds its own node under that name.
+    if catalog.holder_of(&key).is_none() {
+        let node = catalog.placement().last_named(&name).ok_or(Rejection::NoSuchNode)?;
+        check_newcomer(&api, &catalog, Some(node), &machine)?;
+        let change =
+            MachineChange::Replace { node, address: machine.address.into(), key: machine.key };
+        catalog::replace(&api, &headers, Command::Machine(change)).await?;
+    }
+    let catalog = api.node.catalog();
+    let node = catalog.holder_of(&key).filter(|&node| catalog.is_admitted(node));
+    welcome(&api, &catalog, node.ok_or(Rejection::RevokedKey)?)
 }
 
-/// Shuts a node's machine out for good. The node is down until another machine takes it over.
+/// Shuts a node's machine out for good. Its replicas move, and the node is then retired.
 #[utoipa::path(
     delete, path = "/v1/members/{name}/machine", tag = "cluster",
     params(("name" = String, Path, example = "east-1")),
@@ -175,7 +182,7 @@ pub fn node_named(catalog: &Catalog, name: &str) -> Result<NodeId, Problem> {
     Ok(catalog.placement().node_named(name).ok_or(Rejection::NoSuchNode)?)
 }
 
-/// `node` is the one that it takes over, if any.
+/// `node` is the one that it replaces, if any.
 fn check_newcomer(
     api: &Api,
     catalog: &Catalog,
@@ -191,7 +198,10 @@ fn check_newcomer(
         return Err(Code::InvalidArguments.because("`key` is not a public key"));
     }
     api.config.check_address(address).map_err(|error| Code::InvalidAddress.because(error))?;
-    let mut others = catalog.placement().nodes().filter(|&other| Some(other) != node);
+    let mut others = catalog
+        .placement()
+        .nodes()
+        .filter(|&other| Some(other) != node && catalog.is_admitted(other));
     let is_there = |&other: &NodeId| api.config.address_in(catalog, other).peer == address.peer;
     others.find(is_there).map_or(Ok(()), |other| {
         let name = catalog.placement().name(other);

@@ -132,7 +132,11 @@ fn machine_change(change: &MachineChange, before: &Catalog) -> String {
             format!("enrolled node {name:?} at {:?}, by join token {token}", address.peer)
         }
         MachineChange::Replace { node, address, .. } => {
-            format!("gave node {} to a new machine at {:?}", name(node), address.peer)
+            format!(
+                "revoked node {}, and replaced it with a new one at {:?}",
+                name(node),
+                address.peer
+            )
         }
         MachineChange::Revoke { node } => format!("revoked the machine of node {}", name(node)),
     }

@@ -3,8 +3,8 @@
 use std::io::{self, BufRead, ErrorKind, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use hopwire_directory::PublicKey;
@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use socket2::SockRef;
 
 use super::Route;
+use super::handshake::ProcessId;
 use crate::tls::Detached;
 use crate::{clock, frame};
 
@@ -28,7 +29,9 @@ pub struct Connection {
     pub address: Arc<str>,
     /// That the other end has proved, with TLS.
     pub key: Option<PublicKey>,
+    pub process: ProcessId,
     pub socket: TcpStream,
+    is_closed: AtomicBool,
     /// When it was opened or, if the other end does the choosing, when it was last heard on.
     favoured_at: AtomicU64,
     session: Option<Mutex<rustls::Connection>>,
@@ -46,6 +49,7 @@ impl Connection {
         route: Route,
         address: Arc<str>,
         key: Option<PublicKey>,
+        process: ProcessId,
         mut stream: Detached,
     ) -> Self {
         if let Some(session) = &mut stream.session {
@@ -55,7 +59,9 @@ impl Connection {
             route,
             address,
             key,
+            process,
             socket: stream.socket,
+            is_closed: AtomicBool::new(false),
             favoured_at: AtomicU64::new(clock::now().0),
             session: stream.session.map(Mutex::new),
             incoming: Mutex::new(Incoming { encrypted: stream.read_ahead, plain: Vec::new() }),
@@ -72,6 +78,10 @@ impl Connection {
 
     /// Reads once, and adds the messages that are whole. After an error the connection is useless.
     pub fn read<M: DeserializeOwned>(&self, messages: &mut Vec<M>) -> io::Result<()> {
+        // What the kernel still holds may be from a machine that has been shut out.
+        if self.is_closed.load(Relaxed) {
+            return Err(io::Error::new(ErrorKind::ConnectionAborted, "closed by this end"));
+        }
         let Incoming { encrypted, plain } = &mut *self.incoming.lock();
         let received = match &self.session {
             None => self.receive(plain),
@@ -125,6 +135,7 @@ impl Connection {
 
     /// Ends both directions. Its reader finds that out, and reports it.
     pub fn close(&self) {
+        self.is_closed.store(true, Relaxed);
         let _ = self.socket.shutdown(Shutdown::Both);
     }
 

@@ -4,6 +4,9 @@
 //! secret, by a keyed hash over a nonce from each, so that neither proof can be replayed. This
 //! keeps out strangers and other clusters. It does not hide or sign what follows: TLS does, where
 //! this runs inside it. There each end has also shown a key, which must be that node's.
+//!
+//! The secret and the key can be copied, so each end also names its *process*. The called node has the
+//! last word, once it has seen which process answers at the caller's address.
 
 use std::io::{self, ErrorKind};
 
@@ -24,10 +27,16 @@ const FRAME_BYTES_MAX: usize = 1024;
 type Nonce = [u8; 16];
 type Proof = [u8; 32];
 
+/// Random, and another at each start.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProcessId(pub u64);
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Purpose {
     Messages(Channel),
     Probe,
+    /// Only asks which process listens there.
+    CallBack,
 }
 
 /// Later versions may only add fields at the end, so that any two can tell that they differ.
@@ -42,6 +51,7 @@ pub struct Hello {
     /// Where the caller listens.
     pub address: String,
     nonce: Nonce,
+    pub process: ProcessId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -60,19 +70,24 @@ pub enum Refusal {
     #[error("the two nodes' secrets differ; give both the same configuration")]
     Secret,
     #[error(
-        "another machine has taken this node's place; stop this one, and do not start it again"
+        "it knows this node at another address, or another process runs as this node there; if this \
+         is a copy, stop it, and use `hopwire replace` for a new machine"
     )]
-    Replaced,
+    Elsewhere,
+    #[error("it cannot call this node back at its address; check firewalls, and `--listen`")]
+    NoCallBack,
     #[error("it has not yet heard that this node has joined")]
     Unknown,
-    #[error("it knows this node by another key; if the machine is new, it has yet to hear of it")]
+    #[error("it knows this node by another key; on a new machine, use `hopwire replace`")]
     Key,
     #[error(
         "it has lost its catalog, and this node's certificate has expired; put tls/ca.key on this \
          node for a moment"
     )]
     Uncertified,
-    #[error("this machine has been revoked; `hopwire replace` would give it a new key")]
+    #[error(
+        "this machine has been revoked; `hopwire replace` on an empty disk makes it a new node"
+    )]
     Revoked,
     #[error("this node has been retired")]
     Retired,
@@ -81,15 +96,22 @@ pub enum Refusal {
 /// Whether the called node takes the caller for the machine that may speak for its node.
 pub type Verdict = Result<(), Refusal>;
 
+type Reply = (Nonce, Verdict, ProcessId, Proof);
+
 #[derive(Serialize)]
 enum End {
     Caller,
     /// A caller acts on the verdict, so the proof covers it.
-    Called(Verdict),
+    Called(Verdict, ProcessId),
 }
 
 impl Hello {
-    pub fn new(config: &ClusterConfig, from: NodeId, to: NodeId, purpose: Purpose) -> Self {
+    pub fn new(
+        config: &ClusterConfig,
+        (from, process): (NodeId, ProcessId),
+        to: NodeId,
+        purpose: Purpose,
+    ) -> Self {
         Self {
             protocol: PROTOCOL,
             cluster: config.cluster_id,
@@ -99,6 +121,7 @@ impl Hello {
             purpose,
             address: config.address(from).peer.clone(),
             nonce: rand::random(),
+            process,
         }
     }
 
@@ -128,41 +151,49 @@ impl From<Refusal> for io::Error {
     }
 }
 
+/// Returns which process has answered, whatever its verdict.
 pub async fn greet(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     hello: &Hello,
     config: &ClusterConfig,
-) -> io::Result<Verdict> {
+) -> io::Result<(ProcessId, Verdict)> {
     write(stream, hello).await?;
-    let (challenge, verdict, proof): (Nonce, Verdict, Proof) =
-        read::<Result<_, Refusal>>(stream).await??;
-    if hello.proof(End::Called(verdict.clone()), challenge, config) != proof {
+    let (challenge, verdict, process, proof): Reply = read::<Result<_, Refusal>>(stream).await??;
+    if hello.proof(End::Called(verdict.clone(), process), challenge, config) != proof {
         return Err(Refusal::Secret.into());
-    } else if verdict.is_ok() {
+    } else if verdict.is_ok() && hello.purpose != Purpose::CallBack {
         write(stream, hello.proof(End::Caller, challenge, config).as_bytes()).await?;
+        // No proof covers this, so it is only a reason to hang up.
+        read::<Verdict>(stream).await??;
     }
-    Ok(verdict)
+    Ok((process, verdict))
 }
 
+/// `confirm` is asked only about a caller that has proved the secret, since it may dial.
 pub async fn answer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    me: NodeId,
+    (me, process): (NodeId, ProcessId),
     config: &ClusterConfig,
     judge: impl FnOnce(&Hello) -> Verdict,
+    confirm: impl AsyncFnOnce(Hello) -> Verdict,
 ) -> io::Result<Hello> {
     let hello: Hello = read(stream).await?;
     let challenge: Nonce = rand::random();
-    let reply = hello.check(me, config).map(|()| {
+    let reply = hello.check(me, config).map(|()| -> Reply {
         let verdict = judge(&hello);
-        let proof: Proof = hello.proof(End::Called(verdict.clone()), challenge, config).into();
-        (challenge, verdict, proof)
+        let proof = hello.proof(End::Called(verdict.clone(), process), challenge, config);
+        (challenge, verdict, process, proof.into())
     });
     write(stream, &reply).await?;
     reply?.1?;
-    if hello.proof(End::Caller, challenge, config) != read::<Proof>(stream).await? {
+    if hello.purpose == Purpose::CallBack {
+        return Ok(hello);
+    } else if hello.proof(End::Caller, challenge, config) != read::<Proof>(stream).await? {
         return Err(Refusal::Secret.into());
     }
-    Ok(hello)
+    let verdict = confirm(hello.clone()).await;
+    write(stream, &verdict).await?;
+    Ok(verdict.map(|()| hello)?)
 }
 
 async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
@@ -186,15 +217,15 @@ mod tests {
     use crate::config::Secret;
     use crate::config::tests::example;
 
-    const CALLER: NodeId = NodeId(3);
-    const CALLED: NodeId = NodeId(4);
+    const CALLER: (NodeId, ProcessId) = (NodeId(3), ProcessId(3));
+    const CALLED: (NodeId, ProcessId) = (NodeId(4), ProcessId(4));
 
     /// What the caller is told. The called node must agree about whether they succeeded.
     async fn meet(hello: Hello, caller: &ClusterConfig, called: &ClusterConfig) -> Option<Refusal> {
         let (mut near, mut far) = tokio::io::duplex(4096);
         let greeting = async move { greet(&mut near, &hello, caller).await };
         let (greeted, answered) =
-            tokio::join!(greeting, answer(&mut far, CALLED, called, |_| Ok(())));
+            tokio::join!(greeting, answer(&mut far, CALLED, called, |_| Ok(()), async |_| Ok(())));
         assert_eq!(greeted.is_ok(), answered.is_ok());
         greeted.err().map(|error| error.downcast().unwrap())
     }
@@ -202,7 +233,7 @@ mod tests {
     #[tokio::test]
     async fn only_a_node_of_the_same_cluster_is_let_in() {
         let config = example();
-        let hello = || Hello::new(&config, CALLER, CALLED, Purpose::Probe);
+        let hello = || Hello::new(&config, CALLER, CALLED.0, Purpose::Probe);
         assert_eq!(meet(hello(), &config, &config).await, None);
         assert_eq!(meet(hello(), &config, &example()).await, Some(Refusal::Cluster));
         let guessed = ClusterConfig { secret: Secret([0; 32]), ..config.clone() };
@@ -210,7 +241,7 @@ mod tests {
         for (hello, refusal) in [
             (Hello { protocol: 0, ..hello() }, Refusal::Protocol(PROTOCOL)),
             (Hello { placement: Digest::of(b"other"), ..hello() }, Refusal::Placement),
-            (Hello { to: CALLER, ..hello() }, Refusal::Node(config.name(CALLED).into())),
+            (Hello { to: CALLER.0, ..hello() }, Refusal::Node(config.name(CALLED.0).into())),
         ] {
             assert_eq!(meet(hello, &config, &config).await, Some(refusal));
         }
@@ -221,12 +252,25 @@ mod tests {
         let config = example();
         let (mut near, mut far) = tokio::io::duplex(4096);
         let stranger = async {
-            write(&mut near, &Hello::new(&config, CALLER, CALLED, Purpose::Probe)).await?;
-            let (_, _, proof) =
-                read::<Result<(Nonce, Verdict, Proof), Refusal>>(&mut near).await??;
+            write(&mut near, &Hello::new(&config, CALLER, CALLED.0, Purpose::Probe)).await?;
+            let (.., proof) = read::<Result<Reply, Refusal>>(&mut near).await??;
             write(&mut near, &proof).await
         };
-        let (_, answered) = tokio::join!(stranger, answer(&mut far, CALLED, &config, |_| Ok(())));
+        let answering = answer(&mut far, CALLED, &config, |_| Ok(()), async |_| Ok(()));
+        let (_, answered) = tokio::join!(stranger, answering);
         assert_eq!(answered.unwrap_err().downcast::<Refusal>().unwrap(), Refusal::Secret);
+    }
+
+    #[tokio::test]
+    async fn a_stranger_cannot_have_a_node_call_an_address_of_its_choosing() {
+        let (config, (mut near, mut far)) = (example(), tokio::io::duplex(4096));
+        let stranger = async {
+            write(&mut near, &Hello::new(&config, CALLER, CALLED.0, Purpose::Probe)).await?;
+            write(&mut near, &Proof::default()).await
+        };
+        let call_back = async |_| panic!("it dialled for a stranger");
+        let (_, answered) =
+            tokio::join!(stranger, answer(&mut far, CALLED, &config, |_| Ok(()), call_back));
+        assert!(answered.is_err());
     }
 }

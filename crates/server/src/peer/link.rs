@@ -1,8 +1,7 @@
 //! One way to one node: the messages that wait for it, and the connections that lead there.
 //!
-//! There is usually one connection. There are two when both ends dial at once, or when a machine
-//! comes back before its old connection has timed out. All are read, and both ends write to
-//! the same one, so that acknowledgements need no packets of their own.
+//! There is usually one connection. There are two when both ends dial at once, and both lead to the
+//! same process. All are read, and both ends write to the same one, so that acknowledgements need no packets of their own.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -91,20 +90,10 @@ impl Outlet {
         self.writers.retain(|writer| is_wanted(&writer.connection));
     }
 
-    /// New frames go on the favoured connection, and to the machine at `address` if they can, so
-    /// that a replaced machine that comes back cannot divert them.
-    pub fn flush(
-        &mut self,
-        queue: &Mutex<Queue>,
-        address: impl FnOnce() -> Arc<str>,
-        now: Moment,
-        metrics: &Metrics,
-    ) -> Flushed {
+    /// New frames go on the favoured connection.
+    pub fn flush(&mut self, queue: &Mutex<Queue>, now: Moment, metrics: &Metrics) -> Flushed {
         if self.writers.len() > 1 {
-            let address = address();
-            self.writers.sort_by_cached_key(|Writer { connection, .. }| {
-                (connection.address == address, connection.favoured_at())
-            });
+            self.writers.sort_by_cached_key(|writer| writer.connection.favoured_at());
         }
         // The others finish what they have begun. Nothing waits for that, since one may be dead.
         for writer in self.writers.iter_mut().filter(|writer| writer.is_full) {

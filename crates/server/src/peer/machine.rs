@@ -11,8 +11,6 @@ use crate::config::ClusterConfig;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Machine {
     pub address: Arc<str>,
-    /// The address is the directory's word, and not the configuration's.
-    pub has_moved: bool,
     /// `None` without TLS.
     pub key: Option<PublicKey>,
     /// Why none may, if so.
@@ -25,7 +23,6 @@ impl Machine {
         let revoked = catalog.is_revoked(node).then_some(Refusal::Revoked);
         Self {
             address: config.address_in(catalog, node).peer.into(),
-            has_moved: catalog.address(node).is_some(),
             key: config.key_in(catalog, node).filter(|_| config.uses_tls()).cloned(),
             bar: is_retired.then_some(Refusal::Retired).or(revoked),
         }
@@ -34,7 +31,7 @@ impl Machine {
     /// Whether whoever has proved `key` is this machine, and is welcome.
     pub fn check(&self, key: Option<&PublicKey>) -> Result<(), Refusal> {
         if key != self.key.as_ref() {
-            return Err(if self.has_moved { Refusal::Replaced } else { Refusal::Key });
+            return Err(Refusal::Key);
         }
         self.bar.clone().map_or(Ok(()), Err)
     }

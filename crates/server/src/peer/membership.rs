@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tracing::info;
 
 use super::Peers;
-use super::handshake::{Hello, Refusal};
+use super::handshake::{Hello, ProcessId, Refusal};
 use super::link::Link;
 use super::machine::Machine;
 use crate::{clock, tls};
@@ -29,6 +29,8 @@ pub struct Peer {
     pub is_barred: AtomicBool,
     /// Taken after a link's locks, if both are.
     pub machine: Mutex<Machine>,
+    /// The last that was let in, or that answered a dial.
+    pub process: Mutex<Option<ProcessId>>,
 }
 
 /// It only grows, so senders read it without a lock.
@@ -92,6 +94,7 @@ impl Peers {
                     is_cut: AtomicBool::new(false),
                     is_barred: AtomicBool::new(machine.bar.is_some()),
                     machine: Mutex::new(machine.clone()),
+                    process: Mutex::default(),
                 })
             });
             self.set_machine(node, machine);
@@ -103,8 +106,7 @@ impl Peers {
     pub fn trust_catalog(&self, is_current: bool) {
         if !self.table.is_current.swap(is_current, Relaxed) && is_current {
             self.table.has_forgotten.store(false, Relaxed);
-            let has_moved = |&node: &NodeId| self.peer(node).machine.lock().has_moved;
-            self.others().filter(has_moved).for_each(|node| self.disconnect_strays(node));
+            self.others().for_each(|node| self.disconnect_strays(node));
         }
     }
 
@@ -146,15 +148,10 @@ impl Peers {
         vouched.unwrap_or(Ok(())).map_err(|_| Refusal::Uncertified)
     }
 
-    /// Consensus needs each node to be one process that its peers can reach. But by an old catalog,
-    /// a caller at an unknown address may as well be a later machine as an earlier.
+    /// By an old catalog, a caller at another address may as well have moved there.
     pub(super) fn check_address(&self, Hello { from, address, .. }: &Hello) -> Result<(), Refusal> {
-        let founder = self.config.nodes.get(usize::from(from.0));
-        let is_sure = self.table.is_current.load(Relaxed)
-            || founder.is_some_and(|founder| founder.address.peer == *address);
-        let machine = self.peer(*from).machine.lock();
-        let is_replaced = is_sure && machine.has_moved && *machine.address != **address;
-        if is_replaced { Err(Refusal::Replaced) } else { Ok(()) }
+        let is_elsewhere = self.table.is_current.load(Relaxed) && *self.address(*from) != **address;
+        if is_elsewhere { Err(Refusal::Elsewhere) } else { Ok(()) }
     }
 
     pub(super) fn set_machine(&self, node: NodeId, machine: Machine) {
@@ -170,6 +167,7 @@ impl Peers {
         } else {
             return;
         }
+        *peer.process.lock() = None;
         self.disconnect_strays(node);
     }
 

@@ -3,22 +3,26 @@
 //! [`connect`] and [`admit`] are the only places where a socket becomes a trusted stream.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_model::NodeId;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
-use super::handshake::{self, Hello, Purpose, Refusal};
+use super::handshake::{self, Hello, ProcessId, Purpose, Refusal, Verdict};
+use super::unproven::Unproven;
 use super::{Channel, Peers, Route, probe};
 use crate::listener::Listener;
 use crate::tls::Stream;
 
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The caller waits for this within its handshake.
+const CALL_BACK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Left to itself TCP backs off for minutes, and would stay silent long after a partition heals.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(15);
@@ -31,13 +35,13 @@ const BACKOFF_MAX: Duration = Duration::from_millis(250);
 const DIALS_PER_WARNING: u32 = 240;
 
 pub async fn dial(peers: Arc<Peers>, route: Route, failures: u32) {
-    // A machine that stands in for a dead one is elsewhere than the catalog says, until it has
-    // caught up and the directory can save that.
+    // A machine that has moved is elsewhere than an old catalog says.
     let connected_at =
         peers.link(Route { channel: Channel::Main, ..route }).outlet.lock().address();
     let address = connected_at.unwrap_or_else(|| peers.address(route.node));
     let connected = connect(&peers, route.node, &address, Purpose::Messages(route.channel)).await;
-    if let Err(cause) = connected.and_then(|stream| peers.adopt(stream, route, address.clone())) {
+    let adopt = |(stream, process)| peers.adopt(stream, route, address.clone(), process);
+    if let Err(cause) = connected.and_then(adopt) {
         // Nodes start in any order, so the first few failures are no news.
         if failures % DIALS_PER_WARNING == 8 {
             warn!(node = peers.peer(route.node).name, %address, %cause, "cannot reach a node");
@@ -54,8 +58,22 @@ pub async fn connect(
     node: NodeId,
     address: &str,
     purpose: Purpose,
-) -> io::Result<Stream> {
-    let socket = timeout(DIAL_TIMEOUT, open_socket(address)).await??;
+) -> io::Result<(Stream, ProcessId)> {
+    let (stream, process, verdict) = greet(peers, node, address, purpose).await?;
+    if verdict == Err(Refusal::Retired) {
+        peers.handle_retirement();
+    }
+    Ok(verdict.map(|()| (stream, process))?)
+}
+
+async fn greet(
+    peers: &Peers,
+    node: NodeId,
+    address: &str,
+    purpose: Purpose,
+) -> io::Result<(Stream, ProcessId, Verdict)> {
+    let targets = peers.resolver.resolve(address).await?;
+    let socket = timeout(DIAL_TIMEOUT, open_socket(targets)).await??;
     tune(&socket)?;
     let mut stream = match &peers.tls {
         Some(tls) => timeout(HANDSHAKE_TIMEOUT, tls.dial(socket)).await??,
@@ -70,20 +88,32 @@ pub async fn connect(
         };
         io::Error::new(ErrorKind::PermissionDenied, reason)
     })?;
-    let hello = Hello::new(&peers.config, peers.me, node, purpose);
+    let hello = Hello::new(&peers.config, (peers.me, peers.process), node, purpose);
     let greeting = handshake::greet(&mut stream, &hello, &peers.config);
-    timeout(HANDSHAKE_TIMEOUT, greeting).await??.inspect_err(|verdict| {
-        if *verdict == Refusal::Retired {
-            peers.handle_retirement();
-        }
-    })?;
-    Ok(stream)
+    let (process, verdict) = timeout(HANDSHAKE_TIMEOUT, greeting).await??;
+    Ok((stream, process, verdict))
+}
+
+/// Consensus needs each node to be one process. A copy of its key and configuration would pass for it, so
+/// the node's own address is asked who is there. Only that address is ever dialled, whatever a caller claims.
+async fn call_back(peers: &Peers, Hello { from, address, process, .. }: Hello) -> Verdict {
+    if *peers.peer(from).process.lock() == Some(process) {
+        return Ok(());
+    }
+    let known = peers.address(from);
+    match timeout(CALL_BACK_TIMEOUT, greet(peers, from, &known, Purpose::CallBack)).await {
+        Ok(Ok((_, found, _))) if found == process => Ok(()),
+        Ok(Ok(_)) => Err(Refusal::Elsewhere),
+        _ if *known == *address => Err(Refusal::NoCallBack),
+        // It has moved, and this node's catalog is too old to say so.
+        _ => Ok(()),
+    }
 }
 
 /// The size of a segment is agreed as the connection opens, and holds for both directions.
-async fn open_socket(address: &str) -> io::Result<TcpStream> {
+async fn open_socket(targets: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut outcome = Err(io::Error::new(ErrorKind::NotFound, "the name has no address"));
-    for target in lookup_host(address).await? {
+    for target in targets {
         let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
         let Ok(socket) = socket else { continue };
         SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES_MAX)?;
@@ -96,21 +126,33 @@ async fn open_socket(address: &str) -> io::Result<TcpStream> {
 }
 
 pub async fn accept_all(peers: Arc<Peers>, listener: Listener) {
+    let mut unproven = Unproven::default();
     loop {
+        if listener.is_full() {
+            unproven.dismiss_one().await;
+        }
         let (socket, place) = listener.accept().await;
-        let peers = peers.clone();
+        let Ok(from) = socket.peer_addr() else { continue };
+        let (peers, dismissed) = (peers.clone(), unproven.enter(from.ip()));
         tokio::spawn(async move {
-            let admitted = admit(&peers, socket).await;
+            let admitted = tokio::select! {
+                admitted = admit(&peers, socket) => admitted,
+                _ = dismissed => return,
+            };
             drop(place);
             // The caller is told why, and it is the one that warns.
             let turned_away = |cause: &_| debug!(%cause, "turned a connection away");
             let Ok((stream, hello)) = admitted.inspect_err(turned_away) else { return };
             match hello.purpose {
                 Purpose::Messages(channel) => {
-                    let route = Route { node: hello.from, channel };
-                    drop(peers.adopt(stream, route, hello.address.into()).inspect_err(turned_away));
+                    let (route, address) =
+                        (Route { node: hello.from, channel }, hello.address.into());
+                    drop(
+                        peers.adopt(stream, route, address, hello.process).inspect_err(turned_away),
+                    );
                 }
                 Purpose::Probe => drop(probe::echo(stream, peers.peer(hello.from)).await),
+                Purpose::CallBack => {}
             }
         });
     }
@@ -126,7 +168,8 @@ async fn admit(peers: &Peers, socket: TcpStream) -> io::Result<(Stream, Hello)> 
     let judge = |hello: &Hello| {
         peers.check_machine(hello.from, &certificates).and_then(|()| peers.check_address(hello))
     };
-    let answer = handshake::answer(&mut stream, peers.me, &peers.config, judge);
+    let (me, confirm) = ((peers.me, peers.process), async |hello| call_back(peers, hello).await);
+    let answer = handshake::answer(&mut stream, me, &peers.config, judge, confirm);
     let hello = timeout(HANDSHAKE_TIMEOUT, answer).await??;
     Ok((stream, hello))
 }

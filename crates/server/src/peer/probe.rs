@@ -34,7 +34,7 @@ pub async fn measure_forever(peers: Arc<Peers>) {
 
 async fn measure(peers: &Peers, target: NodeId) -> io::Result<Infallible> {
     let address = peers.address(target);
-    let mut stream = opening::connect(peers, target, &address, Purpose::Probe).await?;
+    let (mut stream, _) = opening::connect(peers, target, &address, Purpose::Probe).await?;
     let (mut alarm, mut shortest) = (Alarm::new()?, Duration::MAX);
     loop {
         let sent = clock::now();

@@ -14,10 +14,11 @@ use crate::frame::{self, FrameError};
 
 /// A message is taken while less than this waits in messages of its own sort, whatever its size.
 pub const BYTES_MAX: usize = 32 << 20;
-/// A continuation or a prepare can be as large as the whole queue. Such messages are counted apart,
-/// so that they neither wait for room behind small ones nor shut the heartbeats out.
-const LARGE_FRAME_BYTES: usize = 4 << 20;
-const LARGE_BYTES_MAX: usize = frame::PAYLOAD_BYTES_MAX;
+/// The largest message of each sort, and how much of that sort may wait. A member decides the size of a
+/// continuation, a prepare or a page. So those are counted apart, and neither wait for room behind smaller
+/// messages nor shut the heartbeats out.
+const SORTS: [(usize, usize); 3] =
+    [(16 << 10, BYTES_MAX), (4 << 20, BYTES_MAX), (usize::MAX, frame::PAYLOAD_BYTES_MAX)];
 const SPARE_BYTES_MAX: usize = 256 << 10;
 /// A delayed batch stays open until a multiple of this, as a real one does until its worker is
 /// done. A message is never early, and late by half of this on average.
@@ -45,8 +46,8 @@ pub struct Queue {
     delay: Duration,
     throttle: Throttle,
     batches: VecDeque<Batch>,
-    small_bytes: usize,
-    large_bytes: usize,
+    /// By sort, here and in a batch.
+    bytes: [usize; SORTS.len()],
     /// Saves allocating and growing a buffer for each batch.
     spare: Vec<u8>,
 }
@@ -54,7 +55,7 @@ pub struct Queue {
 struct Batch {
     due: Moment,
     frames: Vec<u8>,
-    large_bytes: usize,
+    bytes: [usize; SORTS.len()],
 }
 
 impl Queue {
@@ -71,15 +72,13 @@ impl Queue {
         self.open_batch(interval, now);
         let batch = self.batches.back_mut().expect("one was just opened");
         let length = frame::append(message, &mut batch.frames)?;
-        if length <= LARGE_FRAME_BYTES && self.small_bytes < BYTES_MAX {
-            self.small_bytes += length;
-        } else if length > LARGE_FRAME_BYTES && self.large_bytes < LARGE_BYTES_MAX {
-            self.large_bytes += length;
-            batch.large_bytes += length;
-        } else {
+        let sort = SORTS.partition_point(|&(largest, _)| largest < length);
+        if self.bytes[sort] >= SORTS[sort].1 {
             batch.frames.truncate(batch.frames.len() - length);
             return Err(Dropped::Full);
         }
+        self.bytes[sort] += length;
+        batch.bytes[sort] += length;
         Ok(())
     }
 
@@ -94,7 +93,7 @@ impl Queue {
             },
         };
         let frames = std::mem::take(&mut self.spare);
-        self.batches.push_back(Batch { due, frames, large_bytes: 0 });
+        self.batches.push_back(Batch { due, frames, bytes: Default::default() });
     }
 
     pub fn next_due(&self) -> Moment {
@@ -105,8 +104,7 @@ impl Queue {
     pub fn take_due(&mut self, now: Moment, frames: &mut Vec<u8>) {
         frames.clear();
         while let Some(mut batch) = self.batches.pop_front_if(|batch| batch.due <= now) {
-            self.large_bytes -= batch.large_bytes;
-            self.small_bytes -= batch.frames.len() - batch.large_bytes;
+            self.bytes.iter_mut().zip(batch.bytes).for_each(|(waiting, taken)| *waiting -= taken);
             if frames.is_empty() {
                 std::mem::swap(frames, &mut batch.frames);
             } else {

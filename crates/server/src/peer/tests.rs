@@ -120,7 +120,7 @@ impl End {
     }
 
     fn relocate(&self, node: NodeId, to: &str) {
-        self.edit_machine(node, |machine| (machine.address, machine.has_moved) = (to.into(), true));
+        self.edit_machine(node, |machine| machine.address = to.into());
     }
 
     fn connections(&self, node: NodeId) -> usize {
@@ -220,6 +220,20 @@ async fn a_full_queue_drops_messages_and_what_it_kept_arrives_whole() {
     for _ in 0..10 {
         assert!(b.next().await == message(A, &large));
     }
+}
+
+/// A member decides the size of programs, prepares, results, copies and pages.
+#[tokio::test]
+async fn nor_do_other_bulky_frames_shut_small_ones_out() {
+    let (a, mut b) = pair(&mut example());
+    let prepare = "x".repeat(3 << 20);
+    (0..20).for_each(|_| a.say(B, &prepare));
+    a.say(B, "heartbeat");
+    assert_eq!(a.metrics.messages_dropped.get(), 9);
+    for _ in 0..11 {
+        assert!(b.next().await == message(A, &prepare));
+    }
+    assert_eq!(b.next().await, message(A, "heartbeat"));
 }
 
 #[tokio::test]
@@ -384,4 +398,73 @@ async fn a_replaced_machine_that_comes_back_is_turned_away_and_diverts_no_messag
         a.say(B, "second");
         assert_eq!(replacement.next().await, message(A, "second"));
     }
+}
+
+/// It has a copy of the configuration, and so claims the same address, though it listens elsewhere.
+fn copy_of(config: &ClusterConfig, node: NodeId) -> End {
+    End::start(config, node, Listener::bind("127.0.0.1", 0, 8).unwrap())
+}
+
+#[tokio::test]
+async fn a_machine_that_claims_its_successors_address_is_turned_away() {
+    let mut config = example();
+    let (mut a, mut b) = pair(&mut config);
+    for has_met_the_real_one in [false, true] {
+        let mut copy = copy_of(&config, B);
+        copy.say(A, "forged");
+        assert_eq!(copy.next().await, Event::Down(A), "{has_met_the_real_one}");
+        a.say(B, "for the real one");
+        assert_eq!(b.next().await, message(A, "for the real one"));
+    }
+    b.say(A, "real");
+    assert_eq!(a.next().await, message(B, "real"));
+}
+
+#[tokio::test]
+async fn nor_is_a_copy_let_in_while_the_real_machine_does_not_answer() {
+    let mut config = example();
+    let (listener, _paused) = (listen(&mut config, A), listen(&mut config, B));
+    let (a, mut copy) = (End::start(&config, A, listener), copy_of(&config, B));
+    copy.say(A, "forged");
+    assert_eq!(copy.next().await, Event::Down(A));
+    assert!(a.received.is_empty());
+}
+
+#[tokio::test]
+async fn a_machine_is_not_heard_once_its_seat_has_moved() {
+    let (a, mut b) = pair(&mut example());
+    a.say(B, "hello");
+    b.next().await;
+    // The next message stays in the kernel until the machine has been shut out.
+    b.pool.stop();
+    let socket = *b.peers.connections.lock().keys().next().unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    a.say(B, "too late");
+    let connection = b.peers.connections.lock()[&socket].clone();
+    while connection.socket.peek(&mut [0]).is_err() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    b.edit_machine(A, |machine| machine.bar = Some(Refusal::Revoked));
+    b.peers.receive::<String>(socket, &mut Vec::new(), |_, heard| panic!("it heard {heard:?}"));
+}
+
+#[tokio::test]
+async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_address() {
+    let (mut a, b) = pair(&mut example());
+    a.relocate(B, "127.0.0.1:1");
+    b.say(A, "I am back where I was");
+    assert_eq!(a.received.recv().await.unwrap(), message(B, "I am back where I was"));
+}
+
+#[tokio::test]
+async fn silent_strangers_in_every_place_keep_no_peer_out() {
+    let (a, mut b) = pair(&mut example());
+    let mut strangers = Vec::new();
+    // Each would hold one of the eight places for 3 s, which is as long as a caller waits.
+    for _ in 0..24 {
+        strangers.push(tokio::net::TcpStream::connect(&*a.address(B)).await.unwrap());
+    }
+    opening::connect(&a, B, &a.address(B), handshake::Purpose::Probe).await.unwrap();
+    a.say(B, "past them");
+    assert_eq!(b.next().await, message(A, "past them"));
 }
