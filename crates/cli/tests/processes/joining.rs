@@ -188,8 +188,11 @@ async fn a_revoked_machine_is_cut_off_at_once_and_for_good_and_another_can_take_
             fs::remove_file(cluster.folder().data_dir("west-2").join("catalog")).unwrap();
             fs::write(cluster.folder().log_path("west-2"), "").unwrap();
             cluster.restart("west-2").unwrap();
-            let is_told =
-                async || cluster.log_of("west-2").contains("has been revoked").then_some(());
+            // It is retired as soon as its replicas have moved.
+            let is_told = async || {
+                let log = cluster.log_of("west-2");
+                (log.contains("has been revoked") || log.contains("has been retired")).then_some(())
+            };
             eventually("it to be told why", is_told).await;
         }
     }
@@ -212,8 +215,9 @@ async fn a_joined_node_can_be_replaced_and_its_old_machine_cannot_join_again() {
     run(old.join(&token).arg("--no-run")).expect_code(0);
     let _process = Background::start(&mut new.replace(&cluster));
     new.ready(&cluster).await;
-    run(old.join(&token).arg("--no-run")).expect_text("another machine has used");
+    run(old.join(&token).arg("--no-run")).expect_text("has been revoked or retired");
     let nodes: Value =
         cluster.client.command(Method::GET, "/v1/cluster", &json!(null)).await.unwrap();
-    assert_eq!(nodes["nodes"][6]["certificate"]["signer"], false);
+    let successor = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "south-1");
+    assert_eq!(successor.unwrap()["certificate"]["signer"], false);
 }

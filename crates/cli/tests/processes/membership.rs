@@ -99,6 +99,8 @@ async fn one_of_two_voters_is_replaced_although_the_directory_is_stopped_without
     run(&mut machine.replace(&cluster)).expect_code(1).expect_text("`--gone west-1`");
     let gone = |command: &mut Vec<String>| command.extend(["--gone", "west-1"].map(Into::into));
     cluster.restart_with("north-1", gone).unwrap();
+    // It has no vote, but stands in for the voter that is gone.
+    cluster.restart("east-1").unwrap();
     let survivor = cluster.client_of("north-1");
     eventually("the directory to go on", async || survivor.catalog_version().await.ok()).await;
     let _newcomer = Background::start(&mut machine.replace(&cluster));

@@ -25,6 +25,11 @@ pub fn replace(cluster: &TestCluster, name: &str, ports: &PortPair) -> Command {
     command
 }
 
+fn restart_without(cluster: &TestCluster, name: &str, gone: &str) {
+    let say_so = |command: &mut Vec<String>| command.extend(["--gone", gone].map(Into::into));
+    cluster.restart_with(name, say_so).unwrap();
+}
+
 /// Runs it again whenever it is refused, as it is for as long as the directory is stopped.
 async fn replace_until_ready(cluster: &TestCluster, name: &str, ports: &PortPair) -> Background {
     let client = Client::new([ports.address().url], cluster.manifest().token).unwrap();
@@ -75,7 +80,7 @@ async fn a_dead_directory_replica_is_replaced_while_a_restarted_one_waits_for_it
     cluster.kill("north-1").unwrap();
     for (restarted, ports) in ["west-1", "east-1"].map(|it| (it, PortPair::reserve_any().unwrap()))
     {
-        cluster.restart(restarted).unwrap();
+        restart_without(&cluster, restarted, "north-1");
         let _ = fs::remove_dir_all(cluster.folder().path().join("new-north-1/disk"));
         let _process = replace_until_ready(&cluster, "north-1", &ports).await;
         committed(ledger.pay(&cluster.client, payer, payee, 10).await);
@@ -90,7 +95,7 @@ async fn a_paused_directory_replica_is_replaced_while_a_restarted_one_waits_for_
     let ledger = Ledger::open(&cluster, 3).await;
     let (payer, payee) = (&ledger.accounts[0], &ledger.accounts[1]);
     cluster.pause("north-1").unwrap();
-    cluster.restart("west-1").unwrap();
+    restart_without(&cluster, "west-1", "north-1");
     let ports = PortPair::reserve_any().unwrap();
     let _process = replace_until_ready(&cluster, "north-1", &ports).await;
     cluster.resume("north-1").unwrap();
@@ -165,8 +170,7 @@ async fn with_a_peer_dead_a_restarted_node_waits_until_the_operator_writes_that_
     status.expect_text("--gone east-1");
     assert!(!cluster.client_of("west-1").is_ready().await);
 
-    let gone = |command: &mut Vec<String>| command.extend(["--gone", "east-1"].map(Into::into));
-    cluster.restart_with("west-1", gone).unwrap();
+    restart_without(&cluster, "west-1", "east-1");
     cluster.wait_ready().await.unwrap();
     committed(ledger.pay(&cluster.client, payer, payee, 10).await);
     ledger.audit(&cluster.client).await;
