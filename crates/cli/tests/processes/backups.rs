@@ -11,9 +11,12 @@ use hopwire_model::{Digest, Stretch, encoding};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
+use crate::drill::{Drill, Loses, Sources};
 use crate::harness::{Background, TestCluster, apart, eventually, run};
 use crate::ledger::Ledger;
 use crate::letters::time_of;
+
+const BENCH: [&str; 5] = ["bench", "--scale=0.001", "--rate=200", "--warm-up=0", "--json"];
 
 /// How much older than the cluster a backup's cut may be.
 pub const BEHIND_MS_MAX: u64 = 5_000;
@@ -227,4 +230,47 @@ async fn a_backup_has_each_row_once_though_controllers_split() {
         assert_eq!(rows.chunk_by(|a, b| a.id == b.id).count(), digest["transactions"]);
         assert!(rows.array_windows().all(|[a, b]| a != b), "a row is there twice");
     }
+}
+
+/// Strikes amid the benchmark, which the restored cluster must then settle again.
+async fn settles_again(lost: impl Fn(&TestCluster) -> Vec<String>, sources: Sources, loses: Loses) {
+    let bench = |drill: &Drill, more: &[&str]| {
+        let mut command = drill.cluster.hopwire(BENCH);
+        command.args(["--url", &drill.cluster.manifest().nodes[0].url]).args(more);
+        command
+    };
+    let mut drill = Drill::begin_shaped(Default::default()).await;
+    run(&mut bench(&drill, &["--load-only"])).expect_code(0);
+    let loaded = drill.cluster.client.now().await.unwrap();
+    let load = Background::start(&mut bench(&drill, &["--skip-load", "--seconds=600"]));
+    eventually("the benchmark to trade", async || {
+        let cursor = hopwire_client::Cursor { after: Some(&loaded), ..Default::default() };
+        (drill.cluster.client.feed(cursor).await.ok()?.transactions.len() >= 50).then_some(())
+    })
+    .await;
+    drill.arm().await;
+    drill.kill_all();
+    drop(load);
+    drill.destroy(&lost(&drill.cluster));
+
+    let drill = drill.restore(sources, loses).await;
+    drill.reopen().await;
+    let figures = run(&mut bench(&drill, &["--skip-load", "--seconds=2"])).expect_code(0).json();
+    assert_eq!(figures["wrong"], 0, "{figures}");
+    assert!(figures["cold"]["settled"].as_u64().unwrap() > 0, "{figures}");
+}
+
+#[tokio::test]
+async fn the_benchmark_settles_again_after_every_disk_is_deleted() {
+    settles_again(TestCluster::names, Sources::Backup, Loses::TheLastSeconds).await;
+}
+
+#[tokio::test]
+async fn the_benchmark_settles_again_after_one_controllers_disks_are_deleted() {
+    settles_again(|it| it.replicas(1).into(), Sources::Both, Loses::TheLastSeconds).await;
+}
+
+#[tokio::test]
+async fn the_benchmark_settles_again_and_nothing_is_lost_if_every_disk_is_kept() {
+    settles_again(|_| Vec::new(), Sources::Both, Loses::Nothing).await;
 }

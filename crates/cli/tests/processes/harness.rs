@@ -14,12 +14,12 @@ use std::ffi::OsStr;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use hopwire_client::{Client, Committed, Method, Node, Outcome};
-use hopwire_local::{ArchiveConfig, LocalCluster, Shape};
+use hopwire_local::{ArchiveConfig, ClusterFolder, LocalCluster, Shape};
 use hopwire_model::{ControllerId, GroupId};
 use hopwire_server::config::NodeAddress;
 use serde_json::{Value, json};
@@ -59,7 +59,7 @@ pub struct TestCluster {
     cluster: LocalCluster,
     pub client: Client,
     _dir: TempDir,
-    _turn: SemaphorePermit<'static>,
+    _turn: Arc<SemaphorePermit<'static>>,
 }
 
 impl Deref for TestCluster {
@@ -80,8 +80,23 @@ impl TestCluster {
     }
 
     pub async fn start_with(binary: &Path, shape: Shape, archive: Option<ArchiveConfig>) -> Self {
-        let _turn = turn().await;
-        let dir = tempfile::tempdir().unwrap();
+        let turn = Arc::new(turn().await);
+        Self::start_in(tempfile::tempdir().unwrap(), binary, shape, archive, turn).await
+    }
+
+    /// Runs the cluster that is in `dir`, such as a restored one, in this one's turn.
+    pub async fn start_another(&self, dir: TempDir) -> Self {
+        let config = ClusterFolder::new(dir.path()).unwrap().config().unwrap().unwrap();
+        Self::start_in(dir, BINARY.as_ref(), Shape::of(&config), None, self._turn.clone()).await
+    }
+
+    async fn start_in(
+        dir: TempDir,
+        binary: &Path,
+        shape: Shape,
+        archive: Option<ArchiveConfig>,
+        _turn: Arc<SemaphorePermit<'static>>,
+    ) -> Self {
         // The same on every machine, and enough that threads race.
         let shape = Shape { threads: shape.threads.or(2.try_into().ok()), ..shape };
         let cluster = LocalCluster::start_with_archive(binary, dir.path(), shape, archive).await;

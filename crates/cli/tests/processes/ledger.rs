@@ -78,6 +78,13 @@ impl Ledger {
             .collect()
     }
 
+    /// The record of a cluster that is restored at `cut`, and the committed payments that it must lack.
+    pub fn cut_back_to(&self, cut: &str) -> (Self, Vec<Payment>) {
+        let is_above = |payment: &Payment| matches!(&payment.outcome, Outcome::Committed(commit) if commit.history_id.as_str() > cut);
+        let (dropped, kept) = self.payments.lock().unwrap().iter().cloned().partition(is_above);
+        (Self { accounts: self.accounts.clone(), payments: Arc::new(Mutex::new(kept)) }, dropped)
+    }
+
     /// Waits until each controller has taken part in `count` more commits.
     pub async fn wait_for_commits(&self, count: usize) {
         let before = self.commits().len();

@@ -2,6 +2,7 @@
 
 mod clock_shim;
 mod damage;
+mod drill;
 mod forger;
 mod growing;
 mod harness;
@@ -40,6 +41,7 @@ mod hops;
 mod late;
 mod leases;
 mod letters;
+mod lost_deployments;
 mod members;
 mod membership;
 mod neighbours;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hopwire_client::Client;
-use hopwire_model::{HistoryId, Item, KeyRange, Schema, Stretch, encoding};
+use hopwire_model::{Era, Eras, HistoryId, Item, KeyRange, Schema, Stretch, encoding};
 use hopwire_progress::Progress;
 use rand::seq::IteratorRandom;
 use tokio::task::spawn_blocking;
@@ -58,6 +58,7 @@ struct Check {
     judge: Judge,
     layouts: Layouts,
     cut: HistoryId,
+    eras: Eras,
     /// The Bourse's schema and the start of the replay, if there is to be one.
     bourse: Option<(Arc<Schema>, HistoryId)>,
     /// How many objects of each controller are read again.
@@ -75,6 +76,8 @@ pub async fn check(
 ) -> Result<Findings> {
     let clients = nodes.patient_clients()?;
     let cut = clients[0][0].now().await.context("the check could not get a cut to read at")?;
+    let eras = clients[0][0].eras().await?.into_iter().map(|era| Era::parse(&era.after, &era.tag));
+    let eras = Eras::from(eras.collect::<Result<Vec<_>, _>>()?);
     let programs: Vec<Schema> =
         serde_json::from_value(clients[0][0].programs().await?["programs"].take())?;
     let bourse = streams.as_ref().map(|streams| {
@@ -85,7 +88,8 @@ pub async fn check(
         judge: Judge::new(run.clone(), sole_writer),
         layouts: Layouts::of(&programs)?,
         bourse: bourse.transpose()?,
-        cut: cut.parse()?,
+        cut: eras.resolve(cut.parse()?)?,
+        eras,
         sample: OBJECTS_READ_AGAIN.div_ceil(clients.len()),
         controllers_done: AtomicU64::new(0),
         entries_read: AtomicU64::new(0),
@@ -130,7 +134,8 @@ impl Check {
         // By the range that it began with, which has the same record whatever has split since.
         let KeyRange { first, last } = KeyRange::part(number, founders);
         let range = hopwire_client::KeyRange { first: first.to_string(), last: last.to_string() };
-        let mut pages = Pages::new(range, clients.clone(), self.cut, self.bourse.is_some());
+        let mut pages =
+            Pages::new(range, clients.clone(), self.cut, self.eras.clone(), self.bourse.is_some());
         let mut scan = Scan { histories: Histories::default(), replay: self.new_replay() };
         while let Some(pages) = pages.next().await? {
             let this = self.clone();
@@ -188,12 +193,13 @@ impl Check {
         object: Object,
         head: Head,
     ) -> Result<Option<String>> {
-        let (id, cut) = (self.judge.id(object), self.cut.to_string());
+        let (id, cut) = (self.judge.id(object), self.eras.publish(self.cut).to_string());
         let page = hopwire_client::Page { after: head.seq - 1, limit: Some(2), at: Some(&cut) };
         let agrees = match &client.history_page(&id, page).await?[..] {
             [last] => {
                 let holdings = Holdings::from_fields(&last.fields);
-                head == Head { seq: last.seq, history_id: last.history_id.parse()?, holdings }
+                let history_id = self.eras.resolve(last.history_id.parse()?)?;
+                head == Head { seq: last.seq, history_id, holdings }
             }
             _ => false,
         };

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result, ensure};
 use hopwire_client::{Client, KeyRange};
-use hopwire_model::{HistoryId, Stretch, Time, encoding};
+use hopwire_model::{Eras, HistoryId, Stretch, Time, encoding};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Hides a slow link, and leaves a node places for other generators' scans.
@@ -21,6 +21,7 @@ pub struct Pages {
     /// One for each replica that shares the work.
     clients: Vec<Client>,
     cut: HistoryId,
+    eras: Eras,
     /// Only a replay needs the transactions' records beside the entries.
     with_records: bool,
     reading: VecDeque<AbortOnDropHandle<Result<Slice>>>,
@@ -38,9 +39,15 @@ struct Slice {
 }
 
 impl Pages {
-    pub fn new(range: KeyRange, clients: Vec<Client>, cut: HistoryId, with_records: bool) -> Self {
+    pub fn new(
+        range: KeyRange,
+        clients: Vec<Client>,
+        cut: HistoryId,
+        eras: Eras,
+        with_records: bool,
+    ) -> Self {
         let (reading, asked) = Default::default();
-        Self { range, clients, cut, with_records, reading, asked, length: u64::MAX }
+        Self { range, clients, cut, eras, with_records, reading, asked, length: u64::MAX }
     }
 
     /// The pages that follow those returned before, or `None` after the cut.
@@ -64,7 +71,12 @@ impl Pages {
             let end = HistoryId::cut_at(end).min(self.cut);
             let slice = Slice { after: self.asked, end, pages: Vec::new() };
             let client = self.clients[0].clone();
-            let task = tokio::spawn(slice.read(client, self.range.clone(), self.with_records));
+            let task = tokio::spawn(slice.read(
+                client,
+                self.eras.clone(),
+                self.range.clone(),
+                self.with_records,
+            ));
             self.reading.push_back(AbortOnDropHandle::new(task));
             self.clients.rotate_left(1);
             self.asked = end;
@@ -73,10 +85,16 @@ impl Pages {
 }
 
 impl Slice {
-    async fn read(mut self, client: Client, range: KeyRange, with_records: bool) -> Result<Self> {
-        let end = self.end.to_string();
+    async fn read(
+        mut self,
+        client: Client,
+        eras: Eras,
+        range: KeyRange,
+        with_records: bool,
+    ) -> Result<Self> {
+        let end = eras.publish(self.end).to_string();
         while self.reached() < self.end && self.pages.len() < SLICE_PAGES_MAX {
-            let after = self.reached().to_string();
+            let after = eras.publish(self.reached()).to_string();
             let bytes = match with_records {
                 true => client.scan_page(&range, &after, &end, false).await?,
                 false => client.entries(&range, &after, &end).await?,

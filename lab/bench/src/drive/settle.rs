@@ -4,6 +4,7 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use hopwire_client::Outcome;
+use hopwire_model::PublicId;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -128,7 +129,8 @@ fn note_final_answer(record: &mut Record<impl Transaction>, answer: &Outcome) ->
     };
     record.fate = fate;
     record.verdict = verdict_fingerprint(verdict);
-    record.fingerprint = answer.history_id().and_then(|id| id.parse().ok()).map_or(0, fingerprint);
+    let id = answer.history_id().and_then(|id| id.parse().ok());
+    record.fingerprint = id.map(PublicId::unchecked).map_or(0, fingerprint);
     record.attempts = record.attempts.saturating_add(attempts.try_into().unwrap_or(u8::MAX));
     record.hops = hops.try_into().unwrap_or(u8::MAX);
     fate

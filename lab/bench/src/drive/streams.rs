@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use hopwire_model::HistoryId;
+use hopwire_model::{HistoryId, PublicId};
 
 use super::generator::{Counts, offer};
 use super::{Nodes, Plan, Run, load};
@@ -23,7 +23,7 @@ pub async fn open(nodes: &Nodes, objects: &Objects, all: &[Stream]) -> Result<Hi
         load(nodes, [openings]).await?;
     }
     let cut = nodes.patient_clients()?[0][0].now().await.context("asking for a cut")?;
-    Ok(cut.parse()?)
+    Ok(cut.parse::<PublicId>()?.unchecked())
 }
 
 /// The plan gives this generator's part of the stream's rate.
