@@ -20,10 +20,6 @@ pub enum Trial {
 }
 
 impl Trial {
-    /// Those that the usual seeds draw. A trial is listed once the node passes it, so that a seed
-    /// that fails is always news. See journal/join-tests.md for the others.
-    const DRAWN: &[Self] = &[];
-
     fn is_drawn_by(self, seed: u64) -> bool {
         match self {
             Self::WildClocks => matches!(seed % 17, 1 | 10),
@@ -38,7 +34,11 @@ impl Trial {
 impl Plan {
     pub(crate) fn with_trials_drawn(self) -> Self {
         let seed = self.seed;
-        Trial::DRAWN.iter().copied().filter(|trial| trial.is_drawn_by(seed)).fold(self, Self::with)
+        Trial::value_variants()
+            .iter()
+            .copied()
+            .filter(|trial| trial.is_drawn_by(seed))
+            .fold(self, Self::with)
     }
 
     pub fn with(mut self, trial: Trial) -> Self {
