@@ -15,8 +15,8 @@ pub struct Args {
 pub async fn halt(Args { connection }: Args) -> Result<ExitCode> {
     connection.client()?.set_closed(true).await?;
     say!(
-        "The cluster is closed. No new send runs and no letter is delivered, and only operators and
-auditors can read. Sends that were already running may still settle. `hopwire open` ends this."
+        "The cluster is closed. No new send or delivery of a letter runs, though those that had begun may
+still settle. Only operators and auditors can read. `hopwire open` ends this."
     );
     Ok(ExitCode::SUCCESS)
 }
