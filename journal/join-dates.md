@@ -21,6 +21,18 @@ A request waits one round trip to the third nearest seat before it is launched, 
 without a majority of the directory. The simulator's limits on latency were raised by that round trip, in the tests of leases, dated ids and packed nodes.
 The cost was not measured on real machines.
 
+## The tests
+Each rule was taken out in turn.
+
+| Without | These failed |
+|---|---|
+| The date | Six of `frozen`, and `wrong_clocks::a_region_that_stood_still_does_not_vouch_for_itself` |
+| Its version | `replaced_versions::a_request_that_is_tried_again_after_the_deployment_gets_the_new_version` |
+| The count of moves | Two of the register's own |
+| The age of a send | Four of `retention` |
+| Lasting receipts | `late_sends::so_does_one_without_a_date` |
+| The name of a send | None at first. `lane_faults::of_two_sends_of_one_key_only_one_is_told_that_it_ran` was written for it |
+
 ## What went wrong
 - A transaction that calls `now()` missed its time again and again across a leap. Each try learnt a lead that was only as long as the last miss:
   13, 52, 76, 98 and 129 ms. From the second miss on, it is dated by the way home of its last run.

@@ -32,7 +32,9 @@ the value in force counts too, or a late command could undo what a later one had
 A node that starts then believes an operator's token only if a majority of the directory's replicas say that their logs would not end it
 (`directory/src/vouching.rs`). The founding token can be curtailed even when the table of tokens is full.
 
+## The tests
+With nodes' landmarks ignored, 11 of the 31 simulator tests of a forgetful directory fail. Without the rule for late commands, three of the crate's own do.
+
 ## What is left
 - If all the directory's disks forget their last 5 s, and every node restarts, that can go unnoticed. So can more, if the nodes that remember
   are silent for over 3 s when it starts.
-- One seed of 100 with wild clocks (176) fails the simulator's check of memory: a controller's leader that gets no landmarks goes on proposing.

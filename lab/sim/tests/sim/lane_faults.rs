@@ -322,6 +322,26 @@ fn the_return_of_an_earlier_hand_over_says_nothing_of_this_one() {
     assert!(matches!(&notices[..], [Notice::Answered(_, a)] if is_committed(a)), "{notices:?}");
 }
 
+/// The first gateway never hears from the lane, so for all it knows the receipt is its own.
+#[test]
+fn of_two_sends_of_one_key_only_one_is_told_that_it_ran() {
+    let (mut stream, _) = Stream::begin();
+    stream.wait(ms(500));
+    let Stream { mut world, cells, .. } = stream;
+    let first = world.request(GATEWAY, append(&cells.each_ref(), "twice"));
+    run_until_sent(&mut world, Sign::HandOver);
+    world.drop_in_flight();
+    let second = world.request(OTHER_GATEWAY, append(&cells.each_ref(), "twice"));
+    let ran = world.run_for(ms(5_000)).into_iter().map(|notice| match notice {
+        Notice::Answered(ticket, Answer::Settled { route, .. }) => {
+            (Some(ticket), !route.is_empty())
+        }
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(ran), [(second, true), (first, false)]);
+    assert_eq!(world.coverage().times(Counter::HandOverUnanswered), 1);
+}
+
 /// It may have been committed long ago, while the lane's machine stood still.
 #[test]
 fn a_batch_that_its_participants_have_forgotten_is_not_taken_for_aborted() {
