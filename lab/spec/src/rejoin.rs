@@ -1,6 +1,6 @@
 //! A follower reports a commit before its leader knows of it, and a replica returns on an old disk.
 //!
-//! Stands for the consensus crate's `commit_with_leader`, `rejoin.rs`, `fence.rs` and `outbox.rs`.
+//! Stands for a directory of three: the consensus crate's `group/quorum`, `fence.rs` and `outbox.rs`.
 //!
 //! With three seats a follower always knows of a commit first, so the leader's count of
 //! acknowledgements adds nothing and is left out. So is the handshake by which incarnations are

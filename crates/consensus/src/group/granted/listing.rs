@@ -25,8 +25,10 @@ const RELAPSES_MAX: u32 = 2;
 #[derive(Default)]
 pub(super) struct Watch {
     lags: SmallVec<[Lag; 2]>,
-    /// While the group is short: when it may go full, if all keep up until then.
-    full_at: Moment,
+    /// While the group is short: since when all have kept up.
+    steady_since: Moment,
+    /// Where the log ends, and since when.
+    end: (u64, Moment),
     went_full_at: Option<Moment>,
     relapses: u32,
 }
@@ -42,8 +44,7 @@ struct Lag {
 impl Group {
     /// Appends the members entry that opens a term.
     pub(super) fn open_term(&mut self, members: Members) {
-        let full_at = self.now + self.settings.tuning.full_after;
-        self.granted_mut().watch = Watch { full_at, ..Watch::default() };
+        self.granted_mut().watch = Watch { steady_since: self.now, ..Watch::default() };
         self.append_roster(Roster::Members(members));
     }
 
@@ -100,7 +101,11 @@ impl Group {
             known.copied().filter(|it| matched < it.goal).or(new)
         };
         let lags = members.replicas.iter().filter_map(lag_of).collect();
-        self.granted_mut().watch.lags = lags;
+        let (last, watch) = (self.last().index, &mut self.granted_mut().watch);
+        watch.lags = lags;
+        if watch.end.0 != last {
+            watch.end = (last, now);
+        }
 
         let (aim, members) = (&self.settings.aim, &self.granted().listings.latest().members);
         // The replicas that a move has left can be dropped only under a full landmark.
@@ -108,14 +113,15 @@ impl Group {
         let keeps_up =
             |&it: &ReplicaId| self.may_be_named(it) && (is_drop_due || !self.is_late(it));
         if !members.is_full() && !members.replicas.iter().all(keeps_up) {
-            self.put_off_going_full();
+            self.granted_mut().watch.steady_since = now;
         }
     }
 
-    fn put_off_going_full(&mut self) {
-        let (now, wait) = (self.now, self.settings.tuning.full_after);
-        let watch = &mut self.granted_mut().watch;
-        watch.full_at = now + wait * (1 << watch.relapses);
+    /// An idle group is excused its relapses, since it could not sleep meanwhile.
+    fn has_been_steady(&self) -> bool {
+        let (wait, watch) = (self.settings.tuning.full_after, &self.granted().watch);
+        let relapses = if self.now.since(watch.end.1) >= wait { 0 } else { watch.relapses };
+        self.now.since(watch.steady_since) >= wait * (1 << relapses)
     }
 
     fn note_change_to(&mut self, next: &Members) {
@@ -133,7 +139,7 @@ impl Group {
             let is_soon = watch.went_full_at.is_some_and(|at| now.since(at) < RELAPSE_WITHIN);
             let is_relapse = has_slow_member && is_soon;
             watch.relapses = if is_relapse { RELAPSES_MAX.min(watch.relapses + 1) } else { 0 };
-            self.put_off_going_full();
+            watch.steady_since = now;
         }
     }
 
@@ -145,7 +151,7 @@ impl Group {
             if is_move { (aim.epoch, aim.wanted) } else { (members.epoch, members.replicas) };
         // A leader that a full landmark omitted would be dropped before it could hand over.
         let is_full = replicas.contains(&self.settings.me)
-            && (members.is_full() || self.now >= granted.watch.full_at)
+            && (members.is_full() || self.has_been_steady())
             && replicas.iter().all(|&it| {
                 match members.is_full() && members.replicas.contains(&it) {
                     // Without the directory a short group could commit nothing at all.
