@@ -85,7 +85,10 @@ impl<S: Store> Hosted<S> {
         if let Duty::Controller(replica) = &mut self.duty {
             replica.check_store()?;
             // Without the time a leader can close none for a reader, and deliver no letter.
-            replica.store_and_group().1.set_hindered(view.fresh_time().is_none(), view.now);
+            let is_full = |node| view.peers.has_full_disk(node, view.now);
+            let group = replica.store_and_group().1;
+            group.set_hindered(view.fresh_time().is_none() || is_full(view.me), view.now);
+            group.note_full_disks(is_full);
             replica.anticipate_requests(inputs.iter().filter_map(|input| match input {
                 Input::Message(_, Message::Replica(_, ToReplica::ForLeader { request, .. })) => {
                     Some(request)

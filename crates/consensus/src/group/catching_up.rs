@@ -107,7 +107,7 @@ impl Group {
                 self.progress_mut(peer).become_probe();
             }
             self.end_export_if_over(peer, store);
-            if self.needs_snapshot(peer) && !self.is_asleep() {
+            if self.needs_snapshot(peer) && !self.is_asleep() && !self.is_spared(peer) {
                 self.send_pieces(peer, store)?;
             }
         }

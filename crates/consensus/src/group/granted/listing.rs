@@ -192,13 +192,16 @@ impl Group {
         if replica == self.settings.me {
             return self.intact_to().is_some();
         }
-        self.keeps_up(replica) && self.condition_of(replica).is_some_and(|it| it.is_intact)
+        self.keeps_up(replica)
+            && !self.is_spared(replica)
+            && self.condition_of(replica).is_some_and(|it| it.is_intact)
     }
 
     fn is_named_and_well(&self, member: ReplicaId, members: &Members) -> bool {
         let is_silent = self.follower(member).is_some_and(|it| !self.is_recent(it.alive_at));
         self.incarnation_of(member).is_some_and(|it| members.names(member, it))
             && !is_silent
+            && !self.is_spared(member)
             && !self.is_doubted(member)
     }
 
