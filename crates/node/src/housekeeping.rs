@@ -222,7 +222,10 @@ impl Housekeeping {
                     self.submit_own(Petitioner::Leader(group), command, view);
                 }
             }
-            Input::LinkDown(peer) => self.liveness.handle_link_down(peer, &node.traffic, view),
+            Input::LinkDown(peer) => {
+                self.subscriber.handle_link_down(peer);
+                self.liveness.handle_link_down(peer, &node.traffic, view)
+            }
             Input::ReplicaStarted => self.liveness.repeat_doubts(view.now),
             Input::DiskNearlyFull => {
                 // Any node may be asked to change the directory.

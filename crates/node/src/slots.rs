@@ -47,6 +47,7 @@ pub struct Slot<S> {
     /// These are as of its last turn.
     pub leads: AtomicBool,
     pub is_ready: AtomicBool,
+    pub takes_part: AtomicBool,
     pub meter: Meter,
     /// It has met damage, and has not started again.
     pub has_stopped: AtomicBool,
@@ -90,6 +91,7 @@ impl<S> Slots<S> {
                 is_disk_stalled: false.into(),
                 leads: false.into(),
                 is_ready: false.into(),
+                takes_part: false.into(),
                 meter: Meter::default(),
                 has_stopped: false.into(),
                 birth: Mutex::default(),

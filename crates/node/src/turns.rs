@@ -203,6 +203,7 @@ impl<S: Store> Node<S> {
                 let is_stalled = consensus.is_disk_stalled(view.now);
                 slot.is_disk_stalled.store(is_stalled, Relaxed);
                 slot.leads.store(hosted.leads(view.now), Relaxed);
+                slot.takes_part.store(consensus.is_taking_part(view.now), Relaxed);
                 slot.is_ready.store(hosted.counts(view.now), Relaxed);
                 return wakeup;
             }
@@ -221,7 +222,7 @@ impl<S: Store> Node<S> {
 
     fn note_end(slot: &Slot<S>, view: &View) {
         slot.commit_wait_nanos.store(0, Relaxed);
-        for flag in [&slot.is_disk_stalled, &slot.leads, &slot.is_ready] {
+        for flag in [&slot.is_disk_stalled, &slot.leads, &slot.is_ready, &slot.takes_part] {
             flag.store(false, Relaxed);
         }
         slot.group.controller().inspect(|&controller| view.peers.set_leads_here(controller, false));

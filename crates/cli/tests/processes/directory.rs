@@ -18,15 +18,12 @@ async fn with_two_of_its_machines_dead_it_takes_commands_and_a_third_restarts_un
     assert_eq!(directory(&cluster).await.len(), 5);
     // The leader, and one that shares no controller with it.
     ["east-1", "west-2"].into_iter().for_each(|name| cluster.kill(name).unwrap());
-    for (group, voters) in [(None, 4), (Some(1), 2)] {
-        eventually("a demotion", async || {
-            let status = cluster.replica_status("north-1", group).await;
-            let found = &status["consensus"]["configuration"];
-            (found["voters"].as_array()?.len() == voters && found["stage"] == "settled")
-                .then_some(())
-        })
-        .await;
-    }
+    eventually("the demotions", async || {
+        let status = cluster.replica_status("north-1", None).await;
+        let found = &status["consensus"]["configuration"];
+        (found["voters"].as_array()?.len() == 3 && found["stage"] == "settled").then_some(())
+    })
+    .await;
     let before = cluster.token_for("before").await;
 
     cluster.restart("north-1").unwrap();

@@ -95,6 +95,7 @@ impl Group {
     /// Tells the leader too, whose heartbeat then forestalls an election if it is well.
     pub(super) fn wake_follower(&mut self) {
         if let Some(leader) = self.election.wake(self.now, &mut self.random) {
+            self.in_step_at = self.now;
             self.reply_to_heartbeat(leader);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_consensus::GroupRequest;
-use hopwire_model::{ControllerId, Moment};
+use hopwire_model::{ControllerId, Moment, NodeId};
 
 use super::is_urgent;
 
@@ -20,12 +20,35 @@ pub(crate) struct Outbox {
     has_urgent: bool,
     sent_at: Option<Moment>,
     routine_at: Moment,
+    /// The urgent requests that have left and have had no reply, and where they went.
+    unanswered: BTreeMap<ControllerId, GroupRequest>,
+    recipient: Option<NodeId>,
 }
 
 impl Outbox {
     pub fn add(&mut self, controller: ControllerId, request: GroupRequest) {
         self.has_urgent |= is_urgent(&request);
         self.requests.insert(controller, request);
+    }
+
+    pub fn note_reply(&mut self, controller: ControllerId) {
+        self.unanswered.remove(&controller);
+    }
+
+    /// Whether it has use for a recipient.
+    pub fn is_busy(&self) -> bool {
+        !self.requests.is_empty() || !self.unanswered.is_empty()
+    }
+
+    /// What went to an earlier recipient goes again at once. That one may have died, and its groups
+    /// would otherwise wait for their own timers.
+    pub fn address_to(&mut self, recipient: NodeId) {
+        if self.recipient.replace(recipient) != Some(recipient) {
+            for (controller, request) in std::mem::take(&mut self.unanswered) {
+                self.requests.entry(controller).or_insert(request);
+                self.has_urgent = true;
+            }
+        }
     }
 
     pub fn next_wakeup(&self, nodes: usize) -> Moment {
@@ -47,6 +70,8 @@ impl Outbox {
             self.routine_at = now + ROUTINE_EVERY;
         }
         (self.has_urgent, self.sent_at) = (false, Some(now));
-        self.requests.extract_if(.., |_, request| takes_all || is_urgent(request)).collect()
+        let due = Vec::from_iter(self.requests.extract_if(.., |_, it| takes_all || is_urgent(it)));
+        self.unanswered.extend(due.iter().filter(|(_, request)| is_urgent(request)).cloned());
+        due
     }
 }
