@@ -1,8 +1,7 @@
 # A firm learns the room in a rival's escrow
 
-**Status.** Partly fixed. These ways are closed: a lost key, an emptied account, a timeout, the holds on
-its own objects, the time that its refusals take, and a broker beside the book. **One firm alone can still learn the exact room, for nothing.** And a program must
-help, by asking last and saving before it refuses, which one in Rust cannot do.
+**Status.** Partly fixed. [Tallies are now private](join-shares.md#private-tallies), so only a firm that the owner lets add to one can learn its room.
+Asking last and a refusal's holds, which are described below, are gone. A module that was built before is as open as it was.
 
 **Found by.** The developers, who admitted it in [Free questions](free-questions.md). A tester of recent fixes found the way by a timeout.
 The developer who closed that found the two by way of a second guarantor. A tester of the fix for the escrow's room found the ways by a broker
