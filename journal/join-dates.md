@@ -40,5 +40,4 @@ Each rule was taken out in turn.
 - A test had a frozen node's request outlive its token, but the request bore none, so it showed nothing.
 
 ## What is left
-- Two machines that share one replica's identity, after `hopwire replace`, look like one keeper. The rules for seats do not tell them apart.
-- A run of a replaced version may still read a leased object that has not changed since.
+- A run of a replaced version may still read a leased object that has not changed since, as [the promises](../docs/promises.md) say.
