@@ -42,8 +42,8 @@ impl View<'_> {
     /// How long a coordinator waits for votes. The other participants hold their objects meanwhile,
     /// so it grows by two thirds at most.
     ///
-    /// But a group that is short of a replica needs three round trips: to its leader, to its follower
-    /// and to the directory. A shorter wait would abort every try, so it is at least four. That group
+    /// But a group that is short of a replica needs three round trips and a half: to its leader, to its
+    /// follower and to the directory. A shorter wait would abort every try, so it is at least four. That group
     /// also needs four syncs in a row, and each may wait for one that is under way.
     pub fn vote_patience(&self) -> Duration {
         let usual = self.timing.withdraw_after;

@@ -44,6 +44,14 @@ fn callers_get_equal_fuel_however_much_each_has_queued() {
 }
 
 #[test]
+fn an_operator_does_not_wait_behind_a_member_of_its_name() {
+    let mut queue = Costed::new(1, 1_000);
+    push(&mut queue, "a", 100, 500);
+    queue.push(&Caller { role: Role::Operator, ..member("a") }, ("O", 10), NOW);
+    assert!(run(&mut queue, 2).contains('O'));
+}
+
+#[test]
 fn a_newcomer_gets_half_of_the_threads_and_heavy_members_share_a_quarter() {
     let mut queue = Queue::new(8, 1_000);
     push(&mut queue, "g", fuel::HEAVY, 9);

@@ -10,7 +10,9 @@ use hopwire_node::Request;
 use hopwire_protocol::{Answer, Counter, Receipt, Ticket};
 use hopwire_sim::world::{Death, FOUNDER, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained};
+use serde_json::json;
 
+use crate::shares::{by, stage_post};
 use crate::stage::*;
 
 pub const OWNER: ControllerId = ControllerId(0);
@@ -262,6 +264,28 @@ fn a_reader_does_not_wait_on_for_renewals_that_all_come_too_late() {
     let slowest = play.slowest(&readers);
     assert!(slowest < ms(450) + DATING + 2 * BACKING, "{slowest:?}");
     play.end();
+}
+
+/// Each write to it would then wait for the lease to end.
+#[test]
+fn one_member_cannot_get_anothers_object_leased_by_reading_it_but_many_can() {
+    for (members, is_leased) in [(1, false), (8, true)] {
+        let mut plan = eager(usual());
+        (plan.limits.lease.sample, plan.limits.lease.reads) = (2, 100);
+        let (mut world, [quiet, own, _]) = stage_post(plan);
+        for key in 0..1_000 {
+            // It writes what is there already, which is to read it.
+            let (firm, arguments) =
+                (format!("f{}", key % members), json!({"boxes": [quiet], "bytes": 0}));
+            world.request(GATEWAY, by(&firm, &own, "write", arguments, &key.to_string()));
+            world.run_for(ms(2));
+        }
+        assert_eq!(
+            world.coverage().times(Counter::LeaseGranted) > 0,
+            is_leased,
+            "{members} members"
+        );
+    }
 }
 
 #[test]
