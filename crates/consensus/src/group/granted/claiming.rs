@@ -197,7 +197,13 @@ impl Group {
     /// Why the directory would refuse its claim, and the members whose votes it lacks.
     pub(in crate::group) fn obstacle(&self) -> (Option<Refusal>, Vec<ReplicaId>) {
         let Rules::Granted(granted) = &self.rules else { return Default::default() };
-        let Some(campaign) = &granted.campaign else { return Default::default() };
+        // While the directory is silent, that is why nobody leads.
+        let is_current = |it: &&Campaign| {
+            it.is_answered || it.replied_at.is_some_and(|(_, last)| self.is_in_grace(last))
+        };
+        let Some(campaign) = granted.campaign.as_ref().filter(is_current) else {
+            return Default::default();
+        };
         let members = granted.witnesses(self.settings.me).into_iter().flat_map(|(it, _)| it);
         let is_awaited = |it: &ReplicaId| {
             campaign.refusal == Some(Refusal::LacksVotes)
