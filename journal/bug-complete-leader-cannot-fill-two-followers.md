@@ -1,7 +1,6 @@
 # A leader that has everything cannot fill two followers
 
-**Status.** Open. It breaks [promise D4](../docs/promise-list.md), that the log survives if a peer has the entries. It is a cost of
-[the fix for replicas that had forgotten](bug-vouching-for-a-forgotten-log.md), which is kept because those lost commits.
+**Status.** Closed by [granted terms](join-groups.md): a replica that has the landmark leads, whatever its peers have lost.
 
 **Found by.** A tester of that fix. The check of the promises from outside shows it too.
 

@@ -3,6 +3,8 @@
 **Decision.** A change of voters takes three entries in the group's own log. A replica that starts asks whichever voters
 the answers name. A voter that has been silent for 5 s is demoted, so that another can restart without it.
 
+This now holds for the directory alone, which demotes down to three voters. A controller's members are [logged by the directory](join-groups.md).
+
 | Option | Against | |
 |---|---|---|
 | Raft's changes as the library has them | Beside [disks that lie](disks-that-lie.md), a forgotten vote goes to a voter that nobody asks, and a term has two leaders | Fails in the model |

@@ -44,7 +44,10 @@ impl<'a> OutageView<'a> {
         let is_unable = |it: &hopwire_consensus::Status| {
             it.leader.is_none() && (it.lacks_commits() || it.refusal == Some(Refusal::LacksVotes))
         };
-        let lacks_commits = running().all(is_unable)
+        let is_led = running().any(|it| it.leader.is_some());
+        // A controller's laggard says so in any election, so all its replicas must be unable.
+        let lacks_commits = !is_led
+            && (group == GroupId::Directory || running().all(is_unable))
             && running().any(|it| it.lacks_commits())
             && !replicas.hosted.into_iter().any(is_waiting);
         // One replica of a controller that need not wait is enough to claim a term.
