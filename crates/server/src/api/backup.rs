@@ -65,7 +65,7 @@ pub async fn offer(State(api): Shared) -> Reply {
 /// The whole catalog but for its modules. It has the hash of every token.
 #[utoipa::path(
     get, path = "/v1/backup/catalog", tag = "backup",
-    responses((status = 200, body = Object, description = "For `hopwire backup`")),
+    responses((status = 200, body = Vec<Object>, description = "For `hopwire backup`")),
 )]
 pub async fn whole_catalog(State(api): Shared) -> Reply {
     let catalog = catalog::refreshed(&api).await?;
@@ -77,7 +77,8 @@ pub async fn whole_catalog(State(api): Shared) -> Reply {
 
 /// The next page of one range's entries and records, and which of its receipts have expired.
 #[utoipa::path(
-    get, path = "/v1/backup/history", tag = "backup", params(PageWanted, Timeout),
+    get, path = "/v1/backup/history", operation_id = "backup_history", tag = "backup",
+    params(PageWanted, Timeout),
     responses((status = 200, content_type = "application/octet-stream", description = "A page")),
 )]
 pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>) -> Reply {
