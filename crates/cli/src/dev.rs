@@ -133,7 +133,7 @@ async fn serve(args: Args) -> Result<()> {
     let binary = std::env::current_exe()?;
     let cluster =
         LocalCluster::start_with_archive(&binary, &args.dir, shape, Some(archive)).await?;
-    announce(&cluster, args.empty);
+    announce(&cluster, args.empty, cluster.client().cluster().await.is_ok_and(|it| it.closed));
     tokio::select! {
         Err(error) = cluster.serve_additions(announce_added) => Err(error.into()),
         () = report_exits(&cluster) => Ok(()),
@@ -153,10 +153,11 @@ async fn report_exits(cluster: &LocalCluster) {
     }
 }
 
-fn announce(cluster: &LocalCluster, is_empty: bool) {
+fn announce(cluster: &LocalCluster, is_empty: bool, is_closed: bool) {
     let (manifest, folder) = (cluster.manifest(), cluster.folder());
     let urls: Vec<&str> = manifest.nodes.iter().take(3).map(|node| node.url.as_str()).collect();
     let (deployed, first_steps) = match is_empty {
+        _ if is_closed => (", and closed to members and letters", "hopwire open"),
         true => ("", "hopwire new jar && cd jar && hopwire deploy"),
         false => (", with Tallyhall deployed", FIRST_STEPS),
     };

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hopwire_local::ClusterFolder;
-use hopwire_model::{GroupId, Layout, Placement, REPLICAS};
+use hopwire_model::{GroupId, Layout, NodeId, Placement, REPLICAS};
 use hopwire_server::config::{ArchiveConfig, ArchiveUrl};
 use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
 use hopwire_server::tls::dns_name;
-use serde_json::json;
+use serde_json::{Value, json};
 
 pub use self::hosts::parse_address;
-use self::hosts::{DEFAULT_PORT, Host};
+use self::hosts::{DEFAULT_PORT, Host, PlannedNode};
 use crate::output::{Table, say_json};
 
 #[derive(clap::Args)]
@@ -24,6 +24,28 @@ pub struct Args {
     /// The folder to write
     #[arg(long)]
     dir: PathBuf,
+    /// Each has replicas on three of the nodes [default: as many as there are nodes]
+    #[arg(long)]
+    controllers: Option<u16>,
+    /// `spread` puts a controller's replicas in different regions, `homed` in one
+    #[arg(long, default_value = "spread", value_parser = parse_layout)]
+    placement: Layout,
+    /// How long an idempotency key is remembered [default: 1day]
+    #[arg(long, value_parser = hopwire_model::parse_span)]
+    receipt_retention: Option<Duration>,
+    /// How far from its date a dated id can be created. It can never be changed [default: 1h]
+    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
+    dated_id_window: Option<Duration>,
+    #[command(flatten)]
+    machines: Machines,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Where a new cluster runs, and how its nodes reach each other.
+#[derive(clap::Args)]
+pub struct Machines {
     /// The machines, with commas between, each as [[NAME@]REGION=]HOST[:PORT]. For example
     /// ams=10.0.0.1,fra=10.1.0.1,db7@lon=10.2.0.1:7500. A node with no name is REGION-1, REGION-2...
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1")]
@@ -37,12 +59,6 @@ pub struct Args {
     /// If the machines name no regions, the nodes are dealt out in turn to this many
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     regions: u8,
-    /// Each has replicas on three of the nodes [default: as many as there are nodes]
-    #[arg(long)]
-    controllers: Option<u16>,
-    /// `spread` puts a controller's replicas in different regions, `homed` in one
-    #[arg(long, default_value = "spread", value_parser = parse_layout)]
-    placement: Layout,
     /// A machine's first port. Each node takes two: one for clients, and the next for its peers
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
@@ -62,12 +78,6 @@ pub struct Args {
     /// How long a node's certificate lasts. It is renewed after a third of that [default: 7days]
     #[arg(long, value_parser = hopwire_model::parse_span)]
     certificate_lifetime: Option<Duration>,
-    /// How long an idempotency key is remembered [default: 1day]
-    #[arg(long, value_parser = hopwire_model::parse_span)]
-    receipt_retention: Option<Duration>,
-    /// How far from its date a dated id can be created. It can never be changed [default: 1h]
-    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
-    dated_id_window: Option<Duration>,
     /// Where old history goes, so that the disks do not fill: s3://BUCKET/PREFIX, or a folder that
     /// every node has mounted [default: none, and all history stays on the nodes]
     #[arg(long, value_name = "URL", value_parser = ArchiveUrl::from_argument)]
@@ -84,38 +94,56 @@ pub struct Args {
     /// For rehearsals: lets the operator cut links between nodes
     #[arg(long)]
     rehearsal: bool,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let hosts = args.hosts_file.as_deref().map_or_else(|| Ok(args.hosts.clone()), hosts::read)?;
-    let count = args.nodes.unwrap_or(hosts.len().max(REPLICAS.into()).try_into()?);
-    let nodes = hosts::plan(&hosts, count, args.regions, args.port)?;
-    let names = nodes.iter().map(|node| (&*node.name, &*node.region));
-    let placement = Placement::found(names, args.controllers.unwrap_or(count), args.placement)?;
-    let (mut config, token) = ClusterConfig::generate(&placement, args.placement, |node| {
-        nodes[usize::from(node.0)].address.clone()
-    })?;
-    if args.tls || args.no_tls {
-        config.set_tls(Some(args.tls));
-    }
-    config.link_delay = args.link_delay;
-    config.rehearsal = args.rehearsal;
-    config.archive = args.archive.map(ArchiveConfig::at);
+    let nodes = args.machines.plan(REPLICAS.into())?;
+    let controllers = args.controllers.unwrap_or(nodes.len().try_into()?);
+    let (mut config, token) = args.machines.configure(&nodes, controllers, args.placement)?;
     config.receipt_retention = args.receipt_retention.unwrap_or(config.receipt_retention);
-    config.certificate_lifetime = args.certificate_lifetime.unwrap_or(config.certificate_lifetime);
     config.dated_id_window = args.dated_id_window.unwrap_or(config.dated_id_window);
     let folder = ClusterFolder::new(&args.dir)?;
     folder.found(&mut config, &token)?;
-    warn_of_shared_machines(&config, &placement);
+    warn_of_shared_machines(&config);
     if args.json {
-        describe_as_json(&folder, &config)?
+        say_json(&describe_as_json(&folder, &config)?)?
     } else {
-        describe(&folder, &config, &placement)
+        describe(&folder, &config)
     }
     Ok(ExitCode::SUCCESS)
+}
+
+impl Machines {
+    /// Unless told how many, a sole machine gets `alone` nodes.
+    pub fn plan(&self, alone: u16) -> Result<Vec<PlannedNode>> {
+        let hosts =
+            self.hosts_file.as_deref().map_or_else(|| Ok(self.hosts.clone()), hosts::read)?;
+        let least = if hosts.len() == 1 { alone } else { REPLICAS.into() };
+        let count = self.nodes.unwrap_or(least.max(hosts.len().try_into()?));
+        hosts::plan(&hosts, count, self.regions, self.port)
+    }
+
+    /// With the operator's token.
+    pub fn configure(
+        &self,
+        nodes: &[PlannedNode],
+        controllers: u16,
+        layout: Layout,
+    ) -> Result<(ClusterConfig, String)> {
+        let names = nodes.iter().map(|node| (&*node.name, &*node.region));
+        let placement = Placement::found(names, controllers, layout)?;
+        let address_of = |node: NodeId| nodes[usize::from(node.0)].address.clone();
+        let (mut config, token) = ClusterConfig::generate(&placement, layout, address_of)?;
+        if self.tls || self.no_tls {
+            config.set_tls(Some(self.tls));
+        }
+        config.link_delay = self.link_delay;
+        config.rehearsal = self.rehearsal;
+        config.archive = self.archive.clone().map(ArchiveConfig::at);
+        config.certificate_lifetime =
+            self.certificate_lifetime.unwrap_or(config.certificate_lifetime);
+        Ok((config, token))
+    }
 }
 
 pub fn parse_layout(text: &str) -> Result<Layout, &'static str> {
@@ -126,7 +154,8 @@ pub fn parse_layout(text: &str) -> Result<Layout, &'static str> {
     }
 }
 
-fn warn_of_shared_machines(config: &ClusterConfig, placement: &Placement) {
+pub fn warn_of_shared_machines(config: &ClusterConfig) {
+    let placement = config.placement();
     let shares_a_machine = |&group: &GroupId| {
         let nodes = placement.replicas(group).nodes();
         let sockets = nodes.flat_map(|node| config.address(node).peer_socket());
@@ -139,7 +168,8 @@ fn warn_of_shared_machines(config: &ClusterConfig, placement: &Placement) {
     }
 }
 
-fn describe(folder: &ClusterFolder, config: &ClusterConfig, placement: &Placement) {
+pub fn describe(folder: &ClusterFolder, config: &ClusterConfig) {
+    let placement = config.placement();
     let rows =
         config.nodes.iter().cloned().map(|NodeConfig { id, name, region, address, .. }| {
             let NodeAddress { peer, url } = address;
@@ -165,7 +195,7 @@ Then, on each machine:
     );
 }
 
-fn describe_as_json(folder: &ClusterFolder, config: &ClusterConfig) -> Result<()> {
+pub fn describe_as_json(folder: &ClusterFolder, config: &ClusterConfig) -> Result<Value> {
     let nodes = config.nodes.iter().map(|NodeConfig { name, region, address, .. }| {
         Ok(json!({
             "name": name,
@@ -177,7 +207,7 @@ fn describe_as_json(folder: &ClusterFolder, config: &ClusterConfig) -> Result<()
             "data_dir": folder.data_dir(name).to_string_lossy(),
         }))
     });
-    say_json(&json!({
+    Ok(json!({
         "config": folder.config_path().to_string_lossy(),
         "token_file": folder.token_path().to_string_lossy(),
         "ca": config.uses_tls().then(|| folder.keys().authority().display().to_string()),

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hopwire_consensus::Group;
+use hopwire_consensus::{Group, Remains};
 use hopwire_model::{GroupId, LogPosition, Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,11 @@ impl Lineage {
     pub fn landmark(&self, position: LogPosition) -> Option<Landmark> {
         let &(_, mark) = self.0.back().filter(|(term, _)| *term == position.term)?;
         Some(Landmark { position, mark })
+    }
+
+    pub fn is_in(&self, Landmark { position, mark }: Landmark, log: &Remains) -> bool {
+        log.holds(position)
+            && self.0.iter().all(|&(term, own)| term != position.term || own == mark)
     }
 
     /// Whether `group` has applied it. `None` if it may yet.

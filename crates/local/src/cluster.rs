@@ -18,7 +18,8 @@ use crate::{ClusterFolder, DevManifest, DevNode, LocalError, Machine, PortPair, 
 const READY_WITHIN: Duration = Duration::from_secs(180);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const INVITATION_LASTS: Duration = Duration::from_secs(600);
-const NEVER: Duration = Duration::from_hours(365 * 24);
+/// The `replace_after` of a cluster whose replicas are apart.
+pub const NEVER: Duration = Duration::from_hours(365 * 24);
 const LAST_WORDS_LINES: usize = 5;
 
 /// Its nodes are killed when it is dropped, or when this process ends in any way. That is safe:
@@ -237,11 +238,13 @@ impl LocalCluster {
         exit.map_or_else(|| Ok(self.state().processes.contains(name)), Err)
     }
 
-    /// A resumed cluster keeps whichever version of Tallyhall its operator last deployed.
+    /// A resumed cluster keeps whichever version of Tallyhall its operator last deployed. A restored
+    /// one keeps just the programs that it had.
     async fn deploy_tallyhall(&self) -> Result<(), LocalError> {
         let listing = self.client.programs().await?;
         let mut programs = listing["programs"].as_array().into_iter().flatten();
-        if !programs.any(|program| program["name"] == "tallyhall") {
+        let has_it = programs.any(|program| program["name"] == "tallyhall");
+        if !has_it && self.client.eras().await?.is_empty() {
             self.client.deploy(TALLYHALL).await?;
         }
         Ok(())
@@ -260,6 +263,11 @@ impl LocalCluster {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Whether a [`LocalCluster`] can run it.
+pub fn is_local(config: &ClusterConfig) -> bool {
+    config.listed().all(|node| node.address.peer_socket().is_ok_and(|(host, _)| host == HOST))
 }
 
 fn found(
@@ -301,9 +309,7 @@ fn resume(
         return Err(LocalError::OtherArchive(before.clone()));
     }
     config.archive = archive.or(config.archive);
-    let is_local =
-        |node: &NodeConfig| node.address.peer_socket().is_ok_and(|(host, _)| host == HOST);
-    if !config.listed().all(is_local) {
+    if !is_local(&config) {
         return Err(LocalError::NotLocal(folder.path().into()));
     }
     // All the old ports are claimed before any new one, which might be another node's old one.

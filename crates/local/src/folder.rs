@@ -49,8 +49,12 @@ impl ClusterFolder {
         self.0.join("dev.json")
     }
 
+    pub fn disks_path(&self) -> PathBuf {
+        self.0.join("nodes")
+    }
+
     pub fn data_dir(&self, name: &str) -> PathBuf {
-        self.0.join("nodes").join(name)
+        self.disks_path().join(name)
     }
 
     pub fn log_path(&self, name: &str) -> PathBuf {
@@ -71,16 +75,29 @@ impl ClusterFolder {
 
     /// Writes the keys and every node's founding disk. It never overwrites another cluster's.
     pub fn found(&self, config: &mut ClusterConfig, token: &str) -> Result<(), LocalError> {
-        config.validate()?;
-        let disks = self.0.join("nodes");
-        if [&disks, &self.config_path(), &self.token_path()].iter().any(|path| path.exists()) {
-            return Err(LocalError::AlreadyFounded(self.0.clone()));
-        }
-        self.certify_nodes(config)?;
-        create_private_dir(&disks)?;
+        self.begin_founding(config)?;
         for node in &config.nodes {
             hopwire_server::found(&self.data_dir(&node.name), config, node.id)?;
         }
+        self.finish_founding(config, token)
+    }
+
+    /// Writes the keys, and makes the folder for the disks.
+    pub fn begin_founding(&self, config: &mut ClusterConfig) -> Result<(), LocalError> {
+        config.validate()?;
+        self.check_is_free()?;
+        self.certify_nodes(config)?;
+        create_private_dir(&self.disks_path())
+    }
+
+    pub fn check_is_free(&self) -> Result<(), LocalError> {
+        let parts = [self.disks_path(), self.config_path(), self.token_path()];
+        let is_free = !parts.iter().any(|path| path.exists());
+        is_free.then_some(()).ok_or_else(|| LocalError::AlreadyFounded(self.0.clone()))
+    }
+
+    /// Once every disk is written.
+    pub fn finish_founding(&self, config: &ClusterConfig, token: &str) -> Result<(), LocalError> {
         write_privately(&self.token_path(), format!("{token}\n").as_bytes())?;
         // Last, because it is what marks the folder as founded.
         Ok(config.save(&self.config_path())?)

@@ -12,7 +12,7 @@ mod ports;
 mod processes;
 mod shape;
 
-pub use cluster::LocalCluster;
+pub use cluster::{LocalCluster, NEVER, is_local};
 pub use error::LocalError;
 pub use folder::ClusterFolder;
 pub use hopwire_model::Layout;

@@ -113,11 +113,16 @@ impl Letter {
     /// It is dated by its request, so a letter that has been delivered can be forgotten.
     pub fn id(&self, request: ReceiptKey, time: Time, number: usize) -> ObjectId {
         let (kind, key) = (self.target.kind(), self.sender.key());
-        let line = hashed::line(&self.sender, &self.target).to_string();
+        let line = self.line();
         let request = hashed::letters(request, time).to_string();
         let date = time.millisecond().min(DATE_MAX);
-        let id = format!("{PREFIX}~{date}-{kind}.{key}.{line:.16}.{request:.32}.{number}");
+        let id = format!("{PREFIX}~{date}-{kind}.{key}.{line:016x}.{request:.32}.{number}");
         id.parse().expect("a kind and these digits fit in a name")
+    }
+
+    pub fn line(&self) -> Line {
+        let Digest(hash) = hashed::line(&self.sender, &self.target);
+        Line::from_be_bytes(*hash.first_chunk().expect("a digest is longer"))
     }
 
     pub fn due(&self) -> Option<Time> {

@@ -16,6 +16,7 @@
 //!
 //! The log's files and the manifests name their owner too, so lost stamps cost nothing.
 
+mod offline;
 mod set_aside;
 mod stamps;
 #[cfg(test)]
@@ -37,6 +38,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tracing::warn;
 
+pub use self::offline::{Copies, StoppedDir, open_archive};
 pub use self::set_aside::SetAside;
 use self::stamps::Stamps;
 use crate::config::{ClusterConfig, write_privately};

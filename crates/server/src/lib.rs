@@ -46,7 +46,7 @@ mod wire;
 pub use hopwire_directory::WallOffset;
 
 pub use api::error_codes;
-pub use data_dir::{found, holds_data};
+pub use data_dir::{Copies, DataDir, StoppedDir, found, holds_data, open_archive};
 pub use error::NodeError;
 pub use observe::{OtlpEndpoint, TraceOptions};
 pub use peer::PROTOCOL;

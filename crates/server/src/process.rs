@@ -22,10 +22,9 @@ use tokio::sync::mpsc;
 use tracing::{info, warn};
 
 use crate::answers::Answers;
-use crate::archive::ObjectArchive;
 use crate::batching::Cadence;
 use crate::config::ClusterConfig;
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, open_archive};
 use crate::descriptors::{self, Shares};
 use crate::disk_space::DiskSpace;
 use crate::handle::NodeHandle;
@@ -374,8 +373,7 @@ fn open_storage(
         ..Default::default()
     };
     if let Some(archive) = &config.archive {
-        let bucket = ObjectArchive::open(&archive.url, config_folder, config.cluster_id);
-        storage.bucket = Some(Arc::new(bucket.map_err(NodeError::Archive)?));
+        storage.bucket = open_archive(config, config_folder).map_err(NodeError::Archive)?;
         storage.drops_archived = archive.drop_local_copies;
         storage.seal_every = archive.seal_every;
         storage.close_index_every = archive.close_index_every;

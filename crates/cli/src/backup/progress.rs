@@ -9,7 +9,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use hopwire_backup::{Id, KeyRange, Writer};
-use hopwire_model::{Era, Eras, HistoryId, Time};
+use hopwire_model::Time;
+use hopwire_restore::{eras_of, history_id};
 use serde::Serialize;
 
 use crate::output::say_json;
@@ -137,12 +138,4 @@ impl Display for Subject {
 /// Its log may be on the disk that has just filled up, and that must not end the backup.
 fn note(line: std::fmt::Arguments) {
     let _ = writeln!(io::stderr(), "{line}");
-}
-
-fn eras_of(eras: &[hopwire_backup::Era]) -> Eras {
-    Vec::from_iter(eras.iter().map(|era| Era { after: history_id(era.after), tag: era.tag })).into()
-}
-
-fn history_id(id: Id) -> HistoryId {
-    HistoryId { time: Time(id.time()), serial: id.serial() }
 }

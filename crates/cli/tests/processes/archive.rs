@@ -112,7 +112,7 @@ async fn age(cluster: &TestCluster, ledger: &Ledger) {
 }
 
 /// Or else a restart would make the latest segments again, from the log.
-async fn await_checkpoints(cluster: &TestCluster) {
+pub async fn await_checkpoints(cluster: &TestCluster) {
     for (name, controller) in cluster.names().iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
         let index = async |of: &str| {
             cluster.replica_status(name, controller).await["consensus"][of].as_u64()

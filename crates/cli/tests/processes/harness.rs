@@ -86,8 +86,17 @@ impl TestCluster {
 
     /// Runs the cluster that is in `dir`, such as a restored one, in this one's turn.
     pub async fn start_another(&self, dir: TempDir) -> Self {
+        Self::resume(dir, self._turn.clone()).await
+    }
+
+    /// The same, for a test that has no cluster yet.
+    pub async fn start_restored(dir: TempDir) -> Self {
+        Self::resume(dir, Arc::new(turn().await)).await
+    }
+
+    async fn resume(dir: TempDir, turn: Arc<SemaphorePermit<'static>>) -> Self {
         let config = ClusterFolder::new(dir.path()).unwrap().config().unwrap().unwrap();
-        Self::start_in(dir, BINARY.as_ref(), Shape::of(&config), None, self._turn.clone()).await
+        Self::start_in(dir, BINARY.as_ref(), Shape::of(&config), None, turn).await
     }
 
     async fn start_in(

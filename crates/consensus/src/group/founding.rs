@@ -16,8 +16,8 @@ use crate::summary::Summary;
 /// What the parent logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founding {
-    epoch: u32,
-    replicas: ReplicaSet,
+    pub(crate) epoch: u32,
+    pub(crate) replicas: ReplicaSet,
 }
 
 impl Founding {

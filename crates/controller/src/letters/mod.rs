@@ -159,7 +159,8 @@ impl Dispatcher {
         self.pacing.charge(poster, fuel, view);
     }
 
-    /// Whatever the answer, only the state machine can say that a letter is done with.
+    /// Whatever the answer, only the state machine can say that a letter is done with. Returns the
+    /// letter if its delivery was settled.
     pub fn handle_answer(
         &mut self,
         me: ControllerId,
@@ -167,14 +168,15 @@ impl Dispatcher {
         result: Result<(), Failure>,
         view: &View,
         out: &mut Outputs,
-    ) {
+    ) -> Option<ObjectId> {
         let ended = self.rounds.iter_mut().find_map(|(&controller, round)| {
             let Out { letter, poster, place_of, slow_at } = round.out.remove(&serial)?;
             if slow_at.is_some() { &mut round.shares } else { &mut round.slow }
                 .remove(&place_of, 1);
             Some((controller, letter, poster))
         });
-        let Some((controller, letter, poster)) = ended else { return };
+        let (controller, letter, poster) = ended?;
+        let settled = result.is_ok().then(|| letter.clone());
         self.tried.note_answer(&letter, &result, view.now);
         let now = view.passed_time().unwrap_or_default();
         let again_at = now + view.timing.resend_after;
@@ -203,6 +205,7 @@ impl Dispatcher {
         let round = self.rounds.entry(lacked.unwrap_or(controller)).or_default();
         round.agenda.insert(again_at, letter, poster);
         round.resume_at = round.resume_at.max(resume_at);
+        settled
     }
 
     /// Begins the deliveries that are due.
@@ -352,7 +355,7 @@ fn first_look(waiting: &Waiting) -> Time {
 /// `None` for a timer.
 fn place(letter: &ObjectId, waiting: &Waiting) -> Option<Place> {
     let address = letter.letter_address().filter(|_| waiting.due.is_none())?;
-    Some((address.line, waiting.sent, address.number))
+    Some((waiting.adopted.map_or(address.line, |it| it.line), waiting.sent, address.number))
 }
 
 fn first_in(lines: &BTreeMap<Place, ObjectId>, line: Line) -> Option<&ObjectId> {

@@ -128,6 +128,10 @@ impl LockManager {
         self.commands.push(Command::Upkeep(upkeep));
     }
 
+    pub fn log_delivered(&mut self, letter: ObjectId) {
+        self.commands.push(Command::Delivered(letter));
+    }
+
     pub fn take_commands(&mut self) -> Vec<Command> {
         std::mem::take(&mut self.commands)
     }

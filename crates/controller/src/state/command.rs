@@ -63,6 +63,8 @@ pub enum Command {
         places: Vec<u16>,
     },
     Split(SplitCommand),
+    /// An adopted letter is done with, perhaps on another controller.
+    Delivered(ObjectId),
 }
 
 impl Command {
@@ -83,6 +85,7 @@ impl Command {
             | Self::Hot(_)
             | Self::Lease(_)
             | Self::Split(_)
+            | Self::Delivered(_)
             | Self::Upkeep(_) => None,
         }
     }

@@ -16,7 +16,7 @@ use hopwire_protocol::{
 };
 
 use super::entries;
-use super::outbox::{Poster, Waiting};
+use super::outbox::{Adopted, Poster, Waiting};
 use super::retention::Aging;
 use super::{Command, LeaseCommand, SplitCommand, Stance, StateMachine, Vote};
 
@@ -122,6 +122,7 @@ fn every_command() -> Vec<Command> {
         Command::Lease(LeaseCommand::Recall(object.clone())),
         Command::Lease(LeaseCommand::Retire(object.clone())),
         Command::Lease(LeaseCommand::Release(object.clone())),
+        Command::Delivered(object.clone()),
         Command::Hot(vec![object]),
         Command::CloseTimestamp(Time(20)),
         Command::CutOffVotes(Time(21)),
@@ -152,7 +153,8 @@ fn checkpoint() -> Vec<u8> {
     let leases = (47_u64, Time(48), vec![("account:b", lease)]);
     let backlogs = vec![("account:a", vec![(ID, claim(None), "key")], latest)];
     let (program, poster) = (Digest::of(b"program"), Poster::default());
-    let waiting = Waiting { sent: ID, due: Some(Time(27)), target: Key(28), program, poster };
+    let (due, adopted) = (Some(Time(27)), Some(Adopted { sender: Key(60), line: 61 }));
+    let waiting = Waiting { sent: ID, due, target: Key(28), program, poster, adopted };
     let retention = (
         Duration::from_secs(34),
         vec![(Duration::from_secs(37), Time(38))],
@@ -185,7 +187,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (17, "205a8e91bcb2db4129f1d727ac7afa09e96bb7db9137f127111cf5e413ef1dae"),
+        (17, "7d7ed206d9c994764f8c09839f58e1ff1f044a53ffa73a422f241e6f25886b71"),
         "{advice}"
     );
 }

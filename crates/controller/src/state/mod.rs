@@ -10,6 +10,7 @@ pub mod entries;
 mod leases;
 mod lineage;
 pub mod outbox;
+mod restored;
 mod retention;
 mod vote;
 
@@ -143,6 +144,7 @@ impl StateMachine {
             Command::Split(command) => {
                 self.child = self.lineage.apply(command).map(|keys| self.split_off(keys).into());
             }
+            Command::Delivered(letter) => self.outbox.remove(letter),
             Command::Hot(_) => {}
             Command::Lease(command) => self.apply_to_leases(command, archive)?,
             Command::Upkeep(upkeep) => archive.upkeep(upkeep)?,

@@ -35,6 +35,16 @@ pub struct Waiting {
     pub target: Key,
     pub program: Digest,
     pub poster: Poster,
+    pub adopted: Option<Adopted>,
+}
+
+/// An immediate letter from `FORMAT` 12 cannot live with its sender, since its id lacks the key. It
+/// waits in its sender's outbox all the same, so that later letters of its line stay behind it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Adopted {
+    pub sender: Key,
+    /// As today's letters name it.
+    pub line: Line,
 }
 
 /// Stands for the caller whose request caused a letter, however many letters lay between.
@@ -49,6 +59,18 @@ impl Poster {
         let Digest(hash) = Digest::of(&hopwire_model::encoding::encode(caller));
         Self(*hash.first_chunk().expect("a digest is longer"))
     }
+}
+
+impl Adopted {
+    fn of(id: &ObjectId, letter: &Letter) -> Option<Self> {
+        let is_adopted = letter.due_ms.is_none() && id.date().is_none();
+        is_adopted.then(|| Self { sender: letter.sender.key(), line: letter.line() })
+    }
+}
+
+/// The key whose owner has the letter in its outbox.
+pub fn outbox_key(id: &ObjectId, letter: &Letter) -> Key {
+    Adopted::of(id, letter).map_or_else(|| id.key(), |adopted| adopted.sender)
 }
 
 impl Outbox {
@@ -75,27 +97,38 @@ impl Outbox {
 
     /// A letter is written twice at most: when it is sent, and when it is done with.
     pub fn commit(&mut self, claim: &Claim, transaction: HistoryId) {
-        let changed = match &claim.write {
-            Some(Write::Put(_, plain)) if sends(claim) => Letter::decode(plain).map(|letter| {
-                let (due, target) = (letter.due(), letter.target.key());
-                let (program, poster) = (letter.program, Poster::of(&letter.caller));
-                let waiting = Waiting { sent: transaction, due, target, program, poster };
-                self.shares.add(&poster, 1);
-                self.letters.insert(claim.object.clone(), waiting);
-                waiting
-            }),
-            Some(_) if claim.object.is_letter() => self
-                .letters
-                .remove(&claim.object)
-                .inspect(|ended| self.shares.remove(&ended.poster, 1)),
-            _ => None,
-        };
-        self.news.extend(changed.map(|waiting| (claim.object.clone(), waiting)));
+        match &claim.write {
+            Some(Write::Put(_, plain)) if sends(claim) => {
+                if let Some(letter) = Letter::decode(plain) {
+                    self.add(&claim.object, &letter, transaction);
+                }
+            }
+            Some(_) if claim.object.is_letter() => self.remove(&claim.object),
+            _ => {}
+        }
+    }
+
+    pub fn add(&mut self, id: &ObjectId, letter: &Letter, sent: HistoryId) {
+        let (due, target, adopted) = (letter.due(), letter.target.key(), Adopted::of(id, letter));
+        let (program, poster) = (letter.program, Poster::of(&letter.caller));
+        let waiting = Waiting { sent, due, target, program, poster, adopted };
+        self.shares.add(&poster, 1);
+        self.letters.insert(id.clone(), waiting);
+        self.news.push((id.clone(), waiting));
+    }
+
+    pub fn remove(&mut self, letter: &ObjectId) {
+        if let Some(ended) = self.letters.remove(letter) {
+            self.shares.remove(&ended.poster, 1);
+            self.news.push((letter.clone(), ended));
+        }
     }
 
     /// A letter has its sender's key, so those that must arrive in order stay together.
     pub fn split_off(&mut self, keys: KeyRange) -> Self {
-        let given = self.letters.extract_if(.., |letter, _| keys.contains(letter.key()));
+        let given = self.letters.extract_if(.., |letter, waiting| {
+            keys.contains(waiting.adopted.map_or_else(|| letter.key(), |it| it.sender))
+        });
         let mut child = Self { letters: given.collect(), ..Self::default() };
         child.letters.values().for_each(|waiting| self.shares.remove(&waiting.poster, 1));
         child.count_shares();

@@ -52,6 +52,14 @@ pub struct Stopwatch {
 }
 
 impl Retention {
+    pub fn resumed(expired_before: Time, expired_under: Duration) -> Self {
+        Self { expired_before, expired_under, ..Self::default() }
+    }
+
+    pub fn expired_under(&self) -> Duration {
+        self.expired_under
+    }
+
     pub fn expired_before(&self) -> Time {
         self.expired_before
     }

@@ -17,7 +17,7 @@ use hopwire_storage::{Storage, Wal, WalOptions, folder_name};
 use super::{DATA, DataDir, LOG, RETIRED, group_of, unused_name};
 use crate::NodeError;
 
-const SET_ASIDE: &str = "set-aside";
+pub(super) const SET_ASIDE: &str = "set-aside";
 
 /// The folder `set-aside/NAME.at-INDEX.N`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hopwire_model::encoding::{FORMAT, decode, encode};
 use hopwire_model::{Digest, NodeId, StoreError};
 use hopwire_storage::Owner;
-use hopwire_storage::fs::FileSystem;
+use hopwire_storage::fs::{FileSystem, OsFileSystem};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ const FORMER_DATA: &str = "replica";
 pub(super) struct Stamp {
     /// Of all that is in the directory.
     pub format: u32,
-    cluster: ClusterId,
+    pub cluster: ClusterId,
     /// Of the map that the cluster was founded with.
     placement: Digest,
     node: String,
@@ -35,6 +35,33 @@ pub(super) struct Stamps {
     fs: Arc<dyn FileSystem>,
     dir: PathBuf,
     pub own: Stamp,
+}
+
+impl Stamp {
+    /// Either of the two in `dir`, whoever's it is.
+    pub fn find(dir: &Path) -> Result<Option<Self>, NodeError> {
+        let names = OsFileSystem.list(dir).unwrap_or_default();
+        let stamps = names.iter().filter_map(|it| spare(it)).chain(std::fs::read(dir.join(STAMP)));
+        match stamps.filter_map(|it| frame::decode::<Self>(&it).ok()).next() {
+            Some(found) if found.format != FORMAT => Err(found.other_version(dir)),
+            found => Ok(found),
+        }
+    }
+
+    pub fn owner(&self) -> Owner {
+        let Self { cluster, placement, node, format: _ } = self;
+        Owner::named(&encode(&(cluster, placement, node)))
+    }
+
+    fn other_version(&self, dir: &Path) -> NodeError {
+        let (dir, format) = (dir.display(), self.format);
+        let what = format!("{dir} is in format {format}, and this version reads {FORMAT}");
+        StoreError::OtherVersion(what).into()
+    }
+}
+
+fn spare(name: &str) -> Option<Vec<u8>> {
+    hex::decode(name.strip_prefix(SPARE_STAMP)?).ok()
 }
 
 impl Stamps {
@@ -49,8 +76,7 @@ impl Stamps {
     }
 
     pub fn owner(&self) -> Owner {
-        let Stamp { cluster, placement, node, format: _ } = &self.own;
-        Owner::named(&encode(&(cluster, placement, node)))
+        self.own.owner()
     }
 
     /// How many of the two can be read. It is an error if one is intact, and is not this node's own.
@@ -59,8 +85,7 @@ impl Stamps {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
             names => names.map_err(|cause| self.unusable(cause))?,
         };
-        let spare = |name: &String| hex::decode(name.strip_prefix(SPARE_STAMP)?).ok();
-        let stamps = Vec::from_iter(names.iter().filter_map(spare).chain(self.read()?));
+        let stamps = Vec::from_iter(names.iter().filter_map(|it| spare(it)).chain(self.read()?));
         // Zeros pass for an empty frame.
         let intact = stamps.iter().flat_map(|it| frame::payload(it)).filter(|it| !it.is_empty());
         let count = intact.map(|found| self.check(found).map(|()| 1)).sum::<Result<_, _>>()?;
@@ -94,9 +119,7 @@ impl Stamps {
         if found.format < FORMAT {
             Err(self.earlier_format(Some(found.format)))
         } else if found.format > FORMAT {
-            let (dir, format) = (path.display(), found.format);
-            let what = format!("{dir} is in format {format}, and this version reads {FORMAT}");
-            Err(StoreError::OtherVersion(what).into())
+            Err(found.other_version(&path))
         } else if found.cluster != own.cluster {
             Err(NodeError::OtherCluster { path, owner: found.cluster })
         } else if found.node != own.node {

@@ -1,0 +1,112 @@
+//! A restore from the disks of a cluster that has split, moved replicas, or archived its history.
+
+use std::path::Path;
+
+use hopwire_local::Shape;
+
+use crate::damage::erase;
+use crate::harness::{TestCluster, copy_dir, eventually, run};
+use crate::ledger::Ledger;
+use crate::restoring::{
+    assert_refused, crash_under_load, crash_with_segments, disks_in, named_apart, restore,
+    start_again, start_traffic,
+};
+
+async fn order(cluster: &TestCluster, arguments: &[&str]) {
+    let mut command = cluster.hopwire(arguments);
+    tokio::task::spawn_blocking(move || run(&mut command)).await.unwrap().expect_code(0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_row_is_restored_once_though_splits_lie_between_the_backup_and_the_disks() {
+    let (cluster, scratch) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let ledger = Ledger::open(&cluster, 60).await;
+    let traffic = start_traffic(&cluster, &ledger);
+    let backups = ["early", "late"].map(|name| scratch.path().join(name).display().to_string());
+    for (backup, parents) in backups.iter().zip([["0", "3"], ["1", "0"]]) {
+        ledger.wait_for_commits(20).await;
+        order(&cluster, &["backup", "--patience", "90s", "--to", backup]).await;
+        for parent in parents {
+            order(&cluster, &["split", parent]).await;
+        }
+    }
+    ledger.wait_for_commits(20).await;
+    cluster.kill_all();
+    traffic.stop().await;
+
+    let folder = [cluster.folder().path().to_owned()];
+    for arguments in [&[][..], &["--from", &backups[0]], &["--from", &backups[1]]] {
+        let restored = restore(&folder, arguments);
+        assert_eq!(restored.report["whole"], true, "{}", restored.report);
+        assert_eq!(restored.report["controllers"].as_array().unwrap().len(), 7);
+        restored.check(&cluster, &ledger).await;
+    }
+    restore(&[], &["--from", &backups[1]]).check(&cluster, &ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disks_from_before_a_split_are_old_even_beside_a_backup_of_both_halves() {
+    let (cluster, old) =
+        (TestCluster::start_shaped(named_apart(3)).await, tempfile::tempdir().unwrap());
+    let ledger = Ledger::open(&cluster, 60).await;
+    crash_under_load(&cluster, &ledger).await;
+    copy_dir(cluster.folder().path(), old.path());
+    start_again(&cluster).await;
+    order(&cluster, &["split", "0"]).await;
+    let (traffic, backup) = (start_traffic(&cluster, &ledger), old.path().join("backup"));
+    ledger.wait_for_commits(20).await;
+    order(&cluster, &["backup", "--patience", "90s", "--to", backup.to_str().unwrap()]).await;
+    ledger.wait_for_commits(20).await;
+    cluster.kill_all();
+    traffic.stop().await;
+
+    let mut disks = disks_in(cluster.folder().path(), |it| it.starts_with('c') && it > "c1");
+    disks.extend(disks_in(old.path(), |name| name.starts_with("c0")));
+    let mut cuts = Vec::new();
+    for arguments in [&[][..], &["--from", backup.to_str().unwrap()]] {
+        let restored = restore(&disks, arguments);
+        assert_eq!(restored.report["controllers"][0]["seems_whole"], false, "{}", restored.report);
+        cuts.push(restored.cut().to_owned());
+        restored.check(&cluster, &ledger).await;
+    }
+    assert!(cuts[0] < cuts[1], "{cuts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_was_set_aside_is_a_source_and_is_not_taken_for_a_members() {
+    let cluster = TestCluster::start_shaped(Shape { nodes: Some(9), ..Shape::default() }).await;
+    let ledger = Ledger::open(&cluster, 60).await;
+    let traffic = start_traffic(&cluster, &ledger);
+    ledger.wait_for_commits(20).await;
+    let leaving = cluster.replicas(0)[0].clone();
+    let before = cluster.client.now().await.unwrap();
+    ledger.wait_for_commits(20).await;
+    order(&cluster, &["drain", &leaving]).await;
+    let aside = cluster.folder().data_dir(&leaving).join("set-aside");
+    eventually("its copy to be set aside", async || aside.exists().then_some(())).await;
+    ledger.wait_for_commits(50).await;
+    let holders = cluster.client.placement().await.unwrap().controllers[0].replicas.clone();
+    cluster.kill_all();
+    traffic.stop().await;
+
+    let restored = restore(&[cluster.folder().path().into()], &[]);
+    assert_eq!(restored.report["whole"], true, "{}", restored.report);
+    restored.check(&cluster, &ledger).await;
+    let others = disks_in(cluster.folder().path(), |name| !holders.iter().any(|it| it == name));
+    let restored = restore(&others, &[]);
+    assert_eq!(restored.report["controllers"][0]["seems_whole"], false, "{}", restored.report);
+    assert!(restored.cut() > before.as_str(), "{}", restored.report);
+    restored.check(&cluster, &ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn history_that_has_left_the_disks_is_read_from_the_archive() {
+    let (cluster, ledger) = crash_with_segments(true).await;
+    let folder = cluster.folder().path();
+    let restored = restore(&[folder.into()], &[]);
+    assert_eq!(restored.report["whole"], true, "{}", restored.report);
+    restored.check(&cluster, &ledger).await;
+    erase(&folder.join("archive"));
+    let lone = [cluster.folder().data_dir("east-1")];
+    assert_refused(&lone, &[], Path::new("east-1"), "history from the archive");
+}

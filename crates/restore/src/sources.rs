@@ -1,0 +1,185 @@
+//! What there is to restore from.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use hopwire_backup::{Backup, Id, KeyRange, KeySpace};
+use hopwire_format12::{Listed, item};
+use hopwire_model::{Layout, ObjectId};
+
+use crate::disks::{Disks, Share};
+use crate::terms::pieces;
+use crate::transactions::ENCODING;
+use crate::{Error, Result, catalog};
+
+/// All of one cluster. No node can start on the disks for as long as this exists.
+pub struct Sources {
+    pub(crate) backup: Option<(PathBuf, Backup)>,
+    pub(crate) disks: Option<Disks>,
+    pub(crate) key_space: KeySpace,
+    /// The disks', or else the backup's latest ranges.
+    pub(crate) shares: Vec<Share>,
+    /// The newest, with what every other knows of revocations.
+    pub(crate) catalog: Listed,
+    /// Whether the token of the old `cluster.toml` is known, and so works again.
+    pub has_founding_token: bool,
+    /// As the operator gave them.
+    pub(crate) paths: Vec<PathBuf>,
+}
+
+/// The old cluster's, as defaults for the new one.
+pub struct Settings {
+    pub controllers: u16,
+    pub layout: Layout,
+    pub receipt_retention: Option<Duration>,
+    pub dated_id_window: Option<Duration>,
+    pub rehearsal: bool,
+}
+
+impl Sources {
+    /// There must be at least one. With `salvage`, a damaged disk is used as far as it is sound.
+    pub fn open(backup: Option<&Path>, disks: &[PathBuf], salvage: bool) -> Result<Self> {
+        let paths = backup.map(PathBuf::from).into_iter().chain(disks.iter().cloned()).collect();
+        let backup = backup.map(|path| Result::Ok((path.to_owned(), Backup::open(path)?)));
+        let backup = backup.transpose()?;
+        let disks = (!disks.is_empty()).then(|| Disks::open(disks, salvage)).transpose()?;
+        if let Some((path, backup)) = &backup {
+            let identity = backup.identity();
+            if ![item::ENCODING, ENCODING].contains(&identity.item_encoding) {
+                return Err(Error::OtherEncoding(path.clone()));
+            }
+            if let Some(disks) = disks.as_ref().filter(|disks| disks.identity != identity) {
+                return Err(Error::OtherCluster {
+                    disk: disks.path.clone(),
+                    found: disks.identity.cluster,
+                    backup: path.clone(),
+                    expected: identity.cluster,
+                });
+            }
+        }
+        let copied = backup.as_ref().map(|(_, backup)| backup);
+        let (catalog, has_founding_token) = catalog::merge(copied, disks.as_ref())?;
+        let (key_space, shares) =
+            (disks.as_ref().map(|it| (it.identity.key_space, it.shares.clone())))
+                .or_else(|| copied.map(|it| (it.identity().key_space, shares_of(it))))
+                .expect("there is a source");
+        Ok(Self { backup, disks, key_space, shares, catalog, has_founding_token, paths })
+    }
+
+    pub fn settings(&self) -> Settings {
+        let (kept, disks) = (self.backup().map(|it| &it.catalog().settings), self.disks.as_ref());
+        let was_homed = kept.is_some_and(|it| it.placement == "homed");
+        let layout = if was_homed { Layout::Homed } else { Layout::Spread };
+        Settings {
+            controllers: self.shares.len().try_into().unwrap_or(u16::MAX),
+            layout: disks.map_or(layout, |it| it.layout),
+            receipt_retention: (disks.and_then(|it| it.receipt_retention))
+                .max(kept.map(|it| it.receipt_retention)),
+            dated_id_window: (disks.and_then(|it| it.dated_id_window))
+                .or(kept.and_then(|it| it.dated_id_window)),
+            rehearsal: disks.is_some_and(|it| it.is_for_rehearsal),
+        }
+    }
+
+    /// What a salvage did without.
+    pub fn damage(&self) -> BTreeSet<String> {
+        let describe = |damage: &hopwire_format12::Error| match damage {
+            hopwire_format12::Error::Damaged { path, reason } => {
+                format!("{} is damaged or incomplete: {reason}", path.display())
+            }
+            other => other.to_string(),
+        };
+        self.disks.iter().flat_map(|disks| &disks.damage).map(describe).collect()
+    }
+
+    /// Whether the catalog is sure to have every revocation and deployment that was acknowledged.
+    pub fn has_newest_catalog(&self) -> bool {
+        self.has_current_directory() && self.disks.as_ref().is_some_and(|it| it.has_whole_directory)
+    }
+
+    /// Whether the directory survives, and nothing shows it to be old.
+    pub(crate) fn has_current_directory(&self) -> bool {
+        let disks = self.disks.as_ref().filter(|disks| disks.has_current_directory);
+        disks.is_some_and(|disks| disks.catalogs[0].version == self.catalog.version)
+    }
+
+    /// Whether a controller has heard of a deployment that the catalog lacks.
+    pub fn lacks_a_deployment(&self) -> bool {
+        self.disks.as_ref().is_some_and(|disks| disks.last_deployment > self.catalog.version)
+    }
+
+    /// Up to here, a transaction that is half done was so in the old cluster too.
+    pub(crate) fn inherits_halves_through(&self) -> Id {
+        let accepted = self.disks.as_ref().map(|disks| disks.accepted_losses_through);
+        let restored = self.catalog.eras.last().map(|era| era.after);
+        let copied = self.backup().and_then(Backup::cut);
+        accepted.max(restored).max(copied).unwrap_or_default()
+    }
+
+    /// The transactions up to here ran under the rules of `FORMAT` 12.
+    pub(crate) fn format12_through(&self) -> Id {
+        let copied = self.backup().map(|backup| match backup.identity().item_encoding {
+            item::ENCODING => Id::MAX,
+            _ => backup.catalog().format12_through,
+        });
+        copied.max(self.disks.as_ref().map(|disks| disks.format12_through)).unwrap_or_default()
+    }
+
+    pub(crate) fn backup(&self) -> Option<&Backup> {
+        self.backup.as_ref().map(|(_, backup)| backup)
+    }
+
+    /// The backup's ranges that hold any of `keys`.
+    pub(crate) fn copied(&self, keys: KeyRange) -> impl Iterator<Item = &hopwire_backup::Range> {
+        let ranges = self.backup().into_iter().flat_map(Backup::ranges);
+        ranges.filter(move |range| range.keys.overlaps(keys))
+    }
+
+    /// How far the backup is complete for each part of a share. A split can lie between the two.
+    pub(crate) fn copied_parts(&self, share: usize) -> impl Iterator<Item = (KeyRange, Id)> {
+        let keys = self.shares[share].keys;
+        let parts = pieces(self.copied(keys).map(|range| range.keys).chain([keys]));
+        parts.into_iter().filter(move |part| part.overlaps(keys)).map(|part| {
+            (part, self.copied(part).map(|range| range.complete_through).max().unwrap_or_default())
+        })
+    }
+
+    /// For all of the share.
+    pub(crate) fn copied_through(&self, share: usize) -> Id {
+        self.copied_parts(share).map(|(_, through)| through).min().unwrap_or_default()
+    }
+
+    /// For any of it.
+    pub(crate) fn copied_up_to(&self, share: usize) -> Id {
+        self.copied_parts(share).map(|(_, through)| through).max().unwrap_or_default()
+    }
+
+    pub(crate) fn share_of(&self, object: &ObjectId) -> usize {
+        let key = key_in(self.key_space, object);
+        self.shares.partition_point(|share| share.keys.last < key)
+    }
+
+    pub(crate) fn names(&self) -> String {
+        Vec::from_iter(self.paths.iter().map(|path| path.display().to_string())).join(", ")
+    }
+}
+
+pub fn key_in(space: KeySpace, object: &ObjectId) -> u64 {
+    match space {
+        KeySpace::SlotsModulo(count) => {
+            (item::ObjectId(object.as_str().into()).slot() % count).into()
+        }
+        KeySpace::Hashed => object.key().0,
+    }
+}
+
+fn shares_of(backup: &Backup) -> Vec<Share> {
+    let keys = match backup.identity().key_space {
+        KeySpace::SlotsModulo(count) => {
+            (0..count.into()).map(|it| KeyRange { first: it, last: it }).collect()
+        }
+        KeySpace::Hashed => pieces(backup.ranges().iter().map(|range| range.keys)),
+    };
+    (0..).zip(keys).map(|(controller, keys)| Share { controller, keys, disk: None }).collect()
+}

@@ -1,0 +1,121 @@
+//! Fills one new controller, on a thread of its own, and checks each history's chain of hashes.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use hopwire_model::{Archive, ControllerId, Entry, HistoryId, Item, ObjectId, Revision, Seq, Time};
+
+use super::group::{GroupWriter, NewDisks};
+use crate::terms::id_of;
+use crate::{Error, Result};
+
+const BATCH_ITEMS: usize = 512;
+const BATCHES_AHEAD: usize = 4;
+
+enum Job {
+    Write(Vec<Item>),
+    /// With the state machine.
+    End(Bytes),
+}
+
+/// Dropping it stops its thread.
+pub struct ControllerWriter {
+    batch: Vec<Item>,
+    jobs: Option<SyncSender<Job>>,
+    thread: Option<JoinHandle<Result<()>>>,
+}
+
+impl ControllerWriter {
+    pub fn start(
+        disks: Arc<NewDisks>,
+        id: ControllerId,
+        expired_before: Time,
+        format12_through: HistoryId,
+    ) -> Self {
+        let (jobs, theirs) = mpsc::sync_channel(BATCHES_AHEAD);
+        let thread = thread::spawn(move || {
+            let mut group = GroupWriter::open(&disks, id.into())?;
+            group.store().expire_receipts(expired_before);
+            write(group, format12_through, &theirs)
+        });
+        Self { batch: Vec::new(), jobs: Some(jobs), thread: Some(thread) }
+    }
+
+    pub fn put(&mut self, item: Item) -> Result<()> {
+        self.batch.push(item);
+        if self.batch.len() < BATCH_ITEMS { Ok(()) } else { self.send_batch() }
+    }
+
+    pub fn end_with(&mut self, memory: Bytes) -> Result<()> {
+        self.send_batch()?;
+        self.send(Job::End(memory))
+    }
+
+    pub fn wait(&mut self) -> Result<()> {
+        self.jobs = None;
+        let thread = self.thread.take().ok_or(Error::Interrupted)?;
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    fn send_batch(&mut self) -> Result<()> {
+        let batch = mem::replace(&mut self.batch, Vec::with_capacity(BATCH_ITEMS));
+        self.send(Job::Write(batch))
+    }
+
+    /// A thread that takes no more has failed, and says why.
+    fn send(&mut self, job: Job) -> Result<()> {
+        match self.jobs.as_ref().is_some_and(|jobs| jobs.send(job).is_ok()) {
+            true => Ok(()),
+            false => self.wait(),
+        }
+    }
+}
+
+impl Drop for ControllerWriter {
+    fn drop(&mut self) {
+        self.jobs = None;
+        drop(self.thread.take().map(JoinHandle::join));
+    }
+}
+
+fn write(mut group: GroupWriter, format12_through: HistoryId, jobs: &Receiver<Job>) -> Result<()> {
+    for job in jobs {
+        let batch = match job {
+            Job::Write(batch) => batch,
+            Job::End(memory) => return group.finish(memory),
+        };
+        for item in batch {
+            match item {
+                Item::Entry(object, entry) => {
+                    append(&object, entry, format12_through, group.store())?
+                }
+                Item::Record(id, it) => group.store().record(it.call.receipt_key(), id, &it)?,
+            }
+        }
+        group.keep_up()?;
+    }
+    Err(Error::Interrupted)
+}
+
+fn append(
+    object: &ObjectId,
+    entry: Entry,
+    format12_through: HistoryId,
+    archive: &mut impl Archive,
+) -> Result<()> {
+    // For the head of a dated id that never lived, the store might search its whole past.
+    let is_unborn = archive.version(object)?.revision == Revision::UNBORN;
+    let head = if is_unborn { None } else { archive.head(object)? };
+    let (Seq(length), previous) = head.map_or((Seq(0), None), |head| (head.seq, Some(head.hash)));
+    let hash = match entry.history_id <= format12_through {
+        true => hopwire_rules12::hashes::entry(previous, object, &entry),
+        false => entry.chained_hash(object, previous),
+    };
+    if (entry.seq, entry.hash) != (Seq(length + 1), hash) {
+        return Err(Error::BrokenChain { object: object.to_string(), id: id_of(entry.history_id) });
+    }
+    Ok(archive.append(object, entry)?)
+}
