@@ -20,6 +20,8 @@ use crate::group::Group;
 const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 /// Each relapse doubles the wait before the group goes full again, up to this many times.
 const RELAPSES_MAX: u32 = 2;
+/// On long links a member may be up to this many times later than is usually allowed.
+const STRETCH_MAX: u32 = 4;
 
 /// How a leader's members keep up.
 #[derive(Default)]
@@ -31,6 +33,10 @@ pub(super) struct Watch {
     end: (u64, Moment),
     went_full_at: Option<Moment>,
     relapses: u32,
+    /// An entry that two have yet to sync, and when it was appended.
+    timed: Option<(u64, Moment)>,
+    /// How long that took for the last such entry.
+    round_trip: Duration,
 }
 
 /// A member lacks the entry at `goal`, which two others have had `since` then.
@@ -105,6 +111,10 @@ impl Group {
         watch.lags = lags;
         if watch.end.0 != last {
             watch.end = (last, now);
+            watch.timed.get_or_insert(watch.end);
+        }
+        if let Some((_, since)) = watch.timed.take_if(|(index, _)| *index <= pace) {
+            watch.round_trip = now.since(since);
         }
 
         let (aim, members) = (&self.settings.aim, &self.granted().listings.latest().members);
@@ -210,11 +220,14 @@ impl Group {
         lags.any(|it| it.member == member && self.now.since(it.since) >= self.tolerance())
     }
 
+    /// A landmark takes a round trip and a half, so going short for less would only slow commits.
     /// A full members entry gets longer for its landmark, so that a distant member stops no move.
     fn tolerance(&self) -> Duration {
         let (tuning, granted) = (&self.settings.tuning, self.granted());
         let latest = granted.listings.latest();
         let is_new = granted.landmark_in(self.raft.term) < latest.position.index;
-        if latest.members.is_full() && is_new { tuning.election_timeout } else { tuning.late_after }
+        let usual = (granted.watch.round_trip * 3 / 2)
+            .clamp(tuning.late_after, tuning.late_after * STRETCH_MAX);
+        if latest.members.is_full() && is_new { tuning.election_timeout } else { usual }
     }
 }
