@@ -14,6 +14,5 @@ file that reads was taken whole, and the rebuild's changes were written into it.
 | Receipts under a quoted key | Looked for only on a cluster that a restore has made, since no other can have one |
 
 ## What is left
-- Charging a read to its caller's fuel. `Read` already names its `Reader`.
 - Diagnosis with an issued token after a power cut (`Node::vouched`), and `every_way` and `referrals` among the rehearsal's cuts.
 - A split and `PUT /v1/members/{name}/machine` do not ask for `Hopwire-Seen`. A late split undoes nothing, and the second route goes when no machine inherits a replica.

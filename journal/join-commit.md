@@ -33,4 +33,5 @@ Limits on latency that came from the rebuild were raised by the rounds that it l
 is now left in doubt by losing its referrals too, since otherwise the directory decides it.
 
 ## What is left
+- [A dead follower on the longest links](bug-dead-follower-on-long-links.md) costs a few requests again: `long_links::nor_does_one_in_the_lanes_region` is expected to fail.
 - The commit has not been made faster, and its rate has not been measured.

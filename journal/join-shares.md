@@ -35,5 +35,5 @@ One member could have another's object leased by reading it often, and each writ
 
 ## What is left
 - No flood has been run against real processes since the join, so a node's memory under one is not known.
-- A read takes its caller's turn at a replica, but is not charged to its fuel quota. Nor is a scan page's reading rationed there.
+- Callers take turns at a replica one read at a time, and not by cost. So each of a light caller's reads may wait for one heavy read of every other caller.
 - [The smallest disk](bug-member-fills-the-disks.md) can still be filled.

@@ -18,15 +18,23 @@ pub struct DiskRoom {
 impl<S: Store> Node<S> {
     /// Call it several times a second. It may wait for replicas' turns to end.
     pub fn handle_disk_room(&self, room: DiskRoom, now: Moment) {
-        let mut written = StoredBytes::default();
-        // Nobody can have more than is used.
-        for slot in self.slots.iter().filter(|_| room.used_bytes > room.free_bytes) {
-            let Some(controller) = slot.group.controller() else { continue };
-            self.visit(controller, |replica| {
-                replica.written().iter().for_each(|(member, bytes)| _ = written.add(member, bytes))
+        let (mut most, mut written) = (0, StoredBytes::default());
+        // Summing is dear with many members, so two bounds on what anybody can have come first.
+        if room.used_bytes > room.free_bytes {
+            self.visit_counts(|count| most += count.iter().map(|(_, it)| it).max().unwrap_or(0));
+        }
+        if most > room.free_bytes {
+            self.visit_counts(|count| {
+                count.iter().for_each(|(member, it)| _ = written.add(member, it))
             });
         }
         self.post(Some(HOUSEKEEPING), Input::DiskHasRoom(overdrafts(&written, room)), now);
+    }
+
+    fn visit_counts(&self, mut visit: impl FnMut(&StoredBytes)) {
+        for controller in self.slots.iter().filter_map(|slot| slot.group.controller()) {
+            self.visit(controller, |replica| visit(replica.written()));
+        }
     }
 }
 

@@ -25,7 +25,7 @@ pub enum ToNode {
     Lag(NodeId, Duration),
     /// The sender's is.
     DiskNearlyFull,
-    /// The sender's disk has room, but not for these.
+    /// The sender's disk has room, but not for these, who are in order of name.
     DiskHasRoom(Vec<Overdraft>),
     /// Corrects a node that took a follower for the leader.
     LeaderIs(ControllerId, NodeId),

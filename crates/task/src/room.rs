@@ -45,13 +45,14 @@ impl View<'_> {
         if self.now.0 >= last_until.load(Relaxed) || payer.caller.role != Role::Member {
             return false;
         }
-        let is_its = |it: &Overdraft| {
-            it.member == payer.caller.name && usize::from(it.times) >= payer.leeway()
+        let lists_it = |all: &[Overdraft]| {
+            let place = all.binary_search_by(|it| it.member.cmp(&payer.caller.name));
+            place.is_ok_and(|place| usize::from(all[place].times) >= payer.leeway())
         };
         let (by_node, mut over, mut silent) = (by_node.read(), 0, 0);
         for node in self.placement().replicas(controller).nodes() {
             match by_node.get(&node).filter(|(until, _)| self.now < *until) {
-                Some((_, overdrafts)) => over += usize::from(overdrafts.iter().any(is_its)),
+                Some((_, overdrafts)) => over += usize::from(lists_it(overdrafts)),
                 None => silent += 1,
             }
         }

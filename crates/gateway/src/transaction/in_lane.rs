@@ -62,6 +62,11 @@ impl InLane {
             request.patience.renew(view.now, view);
         } else if view.now < self.until {
             return Phase::InLane(self);
+        } else if view.leader(self.lane.host) == self.lane.node
+            && let Some(next) = view.alive_after(self.lane.host, self.lane.node)
+        {
+            // It may be dead, though not yet suspect. If it still leads, the next will say so.
+            view.peers.learn_leader(self.lane.host, next);
         }
         turn.out.count(Counter::HandOverUnanswered);
         request.look_for_receipt(turn)
