@@ -1,10 +1,11 @@
 //! Letters that must not hold up others: those for a lost controller, and those of a greedy firm.
 
 use hopwire_check::probe;
+use hopwire_directory::Command;
 use hopwire_model::{Caller, ControllerId, Layout, Role};
 use hopwire_node::{Limits, NamedCall, Priority, Request};
 use hopwire_protocol::{Counter, Letters};
-use hopwire_sim::world::{Death, Notice, World};
+use hopwire_sim::world::{Death, FOUNDER, Notice, World};
 use hopwire_sim::{Cluster, Plan, await_drained};
 use serde_json::json;
 
@@ -33,6 +34,21 @@ fn letters_for_an_unreachable_controller_delay_no_others_and_arrive_when_it_retu
 fn timers(firm: &str, cell: &str, count: usize, delay_ms: u64, key: &str) -> Request {
     let steps = vec![format!("post {cell} {delay_ms} append {cell}"); count];
     send_as(Caller { role: Role::Operator, name: firm.into() }, cell, probe::RUN, &steps, key)
+}
+
+/// Its receipts have expired by then, so its leader has no other reason to wake.
+#[test]
+fn a_timer_that_fell_due_while_the_cluster_was_closed_fires_once_it_is_opened() {
+    let mut plan = Plan::ordinary(1, 3);
+    plan.timing.receipt_retention = ms(1_000);
+    let mut world = stage_planned(plan);
+    let [cell, ..] = open_cells(&mut world);
+    settled(world.ask(GATEWAY, timers("acme", &cell, 1, 3_000, "timer")));
+    for (is_closed, span, waiting) in [(true, 40_000, 1), (false, 2_000, 0)] {
+        world.ask(GATEWAY, Request::Command(Command::SetClosed(is_closed), FOUNDER));
+        world.run_for(ms(span));
+        assert_eq!(replica_on(&world, leader(&world, 0)).letters.waiting, waiting);
+    }
 }
 
 #[test]
